@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
+const PROVISIONAL_OUTPUT: &str = "0 0 0 99";
 
 impl Site {
     /// The sensor node's plant starts with a closed breaker.
@@ -35,6 +36,13 @@ impl Site {
         fs::rename(self.get_path("readings.new"), self.get_path(READINGS_FILE)).unwrap();
     }
 
+    fn trip_by_alarm(&self) {
+        self.impose_reading(BATTERY_ALARMS, 1.0);
+        self.wait_for_status("tripped: battery alarm");
+        wait_until("the trip", || self.read_outputs().pop().is_some_and(|output| output.2.starts_with("0 0 3")));
+        self.impose_reading(BATTERY_ALARMS, 0.0);
+    }
+
     fn read_checkpoint_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
         let paths = REPLICA_NAMES.iter().map(|name| self.get_path(&format!("data/{name}/checkpoints")));
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
@@ -46,7 +54,7 @@ impl Site {
         files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     }
 
-    /// Starts the replicas, and returns the modes of their first 25 applications.
+    /// Starts the replicas, and returns the modes of their first 25 applications after any provisional ones.
     fn restart_replicas(&mut self) -> Vec<String> {
         wait_until("a miss", || self.read_outputs().pop().is_some_and(|output| output.0 == "missed"));
         let (output_count, mut modes) = (self.read_outputs().len(), Vec::new());
@@ -54,6 +62,7 @@ impl Site {
         wait_until("25 applications", || {
             let applications =
                 self.read_outputs().into_iter().skip(output_count).filter(|output| output.0 == "applied");
+            let applications = applications.skip_while(|output| output.2 == PROVISIONAL_OUTPUT);
             modes = applications.map(|output| output.2.split(' ').nth(2).unwrap().to_owned()).take(25).collect();
             modes.len() == 25
         });
@@ -115,4 +124,44 @@ fn the_power_returns_after_an_orderly_restart_of_all_nodes_and_a_deferred_stop_i
     wait_until("the metric", || site.scrape_metrics(1).contains(r#"condition="command deferred""#));
     site.impose_reading(FREQUENCY, 60.0);
     site.run_command("status --wait-s 60", 0);
+}
+
+#[test]
+fn the_power_returns_if_the_replicas_start_before_the_device_nodes() {
+    let mut site = Site::start_at_power();
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    fs::remove_file(site.get_path(OUTPUTS_FILE)).unwrap();
+    REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
+    site.start_real_node("actuator0");
+    wait_until("an application", || site.read_outputs().iter().any(|output| output.0 == "applied"));
+    site.start_real_node("sensor0");
+    site.wait_for_power();
+}
+
+#[test]
+fn a_restored_copy_of_stopped_loops_rules_out_no_trip() {
+    let mut site = Site::start_at_power();
+    let marker_path = site.get_path("data/actuator0/stopped_loops");
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    let (files, marker) = (site.read_checkpoint_files(), fs::read(&marker_path).unwrap());
+    site.start_devices();
+    assert_eq!(site.restart_replicas().last().unwrap(), "1");
+    site.trip_by_alarm();
+
+    NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    site.roll_back_replicas(&files);
+    fs::write(marker_path, marker).unwrap();
+    site.start_devices();
+    assert_eq!(site.restart_replicas(), ["3"; 25]);
+}
+
+#[test]
+fn a_trip_outlasts_empty_replica_disks_and_an_orderly_restart_of_the_device_nodes() {
+    let mut site = Site::start_at_power();
+    site.trip_by_alarm();
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.start_devices();
+    assert_eq!(site.restart_replicas(), ["3"; 25]);
+    assert!(site.read_outputs().iter().all(|output| output.2.starts_with("0 0 3")));
 }

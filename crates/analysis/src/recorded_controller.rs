@@ -65,14 +65,21 @@ impl ControllerMatch {
 }
 
 /// Gives names and sizes to the records of a controller whose code is not available.
-struct DescribedController(Description);
+struct DescribedController {
+    description: Description,
+    provisional_setpoints: Option<Vec<f32>>,
+}
 
 impl Controller for DescribedController {
     type State = ();
     const TRIAL_STEP_COUNT: u32 = 0;
 
     fn get_description(&self) -> Description {
-        self.0.clone()
+        self.description.clone()
+    }
+
+    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
+        self.provisional_setpoints.clone()
     }
 
     fn get_initial_state(&self, _loop_id: u32) {}
@@ -103,6 +110,8 @@ pub fn select_recorded_controller(
     {
         return Ok((registration, ControllerMatch::Earlier(description.version)));
     }
-    registration.program = Program::new(DescribedController(description.clone()))?;
+    let provisional_setpoints = registration.program.get_provisional_setpoints().map(Vec::from);
+    registration.program =
+        Program::new(DescribedController { description: description.clone(), provisional_setpoints })?;
     Ok((registration, ControllerMatch::Changed))
 }

@@ -25,6 +25,7 @@ pub struct ControlLaw {
     pub conditions: Conditions,
     merge_plan: MergePlan,
     pub safe_values: Vec<f32>,
+    pub provisional_setpoints: Option<Vec<f32>>,
     /// By channel: whether it is used, and its age limit. A running node so calls no controller code for them.
     pub channel_uses: Vec<(bool, u32)>,
     /// Where the command's part of the state starts.
@@ -47,6 +48,7 @@ impl ControlLaw {
             conditions: Conditions::new(controller.get_conditions(), &description, controller.get_state_size())?,
             merge_plan: MergePlan::new(&description, &plausible_ranges),
             safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
+            provisional_setpoints: controller.get_provisional_setpoints(),
             channel_uses: (0..description.channels.len())
                 .map(|index| (controller.is_channel_used(index), controller.get_age_limit_ms(index)))
                 .collect(),

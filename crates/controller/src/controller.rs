@@ -71,6 +71,13 @@ pub trait Controller: Send + Sync + 'static {
         held.copy_from_slice(declared);
     }
 
+    /// Returns the setpoints that `step` gives after lost state until it has feedback, and at no other time. They must be
+    /// safe, and differ from the declared safe values. An actuator node that holds a trip refuses them. One that holds none
+    /// applies them but reports the declared safe values, so the feedback shows them only if the node does not know.
+    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
+        None
+    }
+
     /// Returns a hash of the parameters in `self`, so that replicas with different parameters refuse each other. See
     /// [`math::hash_bytes`](crate::math::hash_bytes).
     fn get_parameter_hash(&self) -> u64 {

@@ -172,6 +172,12 @@ impl Program {
         self.law.safe_values.clone()
     }
 
+    /// See [`Controller::get_provisional_setpoints`].
+    #[inline]
+    pub fn get_provisional_setpoints(&self) -> Option<&[f32]> {
+        self.law.provisional_setpoints.as_deref()
+    }
+
     /// Overwrites `state` with the state of loop `loop_id` before its first step.
     pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         state.fill(0);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::channel_merge::clear_zero_sign;
-use crate::{Description, Program};
+use crate::{Description, Program, Setpoint};
 
 /// The `[ride_through]` table of a scenario or a configuration. Each count is of consecutive misses.
 ///
@@ -106,29 +106,79 @@ impl HeldSetpoints {
         self.is_latched
     }
 
-    /// Puts agreed `setpoints` in force. Returns false if the latch refuses them; the period is then a miss.
+    /// Starts with the `setpoints` that an earlier process held, as far as the controller keeps them through a miss.
+    pub fn restore_setpoints(&mut self, setpoints: &[f32]) {
+        self.values.copy_from_slice(setpoints);
+        self.program.write_safe_setpoints(&mut self.values);
+    }
+
+    /// Returns whether the controller's provisional setpoints are in force.
+    #[inline]
+    pub fn is_provisional(&self) -> bool {
+        self.program.get_provisional_setpoints() == Some(&self.values)
+    }
+
+    /// Returns what an actuator reports that knows what it has held. Provisional setpoints have replaced no trip, so it
+    /// reports the declared safe values for them.
+    #[inline]
+    pub fn get_feedback(&self) -> &[f32] {
+        if self.is_provisional() { &self.program.law.safe_values } else { &self.values }
+    }
+
+    /// If this is false, [`Self::apply_setpoints`] accepts `setpoints`.
+    #[inline]
+    pub fn may_refuse_setpoints(&self, setpoints: impl Iterator<Item = f32>) -> bool {
+        self.is_latched
+            || self.program.get_provisional_setpoints().is_some_and(|values| setpoints.eq(values.iter().copied()))
+    }
+
+    /// Puts agreed `setpoints` in force. Returns false if the latch refuses them, or if they are provisional and would
+    /// replace a trip. The period is then a miss, whose held values include any trip among `setpoints`.
     #[inline]
     pub fn apply_setpoints(&mut self, setpoints: impl Iterator<Item = f32>) -> bool {
         self.agreed.iter_mut().zip(setpoints).for_each(|(agreed, value)| *agreed = value);
-        let is_allowed = !self.is_latched || self.is_agreed_protective();
-        if is_allowed {
-            std::mem::swap(&mut self.values, &mut self.agreed);
-            self.miss_count = Some(0);
+        if self.is_latched {
+            self.hold_agreed_trips();
+            return self.values == self.agreed && self.values != self.program.law.safe_values;
         }
-        is_allowed
+        if self.program.get_provisional_setpoints() == Some(&self.agreed) && self.is_holding_trip() {
+            // The replicas are not absent, so these misses must not set the latch.
+            self.miss_count = None;
+            return false;
+        }
+        std::mem::swap(&mut self.values, &mut self.agreed);
+        self.miss_count = Some(0);
+        true
     }
 
-    /// The latch must not block a trip: a value of a setpoint that is not ramped, which differs from the declared safe
-    /// value and which the controller keeps through a miss.
     #[cold]
-    fn is_agreed_protective(&mut self) -> bool {
-        self.safe.copy_from_slice(&self.agreed);
+    fn is_holding_trip(&mut self) -> bool {
+        self.safe.copy_from_slice(&self.values);
         self.program.write_safe_setpoints(&mut self.safe);
-        self.program.get_description().setpoints.iter().enumerate().any(|(index, declared)| {
-            self.policy.is_some_and(|policy| !policy.is_ramped(index))
-                && self.agreed[index] == self.safe[index]
-                && self.agreed[index] != declared.safe_value
-        })
+        self.safe != self.program.law.safe_values
+    }
+
+    /// The latch must not block a trip: a value that differs from the declared safe one, and that the controller keeps
+    /// through a miss. A setpoint with a unit is a quantity, and no trip, if the value half-way to the declared one is kept too.
+    #[cold]
+    fn hold_agreed_trips(&mut self) {
+        let Self { program, values, agreed, safe, .. } = self;
+        let mut is_kept = |index: usize, value: f32| {
+            safe.copy_from_slice(agreed);
+            safe[index] = value;
+            program.write_safe_setpoints(safe);
+            safe[index] == value
+        };
+        for (index, Setpoint { unit, safe_value, .. }) in program.get_description().setpoints.iter().enumerate() {
+            let value = agreed[index];
+            if value != *safe_value
+                && value != values[index]
+                && is_kept(index, value)
+                && (unit.is_empty() || !is_kept(index, value.midpoint(*safe_value)))
+            {
+                values[index] = value;
+            }
+        }
     }
 
     /// Advances by `period_count` missed periods, at least 1.
@@ -139,8 +189,9 @@ impl HeldSetpoints {
         if previous_count == 0 {
             self.agreed.copy_from_slice(&self.values);
             self.safe.copy_from_slice(&self.values);
-            self.program.write_safe_setpoints(&mut self.safe);
         }
+        // As without a policy, the controller may take several misses to reach its safe values.
+        self.program.write_safe_setpoints(&mut self.safe);
         let miss_count = previous_count.saturating_add(period_count.try_into().unwrap_or(u32::MAX));
         (self.miss_count, self.is_latched) = (Some(miss_count), miss_count >= policy.latch_at_miss);
         if miss_count >= policy.ramp_until_miss {

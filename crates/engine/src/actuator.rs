@@ -30,7 +30,7 @@ pub trait ActuatorDevice: Send {
     /// `period` has ended without setpoints. The device must hold `held_setpoints`: the safe ones, or those of the
     /// ride-through policy. After a stall of the node, one call stands for all the periods since the previous call.
     fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]);
-    /// Called after each miss while the ride-through policy is latched. Returns true once an operator has reset it.
+    /// Called in each period while the ride-through policy is latched. Returns true once an operator has reset it.
     fn is_reset_requested(&mut self, _period: Period) -> bool {
         false
     }
@@ -38,6 +38,16 @@ pub trait ActuatorDevice: Send {
     /// then sends no feedback for the loop, so the controller's feedback channels become invalid.
     fn is_output_confirmed(&self) -> bool {
         true
+    }
+    /// For the node's own wrapper of a device: what the node's previous process held when it stopped in order.
+    #[doc(hidden)]
+    fn get_restored_setpoints(&self) -> Option<&[f32]> {
+        None
+    }
+    /// For the node's own wrapper of a device: true while the node cannot rule out that its previous process held a trip.
+    #[doc(hidden)]
+    fn may_have_forgotten_trip(&self) -> bool {
+        false
     }
 }
 
@@ -76,10 +86,11 @@ pub fn create_actuator_workers(
     let cluster = &node.cluster;
     let create_lane = |shard: &Shard| {
         shard.replicas.iter().for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
-        let loops = shard.loops.clone().map(|loop_id| Loop {
-            actuator: Actuator::new(&cluster.settings, clock),
-            device: create_device(loop_id),
-            held: HeldSetpoints::new(&cluster.program, cluster.ride_through),
+        let loops = shard.loops.clone().map(|loop_id| {
+            let (device, mut held) =
+                (create_device(loop_id), HeldSetpoints::new(&cluster.program, cluster.ride_through));
+            device.get_restored_setpoints().into_iter().for_each(|setpoints| held.restore_setpoints(setpoints));
+            Loop { actuator: Actuator::new(&cluster.settings, clock), device, held }
         });
         let timeline = LaneTimeline::new(&node, shard, clock);
         let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
@@ -255,7 +266,7 @@ impl ActuatorService {
                     state.device.apply_setpoints(period, state.held.get_values());
                     let delay = visit.latest_clock.monotonic - visit.clock.monotonic;
                     visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
-                    self.push_feedback(loop_id, period, &*state.device, state.held.get_values());
+                    self.finish_period(loop_id, period, state);
                     if !state.actuator.has_quorum() {
                         return;
                     }
@@ -275,18 +286,30 @@ impl ActuatorService {
         period_count: i64,
         visit: &mut Visit,
     ) {
-        let (Loop { held, device, .. }, last_period) = (state, first_period + period_count - 1);
-        held.note_misses(period_count);
-        device.signal_miss(last_period, held.get_values());
-        if held.is_latched() && device.is_reset_requested(last_period) {
-            held.reset_latch();
-        }
-        self.push_feedback(loop_id, last_period, &**device, held.get_values());
+        let last_period = first_period + period_count - 1;
+        state.held.note_misses(period_count);
+        state.device.signal_miss(last_period, state.held.get_values());
+        self.finish_period(loop_id, last_period, state);
         self.setpoint_bytes.clear();
-        encode_floats(held.get_values(), &mut self.setpoint_bytes);
+        encode_floats(state.held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
         visit.update_block_time();
         visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
+    }
+
+    /// Follows each application and each miss.
+    #[inline]
+    fn finish_period(&mut self, loop_id: LoopId, period: Period, Loop { held, device, .. }: &mut Loop) {
+        if held.is_latched() && device.is_reset_requested(period) {
+            held.reset_latch();
+        }
+        let is_unknown = held.is_provisional() && device.may_have_forgotten_trip();
+        self.push_feedback(
+            loop_id,
+            period,
+            &**device,
+            if is_unknown { held.get_values() } else { held.get_feedback() },
+        );
     }
 
     #[inline]

@@ -18,14 +18,20 @@ impl Cause {
     pub const OPEN_SWITCH: Self = Self(7);
     pub const LOST_STATE: Self = Self(8);
     pub const UNRECORDED: Self = Self(9);
+    /// The trip has cleared and is no longer reported, but the site is not connected yet.
+    pub const RECONNECTION: Self = Self(10);
 
     /// `index` is that of the limit in [`Settings::trip_limits`](crate::Settings::trip_limits).
     pub fn from_trip_limit(index: usize) -> Self {
         Self(16 + index as u8)
     }
 
+    pub fn is_trip(self) -> bool {
+        !matches!(self, Self::NONE | Self::DROOP | Self::RECONNECTION)
+    }
+
     /// Other settings have other trip limits, so a converted state does not name one.
     pub fn forget_trip_limit(self) -> Self {
-        Self(self.0.min(Self::UNRECORDED.0))
+        if self.0 > Self::RECONNECTION.0 { Self::UNRECORDED } else { self }
     }
 }

@@ -30,14 +30,15 @@ pub(crate) fn list_conditions(settings: &Settings) -> Vec<Condition> {
         (Cause::OPEN_SWITCH, "the breaker or the contactor was open"),
         (Cause::LOST_STATE, "state was lost, and no feedback ruled out a trip"),
         (Cause::UNRECORDED, "the stored state does not have the cause"),
+        (Cause::RECONNECTION, "the site waits for a normal grid, and for the breaker and the contactor to close"),
     ];
     let limits = settings.trip_limits.iter().enumerate();
     let limits =
         limits.filter_map(|(index, &limit)| Some((Cause::from_trip_limit(index), describe_trip_limit(limit?))));
     let create_condition = |(cause, text): (Cause, String)| Condition {
-        name: if cause == Cause::DROOP { "command deferred" } else { "tripped" }.into(),
+        name: if cause.is_trip() { "tripped" } else { "command deferred" }.into(),
         cause: text,
-        is_critical: cause != Cause::DROOP,
+        is_critical: cause.is_trip(),
         state_offset: offset_of!(InverterState, protection) + offset_of!(Protection, reported_cause),
         value: cause.0,
     };

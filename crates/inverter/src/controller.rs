@@ -11,7 +11,7 @@ use crate::mpc::SolverCache;
 use crate::observation::{Interval, are_inputs_recent};
 use crate::protection::Permission;
 use crate::settings::Settings;
-use crate::site::{self, Mode, channel, setpoint};
+use crate::site::{self, Mode, PROVISIONAL_SETPOINTS, channel, setpoint};
 use crate::state::InverterState;
 
 /// The site controller.
@@ -59,7 +59,11 @@ impl Controller for InverterController {
 
     fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
         let Settings { slow_age_max_ms, fast_age_max_ms, .. } = self.settings;
-        if channel::SLOW.contains(&channel_index) { slow_age_max_ms } else { fast_age_max_ms }
+        if channel::USED_SLOW.iter().chain([&channel::SLOW]).any(|range| range.contains(&channel_index)) {
+            slow_age_max_ms
+        } else {
+            fast_age_max_ms
+        }
     }
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
@@ -83,9 +87,13 @@ impl Controller for InverterController {
         let mut power = [0.0; 2];
         if are_inputs_recent {
             let is_granted = permission == Permission::Granted;
-            let is_delivering = is_granted && delivery.is_running;
-            let reference =
-                state.grid_support.update_reference(settings, input, command, interval.observed_s, is_delivering);
+            let reference = state.grid_support.update_reference(
+                settings,
+                input,
+                command,
+                interval.observed_s,
+                is_granted.then_some(delivery),
+            );
             if is_granted {
                 if reference.is_command_deferred {
                     state.protection.reported_cause = Cause::DROOP;
@@ -97,6 +105,15 @@ impl Controller for InverterController {
         state.tracker.record_setpoints(power);
         [setpoints[setpoint::ACTIVE_POWER], setpoints[setpoint::REACTIVE_POWER]] = power;
         setpoints[setpoint::MODE] = mode.to_value();
+        if state.protection.is_awaiting_feedback() {
+            setpoints.copy_from_slice(&PROVISIONAL_SETPOINTS);
+        } else if *setpoints == PROVISIONAL_SETPOINTS {
+            setpoints[setpoint::COOLING] = setpoints[setpoint::COOLING].next_up();
+        }
+    }
+
+    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
+        Some(PROVISIONAL_SETPOINTS.into())
     }
 
     /// Keeps a trip latched, so that the feedback still shows it if the replicas lose their state.

@@ -19,7 +19,7 @@ pub(crate) struct Dispatch {
     pub power: Power,
     /// The largest magnitude of active power in pu, which rises from 0 to 1 after a trip.
     pub enter_service_limit_pu: f64,
-    /// When the actuator last ran the site, or the site last rode through a voltage excursion.
+    /// When the actuator last ran the site on a recent output, or the site last rode through a voltage excursion.
     last_delivery_ns: i64,
 }
 
@@ -27,6 +27,14 @@ impl Dispatch {
     /// Returns a dispatch that starts at `power` without a ramp.
     pub fn new(power: Power) -> Self {
         Self { power, enter_service_limit_pu: 1.0, last_delivery_ns: BEFORE_FIRST_DELIVERY }
+    }
+
+    pub fn has_delivered(&self) -> bool {
+        self.last_delivery_ns != BEFORE_FIRST_DELIVERY
+    }
+
+    pub fn get_time_since_delivery_ns(&self, interval: Interval) -> u64 {
+        if self.has_delivered() { interval.end_ns.abs_diff(self.last_delivery_ns) } else { 0 }
     }
 
     /// Returns whether the site has to start anew instead of returning to its previous power.
@@ -37,8 +45,8 @@ impl Dispatch {
         permission: Permission,
         is_delivering: bool,
     ) -> bool {
-        let has_timed_out = self.last_delivery_ns != BEFORE_FIRST_DELIVERY
-            && interval.end_ns.abs_diff(self.last_delivery_ns) > u64::from(settings.resume_timeout_ms) * 1_000_000
+        let has_timed_out = self.get_time_since_delivery_ns(interval)
+            > u64::from(settings.resume_timeout_ms) * 1_000_000
             && (!is_delivering || interval.period_count > 1);
         if is_delivering || permission == Permission::Ceased {
             self.last_delivery_ns = interval.end_ns;
@@ -47,12 +55,6 @@ impl Dispatch {
             self.enter_service_limit_pu = 0.0;
         }
         has_timed_out || matches!(permission, Permission::Stopped | Permission::Disconnected)
-    }
-
-    /// Starts the ramp anew from `actual`, or from the dispatch if that is closer to 0.
-    pub fn restart_ramp(&mut self, actual: Power) {
-        self.power.active_pu = Limits::new_between(0.0, self.power.active_pu).clamp(actual.active_pu);
-        self.power.reactive_pu = Limits::new_between(0.0, self.power.reactive_pu).clamp(actual.reactive_pu);
     }
 
     /// Skips the part of a ramp towards 0 that an interruption or a limit has already taken the site through: from

@@ -8,11 +8,13 @@ use crate::observation::Interval;
 use crate::power::{Delivery, Power};
 use crate::protection::Permission;
 use crate::settings::{Settings, VoltageResponse};
-use crate::signal::{Limits, apply_response_time, interpolate_curve, read_channel};
+use crate::signal::{Limits, apply_ramp, apply_response_time, interpolate_curve, read_channel};
 use crate::site::{RATED_APPARENT_POWER_KVA, RATED_POWER_KW, channel};
 
 /// Above what the MPC's lead and a correction can put between a ramping reference and its setpoint.
 const TRACKING_ERROR_MAX_PU: f64 = 0.01;
+/// After missed periods that leave at most this between two deliveries, the output returns to a falling ramp too.
+const BRIEF_INTERRUPTION_NS: u64 = 100_000_000;
 
 /// The power that the site should deliver, and the limits that the setpoints must keep while they track it.
 pub(crate) struct Reference {
@@ -30,6 +32,10 @@ pub(crate) struct GridSupport {
     frequency_response_pu: f64,
     volt_var_pu: f64,
     volt_watt_limit_pu: f64,
+    /// The previous step's command in kW and kvar.
+    last_command: [f32; 2],
+    /// 1 while the output returns to a ramp from which a few missed periods have taken it.
+    is_returning: u64,
 }
 
 impl GridSupport {
@@ -39,6 +45,8 @@ impl GridSupport {
             frequency_response_pu: 0.0,
             volt_var_pu: 0.0,
             volt_watt_limit_pu: 1.0,
+            last_command: [0.0; 2],
+            is_returning: 0,
         }
     }
 
@@ -51,18 +59,54 @@ impl GridSupport {
         delivery: Delivery,
         command: Power,
     ) {
-        let is_delivering = permission == Permission::Granted && delivery.is_running;
-        let actual = if is_delivering { delivery.setpoints } else { Power::default() };
-        if self.dispatch.track_interruption(settings, interval, permission, is_delivering) {
-            (self.frequency_response_pu, self.volt_var_pu) = (0.0, 0.0);
-            self.dispatch.restart_ramp(actual);
+        let is_granted = permission == Permission::Granted;
+        let is_running = is_granted && delivery.is_running;
+        let actual = if is_granted { delivery.setpoints } else { Power::default() };
+        let has_same_command = std::mem::replace(&mut self.last_command, command.to_kilo_units()) == self.last_command;
+        let was_returning = std::mem::take(&mut self.is_returning) != 0;
+        let is_brief = self.dispatch.get_time_since_delivery_ns(interval) <= BRIEF_INTERRUPTION_NS;
+        if !self.dispatch.track_interruption(settings, interval, permission, is_granted && delivery.is_following) {
+            let (mut skipped, tolerance_pu) = (self.dispatch, if is_running { TRACKING_ERROR_MAX_PU } else { 0.0 });
+            skipped.skip_ramp(actual, self.frequency_response_pu, command, tolerance_pu);
+            let is_interrupted = !delivery.is_following || interval.period_count > 1;
+            let is_below_ramp = is_interrupted || (was_returning && skipped.power != self.dispatch.power);
+            if is_granted && is_brief && has_same_command && is_below_ramp {
+                self.is_returning = 1;
+            } else {
+                self.dispatch = skipped;
+            }
+        } else if is_running {
+            let get_limits =
+                |actual_pu: f64| Limits::new_between(0.0, actual_pu + TRACKING_ERROR_MAX_PU.copysign(actual_pu));
+            let active_limits = get_limits(actual.active_pu);
+            let delivered_pu = active_limits.clamp(self.dispatch.power.active_pu + self.frequency_response_pu);
+            self.limit_state(
+                active_limits,
+                get_limits(actual.reactive_pu),
+                Power { active_pu: delivered_pu, ..actual },
+            );
         } else {
-            let tolerance_pu = if is_delivering { TRACKING_ERROR_MAX_PU } else { 0.0 };
-            self.dispatch.skip_ramp(actual, self.frequency_response_pu, command, tolerance_pu);
+            (self.dispatch.power, self.frequency_response_pu, self.volt_var_pu) = (Power::default(), 0.0, 0.0);
+        }
+        if !self.dispatch.has_delivered() {
+            (self.frequency_response_pu, self.volt_var_pu) = (0.0, 0.0);
         }
     }
 
-    /// Advances the filters by `elapsed_s`, and the dispatch too if the site `is_delivering`. Battery limits take
+    /// Reduces the dispatch and the filters to the limits, but not below the `actual` power, which follows a limit only at
+    /// the output ramp. Each function then rises from there at its own rate.
+    fn limit_state(&mut self, active_limits: Limits, reactive_limits: Limits, actual: Power) {
+        let (dispatch, response_pu) = (&mut self.dispatch.power, self.frequency_response_pu);
+        let limits = active_limits.include_value(actual.active_pu).include_value(actual.active_pu - response_pu);
+        dispatch.active_pu = limits.clamp(dispatch.active_pu);
+        self.frequency_response_pu =
+            math::clamp(response_pu, limits.lower - dispatch.active_pu, limits.upper - dispatch.active_pu);
+        let limits = reactive_limits.include_value(actual.reactive_pu);
+        (dispatch.reactive_pu, self.volt_var_pu) = (limits.clamp(dispatch.reactive_pu), limits.clamp(self.volt_var_pu));
+    }
+
+    /// Advances the filters by `elapsed_s`, and the dispatch too if the actuator runs the site. `delivery` is `None`
+    /// unless the site may deliver power. Battery limits take
     /// priority over voltage support, that over frequency response, and that over dispatch.
     pub fn update_reference(
         &mut self,
@@ -70,18 +114,29 @@ impl GridSupport {
         input: &Input,
         command: Power,
         elapsed_s: f64,
-        is_delivering: bool,
+        delivery: Option<Delivery>,
     ) -> Reference {
         let voltage_pu = read_channel(input, channel::GRID_VOLTAGE);
         let deviation_hz = read_channel(input, channel::FREQUENCY) - settings.nominal_frequency_hz;
         let response = &settings.frequency_response;
         let response_target_pu = interpolate_curve(&response.curve, deviation_hz);
         let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0;
-        if is_delivering {
+        let previous = self.dispatch.power;
+        if let Some(Delivery { is_running: true, is_reduced, .. }) = delivery {
             self.dispatch.advance_ramps(settings, command, elapsed_s, is_frozen);
+            if is_reduced {
+                self.dispatch.power = self.dispatch.power.clamp_towards_zero(previous);
+            }
         }
 
         let (battery_limits, reactive_limits) = settings.battery.compute_power_limits(input);
+        let actual = delivery.map_or(Power::default(), |delivery| delivery.setpoints);
+        let step_pu = settings.output_ramp_pu_per_s * input.get_period_s();
+        let next = Power {
+            active_pu: apply_ramp(actual.active_pu, battery_limits.clamp(actual.active_pu), step_pu),
+            reactive_pu: apply_ramp(actual.reactive_pu, reactive_limits.clamp(actual.reactive_pu), step_pu),
+        };
+        self.limit_state(battery_limits, reactive_limits, next);
         let reactive_pu = reactive_limits.clamp(match &settings.volt_var {
             Some(volt_var) => volt_var.advance_filter(&mut self.volt_var_pu, voltage_pu, elapsed_s),
             None => self.dispatch.power.reactive_pu,
@@ -91,6 +146,13 @@ impl GridSupport {
             let limit_pu = volt_watt.advance_filter(&mut self.volt_watt_limit_pu, voltage_pu, elapsed_s);
             active_limits.upper = active_limits.clamp(limit_pu);
         }
+        // IEEE 1547 gives droop priority over the enter-service ramp. A response that adds to the command has none.
+        if !response.is_dispatch_frozen {
+            active_limits = active_limits.intersect_limits(Limits::new_symmetric(self.dispatch.enter_service_limit_pu));
+        }
+        // After a voltage excursion the site returns to its previous power, so these limits only stop the ramp.
+        self.dispatch.power.active_pu =
+            active_limits.include_value(previous.active_pu).clamp(self.dispatch.power.active_pu);
 
         // Limiting the target, not only the sum, keeps the filter from winding up beyond the rating.
         let base_pu = active_limits.clamp(self.dispatch.power.active_pu);
@@ -98,7 +160,9 @@ impl GridSupport {
         self.frequency_response_pu =
             apply_response_time(self.frequency_response_pu, target_pu, elapsed_s, response.response_time_s);
         let active_pu = active_limits.clamp(base_pu + self.frequency_response_pu);
-        let is_command_deferred = is_frozen && self.dispatch.power.active_pu != command.active_pu;
+        let allowed_pu = battery_limits.clamp(command.active_pu);
+        let tolerance_pu = if allowed_pu == command.active_pu { 0.0 } else { TRACKING_ERROR_MAX_PU };
+        let is_command_deferred = is_frozen && (allowed_pu - self.dispatch.power.active_pu).abs() > tolerance_pu;
         Reference { power: Power { active_pu, reactive_pu }, active_limits, reactive_limits, is_command_deferred }
     }
 }

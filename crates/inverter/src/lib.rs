@@ -9,6 +9,7 @@ mod conditions;
 mod controller;
 mod conversion;
 mod dispatch;
+mod excursions;
 mod grid_support;
 pub mod mpc;
 mod observation;

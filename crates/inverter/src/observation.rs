@@ -6,9 +6,6 @@ use std::ops::Range;
 use crate::settings::Settings;
 use crate::site::channel;
 
-/// A channel may always be this many periods old, so that one lost frame is tolerated at any period length.
-const AGE_LIMIT_MIN: u32 = 2;
-
 /// The time from the previous step to this one.
 #[derive(Clone, Copy)]
 pub(crate) struct Interval {
@@ -45,11 +42,16 @@ pub(crate) fn are_inputs_recent(settings: &Settings, input: &Input) -> bool {
 #[inline(always)]
 fn are_channels_recent<const COUNT: usize>(input: &Input, ranges: [Range<usize>; COUNT], age_max_ms: u32) -> bool {
     let age = ranges.into_iter().fold(0, |age, range| input.get_age_max(range).max(age));
+    is_age_recent(age, input, age_max_ms)
+}
+
+#[inline(always)]
+pub(crate) fn is_age_recent(age: u16, input: &Input, age_max_ms: u32) -> bool {
     age != AGE_UNKNOWN && is_age_within(age.into(), input, age_max_ms)
 }
 
 fn is_age_within(age: u32, input: &Input, age_max_ms: u32) -> bool {
-    age <= AGE_LIMIT_MIN || i64::from(age).saturating_mul(input.period_ns) <= i64::from(age_max_ms) * 1_000_000
+    i64::from(age).saturating_mul(input.period_ns) <= i64::from(age_max_ms) * 1_000_000
 }
 
 /// Returns a channel's last valid reading, however stale, unless it has had none since the state was lost.

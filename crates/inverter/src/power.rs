@@ -25,6 +25,14 @@ impl Power {
         }
     }
 
+    /// Limits each component to the range from 0 to that of `bound`.
+    pub fn clamp_towards_zero(self, bound: Self) -> Self {
+        Self {
+            active_pu: Limits::new_between(0.0, bound.active_pu).clamp(self.active_pu),
+            reactive_pu: Limits::new_between(0.0, bound.reactive_pu).clamp(self.reactive_pu),
+        }
+    }
+
     /// Converts to kW and kvar.
     pub fn to_kilo_units(self) -> [f32; 2] {
         [(self.active_pu * RATED_POWER_KW) as f32, (self.reactive_pu * RATED_APPARENT_POWER_KVA) as f32]
@@ -38,4 +46,8 @@ pub(crate) struct Delivery {
     pub setpoints: Power,
     /// Whether the actuator is in run mode.
     pub is_running: bool,
+    /// Whether it also has one of the recent outputs, and not the values of a ride-through policy.
+    pub is_following: bool,
+    /// Whether `setpoints` are closer to 0 than the latest output.
+    pub is_reduced: bool,
 }

@@ -1,13 +1,17 @@
 //! Selects the operating mode: trips, momentary cessation, stale inputs and the return to service.
 
-use quorumloop_controller::{AGE_UNKNOWN, Input};
+use quorumloop_controller::Input;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::cause::Cause;
+use crate::excursions::{GRID_CHANNEL_COUNT, advance_trip_timers};
 use crate::observation::{Interval, find_reading};
-use crate::settings::{Settings, TRIP_LIMIT_COUNT, TripCondition};
+use crate::settings::{Settings, TRIP_LIMIT_COUNT};
 use crate::signal::{Limits, Timer, read_extremes};
-use crate::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, round_to_integer, setpoint, switch};
+use crate::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, PROVISIONAL_SETPOINTS, channel, round_to_integer, setpoint, switch};
+
+/// For how long steps can have run after a state was saved: more than the largest default of `checkpoint_interval_ms`.
+const LOST_STEPS_DURATION_MAX_MS: u32 = 90_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
@@ -20,6 +24,28 @@ impl Phase {
     const TRIPPED: Self = Self(2);
     /// The enter-service delay has passed, and the breaker or the contactor has yet to close.
     const RECONNECTING: Self = Self(3);
+}
+
+/// Whether the controller has yet to see what the actuator held when the state was lost.
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(transparent)]
+struct FeedbackWait(u8);
+
+impl FeedbackWait {
+    const NONE: Self = Self(0);
+    /// No lost step has run the site, so it trips only if the actuator reports a trip.
+    const WITHOUT_LOST_STEPS: Self = Self(1);
+    /// The site trips unless the actuator rules out a trip.
+    const WITH_LOST_STEPS: Self = Self(2);
+}
+
+/// What the first feedback after lost state says.
+#[derive(Clone, Copy)]
+enum TripEvidence {
+    Held,
+    RuledOut,
+    /// The actuator reports the provisional setpoints, so it does not know what it held before them.
+    Forgotten,
 }
 
 /// Whether the site may deliver power in this period, or why not.
@@ -49,6 +75,12 @@ pub(crate) struct Protection {
     pub reported_cause: Cause,
     /// 1 from the first command on. A command is saved at once, so without one no lost step has run the site.
     has_history: u8,
+    /// See [`advance_trip_timers`]. Version 5 has added this field and the following ones.
+    reading_timers: [Timer; GRID_CHANNEL_COUNT],
+    feedback_wait: FeedbackWait,
+    /// 1 once the feedback has shown the present trip.
+    is_trip_applied: u8,
+    _padding: [u8; 6],
 }
 
 impl Protection {
@@ -59,6 +91,8 @@ impl Protection {
     /// Returns the same state for another period length, or `None` if no step can have produced it.
     pub fn convert_period(mut self, stored_period_ns: i64, period_ns: i64) -> Option<Self> {
         self.trip_timers = self.trip_timers.map(|timer| timer.convert_period(stored_period_ns, period_ns));
+        self.reading_timers = self.reading_timers.map(|timer| timer.convert_period(stored_period_ns, period_ns));
+        self.reading_timers.iter_mut().for_each(Timer::assume_start);
         self.enter_service_timer = Timer::default();
         self.trip_cause = self.trip_cause.forget_trip_limit();
         self.reported_cause = self.reported_cause.forget_trip_limit();
@@ -75,43 +109,112 @@ impl Protection {
         requested_mode: Option<Mode>,
     ) -> (Mode, Permission) {
         let readings = Readings::new(input, are_inputs_recent);
+        if input.is_state_lost {
+            self.note_lost_state(settings, input, interval, requested_mode);
+        }
         if !interval.is_observed {
             self.enter_service_timer = Timer::default();
         }
-        // Steps may have run since this state was saved, and an excursion may have started in the first of them.
-        let has_lost_steps = input.is_state_lost && self.has_history != 0;
-        if has_lost_steps {
-            self.trip_timers.iter_mut().for_each(Timer::assume_start);
-        }
-        if self.phase == Phase::SYNCHRONIZING || (input.is_state_lost && self.phase != Phase::TRIPPED) {
-            (self.phase, self.trip_cause) = readings.infer_phase(input, has_lost_steps);
+        if self.is_awaiting_feedback() || self.phase == Phase::SYNCHRONIZING {
+            self.infer_phase(input, &readings);
         }
         let is_trip_requested = requested_mode == Some(Mode::Trip);
         let new_cause = self.find_trip_cause(settings, input, interval, &readings);
         if new_cause.is_some() || is_trip_requested {
-            let earlier_cause = if self.trip_cause == Cause::NONE { Cause::OPERATOR } else { self.trip_cause };
-            (self.phase, self.trip_cause) = (Phase::TRIPPED, new_cause.unwrap_or(earlier_cause));
-            self.enter_service_timer = Timer::default();
+            let is_tripped = self.phase == Phase::TRIPPED && self.trip_cause.is_trip();
+            self.start_trip(new_cause.unwrap_or(if is_tripped { self.trip_cause } else { Cause::OPERATOR }));
         } else if matches!(self.phase, Phase::TRIPPED | Phase::RECONNECTING) {
-            let has_delay_passed = self.advance_enter_service_timer(settings, input, interval, &readings);
+            let (is_grid_normal, delay_ms) = (readings.is_grid_normal(settings), settings.enter_service.delay_ms);
+            let has_delay_passed =
+                self.enter_service_timer.advance_time(is_grid_normal, interval.period_count, input.period_ns, delay_ms);
             // Without a command the cause of a trip is unknown: it may be an operator's command that was lost.
-            self.phase = if !has_delay_passed || requested_mode.is_none() {
-                Phase::TRIPPED
-            } else if readings.is_connected() == Some(true) {
-                Phase::IN_SERVICE
-            } else {
-                Phase::RECONNECTING
-            };
+            if has_delay_passed && requested_mode.is_some() {
+                self.phase = Phase::RECONNECTING;
+            }
+            if self.phase == Phase::RECONNECTING && is_grid_normal && readings.is_connected() == Some(true) {
+                self.phase = Phase::IN_SERVICE;
+            }
         }
+        self.is_trip_applied = u8::from(
+            self.phase == Phase::TRIPPED && (self.is_trip_applied != 0 || find_applied_mode(input) == Some(Mode::Trip)),
+        );
         self.has_history |= u8::from(requested_mode.is_some());
         self.update_causes(requested_mode);
         self.select_mode(settings, &readings, requested_mode.unwrap_or(Mode::Standby))
+    }
+
+    /// While this is true, the step must give the provisional setpoints, which replace no trip at the actuator.
+    pub fn is_awaiting_feedback(&self) -> bool {
+        self.feedback_wait != FeedbackWait::NONE
+    }
+
+    fn start_trip(&mut self, cause: Cause) {
+        (self.phase, self.trip_cause, self.feedback_wait) = (Phase::TRIPPED, cause, FeedbackWait::NONE);
+        self.enter_service_timer = Timer::default();
+    }
+
+    /// Steps may have run since this state was saved. They may have tripped the site, or have cleared its trip.
+    #[cold]
+    fn note_lost_state(
+        &mut self,
+        settings: &Settings,
+        input: &Input,
+        interval: Interval,
+        requested_mode: Option<Mode>,
+    ) {
+        // An initial state has a command only if `carry_over` has discarded the state that ran the site.
+        self.has_history |= u8::from(self.phase == Phase::SYNCHRONIZING && input.command.is_some());
+        let has_lost_steps = self.has_history != 0;
+        if has_lost_steps {
+            self.reading_timers.iter_mut().for_each(Timer::assume_start);
+        }
+        self.feedback_wait =
+            if has_lost_steps { FeedbackWait::WITH_LOST_STEPS } else { FeedbackWait::WITHOUT_LOST_STEPS };
+        match self.phase {
+            Phase::TRIPPED => {
+                let (mut timer, delay_ms) = (self.enter_service_timer, settings.enter_service.delay_ms);
+                let may_have_cleared = has_lost_steps
+                    && self.is_trip_applied != 0
+                    && timer.has_lasted(input.period_ns, delay_ms.saturating_sub(LOST_STEPS_DURATION_MAX_MS))
+                    && timer.advance_time(true, interval.period_count, input.period_ns, delay_ms);
+                if !may_have_cleared {
+                    self.feedback_wait = FeedbackWait::NONE;
+                }
+            }
+            // Only run mode closes the breaker, so an open one is no sign of a new trip.
+            Phase::RECONNECTING if requested_mode != Some(Mode::Run) => {}
+            _ => self.phase = Phase::SYNCHRONIZING,
+        }
+    }
+
+    /// Finds the phase from the site itself. One sign of a trip is enough; running needs every used channel.
+    ///
+    /// If a lost step has tripped the site, the actuator still holds that mode, so only its feedback rules out a trip. A
+    /// closed breaker does not, because equipment can close it when it restarts.
+    #[cold]
+    fn infer_phase(&mut self, input: &Input, readings: &Readings) {
+        if let Some(evidence) = find_trip_evidence(input) {
+            match (evidence, std::mem::replace(&mut self.feedback_wait, FeedbackWait::NONE)) {
+                (TripEvidence::RuledOut, _) if self.phase == Phase::TRIPPED => self.phase = Phase::SYNCHRONIZING,
+                _ if self.phase == Phase::TRIPPED => {}
+                (TripEvidence::Held, _) => self.start_trip(Cause::UNRECORDED),
+                (TripEvidence::Forgotten, FeedbackWait::WITH_LOST_STEPS) => self.start_trip(Cause::LOST_STATE),
+                _ => {}
+            }
+        }
+        match (self.phase, readings.is_connected()) {
+            (Phase::TRIPPED, Some(false)) => self.feedback_wait = FeedbackWait::NONE,
+            (Phase::SYNCHRONIZING, Some(false)) => self.start_trip(Cause::OPEN_SWITCH),
+            (Phase::SYNCHRONIZING, _) if readings.are_recent => self.phase = Phase::IN_SERVICE,
+            _ => {}
+        }
     }
 
     /// Reports a trip, unless the site does just what the operator has requested.
     fn update_causes(&mut self, requested_mode: Option<Mode>) {
         self.trip_cause = match self.phase {
             Phase::SYNCHRONIZING | Phase::IN_SERVICE => Cause::NONE,
+            Phase::RECONNECTING if requested_mode != Some(Mode::Run) => Cause::RECONNECTION,
             _ if self.trip_cause == Cause::NONE => Cause::UNRECORDED,
             _ => self.trip_cause,
         };
@@ -122,9 +225,6 @@ impl Protection {
         self.reported_cause = if is_as_requested { Cause::NONE } else { self.trip_cause };
     }
 
-    /// Losing a sensor during an excursion does not prevent a trip, because a stale reading still counts. After lost state a
-    /// timer keeps running until the first reading decides, which polled equipment gives only some periods later. The site
-    /// stands by meanwhile.
     fn find_trip_cause(
         &mut self,
         settings: &Settings,
@@ -132,37 +232,14 @@ impl Protection {
         interval: Interval,
         readings: &Readings,
     ) -> Option<Cause> {
-        let mut expired_limit = None;
-        for (index, (timer, limit)) in self.trip_timers.iter_mut().zip(&settings.trip_limits).enumerate() {
-            if let Some(limit) = limit {
-                let observation = readings.evaluate_condition(limit.condition);
-                let is_met = observation.unwrap_or(timer.is_running());
-                let has_expired = timer.advance_time(is_met, interval.period_count, input.period_ns, limit.duration_ms);
-                if has_expired && observation.is_some() {
-                    expired_limit = Some(Cause::from_trip_limit(index));
-                }
-            }
-        }
+        let expired_limit =
+            advance_trip_timers(&mut self.trip_timers, &mut self.reading_timers, settings, input, interval);
         let is_stopped = readings.find_switch_bit(switch::EMERGENCY_STOP) == Some(true);
         let has_opened = self.phase == Phase::IN_SERVICE && readings.is_connected() == Some(false);
         (is_stopped.then_some(Cause::EMERGENCY_STOP))
             .or(settings.battery.find_alarm(input))
             .or(expired_limit)
             .or(has_opened.then_some(Cause::OPEN_SWITCH))
-    }
-
-    fn advance_enter_service_timer(
-        &mut self,
-        settings: &Settings,
-        input: &Input,
-        interval: Interval,
-        readings: &Readings,
-    ) -> bool {
-        let criteria = &settings.enter_service;
-        let is_grid_normal = readings.are_recent
-            && readings.is_voltage_within(criteria.voltage_pu)
-            && readings.frequency_hz.is_some_and(|frequency_hz| criteria.frequency_hz.contains(frequency_hz));
-        self.enter_service_timer.advance_time(is_grid_normal, interval.period_count, input.period_ns, criteria.delay_ms)
     }
 
     fn select_mode(&self, settings: &Settings, readings: &Readings, requested_mode: Mode) -> (Mode, Permission) {
@@ -175,17 +252,35 @@ impl Protection {
                 (Mode::Cease, Permission::Ceased)
             }
             Phase::IN_SERVICE => (Mode::Run, Permission::Granted),
-            Phase::RECONNECTING => (requested_mode, Permission::Disconnected),
+            Phase::RECONNECTING if readings.is_grid_normal(settings) => (requested_mode, Permission::Disconnected),
+            Phase::RECONNECTING => (Mode::Standby, Permission::Disconnected),
             _ => (Mode::Trip, Permission::Disconnected),
         }
     }
 }
 
-/// The last valid readings that protection uses; `None` where there has been none since the state was lost.
+fn find_applied_mode(input: &Input) -> Option<Mode> {
+    find_reading(input, channel::FEEDBACK.start + setpoint::MODE).map(Mode::from_value)
+}
+
+/// Returns `None` if there has been no feedback since the state was lost.
+fn find_trip_evidence(input: &Input) -> Option<TripEvidence> {
+    // In the first step, no provisional setpoints of this epoch can be in the feedback.
+    let may_be_provisional = find_reading(input, channel::FEEDBACK.start + setpoint::COOLING)
+        .map_or(!input.is_state_lost, |cooling| cooling == PROVISIONAL_SETPOINTS[setpoint::COOLING]);
+    Some(match find_applied_mode(input)? {
+        Mode::Trip => TripEvidence::Held,
+        Mode::Standby if may_be_provisional => TripEvidence::Forgotten,
+        _ => TripEvidence::RuledOut,
+    })
+}
+
+/// The last valid readings that select the mode.
 struct Readings {
-    /// The lowest and the highest phase.
-    voltage_pu: Option<Limits>,
-    frequency_hz: Option<f64>,
+    /// The lowest and the highest phase. Like `frequency_hz`, it is meaningful only if `are_recent`.
+    voltage_pu: Limits,
+    frequency_hz: f64,
+    /// `None` if there has been no reading since the state was lost.
     switch_status: Option<u32>,
     /// Whether every used channel is within its age limit.
     are_recent: bool,
@@ -194,41 +289,24 @@ struct Readings {
 impl Readings {
     fn new(input: &Input, are_recent: bool) -> Self {
         let Limits { lower, upper } = read_extremes(input, channel::PHASE_VOLTAGES);
-        let voltage_pu = Limits { lower: lower / NOMINAL_PHASE_VOLTAGE_V, upper: upper / NOMINAL_PHASE_VOLTAGE_V };
         Self {
-            voltage_pu: (are_recent || input.get_age_max(channel::PHASE_VOLTAGES) != AGE_UNKNOWN).then_some(voltage_pu),
-            frequency_hz: find_reading(input, channel::FREQUENCY).map(f64::from),
+            voltage_pu: Limits { lower: lower / NOMINAL_PHASE_VOLTAGE_V, upper: upper / NOMINAL_PHASE_VOLTAGE_V },
+            frequency_hz: input.get_value(channel::FREQUENCY).into(),
             switch_status: find_reading(input, channel::SWITCH_STATUS).map(round_to_integer),
             are_recent,
         }
     }
 
-    /// Finds the phase from the site itself. One sign of a trip is enough; running needs every used channel.
-    ///
-    /// If a lost step has tripped the site, the actuator still holds that mode. This step's setpoints replace it, so the
-    /// feedback must rule out such a trip now. A closed breaker does not, because equipment can close it when it restarts.
-    fn infer_phase(&self, input: &Input, has_lost_steps: bool) -> (Phase, Cause) {
-        let applied_mode = find_reading(input, channel::FEEDBACK.start + setpoint::MODE).map(Mode::from_value);
-        match applied_mode {
-            Some(Mode::Trip) => (Phase::TRIPPED, Cause::UNRECORDED),
-            _ if self.is_connected() == Some(false) => (Phase::TRIPPED, Cause::OPEN_SWITCH),
-            None if has_lost_steps => (Phase::TRIPPED, Cause::LOST_STATE),
-            _ if self.are_recent => (Phase::IN_SERVICE, Cause::NONE),
-            _ => (Phase::SYNCHRONIZING, Cause::NONE),
-        }
-    }
-
-    fn evaluate_condition(&self, condition: TripCondition) -> Option<bool> {
-        Some(match condition {
-            TripCondition::VoltageAbovePu(limit) => self.voltage_pu?.upper > limit,
-            TripCondition::VoltageBelowPu(limit) => self.voltage_pu?.lower < limit,
-            TripCondition::FrequencyAboveHz(limit) => self.frequency_hz? > limit,
-            TripCondition::FrequencyBelowHz(limit) => self.frequency_hz? < limit,
-        })
+    /// Whether the site may enter service at these readings.
+    fn is_grid_normal(&self, settings: &Settings) -> bool {
+        let criteria = &settings.enter_service;
+        self.are_recent
+            && self.is_voltage_within(criteria.voltage_pu)
+            && criteria.frequency_hz.contains(self.frequency_hz)
     }
 
     fn is_voltage_within(&self, limits: Limits) -> bool {
-        self.voltage_pu.is_some_and(|voltage_pu| limits.contains(voltage_pu.lower) && limits.contains(voltage_pu.upper))
+        limits.contains(self.voltage_pu.lower) && limits.contains(self.voltage_pu.upper)
     }
 
     /// Whether the breaker and the contactor are both closed. A trip may open either, and only run mode closes them.

@@ -94,7 +94,7 @@ pub(crate) fn apply_response_time(value: f64, target: f64, elapsed_s: f64, respo
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
 pub(crate) struct Timer {
-    period_count: u32,
+    pub period_count: u32,
 }
 
 impl Timer {
@@ -115,16 +115,16 @@ impl Timer {
             0 => 1,
             count => count.saturating_add(elapsed_periods),
         };
+        self.has_lasted(period_ns, duration_ms)
+    }
+
+    pub fn has_lasted(self, period_ns: i64, duration_ms: u32) -> bool {
         i64::from(self.period_count).saturating_mul(period_ns) >= i64::from(duration_ms) * 1_000_000
     }
 
-    /// Makes the next [`Self::advance`] count all its elapsed periods, as if the condition had been seen before them.
+    /// Makes the next step count all its elapsed periods, as if the condition had been seen before them.
     pub fn assume_start(&mut self) {
         self.period_count = self.period_count.max(1);
-    }
-
-    pub fn is_running(self) -> bool {
-        self.period_count != 0
     }
 
     /// Returns the timer with the same time in periods of `period_ns`, rounded up.

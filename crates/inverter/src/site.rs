@@ -14,7 +14,10 @@ pub const NOMINAL_PHASE_VOLTAGE_V: f64 = 398.4;
 pub const INVERTER_TIME_CONSTANT_S: f64 = 0.02;
 
 /// Increased whenever a change alters any output or state bit.
-pub(crate) const VERSION: u32 = 4;
+pub(crate) const VERSION: u32 = 5;
+
+/// The setpoints after lost state, until the feedback arrives: standby, with a cooling that no other standby has.
+pub const PROVISIONAL_SETPOINTS: [f32; setpoint::COUNT] = [0.0, 0.0, Mode::Standby as u8 as f32, 99.0];
 
 /// Channel indexes.
 pub mod channel {
@@ -60,12 +63,18 @@ pub mod channel {
     /// The feedback of power and mode.
     pub(crate) const USED_FEEDBACK: Range<usize> = FEEDBACK.start..FEEDBACK.start + super::setpoint::COOLING;
     /// The channels that a control function reads, by age limit. All others are only recorded.
-    pub(crate) const USED_FAST: [Range<usize>; 4] =
-        [PHASE_VOLTAGES, FREQUENCY..FREQUENCY_RATE, ACTIVE_POWER..DC_CURRENT, SWITCH_STATUS..USED_FEEDBACK.end];
-    pub(crate) const USED_SLOW: [Range<usize>; 3] = [
+    pub(crate) const USED_FAST: [Range<usize>; 5] = [
+        PHASE_VOLTAGES,
+        FREQUENCY..FREQUENCY_RATE,
+        ACTIVE_POWER..DC_CURRENT,
+        SWITCH_STATUS..BATTERY_ALARMS,
+        USED_FEEDBACK,
+    ];
+    pub(crate) const USED_SLOW: [Range<usize>; 4] = [
         CELL_VOLTAGE_MIN..STATE_OF_HEALTH,
         CHARGE_CURRENT_LIMIT..COOLANT_TEMPERATURE,
         INSULATION_RESISTANCE..SWITCH_STATUS,
+        BATTERY_ALARMS..FEEDBACK.start,
     ];
 }
 

@@ -17,7 +17,7 @@ pub struct InverterState {
     pub(crate) tracker: Tracker,
     pub(crate) last_step_ns: i64,
     /// The active power of a scenario's loop until its first command; otherwise 0.
-    demonstration_pu: f64,
+    pub(crate) demonstration_pu: f64,
 }
 
 impl InverterState {

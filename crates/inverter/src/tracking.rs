@@ -13,6 +13,8 @@ use crate::site::{INVERTER_TIME_CONSTANT_S, Mode, RATED_APPARENT_POWER_KVA, RATE
 
 /// Feedback may lag by this many periods and still be recognised as the controller's own output.
 const HISTORY_LENGTH: usize = 4;
+/// 2.5 kW. Below it, the output restarts from 0.
+const NEGLIGIBLE_POWER_PU: f64 = 0.001;
 /// The share of the measured error that proportional tracking adds to the reference.
 const PROPORTIONAL_GAIN: f64 = 0.1;
 /// The most that a power reading, however wrong, moves the MPC's estimate or a proportional setpoint: 10 kW, 11 kvar.
@@ -29,6 +31,9 @@ pub(crate) struct Tracker {
     history: [[f32; 2]; HISTORY_LENGTH],
     /// The active power that the inverter's lag gives for the applied setpoints. No power reading affects it.
     modelled_power_pu: f64,
+    modelled_reactive_pu: f32,
+    /// 1 if the latest feedback was not a recent output in run mode.
+    has_diverged: u32,
 }
 
 impl Tracker {
@@ -37,30 +42,44 @@ impl Tracker {
     /// Always continuing from the feedback would be wrong if it lags by two periods: odd and even periods would then
     /// ramp independently. So the feedback is used only when it shows that the actuator holds something else. An
     /// actuator only holds an output or ramps it to 0, so wrong feedback can neither raise nor reverse the power.
+    /// Outside run mode the inverter's power decays with its lag, so the output continues from the model.
     pub fn observe_delivery(&mut self, input: &Input, interval: Interval) -> Delivery {
         let read_feedback = |setpoint_index| input.get_value(channel::FEEDBACK.start + setpoint_index);
         let applied = [read_feedback(setpoint::ACTIVE_POWER), read_feedback(setpoint::REACTIVE_POWER)];
         let has_gap = input.is_state_lost || input.elapsed_periods > 1;
         let is_current = input.get_age_max(channel::USED_FEEDBACK) == 0;
         let is_running = Mode::from_value(read_feedback(setpoint::MODE)) == Mode::Run && (is_current || !has_gap);
-        let is_continuous = is_running && !has_gap && (!is_current || self.history.contains(&applied));
+        let is_new = is_current || has_gap;
+        // The periods that were missed in a gap are the skipped ones, not that of the previous step.
+        let applied_count = u32::from(!is_running && self.has_diverged == 0 && interval.period_count > 1);
+        if is_new {
+            self.has_diverged = u32::from(!(is_running && self.history.contains(&applied)));
+        }
+        let is_following = is_running && self.has_diverged == 0;
 
         let latest = Power::from_kilo_units(self.history[0]);
-        let setpoints = if is_continuous {
+        let modelled = Power { active_pu: self.modelled_power_pu, reactive_pu: self.modelled_reactive_pu.into() };
+        let in_force = if is_following && !has_gap {
             latest
         } else if is_running {
-            let applied = Power::from_kilo_units(applied);
-            Power {
-                active_pu: Limits::new_between(0.0, latest.active_pu).clamp(applied.active_pu),
-                reactive_pu: Limits::new_between(0.0, latest.reactive_pu).clamp(applied.reactive_pu),
-            }
-        } else {
+            Power::from_kilo_units(applied).clamp_towards_zero(latest)
+        } else if is_new {
             Power::default()
+        } else {
+            // A polled sensor has reported a miss, and has yet to report whether the outputs since then were applied.
+            modelled.clamp_towards_zero(latest)
         };
-        let elapsed_ns = f64::from(interval.period_count) * input.period_ns as f64;
+        let elapsed_ns = f64::from(interval.period_count - applied_count) * input.period_ns as f64;
         let time_constant_count = elapsed_ns * (1e-9 / INVERTER_TIME_CONSTANT_S);
-        self.modelled_power_pu = apply_lag(self.modelled_power_pu, setpoints.active_pu, time_constant_count);
-        Delivery { setpoints, is_running }
+        let modelled = Power {
+            active_pu: apply_lag(modelled.active_pu, in_force.active_pu, time_constant_count),
+            reactive_pu: apply_lag(modelled.reactive_pu, in_force.reactive_pu, time_constant_count),
+        };
+        (self.modelled_power_pu, self.modelled_reactive_pu) = (modelled.active_pu, modelled.reactive_pu as f32);
+        let has_decayed =
+            [modelled.active_pu, modelled.reactive_pu].iter().all(|power_pu| power_pu.abs() < NEGLIGIBLE_POWER_PU);
+        let setpoints = if is_running || has_decayed { in_force } else { modelled.clamp_towards_zero(latest) };
+        Delivery { setpoints, is_running, is_following, is_reduced: setpoints != latest }
     }
 
     /// Returns the next power setpoints in kW and kvar, which are at most one step of the ramp from `previous`.

@@ -6,26 +6,72 @@ use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_engine::Cluster;
-use quorumloop_wire::{Period, ReplicaSet, Time, decode_floats};
+use quorumloop_wire::{OutputStatement, Period, ReplicaSet, Time, decode_floats};
+
+/// Two periods of final and early votes from four replicas, and as many again from a faulty one.
+const REFUSABLE_VOTE_COUNT_MAX: usize = 32;
 
 pub struct Actuation {
     pub votes: VoteStore<()>,
     applied_period: Period,
     held: HeldSetpoints,
+    /// The recent votes that the actuator may refuse, with their setpoints.
+    refusable_votes: Vec<(Vote, Vec<f32>)>,
 }
 
 impl Actuation {
     pub fn new(cluster: &Cluster) -> Self {
         let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
-        Self { votes: VoteStore::default(), applied_period: 0, held }
+        Self { votes: VoteStore::default(), applied_period: 0, held, refusable_votes: Vec::new() }
     }
 
     pub fn note_new_process(&mut self, cluster: &Cluster) {
         self.held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
     }
 
-    pub fn is_latched(&self) -> bool {
+    #[inline]
+    pub fn store_vote(&mut self, replica: usize, statement: &OutputStatement, current_period: Period) -> Vote {
+        let vote = self.votes.store_vote(replica, statement, (), current_period);
+        if self.held.may_refuse_setpoints(decode_floats(statement.setpoints)) {
+            let is_open = |period| (current_period..=current_period + 1).contains(&period);
+            self.refusable_votes.retain(|(stored, _)| is_open(stored.period) && *stored != vote);
+            if is_open(vote.period) && self.refusable_votes.len() < REFUSABLE_VOTE_COUNT_MAX {
+                self.refusable_votes.push((vote, decode_floats(statement.setpoints).collect()));
+            }
+        }
+        vote
+    }
+
+    /// Call it before [`Self::check_miss`]. Returns whether the actuator is latched or refuses the agreed setpoints of
+    /// `period`. It may hold a trip among those in `setpoints`.
+    pub fn note_refusal(&mut self, period: Period, setpoints: &[u8], context: &Context) -> bool {
+        let (quorum, all_replicas) = (context.cluster.settings.get_vote_quorum(), ReplicaSet::from_predicate(|_| true));
+        for (vote, agreed) in self.refusable_votes.iter().filter(|(vote, _)| vote.period == period) {
+            let (support, mut held) = (self.votes.find_support(*vote, all_replicas, quorum), self.held.clone());
+            if support.signers.len() >= support.get_quorum(quorum) && !held.apply_setpoints(agreed.iter().copied()) {
+                // The votes may have come too late to be read.
+                if !held.is_latched() || decode_floats(setpoints).eq(held.get_values().iter().copied()) {
+                    self.held = held;
+                }
+                return true;
+            }
+        }
         self.held.is_latched()
+    }
+
+    /// Returns what the feedback may show instead of the last application.
+    #[inline]
+    pub fn find_substitute_feedback(&self) -> Option<Vec<u8>> {
+        self.held
+            .is_provisional()
+            .then(|| self.held.get_feedback().iter().flat_map(|value| value.to_le_bytes()).collect())
+    }
+
+    #[inline]
+    fn follow_latch_reset(&mut self, period: Period, context: &Context) {
+        if self.held.is_latched() && context.scenario.is_latch_reset(period - context.periods.start) {
+            self.held.reset_latch();
+        }
     }
 
     /// Returns the replicas among `voters` whose valid signature on `vote` the actuator had.
@@ -71,11 +117,18 @@ impl Actuation {
         }
         self.applied_period = self.applied_period.max(period);
         if !self.held.apply_setpoints(decode_floats(setpoints)) {
-            // The record of the miss that came with the reset may be lost.
-            context.report_absence(Check::SafeDefault, period, format_args!("applied while the actuator was latched"));
-            self.held.reset_latch();
-            self.held.apply_setpoints(decode_floats(setpoints));
+            if context.controller_match == ControllerMatch::Same {
+                // The record of the miss that came with the reset may be lost.
+                let detail = format_args!("applied while the actuator was latched, or in place of a held trip");
+                context.report_absence(Check::SafeDefault, period, detail);
+                self.held.reset_latch();
+                self.held.apply_setpoints(decode_floats(setpoints));
+            } else {
+                // What passes the latch depends on the controller's safe setpoints.
+                context.count_unverified();
+            }
         }
+        self.follow_latch_reset(period, context);
     }
 
     /// `lag` is how far the actuator's timeline was behind that of its voters. Δ includes such an offset.
@@ -92,11 +145,7 @@ impl Actuation {
 
     pub fn check_miss(&mut self, first_period: Period, period_count: i64, setpoints: &[u8], context: &mut Context) {
         self.held.note_misses(period_count);
-        if self.held.is_latched()
-            && context.scenario.is_latch_reset(first_period + period_count - 1 - context.periods.start)
-        {
-            self.held.reset_latch();
-        }
+        self.follow_latch_reset(first_period + period_count - 1, context);
         let expected = self.held.get_values();
         if !decode_floats(setpoints).map(f32::to_bits).eq(expected.iter().map(|value| value.to_bits())) {
             let held: Vec<_> = decode_floats(setpoints).collect();

@@ -36,7 +36,11 @@ impl CommandDurability {
     pub fn check_installation(&mut self, certificate: &Certificate, replicas: &[NodeId], context: &mut Context) {
         let epoch = certificate.checkpoint.id.epoch;
         let Some(SavedCommand { effect_period, sequence }) = self.confirmed else { return };
-        let newest = context.cluster.program.find_accepted_command(certificate.state);
+        let Some(state) = context.controller_match.import_state(context.cluster, context.loop_id, certificate.state)
+        else {
+            return context.count_unverified();
+        };
+        let newest = context.cluster.program.find_accepted_command(&state);
         if epoch < effect_period || newest.is_some_and(|newest| newest.effect_period >= effect_period) {
             return;
         }

@@ -238,7 +238,13 @@ impl EpochLog {
             }
         }
         if reexecution == Reexecution::Skipped {
-            self.executed.state = None;
+            // An earlier version gave its safe setpoints in place of provisional ones, so later steps can match again.
+            let provisional = context.cluster.program.get_provisional_setpoints();
+            if !provisional
+                .is_some_and(|values| values.iter().map(|value| value.to_le_bytes()).eq(setpoints.iter().copied()))
+            {
+                self.executed.state = None;
+            }
             context.count_unverified();
         }
         let conditions = context.cluster.program.get_conditions();

@@ -68,6 +68,51 @@ fn the_latch_admits_only_a_trip_and_keeps_it_until_a_reset() {
     assert!(held.apply_setpoints([10.0, 1.0].into_iter()));
 }
 
+/// Keeps the mode through a miss, and lowers the power by at most the field's value.
+struct Keeper(f32);
+
+impl Controller for Keeper {
+    type State = ();
+
+    fn get_description(&self) -> Description {
+        Follower.get_description()
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) {}
+
+    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        held[0] = math::max(held[0] - self.0, declared[0]);
+    }
+}
+
+#[test]
+fn safe_setpoints_that_fall_in_steps_reach_their_end_under_a_policy() {
+    let mut held = HeldSetpoints::new(&Program::new(Keeper(2.0)).unwrap(), create_policy(Default::default()).ok());
+    assert!(held.apply_setpoints([100.0, 1.0].into_iter()));
+    (0..75).for_each(|_| held.note_misses(1));
+    assert_eq!(held.get_values(), [0.0, 1.0]);
+}
+
+#[test]
+fn a_trip_passes_the_latch_without_the_power_whatever_is_kept_or_ramped() {
+    let programs =
+        [(Program::new(Follower), 0.0), (Program::new(Keeper(100.0)), 0.0), (Program::new(Keeper(0.0)), 5.0)];
+    for (program, expected_power) in programs.map(|(program, power)| (program.unwrap(), power)) {
+        for names in [&[][..], &["power"], &["power", "mode"]] {
+            let ramped_setpoints = Some(names.iter().map(ToString::to_string).collect());
+            let policy = create_policy(RideThroughSettings { ramped_setpoints, ..Default::default() }).unwrap();
+            let mut held = HeldSetpoints::new(&program, Some(policy));
+            assert!(held.apply_setpoints([5.0, 1.0].into_iter()));
+            held.note_misses(500);
+            assert!(!held.apply_setpoints([100.0, 2.0].into_iter()), "{names:?}");
+            held.note_misses(1);
+            assert_eq!(held.get_values(), [expected_power, 2.0], "{names:?}");
+        }
+    }
+}
+
 #[test]
 fn a_trip_is_kept_in_every_phase() {
     let mut held = create_held([0.0, 2.0]);

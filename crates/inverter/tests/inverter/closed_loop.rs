@@ -66,6 +66,9 @@ fn control_resumes_without_a_step_after_missed_periods() {
             site.skip_period();
         }
         assert_eq!(site.applied, [0.0, 0.0, Mode::Standby.to_value(), 100.0]);
+        site.run_period().unwrap();
+        // The reading of the delivered power has 2 kW of noise.
+        assert_near(get_power_kw(&site), site.readings[channel::ACTIVE_POWER], f64::from(STEP_MAX_KW) + 2.0);
         for _ in 0..PERIODS_PER_S {
             let previous_kw = get_power_kw(&site);
             site.run_period().unwrap();
@@ -100,13 +103,13 @@ fn measure_power_dip_kw(is_missed: bool, feedback: Option<[f32; 4]>) -> f32 {
     DISPATCH_KW - lowest_kw
 }
 
-/// At the tick, a sensor node cannot tell a miss from a late feedback datagram, so it repeats the previous feedback.
+/// The feedback of a miss races with the tick, so the next frame has either it or the previous feedback.
 #[test]
-fn repeating_stale_feedback_disturbs_the_power_less_than_assuming_a_miss() {
-    let assumed_miss = Some([0.0, 0.0, Mode::Standby.to_value(), 100.0]);
+fn a_single_miss_dips_the_power_by_under_10_percent_whenever_its_feedback_arrives() {
+    let reported_miss = Some([0.0, 0.0, Mode::Standby.to_value(), 100.0]);
     assert!(measure_power_dip_kw(false, None) < 0.1);
     assert!(measure_power_dip_kw(true, None) < 0.1 * DISPATCH_KW);
-    assert!(measure_power_dip_kw(true, assumed_miss) > 0.4 * DISPATCH_KW);
+    assert!(measure_power_dip_kw(true, reported_miss) < 0.1 * DISPATCH_KW);
 }
 
 #[test]

@@ -9,8 +9,11 @@ use crate::fixture::*;
 
 /// Version 2 wrote these states without a command: at 750 kW, after a trip, and 30 s into the enter-service ramp.
 fn read_version_2_state(name: &str) -> Vec<u8> {
-    let mut rows = include_str!("../data/version_2_states.csv").lines();
-    let digits = rows.find_map(|row| row.strip_prefix(name)?.strip_prefix(',')).unwrap();
+    find_state(include_str!("../data/version_2_states.csv"), name)
+}
+
+fn find_state(table: &str, name: &str) -> Vec<u8> {
+    let digits = table.lines().find_map(|row| row.strip_prefix(name)?.strip_prefix(',')).unwrap();
     (0..digits.len()).step_by(2).map(|index| u8::from_str_radix(&digits[index..index + 2], 16).unwrap()).collect()
 }
 
@@ -51,6 +54,36 @@ fn a_trip_and_the_enter_service_ramp_of_version_2_carry_over() {
     assert_near(get_power_kw(&site), 500.0, 1.0);
 }
 
+/// Version 4 wrote these states under a command of 2,500 kW: after 10.5 s, after 10 s more at 0.8 pu, after a hydrogen trip,
+/// and 30 s into the enter-service ramp.
+#[test]
+fn the_power_the_timers_and_the_trip_of_version_4_carry_over() {
+    let restore = |name, saved_at_s| {
+        let bytes = find_state(include_str!("../data/version_4_states.csv"), name);
+        let mut site = restore_loop(Some(4), &bytes, PERIOD_NS).unwrap();
+        site.context.period = count_periods(&site, saved_at_s) as i64;
+        set_command(&mut site, 2500.0, Mode::Run);
+        site
+    };
+    for (name, saved_at_s, duration_s, expected_kw) in
+        [("running", 10.5, 1.0, 2500.0), ("tripped", 20.5, 330.0, 250.0), ("entering_service", 350.5, 30.0, 500.0)]
+    {
+        let mut site = restore(name, saved_at_s);
+        site.run_period().unwrap();
+        assert_eq!(
+            describe_conditions(&site),
+            if name == "tripped" { "tripped: high hydrogen concentration" } else { "" }
+        );
+        run_seconds(&mut site, duration_s, |_| {});
+        assert_near(get_power_kw(&site), expected_kw, 1.0);
+    }
+    let mut site = restore("undervoltage", 20.5);
+    for (duration_s, expected_mode) in [(10.9, Mode::Run), (0.2, Mode::Trip)] {
+        run_seconds(&mut site, duration_s, impose_grid(0.8, 60.0));
+        assert_eq!(get_mode(&site), expected_mode);
+    }
+}
+
 #[test]
 fn a_trip_timer_keeps_its_time_under_another_period() {
     let mut original = create_registered_loop("inverter", 0, 0.0);
@@ -67,7 +100,9 @@ fn a_trip_timer_keeps_its_time_under_another_period() {
 #[test]
 fn a_state_of_another_version_or_controller_is_not_converted() {
     let state = read_version_2_state("running");
-    for (version, bytes) in [(Some(5), &state[..]), (Some(3), &state), (None, &state[1..]), (None, &[0x7f; 120])] {
+    for (version, bytes) in
+        [(Some(6), &state[..]), (Some(5), &state), (Some(3), &state), (None, &state[1..]), (None, &[0x7f; 120])]
+    {
         assert!(restore_loop(version, bytes, PERIOD_NS).is_none(), "{version:?}, {} bytes", bytes.len());
     }
 }

@@ -55,7 +55,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["5b2b732a37759b8e", "0f571f6110013e26", "2701f4e9528610c4"]);
+    assert_eq!(digests, ["2ae9723d38dc7df3", "01f72c74d74b8e8b", "c1aace90aba5441d"]);
 }
 
 #[test]

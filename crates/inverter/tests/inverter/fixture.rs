@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use quorumloop_controller::{ClosedLoop, Controller, PlantSettings, Program, Registry, math};
-use quorumloop_inverter::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, setpoint};
+use quorumloop_controller::{
+    ClosedLoop, Controller, HeldSetpoints, PlantSettings, Program, Registry, RideThrough, math,
+};
+use quorumloop_inverter::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, setpoint, switch};
 use quorumloop_inverter::{GridModel, InverterController, InverterPlant, Settings, register_controllers};
 
 pub const CONTROLLER_NAMES: [&str; 4] = ["inverter", "droop", "inverter-50hz", "droop-50hz"];
@@ -61,6 +63,44 @@ pub fn run_periods(site: &mut ClosedLoop, period_count: usize, mut edit_readings
         site.applied = site.execute_step().unwrap();
         site.finish_period();
     }
+}
+
+/// Returns an actuator that has applied the loop's setpoints, with the default ride-through policy or with none.
+pub fn create_actuator(site: &ClosedLoop, has_ride_through: bool) -> HeldSetpoints {
+    let policy = RideThrough::new(&Default::default(), site.program.get_description()).unwrap();
+    let mut actuator = HeldSetpoints::new(&site.program, has_ride_through.then_some(policy));
+    assert!(actuator.apply_setpoints(site.applied.iter().copied()));
+    actuator
+}
+
+/// Runs one period with the feedback of `actuator`, which gets the step's setpoints unless the period `is_missed`.
+pub fn run_actuator_period(
+    site: &mut ClosedLoop,
+    actuator: &mut HeldSetpoints,
+    is_missed: bool,
+    edit_readings: impl FnOnce(&mut [f32]),
+) {
+    site.sample_plant();
+    site.readings[channel::FEEDBACK].copy_from_slice(actuator.get_feedback());
+    edit_readings(&mut site.readings);
+    let setpoints = site.execute_step().unwrap();
+    if is_missed || !actuator.apply_setpoints(setpoints.into_iter()) {
+        actuator.note_misses(1);
+    }
+    site.applied = actuator.get_values().into();
+    site.finish_period();
+}
+
+pub fn create_running_loop(name: &str, power_kw: f32) -> ClosedLoop {
+    let mut site = create_deployed_loop(name);
+    set_command(&mut site, power_kw, Mode::Run);
+    run_seconds(&mut site, 10.5, |_| {});
+    assert_near(get_power_kw(&site), power_kw, 0.1);
+    site
+}
+
+pub fn close_breaker(readings: &mut [f32]) {
+    readings[channel::SWITCH_STATUS] = (switch::BREAKER_CLOSED | switch::CONTACTOR_CLOSED) as f32;
 }
 
 pub fn get_period_s(site: &ClosedLoop) -> f64 {
@@ -167,4 +207,9 @@ pub fn assert_near(actual: impl Into<f64>, expected: impl Into<f64>, tolerance: 
 pub fn describe_conditions(site: &ClosedLoop) -> String {
     let conditions = site.program.get_conditions();
     Vec::from_iter(conditions.list_conditions(conditions.read_mask(&site.state)).map(ToString::to_string)).join("; ")
+}
+
+/// Returns the number of sequences of a randomised test.
+pub fn read_seed_count() -> u64 {
+    std::env::var("INVERTER_SEED_COUNT").map_or(150, |count| count.parse().unwrap())
 }

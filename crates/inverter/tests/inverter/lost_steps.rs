@@ -2,7 +2,7 @@
 
 use quorumloop_controller::ClosedLoop;
 use quorumloop_inverter::Settings;
-use quorumloop_inverter::site::{Mode, channel, switch};
+use quorumloop_inverter::site::{Mode, PROVISIONAL_SETPOINTS, channel, setpoint};
 
 use crate::fixture::*;
 
@@ -18,13 +18,12 @@ fn a_trip_after_the_checkpoint_lasts_300_s_although_the_actuator_and_the_breaker
     let checkpoint = site.state.clone();
     run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
     restore_checkpoint(&mut site, &checkpoint, 2.0);
-    let close_breaker = |readings: &mut [f32]| {
-        readings[channel::SWITCH_STATUS] = (switch::BREAKER_CLOSED | switch::CONTACTOR_CLOSED) as f32;
-    };
     run_periods(&mut site, 1, |readings| {
         close_breaker(readings);
         readings[channel::FEEDBACK].fill(f32::NAN);
     });
+    // The feedback has the provisional setpoints, like that of an actuator node that has crashed.
+    run_periods(&mut site, 1, close_breaker);
     assert_eq!(describe_conditions(&site), "tripped: state was lost, and no feedback ruled out a trip");
     run_seconds(&mut site, 299.9, close_breaker);
     assert_eq!(get_mode(&site), Mode::Trip);
@@ -81,4 +80,49 @@ fn a_site_that_has_had_no_command_assumes_no_trip() {
     set_command(&mut site, 500.0, Mode::Run);
     run_seconds(&mut site, 1.0, |_| {});
     assert_eq!(get_mode(&site), Mode::Run);
+}
+
+#[test]
+fn the_trip_that_the_actuator_holds_decides_however_late_its_feedback_arrives() {
+    for (is_initial_state, has_command) in [(false, true), (true, true), (true, false)] {
+        for (is_tripped, missing_count) in [(true, 1), (true, 2000), (false, 1), (false, 2000)] {
+            let mut site = create_running_loop("inverter", 500.0);
+            let checkpoint = if is_initial_state { create_deployed_loop("inverter").state } else { site.state.clone() };
+            run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = is_tripped.into());
+            restore_checkpoint(&mut site, &checkpoint, 2.0);
+            site.command.take_if(|_| !has_command);
+            let actuator = &mut create_actuator(&site, true);
+            for _ in 0..missing_count {
+                run_actuator_period(&mut site, actuator, false, |readings| readings.fill(f32::NAN));
+                assert_eq!(
+                    (get_mode(&site), get_power_kw(&site)),
+                    (if is_tripped { Mode::Trip } else { Mode::Standby }, 0.0)
+                );
+            }
+            set_command(&mut site, 500.0, Mode::Run);
+            (0..100).for_each(|_| run_actuator_period(&mut site, actuator, false, close_breaker));
+            assert_eq!(get_mode(&site), if is_tripped { Mode::Trip } else { Mode::Run });
+            assert!(!actuator.is_latched());
+        }
+    }
+}
+
+#[test]
+fn an_initial_state_under_a_carried_command_trips_if_the_actuator_has_forgotten_what_it_held() {
+    let mut site = create_deployed_loop("droop");
+    set_command(&mut site, 750.0, Mode::Run);
+    run_periods(&mut site, 1, |readings| readings[channel::FEEDBACK].fill(f32::NAN));
+    run_periods(&mut site, 10, close_breaker);
+    assert_eq!(describe_conditions(&site), "tripped: state was lost, and no feedback ruled out a trip");
+}
+
+#[test]
+fn no_standby_with_feedback_has_the_provisional_setpoints() {
+    let mut settings = Settings::new_ieee_1547();
+    settings.battery.cooling_curve = vec![(0.0, PROVISIONAL_SETPOINTS[setpoint::COOLING].into())];
+    let mut site = create_settled_loop(settings);
+    set_command(&mut site, 0.0, Mode::Standby);
+    site.run_period().unwrap();
+    assert_ne!(site.applied, PROVISIONAL_SETPOINTS);
+    assert_near(site.applied[setpoint::COOLING], PROVISIONAL_SETPOINTS[setpoint::COOLING], 0.001);
 }

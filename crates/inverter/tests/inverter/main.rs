@@ -9,5 +9,7 @@ mod fixture;
 mod lost_steps;
 mod oracles;
 mod protection;
+mod ramps;
 mod random_faults;
+mod random_trips;
 mod transitions;

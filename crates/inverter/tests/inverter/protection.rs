@@ -2,7 +2,7 @@
 
 use quorumloop_controller::ClosedLoop;
 use quorumloop_inverter::Settings;
-use quorumloop_inverter::site::{Mode, channel, setpoint, switch};
+use quorumloop_inverter::site::{Mode, PROVISIONAL_SETPOINTS, channel, setpoint, switch};
 
 use crate::fixture::*;
 
@@ -30,6 +30,7 @@ fn stale_channels_give_the_safe_setpoints_until_they_return() {
         (channel::FREQUENCY, 50),
         (channel::DC_VOLTAGE, 50),
         (channel::STATE_OF_CHARGE, 1500),
+        (channel::BATTERY_ALARMS, 1500),
         (channel::FEEDBACK.start, 50),
     ] {
         let mut site = create_settled_loop(Settings::new_ieee_1547());
@@ -61,11 +62,11 @@ fn alarms_and_switches_trip_at_once() {
 }
 
 #[test]
-fn trip_timers_count_skipped_periods_only_after_the_excursion_was_seen() {
+fn trip_timers_count_the_skipped_periods_before_and_during_an_excursion() {
     let mut site = create_settled_loop(Settings::new_ieee_1547());
-    (0..200).for_each(|_| site.skip_period());
+    (0..40).for_each(|_| site.skip_period());
     run_periods(&mut site, 1, impose_grid(1.25, 60.0));
-    (0..77).for_each(|_| site.skip_period());
+    (0..37).for_each(|_| site.skip_period());
     run_periods(&mut site, 1, impose_grid(1.25, 60.0));
     assert_eq!(get_mode(&site), Mode::Cease);
     run_periods(&mut site, 1, impose_grid(1.25, 60.0));
@@ -124,24 +125,64 @@ fn after_lost_state_the_controller_waits_for_the_feedback_and_the_breaker() {
         readings[channel::SWITCH_STATUS] = f32::NAN;
         readings[channel::FEEDBACK].fill(f32::NAN);
     };
-    // A state that has been in service needs the feedback in its first step; `lost_steps` tests its absence.
-    for (replacement_state, has_first_feedback) in create_replacement_states().into_iter().zip([false, true]) {
+    for replacement_state in create_replacement_states() {
         for (mut site, expected_mode) in
             [(create_tripped_loop(), Mode::Trip), (create_settled_loop(Settings::new_ieee_1547()), Mode::Run)]
         {
             lose_state(&mut site, &replacement_state);
-            if has_first_feedback {
-                site.applied[setpoint::MODE] = Mode::Standby.to_value();
-                run_periods(&mut site, 1, |readings| readings[channel::SWITCH_STATUS] = f32::NAN);
+            // Only the breaker shows the trip.
+            site.applied = site.program.get_default_setpoints();
+            let actuator = &mut create_actuator(&site, false);
+            for _ in 0..10 {
+                run_actuator_period(&mut site, actuator, false, hide_status);
+                assert_eq!(site.applied, PROVISIONAL_SETPOINTS);
             }
             for _ in 0..10 {
-                run_periods(&mut site, 1, hide_status);
+                run_actuator_period(&mut site, actuator, false, |readings| readings[channel::SWITCH_STATUS] = f32::NAN);
                 assert_eq!(site.applied, site.program.get_default_setpoints());
             }
             site.run_period().unwrap();
             assert_eq!(get_mode(&site), expected_mode);
         }
     }
+}
+
+#[test]
+fn a_phase_without_a_reading_neither_hides_nor_hastens_the_trip_of_another() {
+    let mut site = create_settled_loop(Settings::new_ieee_1547());
+    site.context.is_state_lost = true;
+    for (voltage_pu, period_count, expected_mode) in
+        [(1.0, 500, Mode::Standby), (1.3, 79, Mode::Standby), (1.3, 1, Mode::Trip)]
+    {
+        run_periods(&mut site, period_count, |readings| {
+            impose_grid(voltage_pu, 60.0)(readings);
+            readings[channel::PHASE_VOLTAGES.end - 1] = f32::NAN;
+        });
+        assert_eq!(get_mode(&site), expected_mode);
+    }
+}
+
+#[test]
+fn a_sag_before_a_sensor_outage_trips_only_if_the_next_reading_still_shows_it() {
+    for (voltage_pu, expected_mode) in [(1.0, Mode::Run), (0.4, Mode::Trip)] {
+        let mut site = create_settled_loop(Settings::new_ieee_1547());
+        run_seconds(&mut site, 0.1, impose_grid(0.4, 60.0));
+        run_seconds(&mut site, 3.0, |readings| readings[channel::PHASE_VOLTAGES].fill(f32::NAN));
+        assert_eq!(get_mode(&site), Mode::Standby);
+        run_periods(&mut site, 1, impose_grid(voltage_pu, 60.0));
+        assert_eq!(get_mode(&site), expected_mode);
+    }
+}
+
+#[test]
+fn the_age_limit_holds_at_a_period_that_is_longer() {
+    let mut site = create_deployed_loop("inverter");
+    site.context.period_ns = 500_000_000;
+    set_command(&mut site, 250.0, Mode::Run);
+    run_periods(&mut site, 10, |_| {});
+    assert_eq!(get_mode(&site), Mode::Run);
+    run_periods(&mut site, 1, |readings| readings[channel::FREQUENCY] = f32::NAN);
+    assert_eq!(site.applied, site.program.get_default_setpoints());
 }
 
 #[test]

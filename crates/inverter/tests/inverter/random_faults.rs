@@ -3,7 +3,7 @@
 
 use fastrand::Rng;
 use quorumloop_controller::{ClosedLoop, math};
-use quorumloop_inverter::site::{Mode, channel, setpoint};
+use quorumloop_inverter::site::{Mode, PROVISIONAL_SETPOINTS, channel, setpoint};
 use quorumloop_inverter::{GridModel, Settings, Tracking};
 
 use crate::fixture::*;
@@ -12,11 +12,15 @@ const RECONNECTION_DELAY_S: f64 = 1.5;
 const ENTER_SERVICE_RAMP_S: f64 = 15.0;
 /// The corrections of a wrong reading in both directions, and the overshoot of the tracking.
 const TOLERANCE_KW: f64 = 40.0;
+const BRIEF_MISS_S: f64 = 0.1;
+/// The output ramp over the whole rating, and the inverter's lag.
+const RETURN_DURATION_S: f64 = 0.25;
 
 /// What the rules remember.
 #[derive(Default)]
 struct Checker {
-    /// For P and Q, the range from which the site has yet to ramp to the command. It only shrinks towards that.
+    /// For P and Q, the range from which the site has yet to ramp to the command. It only shrinks towards that, except
+    /// while the power dips for a brief miss under an unchanged command.
     remaining: [(f64, f64); 2],
     /// This period's P and Q setpoints. They count even if missed, because the feedback has yet to report that.
     output: [f64; 2],
@@ -29,6 +33,9 @@ struct Checker {
     normal_grid_s: f64,
     gap_s: f64,
     is_tripped: bool,
+    command: Option<Vec<f32>>,
+    /// The time left for the output to return to its ramp after a brief miss.
+    return_s: f64,
 }
 
 impl Checker {
@@ -71,8 +78,15 @@ impl Checker {
     }
 
     /// Checks the `delivered` P and Q, and notes the period that the actuator has just passed.
-    fn check_delivery(&mut self, site: &ClosedLoop, delivered: [f64; 2]) -> Result<(), String> {
+    fn check_delivery(&mut self, site: &ClosedLoop, delivered: [f64; 2], is_missed: bool) -> Result<(), String> {
         self.interrupted_s = if get_mode(site) == Mode::Run { 0.0 } else { self.interrupted_s + get_period_s(site) };
+        let has_new_command = std::mem::replace(&mut self.command, site.command.clone()) != site.command;
+        self.return_s = match is_missed {
+            _ if self.interrupted_s > BRIEF_MISS_S + 1e-6 => 0.0,
+            true => RETURN_DURATION_S,
+            false if get_mode(site) == Mode::Run && !has_new_command => self.return_s - get_period_s(site),
+            false => 0.0,
+        };
         let ramp_limits = [
             2500.0 * math::min(0.1 * self.ramp_s, self.in_service_s / ENTER_SERVICE_RAMP_S),
             2750.0 * 0.1 * self.ramp_s,
@@ -87,8 +101,11 @@ impl Checker {
                 return Err(format!("power {index} is {power:.0}, expected {lower:.0} to {upper:.0}"));
             }
             let output = std::mem::take(&mut self.output[index]);
-            *remaining =
-                (math::clamp(math::min(power, output), lower, 0.0), math::clamp(math::max(power, output), 0.0, upper));
+            let kept = if self.return_s > 0.0 && !has_new_command { *remaining } else { (0.0, 0.0) };
+            *remaining = (
+                math::clamp(math::min(power, output), lower, kept.0),
+                math::clamp(math::max(power, output), kept.1, upper),
+            );
         }
         Ok(())
     }
@@ -141,6 +158,11 @@ fn run_episode(
     duration_s: f64,
 ) -> Result<(), String> {
     let initial_readings = site.readings.clone();
+    let is_missed = match disturbance {
+        Disturbance::SkippedPeriods | Disturbance::LostState | Disturbance::LostVotes => true,
+        Disturbance::Channel(index, _) => channel::FEEDBACK.contains(&index) && duration_s < 2.0 * BRIEF_MISS_S,
+        _ => false,
+    };
     for _ in 0..count_periods(site, duration_s).max(1) {
         site.sample_plant();
         match disturbance {
@@ -157,7 +179,11 @@ fn run_episode(
             checker.gap_s += get_period_s(site);
             site.skip_period();
         } else {
-            let setpoints = site.execute_step().map_err(|error| error.to_string())?;
+            let mut setpoints = site.execute_step().map_err(|error| error.to_string())?;
+            // An actuator node keeps its trip in place of the provisional setpoints.
+            if setpoints == PROVISIONAL_SETPOINTS && get_mode(site) == Mode::Trip {
+                setpoints.clone_from(&site.applied);
+            }
             checker.check_step(site, &setpoints, !matches!(disturbance, Disturbance::Voltage(_)))?;
             if matches!(disturbance, Disturbance::LostVotes) {
                 site.skip_period();
@@ -170,6 +196,7 @@ fn run_episode(
         checker.check_delivery(
             site,
             [channel::ACTIVE_POWER, channel::REACTIVE_POWER].map(|index| site.readings[index].into()),
+            is_missed,
         )?;
     }
     Ok(())
@@ -208,6 +235,5 @@ fn run_sequence(seed: u64) {
 
 #[test]
 fn no_sequence_of_faults_moves_the_power_away_from_the_command_or_shortens_a_trip() {
-    let seed_count = std::env::var("INVERTER_SEED_COUNT").map_or(150, |count| count.parse().unwrap());
-    (0..seed_count).for_each(run_sequence);
+    (0..read_seed_count()).for_each(run_sequence);
 }

@@ -18,14 +18,6 @@ const INTERRUPTIONS: [(&str, Interruption); 4] = [
     }),
 ];
 
-fn create_running_loop(name: &str, power_kw: f32) -> ClosedLoop {
-    let mut site = create_deployed_loop(name);
-    set_command(&mut site, power_kw, Mode::Run);
-    run_seconds(&mut site, 10.5, |_| {});
-    assert_near(get_power_kw(&site), power_kw, 0.1);
-    site
-}
-
 fn create_tripped_loop(name: &str) -> ClosedLoop {
     let mut site = create_deployed_loop(name);
     site.context.period_ns = LONG_PERIOD_NS;
@@ -224,5 +216,49 @@ fn an_operator_trip_stays_until_another_command_even_if_the_state_is_lost() {
         set_command(&mut site, 1000.0, Mode::Run);
         run_seconds(&mut site, 30.0, |_| {});
         assert_near(get_power_kw(&site), 250.0, 1.0);
+    }
+}
+
+#[test]
+fn a_trip_that_has_cleared_in_standby_does_not_return() {
+    let high_frequency: Interruption = |site, duration_s| run_seconds(site, duration_s, impose_grid(1.0, 60.12));
+    for (kind, interrupt) in INTERRUPTIONS.into_iter().chain([("60.12 Hz", high_frequency)]) {
+        let mut site = create_tripped_loop("droop");
+        set_command(&mut site, 0.0, Mode::Standby);
+        run_seconds(&mut site, 301.0, |_| {});
+        interrupt(&mut site, 0.2);
+        run_seconds(&mut site, 1.0, |_| {});
+        assert_eq!((get_mode(&site), describe_conditions(&site)), (Mode::Standby, String::new()), "{kind}");
+
+        set_command(&mut site, 500.0, Mode::Run);
+        high_frequency(&mut site, 1.0);
+        assert_eq!(get_mode(&site), Mode::Standby, "{kind}");
+        assert!(describe_conditions(&site).starts_with("command deferred: the site waits for a normal grid"));
+        run_seconds(&mut site, 30.0, |_| {});
+        assert_near(get_power_kw(&site), 250.0, 1.0);
+    }
+}
+
+#[test]
+fn a_stored_trip_ends_if_the_feedback_shows_that_lost_steps_have_cleared_it() {
+    // In the second case the delay cannot have passed, so the feedback is wrong.
+    for is_cleared in [true, false] {
+        for missing_count in [0, 5] {
+            let mut site = create_tripped_loop("inverter");
+            run_seconds(&mut site, 260.0, |_| {});
+            let checkpoint = site.state.clone();
+            run_seconds(&mut site, if is_cleared { 43.0 } else { 30.0 }, |_| {});
+            site.applied = site.program.get_default_setpoints();
+            let actuator = &mut create_actuator(&site, false);
+            (site.state, site.context.is_state_lost) = (checkpoint, true);
+            (0..missing_count)
+                .for_each(|_| run_actuator_period(&mut site, actuator, false, |readings| readings.fill(f32::NAN)));
+            run_actuator_period(&mut site, actuator, false, close_breaker);
+            assert_eq!(
+                get_mode(&site),
+                if is_cleared { Mode::Run } else { Mode::Trip },
+                "missing_count={missing_count}"
+            );
+        }
     }
 }

@@ -19,8 +19,16 @@ struct DeviceState {
     period: Option<Period>,
     setpoints: Vec<f32>,
     loop_id: LoopId,
-    /// Until the first application, unless the [`StopMarker`] lists the loop. The node then sends no feedback.
+    /// Until the first application of setpoints that are not provisional, unless the [`StopMarker`] lists the loop. The
+    /// node then sends no feedback except the provisional setpoints.
     may_have_forgotten_trip: bool,
+    provisional_setpoints: Option<Vec<f32>>,
+}
+
+impl DeviceState {
+    fn is_provisional(&self) -> bool {
+        self.provisional_setpoints.as_ref() == Some(&self.setpoints)
+    }
 }
 
 /// Returns its state to [`ActuatorDevices`] when the workers drop it.
@@ -43,7 +51,9 @@ impl ObservedDevice {
 impl ActuatorDevice for ObservedDevice {
     fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]) {
         self.note_call(period, setpoints).apply_setpoints(period, setpoints);
-        self.state.iter_mut().for_each(|state| state.may_have_forgotten_trip = false);
+        self.state
+            .iter_mut()
+            .for_each(|state| state.may_have_forgotten_trip = state.may_have_forgotten_trip && state.is_provisional());
     }
 
     fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]) {
@@ -51,7 +61,17 @@ impl ActuatorDevice for ObservedDevice {
     }
 
     fn is_output_confirmed(&self) -> bool {
-        self.state.as_ref().is_some_and(|state| !state.may_have_forgotten_trip && state.device.is_output_confirmed())
+        self.state.as_ref().is_some_and(|state| {
+            (!state.may_have_forgotten_trip || state.is_provisional()) && state.device.is_output_confirmed()
+        })
+    }
+
+    fn get_restored_setpoints(&self) -> Option<&[f32]> {
+        self.state.as_ref().filter(|state| state.provisional_setpoints.is_some()).map(|state| &state.setpoints[..])
+    }
+
+    fn may_have_forgotten_trip(&self) -> bool {
+        self.state.as_ref().is_none_or(|state| state.may_have_forgotten_trip)
     }
 
     /// The engine asks exactly while the loop is latched, and only a reset ends that.
@@ -80,16 +100,21 @@ pub struct ActuatorDevices {
 
 impl ActuatorDevices {
     pub fn new(cluster: &Arc<Cluster>, first_period: Period, data_directory: &Path) -> Self {
-        let stop_marker = StopMarker::take_from_directory(data_directory);
+        let stop_marker = StopMarker::take_from_directory(data_directory, cluster.program.get_description());
         Self { cluster: cluster.clone(), stop_marker, first_period, latches: Vec::new(), released_states: channel() }
     }
 
     pub fn wrap_device(&mut self, loop_id: LoopId, device: Box<dyn ActuatorDevice>) -> Box<dyn ActuatorDevice> {
         let (program, name) = (&self.cluster.program, self.cluster.get_loop_name(loop_id));
-        let may_have_forgotten_trip =
-            program.get_conditions().has_critical_condition() && !self.stop_marker.has_loop(name);
-        let setpoints = program.get_default_setpoints();
-        let state = DeviceState { device, period: None, setpoints, loop_id, may_have_forgotten_trip };
+        let (declared, provisional_setpoints) =
+            (program.get_default_setpoints(), program.get_provisional_setpoints().map(Vec::from));
+        // Only a controller with provisional setpoints waits for the feedback of a restored trip.
+        let restored = (self.stop_marker.find_setpoints(name))
+            .filter(|setpoints| provisional_setpoints.is_some() || *setpoints == declared);
+        let may_have_forgotten_trip = program.get_conditions().has_critical_condition() && restored.is_none();
+        let setpoints = restored.map_or(declared, Vec::from);
+        let state =
+            DeviceState { device, period: None, setpoints, loop_id, may_have_forgotten_trip, provisional_setpoints };
         let is_latched = Arc::<AtomicBool>::default();
         self.latches.push((loop_id, is_latched.clone()));
         Box::new(ObservedDevice { state: Some(state), is_latched, released_states: self.released_states.0.clone() })
@@ -112,9 +137,9 @@ impl Drop for ActuatorDevices {
             device.signal_miss(period.map_or(self.first_period, |period| period + 1), setpoints);
         }
         tracing::info!(loop_count = states.len(), "gave the devices their safe setpoints");
-        let declared = self.cluster.program.get_default_setpoints();
-        let stopped = states.iter().filter(|state| !state.may_have_forgotten_trip && state.setpoints == declared);
-        self.stop_marker.write_loops(stopped.map(|state| self.cluster.get_loop_name(state.loop_id)));
+        let known = states.iter().filter(|state| !state.may_have_forgotten_trip);
+        self.stop_marker
+            .write_loops(known.map(|state| (self.cluster.get_loop_name(state.loop_id), &state.setpoints[..])));
         std::thread::sleep(FLUSH_DURATION);
     }
 }

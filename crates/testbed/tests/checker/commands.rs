@@ -233,3 +233,23 @@ fn commands_that_reached_one_replica_each_do_not_hold_back_another() {
         }
     }
 }
+
+#[test]
+fn a_new_epoch_without_readings_keeps_the_held_trip_and_starts_none() {
+    let restart = |replica| format!("at_ms = 100, kind = 'restart', node = 'replica{replica}', disk = 'empty'");
+    let outage = "at_ms = 100, duration_ms = 400, kind = 'link', from = ['sensors'], loss = 1".to_owned();
+    let faults: Vec<_> = (0..4).map(restart).chain([outage]).collect();
+    for mode in [RUN, TRIP] {
+        let command = format!("at_ms = 20, values = [500, 0, {mode}]");
+        let trace = Trace::simulate_text(&format_commands(
+            700,
+            &Vec::from_iter(faults.iter().map(String::as_str)),
+            &[&command],
+        ));
+        trace.expect_clean();
+        let actuations = trace.get_actuations();
+        assert!(actuations[10..].iter().all(|actuation| (actuation.setpoints[2] == TRIP) == (mode == TRIP)));
+        assert_eq!(actuations[240].is_applied, mode == RUN);
+        assert!(actuations.last().is_some_and(|last| last.is_applied && last.setpoints[2] == mode));
+    }
+}

@@ -49,9 +49,32 @@ fn the_latch_refuses_setpoints_until_a_reset() {
 fn the_latch_admits_a_trip() {
     let trace = simulate_outage(300, 10, &format!("command = [{{ at_ms = 200, values = [0, 0, 3] }}]\n{SHORT_POLICY}"));
     trace.expect_clean();
-    let first_applied =
-        trace.get_actuations().into_iter().find(|actuation| actuation.period > 50 && actuation.is_applied).unwrap();
-    assert_eq!((first_applied.period, &first_applied.setpoints[..3]), (100, &[0.0, 0.0, 3.0][..]));
+    let actuations = trace.get_actuations();
+    assert_eq!(actuations[99].setpoints, [0.0, 0.0, 0.0, 100.0]);
+    assert!(actuations[100..].iter().all(|actuation| actuation.setpoints == [0.0, 0.0, 3.0, 100.0]));
+
+    let trip: Vec<_> = [0.0_f32, 0.0, 3.0, 100.0].iter().flat_map(|value| value.to_le_bytes()).collect();
+    let unsigned_trip = trace.edit_records(|origin, record| match record {
+        Record::Missed { setpoints, .. } if origin.period == 90 => *setpoints = trip.clone().leak(),
+        _ => {}
+    });
+    unsigned_trip.ignore_feedback().expect_violations(&[Check::SafeDefault]);
+}
+
+#[test]
+fn the_latch_is_reset_during_a_trip() {
+    // At hot cells the cooling has its safe value, so the latch applies the trip. Otherwise it holds it after a miss.
+    for events in ["", "event = [{ at_ms = 0, kind = 'overheat' }]"] {
+        let keys = format!(
+            "{events}\ncommand = [{{ at_ms = 200, values = [0, 0, 3] }}]\nlatch_resets_ms = [1500]\n{SHORT_POLICY}"
+        );
+        let outage = "at_ms = 1600, duration_ms = 4, kind = 'link', to = ['actuators'], loss = 1";
+        let first_outage = outage.replace("1600", "100").replace("= 4", "= 20");
+        let trace = Trace::simulate_text(&(format_scenario(1700, 1, &[&first_outage, outage]) + &keys));
+        let report = trace.expect_clean();
+        assert_eq!(report.missed_count - report.miss_causes[&MissCause::Latched], 12, "{events}: {report}");
+        assert!(trace.get_actuations()[751..800].iter().all(|actuation| actuation.is_applied), "{events}");
+    }
 }
 
 #[test]

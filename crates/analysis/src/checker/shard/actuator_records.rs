@@ -48,7 +48,7 @@ impl ShardChecker {
                 continue;
             };
             let state = &mut self.loops[index];
-            let vote = state.actuation.votes.store_vote(replica, &statement, (), current_period);
+            let vote = state.actuation.store_vote(replica, &statement, current_period);
             if statement.early_slot.is_some() {
                 // A correct replica can vote early for a value that is never decided.
                 continue;
@@ -99,6 +99,9 @@ impl ShardChecker {
             state.actuation.check_elapsed_time(period, latency, lag, context);
             if let Some(feedback) = &mut state.feedback {
                 feedback.note_report(&self.feedback_layout, period, setpoints, context);
+                if let Some(substitute) = state.actuation.find_substitute_feedback() {
+                    feedback.note_report(&self.feedback_layout, period, &substitute, context);
+                }
             }
             let has_correct_voter = signers.is_empty() || signers.to_bits() & !possible_liars.to_bits() != 0;
             let application = Application { vote, voters, early_slot, latency, has_correct_voter };
@@ -124,7 +127,7 @@ impl ShardChecker {
     ) -> Result<()> {
         let (index, Range { start, end }) = (self.create_loop_indexer(visit)(loop_id)?, periods);
         let context = &mut self.reporter.open_context(loop_id, statistics);
-        let is_latched = self.loops[index].actuation.is_latched();
+        let is_latched = self.loops[index].actuation.note_refusal(start, setpoints, context);
         self.loops[index].actuation.check_miss(start, end - start, setpoints, context);
         if let Some(feedback) = &mut self.loops[index].feedback {
             feedback.note_report(&self.feedback_layout, end - 1, setpoints, context);

@@ -1,0 +1,16 @@
+# The site acted on readings older than 100 ms
+
+**Found by.** An independent test of the reference inverter.
+
+**How it showed.** At a period of 500 ms it ran on readings that were 1 s old. A sag of 0.15 s before a sensor outage of 3 s tripped as one
+of 2 s.
+
+**Cause.** Each age limit was at least 2 periods, and a stale reading could expire a timer.
+
+**Fix.** The age limit has no minimum in periods. A timer runs on while its reading is stale, but trips only when a recent reading confirms
+the excursion.
+
+**Test.** `the_age_limit_holds_at_a_period_that_is_longer` and `a_sag_before_a_sensor_outage_trips_only_if_the_next_reading_still_shows_it`.
+
+**Cost.** At a period above 100 ms, one lost frame causes standby and restarts the reconnection delay. An excursion that ends unobserved
+gives standby, and no trip.

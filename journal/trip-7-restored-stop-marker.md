@@ -1,0 +1,17 @@
+# A restored `stopped_loops` ruled out a later trip
+
+**Found by.** An independent test of storage.
+
+**How it showed.** After the documented rollback of all data directories, a tripped site ran within seconds.
+
+**Cause.** The actuator node trusted a file of any age.
+
+**Fix.** Version 2 of the file contains its own inode number and creation time, which no copy keeps. The node truncates the file as it
+deletes it, which also invalidates hard links.
+
+**Rejected.** The change time: a file cannot contain its own, and `chown` alters it.
+
+**Test.** `a_restored_copy_of_stopped_loops_rules_out_no_trip`.
+
+**Cost.** After a restore or a move to another file system, a loop that has had a command waits 300 s. A file of version 1 is trusted, or
+each upgrade would trip. A file system snapshot keeps the identity, so nothing on the host can detect its rollback.
