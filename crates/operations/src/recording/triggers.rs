@@ -44,7 +44,7 @@ pub struct TriggerDetector {
     loops: Vec<LoopState>,
     /// The first of the most severe events since [`Self::take_trigger`].
     event: Option<(Severity, LoopId, &'static str)>,
-    /// Set by each trip.
+    /// Set when a trip starts or ends, and by a trip in the first setpoints.
     pub has_new_trip: bool,
 }
 
@@ -95,8 +95,9 @@ impl TriggerDetector {
         let Some(TripCondition { setpoint_index, values }) = &self.trip_condition else { return };
         let Some(value) = decode_floats(setpoints).nth(*setpoint_index) else { return };
         let is_tripped = values.contains(&value);
-        if self.loops[loop_id as usize].is_tripped.replace(is_tripped) == Some(false) && is_tripped {
-            self.has_new_trip = true;
+        let was_tripped = self.loops[loop_id as usize].is_tripped.replace(is_tripped);
+        self.has_new_trip |= is_tripped != was_tripped.unwrap_or(false);
+        if was_tripped == Some(false) && is_tripped {
             self.note_event(Severity::Trip, loop_id, "tripped");
         }
     }

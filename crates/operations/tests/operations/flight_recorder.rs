@@ -276,6 +276,20 @@ fn a_trip_of_unknown_age_or_kind_is_not_replaced_by_a_minor_incident() {
 }
 
 #[test]
+fn the_start_and_the_end_of_a_trip_request_a_save() {
+    let mut detector = TriggerDetector::new(&create_configuration("").unwrap().1);
+    let requests = [3.0, 3.0, 0.0, 1.0, 3.0].map(|mode| {
+        let (mut writer, setpoints) = (BlockWriter::new(100), [0.0, 0.0, mode, 0.0].map(f32::to_le_bytes));
+        let (setpoints, voters) = (setpoints.as_flattened(), ReplicaSet::ALL);
+        writer.start_block(Clock { now: 1, monotonic: 1 });
+        writer.push_record(&Record::Applied { loop_id: 1, epoch: 0, period: 1, voters, delay: 0, setpoints });
+        detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
+        std::mem::take(&mut detector.has_new_trip)
+    });
+    assert_eq!(requests, [true, false, true, false, true]);
+}
+
+#[test]
 fn only_changes_after_the_start_are_triggers() {
     let mut detector = TriggerDetector::new(&create_configuration("").unwrap().1);
     // A positive number is a count of misses, and any other the negated mode of an application.
