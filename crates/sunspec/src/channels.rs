@@ -48,7 +48,7 @@ impl Term {
     fn from_entry(entry: &toml::Value, unit: &str) -> Result<Self> {
         let TermTable { point, constant, base, negate, is_one_of, has_any_bit, then, otherwise } = parse_entry(entry)?;
         for number in [constant, then, otherwise].into_iter().flatten() {
-            ensure!(number.is_finite(), "expected a finite number, not {number}");
+            ensure!((number as f32).is_finite(), "expected a finite 32-bit number, not {number:e}");
         }
         let (is_scaled, has_results) = (base.is_some() || negate, then.or(otherwise).is_some());
         let point = point.as_deref().map(find_point).transpose()?;

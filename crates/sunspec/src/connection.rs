@@ -65,6 +65,25 @@ struct Backoff {
     cause: String,
 }
 
+/// Ends the wait for a model that has not responded before, once more urgent requests are due.
+pub struct Preemption {
+    /// Between two calls of `is_due`.
+    pub interval: Duration,
+    pub is_due: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+/// Returns `None` if `preemption` becomes due before `future` completes.
+async fn await_unless_preempted<F: Future>(future: F, preemption: Option<&Preemption>) -> Option<F::Output> {
+    let Some(Preemption { interval, is_due }) = preemption else { return Some(future.await) };
+    let mut future = std::pin::pin!(future);
+    loop {
+        let output = timeout(*interval, &mut future).await.ok();
+        if output.is_some() || is_due() {
+            return output;
+        }
+    }
+}
+
 pub struct Connection {
     pub endpoint: Endpoint,
     request_timeout: Duration,
@@ -91,6 +110,9 @@ pub struct Connection {
     /// By model id: the result of reading it, until the next cycle.
     models: HashMap<u16, Result<Vec<u16>, String>>,
     backoffs: HashMap<(u16, Access), Backoff>,
+    /// The current access has cost the connection when it was last tried.
+    is_retrying_loss: bool,
+    preemption: Option<Preemption>,
     /// The start of the cycle or of its last request.
     active_at: Instant,
     /// The process has stood still in this cycle, so what it has read is outdated.
@@ -117,6 +139,8 @@ impl Connection {
             list_check_at: now,
             models: HashMap::new(),
             backoffs: HashMap::new(),
+            is_retrying_loss: false,
+            preemption: None,
             active_at: now,
             was_paused: false,
         }
@@ -125,6 +149,10 @@ impl Connection {
     /// Fails with the cause if there is no connection.
     pub fn check_connection(&self) -> Result<()> {
         self.client.as_ref().map(|_| ()).map_err(|cause| anyhow!("{cause}"))
+    }
+
+    pub fn set_preemption(&mut self, preemption: Option<Preemption>) {
+        self.preemption = preemption;
     }
 
     pub fn close_connection(&mut self) {
@@ -229,20 +257,22 @@ impl Connection {
         let is_write = matches!(request, Request::WriteMultipleRegisters(..));
         ensure!(!(is_write && self.was_paused), "the node was paused between reading and writing");
         let client = self.client.as_mut().map_err(|cause| anyhow!("{cause}"))?;
-        let cause = match timeout(self.request_timeout, client.call(request)).await {
-            Ok(Ok(Ok(response))) => {
+        let preemption = self.preemption.as_ref().filter(|_| self.is_retrying_loss);
+        let result = await_unless_preempted(timeout(self.request_timeout, client.call(request)), preemption).await;
+        let cause = match result.and_then(Result::ok) {
+            Some(Ok(Ok(response))) => {
                 self.silent_connection_count = 0;
                 return Ok(response);
             }
-            Ok(Ok(Err(exception))) => {
+            Some(Ok(Err(exception))) => {
                 return Err(exception).context(format!("Modbus exception {}", u8::from(exception)));
             }
             // For the end of the stream, the library gives an unrelated error number.
-            Ok(Err(tokio_modbus::Error::Transport(error))) if error.raw_os_error().is_some() => {
+            Some(Err(tokio_modbus::Error::Transport(error))) if error.raw_os_error().is_some() => {
                 "the connection was closed".into()
             }
-            Ok(Err(error)) => format!("invalid response: {error}"),
-            Err(_) => self.describe_timeout(),
+            Some(Err(error)) => format!("invalid response: {error}"),
+            None => self.describe_timeout(),
         };
         (self.client, self.may_restore) = (Err(cause.clone()), self.silent_connection_count == 0);
         bail!(cause)
@@ -349,10 +379,12 @@ impl Connection {
         {
             ensure!(lost_at.elapsed() >= BACKOFF_LOSS_COUNT * self.request_timeout, "{cause}");
         }
+        self.is_retrying_loss = self.backoffs.contains_key(&(model_id, access));
         Ok(())
     }
 
     fn finish_access(&mut self, model_id: u16, access: Access) {
+        self.is_retrying_loss = false;
         let loss_count =
             self.backoffs.remove(&(model_id, access)).map_or(1, |backoff| backoff.loss_count.saturating_add(1));
         if let Err(cause) = &self.client {

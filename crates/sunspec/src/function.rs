@@ -410,3 +410,20 @@ impl Function {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_model;
+
+    #[test]
+    fn a_setpoint_is_clamped_to_the_limit_and_to_the_range_of_its_point() {
+        let model = create_model(704, &[("704.WMaxLimPct_SF", -1)]);
+        for (base, limit, value, expected) in
+            [(1.0, 100.0, -0.2, 0), (-1.0, 100.0, 0.2, 0), (1.0, 100.0, 150.0, 1000), (1.0, 99.97, 150.0, 999)]
+        {
+            let function = Function::new(get_point(704, "WMaxLimPct"), base, limit, 0.0, None);
+            assert_eq!(function.scale_setpoint(value, &model).unwrap(), expected);
+        }
+    }
+}

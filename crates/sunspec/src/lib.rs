@@ -22,6 +22,8 @@ mod scheduler;
 mod sensor;
 mod setpoints;
 mod switch;
+#[cfg(test)]
+mod test_support;
 mod timer;
 mod units;
 mod writer;

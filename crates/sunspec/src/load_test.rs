@@ -48,11 +48,13 @@ pub fn list_clients(
     };
     let mut clients = Vec::new();
     for node_id in BTreeSet::from_iter(&group.site.sources) {
-        let model_ids = group.list_polled_models(|channel_index| {
+        let supplies = |channel_index| {
             let mut sources = description.sources.iter().zip(&group.site.sources);
             sources.any(|(source, id)| id == node_id && source.channel_indexes.contains(&channel_index))
-        });
-        clients.extend((!model_ids.is_empty()).then(|| create_client(model_ids, 0, Some(group.poll_duration_max))));
+        };
+        if group.channels.iter().any(|mapping| supplies(mapping.channel_index)) {
+            clients.push(create_client(group.list_polled_models(supplies), 0, Some(group.poll_duration_max)));
+        }
     }
     if has_writer {
         let written_ids = group.setpoints.iter().map(|mapping| mapping.get_exclusive_point().model_id);
@@ -106,4 +108,20 @@ pub async fn measure_polls(clients: Vec<Client>) -> Vec<(usize, Result<String>)>
         Some((client.section_index, result.and_then(|duration| check_poll_duration(duration, duration_max))))
     });
     JoinSet::from_iter(tasks).join_all().await.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_example_group;
+
+    #[test]
+    fn each_sensor_node_needs_a_connection_of_its_own() {
+        let (configuration, mut group) = create_example_group();
+        for (sources, expected_count) in [([4, 4, 4], 2), ([4, 4, 6], 3), ([4, 6, 7], 4)] {
+            group.site.sources = sources.into();
+            let clients = list_clients(&group, configuration.cluster.program.get_description(), 0, true, 0);
+            assert_eq!(clients.len(), expected_count);
+        }
+    }
 }

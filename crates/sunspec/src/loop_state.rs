@@ -205,6 +205,12 @@ impl LoopState {
         self.tables.iter_mut().for_each(|table| table.function_lockout = None);
     }
 
+    /// Returns whether the setpoints open a switch, and no cycle has yet come far enough to write that.
+    pub fn is_opening_pending(&mut self) -> bool {
+        self.read_setpoints();
+        self.opening_requested_at.is_some() && !self.tracker.may_open() && self.check_control().is_ok()
+    }
+
     pub fn is_ready_to_close(&self) -> bool {
         self.opening_requested_at.is_none()
             && self.is_readable()

@@ -119,6 +119,10 @@ impl Point {
         Ok(integer)
     }
 
+    pub fn store_integer(&self, integer: i128, model: &mut [u16]) {
+        model[self.offset.into()..][..self.count_registers().into()].copy_from_slice(&self.encode_integer(integer));
+    }
+
     pub fn encode_integer(&self, integer: i128) -> Vec<u16> {
         (0..self.count_registers()).rev().map(|index| (integer >> (16 * index)) as u16).collect()
     }

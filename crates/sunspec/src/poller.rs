@@ -68,15 +68,16 @@ impl PollState {
         let is_usable = result.is_ok();
         self.responses.models.insert(model_id, (polled_at, result));
         if is_usable {
-            self.publish_readings(model_id);
+            self.publish_readings(Some(model_id));
         }
     }
 
-    fn publish_readings(&mut self, model_id: u16) {
+    /// Publishes the channels that use `model_id`, or for `None` the constants.
+    fn publish_readings(&mut self, model_id: Option<u16>) {
         let (now, responses) = (Instant::now(), &self.responses);
         for output in &mut self.outputs {
             let mapping = &self.group.channels[output.mapping_index];
-            if mapping.list_model_ids().next().is_some() && mapping.list_model_ids().all(|id| id != model_id) {
+            if mapping.list_model_ids().next() != model_id && mapping.list_model_ids().all(|id| Some(id) != model_id) {
                 continue;
             }
             let poll_times = mapping.list_model_ids().filter_map(|id| Some(responses.models.get(&id)?.0));
@@ -213,6 +214,9 @@ impl Cycle for Poller {
     /// A point that cannot be read makes only its own channels invalid.
     async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
         let result = connection.start_cycle().await;
+        if result.is_ok() {
+            self.state.lock().publish_readings(None);
+        }
         let model_ids = &self.model_ids - &self.state.lock().delegated_model_ids;
         let slow_model_ids = poll_models(&self.state, connection, &model_ids).await;
         if (1..model_ids.len()).contains(&slow_model_ids.len())
@@ -221,5 +225,108 @@ impl Cycle for Poller {
             self.delegate_models(slow_model_ids);
         }
         result.and(self.state.lock().check_channels())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_example_group, create_model};
+    use quorumloop_engine::SensorDevice;
+    use quorumloop_inverter::site::channel::{BATTERY_ALARMS, COUNT, FREQUENCY, PHASE_VOLTAGES, SWITCH_STATUS};
+
+    /// No reading expires in a test, and none is repeated.
+    const AGE_LIMIT: Duration = Duration::from_secs(3600);
+
+    struct Fixture(GatewaySensor, Poller);
+
+    impl Fixture {
+        fn new(group: &Arc<EquipmentGroup>, supplies: impl Fn(usize) -> bool) -> Self {
+            let age_limits: Vec<_> = (0..COUNT).map(|index| supplies(index).then_some(AGE_LIMIT)).collect();
+            let mut sensor = GatewaySensor::new(AGE_LIMIT);
+            let poller = Poller::new(&mut sensor, group, 0, &age_limits);
+            Self(sensor, poller)
+        }
+
+        /// The read fails if `changes` is `None`.
+        fn record_read(&self, model_id: u16, changes: Option<&[(&str, i128)]>) {
+            let model = changes.map(|changes| create_model(model_id, changes));
+            self.1.state.lock().record_response(model_id, Instant::now(), model.as_deref().context("no response"));
+        }
+
+        fn read_channels(&mut self) -> [Option<f32>; COUNT] {
+            let mut channels = [0.0; COUNT];
+            self.0.read_channels(0, &[], &mut channels);
+            channels.map(|value| (!value.is_nan()).then_some(value))
+        }
+    }
+
+    fn create_group() -> Arc<EquipmentGroup> {
+        let (_, mut group) = create_example_group();
+        group.heartbeat_timeout = None;
+        Arc::new(group)
+    }
+
+    #[test]
+    fn a_failed_model_neither_hides_a_flag_of_another_nor_reads_as_normal() {
+        let group = create_group();
+        // Beside the emergency stop, a contactor that was never read counts as open.
+        for (has_failed_since_start, stopped_status) in [(false, 7.0), (true, 5.0)] {
+            for (change, failed_id, expected) in [
+                (("701.Alrm", 0), 802, (None, None)),
+                (("701.Alrm", 1 << 6), 802, (Some(stopped_status), None)),
+                (("701.ConnSt", 0), 802, (Some(2.0), None)),
+                (("701.Alrm", 1), 802, (None, Some(1.0))),
+                (("701.InvSt", 6), 802, (None, Some(1.0))),
+                (("802.Evt1", 0), 701, (None, None)),
+                (("802.Evt1", 2), 701, (None, Some(1.0))),
+                (("802.State", 1), 701, (Some(1.0), None)),
+                (("802.State", 99), 701, (Some(1.0), Some(1.0))),
+            ] {
+                let (mut fixture, working_id) = (Fixture::new(&group, |_| true), 701 + 802 - failed_id);
+                if !has_failed_since_start {
+                    [701, 802].into_iter().for_each(|model_id| fixture.record_read(model_id, Some(&[])));
+                    assert_eq!(fixture.read_channels()[SWITCH_STATUS], Some(3.0));
+                }
+                for (changes, expected) in [(&[change][..], expected), (&[], (None, None))] {
+                    fixture.record_read(failed_id, None);
+                    fixture.record_read(working_id, Some(changes));
+                    let channels = fixture.read_channels();
+                    assert_eq!((channels[SWITCH_STATUS], channels[BATTERY_ALARMS]), expected, "{change:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_dead_grid_shows_its_voltage_and_its_alarms_in_the_first_response() {
+        let mut fixture = Fixture::new(&create_group(), |_| true);
+        [701, 802].into_iter().for_each(|model_id| fixture.record_read(model_id, Some(&[])));
+        assert_eq!(fixture.read_channels()[FREQUENCY], Some(60.0));
+        for (voltage, alarms, expected) in
+            [(400, 1 << 6, (None, None)), (0, 0, (Some(0.0), None)), (30, 1 << 6, (Some(30.0), Some(7.0)))]
+        {
+            fixture.record_read(701, None);
+            fixture.record_read(
+                701,
+                Some(&[("701.Hz", 0), ("701.ConnSt", 0), ("701.VL1", voltage), ("701.Alrm", alarms)]),
+            );
+            let channels = fixture.read_channels();
+            assert_eq!((channels[PHASE_VOLTAGES.start], channels[SWITCH_STATUS]), expected, "{voltage} V");
+        }
+    }
+
+    #[test]
+    fn an_implausible_channel_of_another_node_discards_a_response_also_after_failed_reads() {
+        let mut fixture = Fixture::new(&create_group(), |index| index == BATTERY_ALARMS);
+        for outage in [Duration::ZERO, Duration::from_millis(1100)] {
+            fixture.record_read(802, None);
+            std::thread::sleep(outage);
+            fixture.record_read(701, Some(&[]));
+            fixture.record_read(802, Some(&[("802.V", 65534), ("802.Evt1", 2)]));
+            assert_eq!(fixture.read_channels()[BATTERY_ALARMS], None);
+        }
+        fixture.record_read(802, Some(&[("802.Evt1", 2)]));
+        assert_eq!(fixture.read_channels()[BATTERY_ALARMS], Some(1.0));
     }
 }

@@ -47,8 +47,7 @@ fn check_battery_state(model: &[u16]) -> Result<()> {
 fn mask_zero_status(model: &mut [u16]) {
     for point in POINTS.iter().filter(|point| point.model_id == 701) {
         if matches!(point.kind, Kind::Enum16 | Kind::Bitfield32) && point.decode_integer(model) == Some(0) {
-            let registers = point.encode_integer(-1);
-            model[point.offset.into()..][..registers.len()].copy_from_slice(&registers);
+            point.store_integer(-1, model);
         }
     }
 }
@@ -71,8 +70,11 @@ impl ResponseFilter {
         self.received_at.insert(model_id, Instant::now());
         let decode_voltage = |name| (model_id == 701).then(|| get_point(701, name).decode_value(&model).ok())?;
         let voltages = GRID_VOLTAGES.map(decode_voltage);
-        let has_voltage_collapsed = (voltages.iter().zip(self.peak_voltages))
-            .any(|(voltage, peak)| voltage.is_some_and(|voltage| voltage <= DEAD_GRID_RATIO * peak));
+        // A point that is always 0, such as that of an absent phase, says nothing once another has had a voltage.
+        let has_peak = self.peak_voltages != [0.0; 5];
+        let has_voltage_collapsed =
+            (voltages.iter().zip(self.peak_voltages).filter(|&(_, peak)| peak > 0.0 || !has_peak))
+                .any(|(voltage, peak)| voltage.is_some_and(|voltage| voltage <= DEAD_GRID_RATIO * peak));
         let (mut is_plausible, mut is_grid_dead) = (true, false);
         for (mapping, duration) in self.group.channels.iter().zip(&mut self.channel_durations) {
             if mapping.list_model_ids().any(|id| id != model_id) {

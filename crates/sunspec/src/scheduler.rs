@@ -1,7 +1,7 @@
 //! Repeats the Modbus cycle of each piece of equipment.
 
 use crate::configuration::EquipmentGroup;
-use crate::connection::Connection;
+use crate::connection::{Connection, Preemption};
 use anyhow::Result;
 use quorumloop_engine::LoopName;
 use quorumloop_operations::{Daemon, DeviceHealth};
@@ -19,6 +19,10 @@ const STOP_REQUEST_COUNT: u32 = 24;
 /// What a node does with one piece of equipment in each interval.
 pub trait Cycle: Send + 'static {
     fn run_cycle(&mut self, connection: &mut Connection) -> impl Future<Output = Result<()>> + Send;
+
+    fn create_preemption(&self) -> Option<Preemption> {
+        None
+    }
 
     /// Leaves the equipment safe when the node stops. Only a writer has anything to do.
     fn finish_cycles(&mut self, _connection: &mut Connection) -> impl Future<Output = Result<()>> + Send {
@@ -43,6 +47,7 @@ impl Scheduler {
     pub fn start_cycles(&self, group: &EquipmentGroup, name: LoopName, mut cycle: impl Cycle) {
         let (mut connection, interval) = (group.create_connection(name.index as usize), group.interval);
         let (reporter, mut stop_receiver) = (self.health.create_reporter(name), self.stop_sender.subscribe());
+        connection.set_preemption(cycle.create_preemption());
         self.runtime.spawn(async move {
             let (mut start_at, mut is_stopping) = (Instant::now(), false);
             while !is_stopping {

@@ -45,7 +45,9 @@ impl Switch {
             ensure!(known_values.contains(&value), "{point} has no value {value}, expected one of {known_values:?}");
             Ok((key.parse().with_context(|| format!("the key {key:?} of values is not an integer"))?, value))
         };
-        let values = values.into_iter().map(convert_value).collect::<Result<_>>()?;
+        let key_count = values.len();
+        let values: BTreeMap<_, _> = values.into_iter().map(convert_value).collect::<Result<_>>()?;
+        ensure!(values.len() == key_count, "two keys of values are the same integer");
         Ok(Self { point, values, operations, opening_timer: Timer::default() })
     }
 

@@ -4,7 +4,7 @@
 //! point, so that a failure of one holds back neither another's value nor a trip.
 
 use crate::configuration::EquipmentGroup;
-use crate::connection::Connection;
+use crate::connection::{Connection, Preemption};
 use crate::function::{Function, OutputLost, Unconfirmed};
 use crate::loop_state::{LocalControl, LoopState};
 use crate::points::get_point;
@@ -34,6 +34,8 @@ pub struct Writer {
     filter: ResponseFilter,
     /// By model id: the status that this cycle has read, unless it was discarded.
     status_models: BTreeMap<u16, Vec<u16>>,
+    /// When this cycle began.
+    was_opening_pending: bool,
     started_at: Instant,
 }
 
@@ -66,6 +68,7 @@ impl Writer {
             switches,
             filter: ResponseFilter::new(group.clone()),
             status_models: BTreeMap::new(),
+            was_opening_pending: false,
             started_at: Instant::now(),
         }
     }
@@ -105,7 +108,7 @@ impl Writer {
         let (mut result, mut grid_result) = (connection.start_cycle().await, Ok(()));
         self.status_models.clear();
         // This notes a request to open, so that the reads below count as later than it.
-        self.state.lock().read_setpoints();
+        self.was_opening_pending = self.state.lock().is_opening_pending();
         let (started_at, was_local) = (Instant::now(), self.state.lock().is_local());
         result = result.and(self.read_status(connection, 802).await);
         if self.group.uses_model(703) {
@@ -165,6 +168,7 @@ impl Writer {
 
     async fn write_functions(&mut self, connection: &mut Connection) -> Result<()> {
         let (mut result, mut has_safe_values) = (Ok(()), true);
+        let started_at = Instant::now();
         for (index, function) in &mut self.functions {
             // Nothing may wait between reading a setpoint and writing it. The function gets this read's result again.
             _ = connection.read_model(704).await;
@@ -172,6 +176,12 @@ impl Writer {
             let value = {
                 let mut state = self.state.lock();
                 state.check_control()?;
+                if !self.was_opening_pending && started_at.elapsed() > self.group.interval && state.is_opening_pending()
+                {
+                    // Model 704 is slow, and the next cycle begins at once with the switch.
+                    return result;
+                }
+                state.tables[self.table_index].has_safe_values &= !state.is_following();
                 state.is_following().then(|| state.read_setpoints().values[*index])
             };
             let written = match value {
@@ -228,6 +238,11 @@ impl Cycle for Writer {
         }
     }
 
+    fn create_preemption(&self) -> Option<Preemption> {
+        let state = self.state.clone();
+        Some(Preemption { interval: self.group.interval, is_due: Box::new(move || state.lock().is_opening_pending()) })
+    }
+
     /// The engine's last setpoints are the safe ones.
     async fn finish_cycles(&mut self, connection: &mut Connection) -> Result<()> {
         let mut retries = 0..STOP_RETRY_COUNT;
@@ -235,6 +250,7 @@ impl Cycle for Writer {
             connection.wait_for_retry().await;
             match self.update_equipment(connection).await.0 {
                 Err(error) if !error.is::<LocalControl>() => ensure!(retries.next().is_some(), error),
+                _ if self.state.lock().is_opening_pending() => tokio::time::sleep(self.group.interval).await,
                 _ => return Ok(()),
             }
             connection.clear_backoffs();

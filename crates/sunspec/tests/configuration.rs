@@ -65,6 +65,8 @@ fn an_unsafe_or_ambiguous_mapping_is_refused_with_its_cause() {
         ("limit = 2500", "limt = 2500", "unknown field `limt`"),
         ("3 = 2", "3 = 0", "802.SetOp has no value 0"),
         ("3 = 2", "trip = 2", "\"trip\" of values is not an integer"),
+        ("3 = 2", "01 = 2", "two keys of values are the same integer"),
+        ("\"802.V\"", "{ constant = 1e300 }", "expected a finite 32-bit number, not 1e300"),
         ("cooling = \"unused\"", "", "the setpoint cooling needs a point"),
         ("\"unused\"", "{ point = \"704.WSetPct\", limit = 100 }", "two loops or setpoints would write 704.WSetEna"),
         ("inverter-b", "INVERTER-A", "two loops or setpoints would write 704.WSetEna at inverter-a:502 unit 1"),

@@ -1,0 +1,49 @@
+//! The example's mapping and registers for unit tests.
+
+use crate::configuration::{EquipmentGroup, list_equipment};
+use crate::points::{count_model_registers, find_point};
+use quorumloop_controller::Registry;
+use quorumloop_operations::Configuration;
+use quorumloop_operations::init::{DeploymentParameters, create_deployment};
+
+/// Beside these, points are 0.
+const NORMAL_INTEGERS: [(&str, i128); 9] = [
+    ("701.ConnSt", 1),
+    ("701.InvSt", 3),
+    ("701.Hz", 60),
+    ("701.LNV", 400),
+    ("701.VL1", 400),
+    ("701.VL2", 400),
+    ("701.VL3", 400),
+    ("802.State", 3),
+    ("802.V", 1340),
+];
+
+pub fn create_example_group() -> (Configuration, EquipmentGroup) {
+    let (mut registry, directory) = (Registry::default(), tempfile::tempdir().unwrap());
+    quorumloop_inverter::register_controllers(&mut registry);
+    let parameters = DeploymentParameters {
+        controller: "droop".into(),
+        period_us: 20_000.0,
+        delay_bound_us: 2000.0,
+        loop_count: 1,
+        replicas: vec!["127.0.0.1".into(); 4],
+        sites: vec![["127.0.0.1"; 2].map(String::from)],
+    };
+    let configuration = create_deployment(directory.path(), &parameters, &registry).unwrap();
+    let text = configuration.text.clone() + include_str!("../../../examples/sunspec/inverter.toml");
+    let group = list_equipment(&configuration.parse_revision(&text).unwrap()).unwrap().remove(0);
+    (configuration, group)
+}
+
+/// Returns a model of equipment in normal operation, but for those of `changes` that belong to it.
+pub fn create_model(model_id: u16, changes: &[(&str, i128)]) -> Vec<u16> {
+    let mut model = vec![0; count_model_registers(model_id).into()];
+    for &(name, integer) in NORMAL_INTEGERS.iter().chain(changes) {
+        let point = find_point(name).unwrap();
+        if point.model_id == model_id {
+            point.store_integer(integer, &mut model);
+        }
+    }
+    model
+}

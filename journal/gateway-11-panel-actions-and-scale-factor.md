@@ -1,0 +1,20 @@
+# A changed scale factor, a disabled function, and a disconnection during a trip
+
+Found by an independent test of the connectors, after `sunspec-field-equipment.md` had named the limits. 5,004 kW for 1
+s; a function that was disabled at the panel ran again after 7 s; a local disconnection during a trip was undone.
+
+**Cause.** A detected change of the scale factor stopped all writes for 1 s. A disabled function looked like a restart.
+An open switch was not observed further.
+
+**Fix.** A wrong write ends the feedback at once, so the safe value follows. A function that is disabled while its
+revert time remains waits for a command. An indicator that opens during a trip locks out.
+
+**Still open.** Modbus has no conditional write and scale factors are read-only, so the one write after a change cannot
+be prevented: it lasted 0.08 s in the test. Likewise the write that restarts the revert timer enables a function that
+was disabled since the same cycle's read. A disconnection of equipment that is already fully disconnected changes no
+point.
+
+**Tests.** `a_write_with_an_outdated_scale_factor_lasts_two_cycles`,
+`only_a_command_enables_a_function_that_was_disabled_locally`, `leaving_the_grid_during_a_trip_locks_out`.
+
+**Cost.** Equipment that restarts disabled but keeps its revert time needs a `dispatch`.

@@ -1,0 +1,15 @@
+# `check-sunspec` passed equipment on which the nodes cannot run
+
+Found by an independent test of the connectors. It accepted too few connections for three sensor nodes, a shared bridge
+that was too slow, and two names of one address.
+
+**Cause.** It assumed two connections, timed one poll on an idle server, and compared addresses as text.
+
+**Fix.** It opens each node's connection and times all polls of a site together. It and the actuator node compare
+resolved addresses.
+
+**Tests.** `each_sensor_node_needs_a_connection_of_its_own`,
+`test_check_sunspec_times_the_polls_behind_one_bridge_together`, `test_check_sunspec_refuses_two_names_of_one_address`.
+
+**Cost.** The check waits for one heartbeat per site. The actuator node's start waits up to 2 s for name resolution. One
+device with two IP addresses, and a bridge that sites share, are not detected.

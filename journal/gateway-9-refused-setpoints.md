@@ -1,0 +1,16 @@
+# Refused setpoints ended in a step
+
+Found by an independent test of the connectors. Equipment refused all power for 12 s while the controller ramped, and
+then got 2,010 kW at once.
+
+**Cause.** A refused increase counted as a success. Equipment that silently clamps had the same step.
+
+**Fix.** A refusal at the safe value ends the feedback. At a higher value the equipment keeps its power and is offered
+only 3% of `limit` more. Once it accepts that, the loop holds the safe values and ramps. Ending the feedback at every
+refusal was rejected: it gives the sawtooth that `equipment_that_refuses_an_increase_keeps_its_power` forbids.
+
+**Tests.** `equipment_that_refused_all_power_ramps_afterwards`, `equipment_that_refused_an_increase_ramps_afterwards`,
+`equipment_that_clamped_the_setpoint_ramps_afterwards`.
+
+**Cost.** The power dips to the safe value when such a limit lifts. While it holds, the feedback still shows the agreed
+setpoint, and the deviation alarm is raised.
