@@ -4,6 +4,9 @@
 mod commands;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
+#[cfg(target_arch = "x86_64")]
+#[path = "deployment/disk_faults.rs"]
+mod disk_faults;
 #[path = "deployment/dispatch_faults.rs"]
 mod dispatch_faults;
 #[path = "deployment/dispatch_model.rs"]
@@ -26,8 +29,13 @@ mod incidents;
 mod logs;
 #[path = "deployment/missing_records.rs"]
 mod missing_records;
+#[cfg(target_arch = "x86_64")]
+#[path = "deployment/procedures.rs"]
+mod procedures;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
+#[path = "deployment/reloads.rs"]
+mod reloads;
 #[path = "deployment/shared_shard.rs"]
 mod shared_shard;
 #[path = "deployment/stored_state.rs"]
@@ -38,6 +46,8 @@ mod throttled_replica;
 mod timeline;
 #[path = "deployment/trips.rs"]
 mod trips;
+#[path = "deployment/virtual_hosts.rs"]
+mod virtual_hosts;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/wall_clock.rs"]
 mod wall_clock;

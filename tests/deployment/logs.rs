@@ -26,10 +26,13 @@ impl Site {
         self.processes.remove(name).unwrap().wait().unwrap().code()
     }
 
+    /// The replica `unsaved_name` must report that its last write has failed.
     #[track_caller]
-    fn terminate_nodes(&mut self) {
+    fn terminate_nodes(&mut self, unsaved_name: Option<&str>) {
         self.processes.values().for_each(|process| kill_process(Pid::from_child(process), Signal::TERM).unwrap());
-        NODE_NAMES.into_iter().for_each(|name| assert_eq!(self.wait_for_exit(name), Some(0), "{name}"));
+        for name in NODE_NAMES {
+            assert_eq!(self.wait_for_exit(name), Some(if Some(name) == unsaved_name { 75 } else { 0 }), "{name}");
+        }
     }
 }
 
@@ -59,7 +62,7 @@ fn nodes_with_a_failing_log_work_and_count_the_lines() {
     prlimit(Some(Pid::from_child(&site.processes["replica2"])), Resource::Fsize, limit).unwrap();
     site.reload_nodes();
     wait_until("replica2 drops a line", || site.count_dropped_lines(3) > 0);
-    site.terminate_nodes();
+    site.terminate_nodes(Some("replica2"));
 
     site.start_node_with_log("replica9", File::create("/dev/full").unwrap());
     assert_eq!(site.wait_for_exit("replica9"), Some(2));
@@ -82,7 +85,7 @@ fn nodes_with_a_full_log_pipe_take_commands_and_stop() {
         replica_reader.read_to_string(&mut log).map(|_| log).unwrap()
     });
     drop(replica_writer);
-    site.terminate_nodes();
+    site.terminate_nodes(None);
     let command = "command for loop 0 (site0/0): active_power_kw=500 reactive_power_kvar=0 mode=1, sequence ";
     let log = reader.join().unwrap();
     assert!(log.contains(command) && log.ends_with("replica0 has stopped\n"), "{}", log.trim());
@@ -107,8 +110,9 @@ fn the_ancestors_of_a_new_data_directory_are_synced() {
         .env("LD_PRELOAD", site.get_path("libfsync.so"))
         .stderr(File::create(site.get_path("replica0.log")).unwrap());
     site.processes.insert("replica0", command.spawn().unwrap());
-    site.wait_for_log("replica0", "is running");
+    site.wait_for_log("replica0", "checkpoints.new");
     let log = fs::read_to_string(site.get_path("replica0.log")).unwrap();
+    let (log, _) = log.split_once("checkpoints.new").unwrap();
     for name in [".", "new", "new/parent"] {
         assert!(log.contains(&format!("synced {}\n", site.get_path(name).canonicalize().unwrap().display())), "{log}");
     }

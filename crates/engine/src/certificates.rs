@@ -8,41 +8,97 @@ use crate::{Cluster, DropReason, Layout, Node};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Conversion, ConversionError, Retention, STATE_SIZE_MAX};
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Digest, LoopId, MerkleTree, NodeId, PublicKey, REPLICA_COUNT, ReplicaSet,
-    VerifyingKey,
+    Certificate, Checkpoint, CheckpointId, Digest, LoopId, MerkleTree, NodeId, Period, PublicKey, REPLICA_COUNT,
+    ReplicaSet, VerifyingKey,
 };
-use std::collections::BTreeMap;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-struct EarlierLayout {
+/// A layout under which the newest certificates of some loops may have been signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierLayout {
+    pub layout: Layout,
+    /// The key in `carry_over` for the change from `layout` to the present one.
+    pub change_id: String,
+    /// The loops for which it is accepted, by their present numbers.
+    pub loops: BTreeSet<LoopId>,
+}
+
+struct AcceptedLayout {
     layout: Layout,
+    loops: BTreeSet<LoopId>,
     retention: Option<Retention>,
     keys: BTreeMap<NodeId, VerifyingKey>,
+}
+
+fn parse_key(node_id: NodeId, signing: [u8; 32]) -> Option<VerifyingKey> {
+    VerifyingKey::new(node_id, &PublicKey { signing, exchange: [0; _] }).ok()
+}
+
+fn parse_keys(layout: &Layout) -> BTreeMap<NodeId, VerifyingKey> {
+    layout.signing_keys.iter().filter_map(|(&node_id, &key)| Some((node_id, parse_key(node_id, key)?))).collect()
+}
+
+impl Layout {
+    /// Returns the loops whose entry in `certificates` was signed under this layout.
+    pub fn list_certified_loops(
+        &self,
+        cluster: &Cluster,
+        certificates: &BTreeMap<LoopId, Vec<u8>>,
+    ) -> BTreeSet<LoopId> {
+        let (keys, CertificateOpener { roots, tree, .. }) = (parse_keys(self), &mut CertificateOpener::default());
+        let mut is_certified = |loop_id, certificate: Certificate| {
+            let find_key = |signer| self.get_replicas(loop_id).get(signer).and_then(|id| Some((*id, keys.get(id)?)));
+            self.sites.find_name(loop_id).is_some_and(|name| self.is_certificate_of(name, &certificate))
+                && verify_quorum(cluster, &certificate, find_key, roots, tree, &mut || true).is_ok()
+        };
+        let parsed = certificates.iter().filter_map(|(&id, bytes)| Some((id, Certificate::parse(bytes).ok()?)));
+        parsed.filter(|&(loop_id, certificate)| is_certified(loop_id, certificate)).map(|(id, _)| id).collect()
+    }
+
+    /// Returns the one of `keys` with which `node_id` signed the newest of `certificates` that has its signature.
+    pub fn find_signing_key(
+        &self,
+        cluster: &Cluster,
+        node_id: NodeId,
+        keys: &[[u8; 32]],
+        certificates: &BTreeMap<LoopId, Vec<u8>>,
+    ) -> Option<[u8; 32]> {
+        let signed = certificates.values().flat_map(|bytes| Certificate::parse(bytes)).filter_map(|certificate| {
+            let signer = self.get_replicas(certificate.checkpoint.loop_id).iter().position(|&id| id == node_id)?;
+            Some((certificate, (*certificate.proofs.get(signer)?)?))
+        });
+        let (certificate, proof) = signed.max_by_key(|(certificate, _)| certificate.checkpoint.period)?;
+        let root = proof.compute_root([certificate.statement].into_iter(), &mut MerkleTree::default()).ok()?;
+        let has_signed = |key: VerifyingKey| root.verify_signature(&cluster.id, node_id, &key);
+        keys.iter().copied().find(|&key| parse_key(node_id, key).is_some_and(has_signed))
+    }
 }
 
 /// The layouts, other than the present one, under which a node's stored certificates may have been signed.
 #[derive(Default)]
 pub struct EarlierLayouts {
-    layouts: Vec<EarlierLayout>,
+    layouts: Vec<AcceptedLayout>,
     /// By loop; empty if there is no earlier layout.
     is_accepted: Box<[AtomicBool]>,
+    /// The epoch of each stored certificate. A change of the settings starts a later one.
+    stored_epochs: BTreeMap<LoopId, Period>,
 }
 
 impl EarlierLayouts {
-    pub fn new(cluster: &Cluster, layouts: &[Layout]) -> Self {
-        let current = &cluster.get_layout();
-        let open_layout = |layout: &Layout| {
-            let parse_key = |(&node_id, &signing)| {
-                Some((node_id, VerifyingKey::new(node_id, &PublicKey { signing, exchange: [0; _] }).ok()?))
-            };
-            let retention = cluster.carry_over.get(&layout.compute_change_id(current)).copied();
-            let keys = layout.signing_keys.iter().filter_map(parse_key).collect();
-            EarlierLayout { layout: layout.clone(), retention, keys }
+    /// `certificates` are the stored ones, by their loops' present numbers.
+    pub fn new(cluster: &Cluster, layouts: &[EarlierLayout], certificates: &BTreeMap<LoopId, Vec<u8>>) -> Self {
+        let open_layout = |EarlierLayout { layout, change_id, loops }| {
+            let retention = cluster.carry_over.get(&change_id).copied();
+            AcceptedLayout { keys: parse_keys(&layout), layout, loops, retention }
         };
+        let find_epoch = |bytes| Some(Certificate::parse_checkpoint(bytes).ok()?.id.epoch);
         let loop_count = if layouts.is_empty() { 0 } else { cluster.get_loop_count() };
         Self {
-            layouts: layouts.iter().map(open_layout).collect(),
+            layouts: layouts.iter().cloned().map(open_layout).collect(),
             is_accepted: (0..loop_count).map(|_| true.into()).collect(),
+            stored_epochs: certificates.iter().filter_map(|(&id, bytes)| Some((id, find_epoch(bytes)?))).collect(),
         }
     }
 
@@ -51,7 +107,7 @@ impl EarlierLayouts {
         self.layouts.iter().map(|earlier| earlier.layout.state_size.min(STATE_SIZE_MAX)).max().unwrap_or(0)
     }
 
-    pub fn are_accepted_for(&self, loop_id: LoopId) -> bool {
+    fn are_accepted_for(&self, loop_id: LoopId) -> bool {
         self.is_accepted.get(loop_id as usize).is_some_and(|is_accepted| is_accepted.load(Relaxed))
     }
 
@@ -65,8 +121,6 @@ impl EarlierLayouts {
 pub enum OpenError {
     /// It is malformed, belongs to no known layout of the loop, lacks valid signatures or exceeds the budget.
     Invalid(DropReason),
-    /// The operator has chosen to keep nothing of its layout.
-    Discarded,
     /// With the index of its layout among the earlier ones.
     NotConverted(usize, ConversionError),
 }
@@ -80,13 +134,14 @@ impl From<DropReason> for OpenError {
 pub struct CertificateOpener {
     /// Roots that a present key has signed.
     pub(crate) roots: RootCache,
-    earlier_roots: RootCache,
+    /// The index of an earlier layout, and roots that its keys have signed.
+    earlier_roots: (usize, RootCache),
     pub(crate) tree: MerkleTree,
 }
 
 impl Default for CertificateOpener {
     fn default() -> Self {
-        Self { roots: RootCache::new(), earlier_roots: RootCache::new(), tree: MerkleTree::default() }
+        Self { roots: RootCache::new(), earlier_roots: (0, RootCache::new()), tree: MerkleTree::default() }
     }
 }
 
@@ -104,24 +159,32 @@ impl CertificateOpener {
         let (cluster, certificate) = (&*node.cluster, &Certificate::parse(bytes).map_err(DropReason::from)?);
         let (name, layouts) = (cluster.get_loop_name(loop_id), &node.earlier_layouts);
         let mut reason = DropReason::Malformed;
+        let is_current = cluster.is_current_certificate(loop_id, bytes) && certificate.state.len() == state.len();
         let accepted_layouts = if layouts.are_accepted_for(loop_id) { &layouts.layouts[..] } else { &[] };
         for (index, earlier) in accepted_layouts.iter().enumerate() {
-            if !earlier.layout.is_certificate_of(name, certificate) {
+            if !earlier.loops.contains(&loop_id) || !earlier.layout.is_certificate_of(name, certificate) {
                 continue;
+            }
+            if self.earlier_roots.0 != index {
+                self.earlier_roots = (index, RootCache::new());
             }
             let replicas = earlier.layout.get_replicas(certificate.checkpoint.loop_id);
             let find_key = |signer: usize| replicas.get(signer).and_then(|id| Some((*id, earlier.keys.get(id)?)));
-            match verify_quorum(cluster, certificate, find_key, &mut self.earlier_roots, &mut self.tree, may_verify) {
-                Ok(()) if earlier.retention == Some(Retention::Nothing) => return Err(OpenError::Discarded),
+            match verify_quorum(cluster, certificate, find_key, &mut self.earlier_roots.1, &mut self.tree, may_verify) {
                 Ok(()) => {
-                    let checkpoint = convert_certificate(cluster, loop_id, earlier, certificate, state)
-                        .map_err(|error| OpenError::NotConverted(index, error))?;
+                    // A change can leave a loop's number, binding and keys as they were.
+                    let is_after_change =
+                        is_current && Some(&certificate.checkpoint.id.epoch) > layouts.stored_epochs.get(&loop_id);
+                    let retention = earlier.retention.filter(|_| !is_after_change);
+                    let checkpoint =
+                        convert_certificate(cluster, loop_id, &earlier.layout, retention, certificate, state)
+                            .map_err(|error| OpenError::NotConverted(index, error))?;
                     return Ok((checkpoint, certificate.get_signers()));
                 }
                 Err(error) => reason = error,
             }
         }
-        if !cluster.is_current_certificate(loop_id, bytes) || certificate.state.len() != state.len() {
+        if !is_current {
             return Err(reason.into());
         }
         self.verify_present_quorum(node, certificate, may_verify)?;
@@ -187,7 +250,8 @@ fn verify_quorum<'a>(
 fn convert_certificate(
     cluster: &Cluster,
     loop_id: LoopId,
-    EarlierLayout { layout, retention, .. }: &EarlierLayout,
+    layout: &Layout,
+    retention: Option<Retention>,
     certificate: &Certificate,
     state: &mut [u8],
 ) -> Result<Checkpoint, ConversionError> {
@@ -196,10 +260,10 @@ fn convert_certificate(
         stored_controller: &layout.controller,
         stored_period_ns: layout.period_ns,
         period_ns: cluster.settings.timing.period_ns,
-        retention: *retention,
+        retention,
     };
     // The same binding means the same state, down to the bytes that a conversion resets.
-    if cluster.has_current_binding(loop_id, certificate.state) {
+    if cluster.has_current_binding(loop_id, certificate.state) && retention != Some(Retention::Commands) {
         state.copy_from_slice(certificate.state);
     } else {
         cluster.program.convert_state(&conversion, certificate.state, state)?;

@@ -98,13 +98,16 @@ impl Layout {
         shard.map_or(&[], |(_, replicas)| replicas)
     }
 
-    /// True if `certificate` claims to be one of the loop `name` under this layout. A version 1 state has no binding.
+    /// Returns `None` for a layout of version 0.1.0, whose states have no binding.
+    pub fn find_binding(&self, name: LoopName) -> Option<u64> {
+        self.controller.revision.map(|revision| name.compute_binding(revision.fingerprint, self.period_ns))
+    }
+
+    /// True if `certificate` claims to be one of the loop `name` under this layout.
     pub(crate) fn is_certificate_of(&self, name: LoopName, certificate: &Certificate) -> bool {
-        let binding =
-            self.controller.revision.map(|revision| name.compute_binding(revision.fingerprint, self.period_ns));
         self.sites.find_name(certificate.checkpoint.loop_id) == Some(name)
             && certificate.state.len() == self.state_size
-            && binding.is_none_or(|binding| certificate.state.ends_with(&binding.to_le_bytes()))
+            && self.find_binding(name).is_none_or(|binding| certificate.state.ends_with(&binding.to_le_bytes()))
     }
 
     /// Returns the key under which a configuration's `carry_over` decides about the change from this layout to `next`.

@@ -29,7 +29,7 @@ mod vote_demand;
 mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
-pub use certificates::{CertificateOpener, EarlierLayouts, OpenError};
+pub use certificates::{CertificateOpener, EarlierLayout, EarlierLayouts, OpenError};
 pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use constants::WITNESS_PERIODS;
@@ -40,8 +40,8 @@ pub use placement::{
     split_evenly,
 };
 pub use quorumloop_protocol::{
-    Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, SavedTimeline, Settings, StepFailure,
-    Timing, allocate_vector,
+    CHECKPOINT_PERIODS, Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, START_TIME_MAX,
+    SavedTimeline, Settings, StepFailure, Timing, allocate_vector,
 };
 pub use record::{
     ApplicationRow, ApplicationRun, Block, BlockWriter, Decision, DecisionRun, DropReason, FrameRun, Item, Record,

@@ -1,6 +1,8 @@
 //! Drives a node's engine with threads, UDP sockets, the system clocks and a disk. It holds no protocol rule.
 
+mod checkpoint_writer;
 mod disk_space;
+mod durable_files;
 mod duty_limit;
 mod host;
 mod network;
@@ -17,17 +19,19 @@ mod stored_state;
 mod system;
 mod warm_up;
 
+pub use checkpoint_writer::CheckpointWriter;
 pub use disk_space::DiskSpace;
+pub use durable_files::{create_directory_durably, sync_parent_directory, write_atomically};
 pub use host::{SystemHost, read_system_clock};
 pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE};
 pub use process_usage::ProcessUsage;
 pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, Scheduling, count_cores, draw_random_bytes};
 pub use saved_periods::SavedPeriods;
-pub use saving::SAVE_DURATION_MAX;
+pub use saving::{SAVE_DURATION_MAX, STOP_TIMEOUT};
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError, raise_descriptor_limit};
-pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};
+pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};
 pub use stored_state::{StateLoss, StoredState, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;
 pub use system::mapping::Mapping;

@@ -1,11 +1,11 @@
 //! The threads of a node: one per worker, and two that write checkpoints.
 
+use crate::SystemHost;
 use crate::duty_limit::DutyLimit;
 use crate::host::create_sleep;
-use crate::saving::{DiskThread, WriteRequest, save_certificates};
+use crate::saving::{DiskThread, SavedData, WriteRequest, save_certificates};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
 use crate::warm_up::WarmUp;
-use crate::{CheckpointFile, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
 use quorumloop_wire::Time;
 use rustix::thread::set_current_timer_slack;
@@ -14,7 +14,7 @@ use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, channel};
 use std::thread::{Builder, JoinHandle};
 
 /// In [`Polling::Hybrid`], how long before the tick a worker wakes.
@@ -71,6 +71,7 @@ pub struct Runtime {
     host: SystemHost,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
+    last_write: Option<Receiver<io::Result<()>>>,
     /// The scheduling in effect, for the operator.
     pub policy: String,
 }
@@ -106,7 +107,8 @@ impl Runtime {
         scheduling: &Scheduling,
     ) -> io::Result<Self> {
         let (host, stride) = (nodes[0].0.clone(), thread_count.div_ceil(nodes.len()));
-        let mut runtime = Self { host, is_stopping: Arc::default(), threads: Vec::new(), policy: String::new() };
+        let mut runtime =
+            Self { host, is_stopping: Arc::default(), threads: Vec::new(), last_write: None, policy: String::new() };
         let mut shares: Vec<(Vec<_>, Vec<_>)> = (0..thread_count).map(|_| Default::default()).collect();
         let node_count = nodes.len();
         for (node_index, (host, workers)) in nodes.into_iter().enumerate() {
@@ -137,12 +139,12 @@ impl Runtime {
         Ok(runtime)
     }
 
-    /// Passes the newest certificates and periods to `write` periodically, after a command, and once more on shutdown. `file` is
-    /// what the disk holds. `report` gets each change of the disk's health: the cause of the alarm, or `None` at its end.
+    /// Passes the newest certificates and periods to `write` periodically, after a command, and once more on shutdown.
+    /// `report` gets each change of the disk's health: the cause of the alarm, or `None` at its end.
     pub(crate) fn start_saving(
         &mut self,
-        file: CheckpointFile,
-        mut write: impl FnMut(WriteRequest) -> io::Result<()> + Send + 'static,
+        data: SavedData,
+        mut write: impl FnMut(WriteRequest) -> io::Result<bool> + Send + 'static,
         report: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<()> {
         let (host, is_stopping) = (self.host.clone(), self.is_stopping.clone());
@@ -150,8 +152,20 @@ impl Runtime {
         self.spawn_thread("disk".into(), move || {
             pending_requests.iter().for_each(|request| _ = result_sender.send(write(request)))
         })?;
-        let disk = DiskThread { requests, results };
-        self.spawn_thread("storage".into(), move || save_certificates(&host, file, &disk, &is_stopping, report))
+        // It is not joined, because a write may never return.
+        self.threads.pop();
+        let (disk, (last_write_sender, last_write)) = (DiskThread { requests, results }, channel());
+        self.last_write = Some(last_write);
+        self.spawn_thread("storage".into(), move || {
+            _ = last_write_sender.send(save_certificates(&host, data, &disk, &is_stopping, report));
+        })
+    }
+
+    /// Stops and joins the threads. Fails if a replica could not save its last state.
+    pub fn stop_threads(mut self) -> io::Result<()> {
+        let last_write = self.last_write.take();
+        drop(self);
+        last_write.and_then(|result| result.recv().ok()).unwrap_or(Ok(()))
     }
 
     /// A panic outside a control step is a broken invariant. The process then aborts, so that it can be restarted.

@@ -1,25 +1,151 @@
-//! The file `periods`: the timeline and the newest certified period of each shard. The replicas resume from it after all
-//! have restarted. `docs/stored-state.md` has the format.
+//! The file `periods`: the timeline of each loop. The replicas resume from it after all have restarted. The crate's
+//! README has the format.
 
-use crate::{CheckpointFile, write_atomically};
-use quorumloop_engine::{Cluster, Node, SavedTimeline, Shard};
-use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, Period, Reader, ShardId, Time};
+use crate::write_atomically;
+use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Sites};
+use quorumloop_wire::{ClusterId, DecodeError, LoopId, Reader, ShardId, Time};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 8] = b"QLPERIOD";
-/// Version 1 has no sequence number, boot id, shift or offset.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// Each copy fills whole blocks of this size, so that a torn write cannot damage the other.
 const BLOCK_SIZE: usize = 4096;
+/// Larger times and offsets would overflow.
+const TIME_MAX: Time = 1 << 62;
+/// An entry with an offset continues its timeline exactly, so it outranks one that is at most this much later.
+const OFFSET_PREFERENCE: Time = 1_000_000_000;
+/// How far a corrected timeline can lead a right clock, because each outage of unknown length counted as 2 s.
+const CORRECTED_LEAD_MAX: Time = 60_000_000_000;
+/// A larger change of a shift is a step of the wall clock or of the timeline.
+const SHIFT_TOLERANCE: u64 = 100_000_000;
 
-/// By the binding of a shard's first loop, which covers its name and the length of a period.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SavedPeriods(BTreeMap<u64, SavedTimeline>);
+/// Consecutive loops of one site.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct LoopNames {
+    site_hash: u64,
+    indexes: Range<LoopId>,
+}
+
+impl LoopNames {
+    fn list_names(sites: &Sites, loops: &Range<LoopId>) -> impl Iterator<Item = Self> {
+        let sites = &sites.0[sites.0.partition_point(|(_, site)| site.end <= loops.start)..];
+        sites.iter().take_while(|(_, site)| site.start < loops.end).map(|(site_id, site)| Self {
+            site_hash: xxh3_64(site_id.as_bytes()),
+            indexes: loops.start.saturating_sub(site.start)..loops.end.min(site.end).saturating_sub(site.start),
+        })
+    }
+
+    fn has_common_loop(&self, other: &Self) -> bool {
+        self.site_hash == other.site_hash
+            && self.indexes.start.max(other.indexes.start) < self.indexes.end.min(other.indexes.end)
+    }
+}
+
+/// All values are in nanoseconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Entry {
+    names: LoopNames,
+    /// The timeline's time when the entry was made.
+    time: Time,
+    /// The timeline minus the wall clock.
+    shift: Time,
+    /// The timeline minus the monotonic clock, unless the host has booted since.
+    #[serde(skip)]
+    offset: Option<Time>,
+    /// The part of `shift` that compensates for a wall clock which was wrong at a boot.
+    correction: Time,
+}
+
+impl Entry {
+    /// Returns the shift to resume with at the wall time `now`, and the last shift under a plausible clock if the clock
+    /// may still be wrong.
+    fn select_shift(&self, now: Time) -> (Time, Option<Time>) {
+        let uncorrected = self.shift.saturating_sub(self.correction);
+        let is_plausible = |shift: &Time| (self.time..START_TIME_MAX).contains(&now.saturating_add(*shift));
+        if self.offset.is_some() {
+            return (self.shift, (self.correction != 0).then_some(uncorrected));
+        }
+        // The timeline can never go back, so the earlier time is the one to try.
+        let tolerance = (self.correction.saturating_abs() / 2).min(CORRECTED_LEAD_MAX);
+        let is_near = |shift: &Time| is_plausible(&shift.saturating_add(tolerance));
+        let shift = [self.shift, uncorrected].into_iter().filter(is_near).min();
+        (shift.unwrap_or(self.shift), Some(uncorrected).filter(|shift| !is_plausible(shift)))
+    }
+}
+
+/// Timelines by loop name. If several entries name a loop, the latest counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedPeriods(Vec<Entry>);
+
+/// Combines the timelines that a node started with and those that it runs on.
+#[derive(Default)]
+pub(crate) struct TimelineCollector {
+    stored: SavedPeriods,
+    /// For each shard that resumed under a wrong wall clock: its last shift under a plausible one.
+    uncorrected_shifts: BTreeMap<ShardId, Time>,
+}
+
+impl TimelineCollector {
+    /// Gives each shard of `node` the latest timeline that `stored` has for any of its loops.
+    pub fn restore_timelines(node: &mut Node, mut stored: SavedPeriods, wall: Clock) -> Self {
+        stored.0.retain(|entry| {
+            (0..TIME_MAX).contains(&entry.time)
+                && entry.offset.is_none_or(|offset| offset.unsigned_abs() < TIME_MAX as u64)
+        });
+        stored.0.sort_by_key(|entry| -(entry.time + entry.offset.map_or(0, |_| OFFSET_PREFERENCE)));
+        let mut known_names = std::collections::HashSet::new();
+        stored.0.retain(|entry| known_names.insert((entry.names.site_hash, entry.names.indexes.clone())));
+        let (mut timelines, mut uncorrected_shifts) = (BTreeMap::new(), BTreeMap::new());
+        for shard in node.get_shards() {
+            let names: Vec<_> = LoopNames::list_names(node.cluster.get_sites(), &shard.loops).collect();
+            let is_of_shard = |entry: &&Entry| names.iter().any(|names| names.has_common_loop(&entry.names));
+            let Some(entry) = stored.0.iter().find(is_of_shard) else { continue };
+            let (shift, uncorrected_shift) = entry.select_shift(wall.now);
+            // The timeline adds the periods between checkpoints, which `time` already includes.
+            let period = (node.cluster.settings.timing.get_period(entry.time - 1) + 1 - CHECKPOINT_PERIODS).max(0);
+            timelines.insert(shard.id, SavedTimeline { period, shift, offset: entry.offset });
+            uncorrected_shifts.extend(uncorrected_shift.map(|shift| (shard.id, shift)));
+        }
+        node.saved_timelines = timelines.into();
+        Self { stored, uncorrected_shifts }
+    }
+
+    /// The wall clock has proved to be right, so the present shifts apply after the next boot.
+    pub fn accept_wall_clock(&mut self) {
+        self.uncorrected_shifts.clear();
+    }
+
+    /// Returns the confirmed timelines of the node's replicas at the time `monotonic`, and the stored ones of all other
+    /// loops, which may return to this node.
+    pub fn collect_periods(&mut self, node: &Node, monotonic: Time) -> SavedPeriods {
+        let mut entries = Vec::new();
+        for shard in node.get_shards().filter(|shard| shard.replicas.contains(&node.get_id())) {
+            let timeline = &node.timelines[usize::from(shard.id)];
+            if timeline.is_confirmed() {
+                let (shift, offset) = (timeline.get_shift(), timeline.get_offset());
+                let correction = self.uncorrected_shifts.get(&shard.id).map_or(0, |&other| shift.saturating_sub(other));
+                let create_entry =
+                    |names| Entry { names, time: monotonic + offset, shift, offset: Some(offset), correction };
+                entries.extend(LoopNames::list_names(node.cluster.get_sites(), &shard.loops).map(create_entry));
+            }
+        }
+        self.stored.0.retain(|Entry { names, .. }| {
+            let overlapping = entries.iter().map(|entry| &entry.names).filter(|other| other.has_common_loop(names));
+            let extend_range =
+                |end, other: &LoopNames| if other.indexes.start <= end { other.indexes.end } else { end };
+            overlapping.fold(names.indexes.start, extend_range) < names.indexes.end
+        });
+        entries.extend_from_slice(&self.stored.0);
+        SavedPeriods(entries)
+    }
+}
 
 /// Identifies the origin of the monotonic clock; 0 if it is unknown.
 fn read_boot_id() -> u64 {
@@ -31,48 +157,36 @@ impl SavedPeriods {
         data_directory.join("periods")
     }
 
-    /// Returns the timeline of each of the node's shards. An unusable file, copy or entry counts as absent.
-    pub(crate) fn read_timelines(path: &Path, node: &Node) -> BTreeMap<ShardId, SavedTimeline> {
-        let (cluster, saved) = (&node.cluster, Self::read_file(path, &node.cluster.id, read_boot_id()));
-        let is_valid = |saved: &SavedTimeline| {
-            // Other values would overflow.
-            (0..(1 << 62) / cluster.settings.timing.period_ns).contains(&saved.period)
-                && saved.offset.is_none_or(|offset| offset.unsigned_abs() < 1 << 62)
-        };
-        let find_timeline = |shard: &Shard| {
-            let entries = shard.loops.clone().filter_map(|loop_id| saved.0.get(&cluster.get_loop_binding(loop_id)));
-            Some((shard.id, entries.copied().filter(is_valid).max_by_key(|saved| saved.period)?))
-        };
-        node.get_shards().filter_map(find_timeline).collect()
-    }
-
-    /// Returns the newer valid copy.
-    fn read_file(path: &Path, cluster_id: &ClusterId, boot_id: u64) -> Self {
-        let bytes = std::fs::read(path).unwrap_or_default();
+    /// Returns the newer valid copy, or no entries. Versions 1 and 2 name loops by their bindings under one of `layouts`.
+    pub(crate) fn read_file(path: &Path, cluster_id: &ClusterId, layouts: &[&Layout]) -> Self {
+        let (bytes, boot_id) = (std::fs::read(path).unwrap_or_default(), read_boot_id());
         let copies = <[_; 2]>::from(bytes.split_at(bytes.len() / 2));
-        let copies = copies.into_iter().filter_map(|copy| Self::decode(copy, cluster_id, boot_id).ok().flatten());
-        let get_period_sum = |copy: &Self| copy.0.values().map(|saved| i128::from(saved.period)).sum::<i128>();
-        copies.max_by_key(|(sequence, copy)| (*sequence, get_period_sum(copy))).unwrap_or_default().1
+        let copies = copies.into_iter().filter_map(|copy| Self::decode(copy, cluster_id, boot_id, layouts).ok()?);
+        let get_time_sum = |copy: &Self| copy.0.iter().map(|entry| i128::from(entry.time)).sum::<i128>();
+        copies.max_by_key(|(sequence, copy)| (*sequence, get_time_sum(copy))).unwrap_or_default().1
     }
 
-    /// Returns, for each shard, its timeline with the newest period that `node` started with or that `file` certifies.
-    pub(crate) fn collect_periods(node: &Node, file: &CheckpointFile) -> Self {
-        let cluster = &*node.cluster;
-        let create_entry = |shard: &Shard| {
-            let stored = node.saved_timelines.get(&shard.id).copied();
-            let certified_periods = shard.loops.clone().filter_map(|id| find_certified_period(cluster, file, id));
-            let period = certified_periods.chain(stored.map(|stored| stored.period)).max();
-            let saved = node.timelines[usize::from(shard.id)].find_saved_timeline(period.unwrap_or(0)).or(stored);
-            Some((
-                cluster.get_loop_binding(shard.loops.start),
-                saved.filter(|_| shard.replicas.contains(&node.get_id()))?,
-            ))
-        };
-        Self(node.get_shards().filter_map(create_entry).collect())
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn add_entries(&mut self, other: &Self) {
+        self.0.extend_from_slice(&other.0);
+    }
+
+    /// True if a replica with a right wall clock would resume at the same time from either.
+    pub(crate) fn has_same_shifts(&self, other: &Self) -> bool {
+        let is_same = |(left, right): (&Entry, &Entry)| left.shift.abs_diff(right.shift) <= SHIFT_TOLERANCE;
+        self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(is_same)
     }
 
     /// Returns a copy after its sequence number, or `None` for a wrong checksum, version or cluster id.
-    fn decode(bytes: &[u8], cluster_id: &ClusterId, boot_id: u64) -> Result<Option<(u64, Self)>, DecodeError> {
+    fn decode(
+        bytes: &[u8],
+        cluster_id: &ClusterId,
+        boot_id: u64,
+        layouts: &[&Layout],
+    ) -> Result<Option<(u64, Self)>, DecodeError> {
         let reader = &mut Reader::new(bytes);
         let read_word = |reader: &mut Reader| reader.read_array().map(u64::from_le_bytes);
         let (checksum, magic, version) = (read_word(reader)?, reader.read_array()?, reader.read_u32()?);
@@ -84,37 +198,44 @@ impl SavedPeriods {
         }
         let read_new_word = |reader: &mut Reader| if version == 1 { Ok(0) } else { read_word(reader) };
         let (sequence, is_same_boot) = (read_new_word(reader)?, read_new_word(reader)? == boot_id && boot_id != 0);
-        let entries = (0..reader.read_u32()?).map(|_| {
-            let (binding, period) = (read_word(reader)?, read_word(reader)? as Period);
+        let mut entries = Vec::new();
+        for _ in 0..reader.read_u32()? {
+            let (hash, time) = (read_word(reader)?, read_word(reader)? as Time);
             let (shift, offset) = (read_new_word(reader)? as Time, read_new_word(reader)? as Time);
-            Ok((
-                binding,
-                SavedTimeline { period, shift, offset: (is_same_boot && offset != Time::MIN).then_some(offset) },
-            ))
-        });
-        Ok(Some((sequence, Self(entries.collect::<Result<_, DecodeError>>()?))))
+            let offset = (is_same_boot && offset != Time::MIN).then_some(offset);
+            let entry = Entry { time, shift, offset, ..Entry::default() };
+            if version == VERSION {
+                let names = LoopNames { site_hash: hash, indexes: reader.read_u32()?..reader.read_u32()? };
+                entries.push(Entry { names, correction: read_word(reader)? as Time, ..entry });
+                continue;
+            }
+            // `hash` is the binding of a shard's first loop, and `time` its newest certified period.
+            for layout in layouts {
+                let time = time.saturating_add(CHECKPOINT_PERIODS).saturating_mul(layout.period_ns);
+                let find_binding = |loop_id| layout.find_binding(layout.sites.find_name(loop_id)?);
+                let shards = layout.shards.iter().filter(|(loops, _)| find_binding(loops.start) == Some(hash));
+                let names = shards.flat_map(|(loops, _)| LoopNames::list_names(&layout.sites, loops));
+                entries.extend(names.map(|names| Entry { names, time, ..entry }));
+            }
+        }
+        Ok(Some((sequence, Self(entries))))
     }
 
     fn encode(&self, cluster_id: &ClusterId, sequence: u64, boot_id: u64) -> Vec<u8> {
         let mut bytes = [&[0; 8][..], MAGIC, &VERSION.to_le_bytes(), cluster_id].concat();
         bytes.extend([sequence, boot_id].map(u64::to_le_bytes).as_flattened());
         bytes.extend((self.0.len() as u32).to_le_bytes());
-        for (&binding, SavedTimeline { period, shift, offset }) in &self.0 {
-            bytes.extend(
-                [binding as i64, *period, *shift, offset.unwrap_or(Time::MIN)].map(i64::to_le_bytes).as_flattened(),
-            );
+        for Entry { names, time, shift, offset, correction } in &self.0 {
+            let words = [names.site_hash as i64, *time, *shift, offset.unwrap_or(Time::MIN)];
+            bytes.extend(words.map(i64::to_le_bytes).as_flattened());
+            bytes.extend([names.indexes.start, names.indexes.end].map(u32::to_le_bytes).as_flattened());
+            bytes.extend(correction.to_le_bytes());
         }
         bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
         let checksum = xxh3_64(&bytes[8..]);
         bytes[..8].copy_from_slice(&checksum.to_le_bytes());
         bytes
     }
-}
-
-/// A certificate of an earlier layout may count periods of another length.
-fn find_certified_period(cluster: &Cluster, file: &CheckpointFile, loop_id: LoopId) -> Option<Period> {
-    let certificate = file.find_certificate(loop_id).filter(|bytes| cluster.is_current_certificate(loop_id, bytes))?;
-    Some(Certificate::parse_checkpoint(certificate).ok()?.period)
 }
 
 /// Overwrites the two copies in turn. That costs one block per write, where a rename costs about eight.
@@ -157,26 +278,44 @@ mod tests {
 
     const CLUSTER_ID: ClusterId = [1; 16];
 
-    fn create_periods(shard_count: u64, period: Period) -> SavedPeriods {
-        SavedPeriods(
-            (0..shard_count)
-                .map(|binding| (binding, SavedTimeline { period, shift: -period, offset: Some(7) }))
-                .collect(),
-        )
+    const HOUR: Time = 3_600_000_000_000;
+
+    fn create_periods(site_count: u64, time: Time) -> SavedPeriods {
+        let names = (0..site_count).map(|site_hash| LoopNames { site_hash, indexes: 1..3 });
+        SavedPeriods(names.map(|names| Entry { names, time, shift: -time, offset: Some(7), correction: 9 }).collect())
     }
 
     #[test]
     fn the_offset_is_valid_only_until_the_next_boot() {
-        let bytes = create_periods(1, 5).encode(&CLUSTER_ID, 1, 42);
-        let decode = |boot_id| SavedPeriods::decode(&bytes, &CLUSTER_ID, boot_id).unwrap().unwrap().1.0[&0];
-        assert_eq!(decode(42), SavedTimeline { period: 5, shift: -5, offset: Some(7) });
-        assert_eq!(decode(43), SavedTimeline { period: 5, shift: -5, offset: None });
+        let periods = create_periods(1, 5);
+        let bytes = periods.encode(&CLUSTER_ID, 1, 42);
+        let decode = |boot_id| SavedPeriods::decode(&bytes, &CLUSTER_ID, boot_id, &[]).unwrap().unwrap().1;
+        assert_eq!(decode(42), periods);
+        assert_eq!(decode(43).0, [Entry { offset: None, ..periods.0[0].clone() }]);
+    }
+
+    #[test]
+    fn the_correction_for_a_wrong_clock_is_not_added_to_a_right_one() {
+        let (time, now) = (100 * HOUR, 100 * HOUR + 10);
+        assert_eq!(Entry { time, ..Entry::default() }.select_shift(now - 2 * HOUR), (0, Some(0)));
+        let corrected = Entry { time, shift: 2 * HOUR, correction: 2 * HOUR, ..Entry::default() };
+        assert_eq!(corrected.select_shift(now), (0, None));
+        assert_eq!(corrected.select_shift(now - 2_000_000_000), (0, Some(0)));
+        assert_eq!(corrected.select_shift(now - 2 * HOUR), (2 * HOUR, Some(0)));
+        // After a step of a running host's clock, a long outage counts in full.
+        assert_eq!(Entry { correction: 0, ..corrected }.select_shift(now), (2 * HOUR, None));
     }
 
     #[test]
     fn a_file_of_version_1_gives_the_periods_of_its_newer_copy() {
-        let encode = |period: Period| {
-            let words = [9, period].map(i64::to_le_bytes);
+        let controller = serde_json::json!({"name": "c", "revision": {"version": 1, "fingerprint": 2, "channel_count": 0,
+            "channel_hash": 0, "command_field_count": 0, "command_field_hash": 0}});
+        let layout = serde_json::json!({"controller": controller, "state_size": 8, "period_ns": 10, "signing_keys": {},
+            "sites": [["north", {"start": 0, "end": 2}]], "shards": [[{"start": 0, "end": 2}, [0, 1, 2, 3]]]});
+        let layout: Layout = serde_json::from_value(layout).unwrap();
+        let binding = layout.find_binding(layout.sites.find_name(0).unwrap()).unwrap();
+        let encode = |period: i64| {
+            let words = [binding as i64, period].map(i64::to_le_bytes);
             let mut bytes = [MAGIC, &[1, 0, 0, 0][..], &CLUSTER_ID, &[1, 0, 0, 0], words.as_flattened()].concat();
             bytes.resize(BLOCK_SIZE - 8, 0);
             [&xxh3_64(&bytes).to_le_bytes()[..], &bytes].concat()
@@ -184,8 +323,9 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         for periods in [[5, 6], [6, 5]] {
             std::fs::write(file.path(), periods.map(encode).concat()).unwrap();
-            let saved = SavedPeriods::read_file(file.path(), &CLUSTER_ID, read_boot_id());
-            assert_eq!(saved.0[&9], SavedTimeline { period: 6, shift: 0, offset: None });
+            let names = LoopNames { site_hash: xxh3_64(b"north"), indexes: 0..2 };
+            let expected = Entry { names, time: (6 + CHECKPOINT_PERIODS) * 10, ..Entry::default() };
+            assert_eq!(SavedPeriods::read_file(file.path(), &CLUSTER_ID, &[&layout]).0, [expected]);
         }
     }
 
@@ -198,12 +338,12 @@ mod tests {
         for period in 1..5 {
             let previous_bytes = std::fs::read(path).unwrap();
             writer.write_periods(&create_periods(3, period)).unwrap();
-            assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, read_boot_id()), create_periods(3, period));
+            assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, &[]), create_periods(3, period));
             let mut bytes = std::fs::read(path).unwrap();
             let index = bytes.iter().zip(&previous_bytes).position(|(new, old)| new != old).unwrap();
             bytes[index + 60] ^= 0x40;
             std::fs::write(torn_path, bytes).unwrap();
-            assert_eq!(SavedPeriods::read_file(torn_path, &CLUSTER_ID, read_boot_id()), create_periods(3, period - 1));
+            assert_eq!(SavedPeriods::read_file(torn_path, &CLUSTER_ID, &[]), create_periods(3, period - 1));
         }
     }
 
@@ -212,14 +352,14 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = &SavedPeriods::get_path(directory.path());
         let mut writer = PeriodWriter::new(path.clone(), CLUSTER_ID);
-        assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, read_boot_id()), SavedPeriods::default());
+        assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, &[]), SavedPeriods::default());
         let foreign_bytes = create_periods(1, 99).encode(&[2; 16], 1, 1).repeat(2);
         let truncated_bytes = create_periods(1, 99).encode(&CLUSTER_ID, 1, 1)[..100].to_vec();
         for (shard_count, bytes) in [(1, foreign_bytes), (1, truncated_bytes), (300, vec![]), (1, vec![7; 16384])] {
             std::fs::write(path, bytes).unwrap();
-            assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, read_boot_id()), SavedPeriods::default());
+            assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, &[]), SavedPeriods::default());
             writer.write_periods(&create_periods(shard_count, 5)).unwrap();
-            assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, read_boot_id()), create_periods(shard_count, 5));
+            assert_eq!(SavedPeriods::read_file(path, &CLUSTER_ID, &[]), create_periods(shard_count, 5));
         }
     }
 }

@@ -1,9 +1,12 @@
 //! The loop of the thread that writes a node's certificates and their periods.
 
-use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_system_clock};
-use quorumloop_engine::{CertificateOpener, Node};
-use quorumloop_wire::{Certificate, Period};
+use crate::saved_periods::TimelineCollector;
+use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_clock_error_bound, read_system_clock};
+use quorumloop_engine::{CHECKPOINT_PERIODS, CertificateOpener, Node, Shard};
+use quorumloop_wire::{Certificate, Checkpoint, LoopId, Period, ShardId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -18,6 +21,13 @@ const WRITE_RATE: f64 = 30e3;
 /// What a file system writes for a synchronized rename, besides the file.
 const WRITE_OVERHEAD_SIZE: usize = 32 << 10;
 const DEFAULT_INTERVAL_MAX: Duration = Duration::from_secs(60);
+/// How long a node that stops waits for its disk.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The age of the newest checkpoint at the last write, in periods, if the loop's other replicas stopped at about the same
+/// time. A loop that still runs has a newer one, and a replica that had lost its peers has an older one.
+const STOPPED_LOOP_AGES: Range<Period> = 3 * CHECKPOINT_PERIODS / 2..8 * CHECKPOINT_PERIODS;
+/// A wall clock counts as right once the time service has reported it as synchronized for this long.
+const SYNCHRONIZED_DURATION_MIN: Duration = Duration::from_secs(60);
 
 /// Returns the time between periodic writes of a file of `file_size` bytes.
 fn get_default_save_interval(file_size: usize) -> Duration {
@@ -33,87 +43,173 @@ pub(crate) struct WriteRequest {
 /// The thread that does the writes, so that one which never returns still raises the alarm.
 pub(crate) struct DiskThread {
     pub requests: Sender<WriteRequest>,
-    pub results: Receiver<io::Result<()>>,
+    /// After a success, whether the data directory still has imports.
+    pub results: Receiver<io::Result<bool>>,
 }
 
-/// Writes periodically, when a worker requests it, and once more after `is_stopping` is set.
+impl DiskThread {
+    /// Returns `None` if the node stops and the write has not finished after [`STOP_TIMEOUT`].
+    fn wait_for_result(&self, is_stopping: &AtomicBool) -> Option<io::Result<bool>> {
+        while !is_stopping.load(Relaxed) {
+            if let Ok(result) = self.results.recv_timeout(SAVE_INTERVAL) {
+                return Some(result);
+            }
+        }
+        self.results.recv_timeout(STOP_TIMEOUT - SAVE_DURATION_MAX).ok()
+    }
+}
+
+fn find_checkpoint(file: &CheckpointFile, loop_id: LoopId) -> Option<Checkpoint> {
+    Certificate::parse_checkpoint(file.find_certificate(loop_id)?).ok()
+}
+
+fn read_period(node: &Node, shard: &Shard) -> Period {
+    let offset = node.timelines[usize::from(shard.id)].get_offset();
+    node.cluster.settings.timing.get_period(read_system_clock().monotonic + offset)
+}
+
+fn list_stopped_loops(node: &Node, file: &CheckpointFile) -> BTreeSet<LoopId> {
+    let list_loops = |shard: &Shard| {
+        let period = read_period(node, shard);
+        let is_last = move |checkpoint: Checkpoint| STOPPED_LOOP_AGES.contains(&(period - checkpoint.period));
+        shard.loops.clone().filter(move |&loop_id| find_checkpoint(file, loop_id).is_some_and(is_last))
+    };
+    node.get_shards().flat_map(list_loops).collect()
+}
+
+/// Keeps in the file exactly those layouts that a loop's newest certificate on any replica may need.
+struct LayoutTracker {
+    loaded_checkpoints: BTreeMap<LoopId, Checkpoint>,
+    /// The last period of a checkpoint on which a key that a reload has replaced can have been accepted.
+    revocation_periods: BTreeMap<ShardId, Period>,
+}
+
+impl LayoutTracker {
+    fn new(file: &CheckpointFile) -> Self {
+        let checkpoints = file.certificates.keys().filter_map(|&id| Some((id, find_checkpoint(file, id)?)));
+        Self { loaded_checkpoints: checkpoints.collect(), revocation_periods: BTreeMap::new() }
+    }
+
+    /// Call it after collecting the certificates, so that `file` names the keys of each. Returns true after a change.
+    fn apply_updates(&mut self, host: &SystemHost, file: &mut CheckpointFile) -> bool {
+        let (node, mut updates) = (host.get_node(), host.get_store().lock_updates());
+        let has_changes = !updates.layouts.is_empty() || updates.initial_starts.is_some();
+        for layout in updates.layouts.drain(..) {
+            file.replace_keys(layout, node.get_shards().flat_map(|shard| shard.loops.clone()).collect());
+            self.revocation_periods = node.get_shards().map(|shard| (shard.id, read_period(node, shard) + 1)).collect();
+        }
+        if let Some(initial_starts) = updates.initial_starts.take() {
+            file.initial_starts = initial_starts;
+        }
+        drop(updates);
+        let is_lost = |&loop_id: &LoopId| find_checkpoint(file, loop_id).is_none_or(|checkpoint| checkpoint.is_reset());
+        file.lost_loops = file.lost_loops.iter().copied().filter(is_lost).collect();
+        self.retire_earlier_layouts(node, file) || has_changes
+    }
+
+    /// Ends the validity of earlier layouts for each loop that has a new certificate. Besides the loaded one, a worker
+    /// offers only certificates from after its start. Returns true if that leaves a layout without loops.
+    fn retire_earlier_layouts(&self, node: &Node, file: &mut CheckpointFile) -> bool {
+        let (mut opener, layout_count) = (CertificateOpener::default(), file.earlier_layouts.len());
+        for loop_id in BTreeSet::from_iter(file.earlier_layouts.iter().flat_map(|earlier| &earlier.loops).copied()) {
+            let revocation_period =
+                node.cluster.find_shard(loop_id).and_then(|shard| self.revocation_periods.get(&shard.id));
+            let is_new = |checkpoint: Checkpoint| {
+                Some(&checkpoint) != self.loaded_checkpoints.get(&loop_id)
+                    && Some(&checkpoint.period) > revocation_period
+            };
+            if find_checkpoint(file, loop_id).is_some_and(is_new)
+                && opener.is_of_present_layout(node, loop_id, &file.certificates[&loop_id])
+            {
+                node.earlier_layouts.retire_for(loop_id);
+                file.earlier_layouts.iter_mut().for_each(|earlier| _ = earlier.loops.remove(&loop_id));
+            }
+        }
+        file.earlier_layouts.retain(|earlier| !earlier.loops.is_empty());
+        file.earlier_layouts.len() < layout_count
+    }
+}
+
+/// What the thread starts with.
+pub(crate) struct SavedData {
+    pub file: CheckpointFile,
+    /// `file` differs from what the disk holds.
+    pub needs_write: bool,
+    pub timelines: TimelineCollector,
+}
+
+/// Writes periodically, when a worker requests it, and once more after `is_stopping` is set. Returns the result of that.
 pub(crate) fn save_certificates(
     host: &SystemHost,
-    mut file: CheckpointFile,
+    SavedData { mut file, needs_write, mut timelines }: SavedData,
     disk: &DiskThread,
     is_stopping: &AtomicBool,
     mut report: impl FnMut(Option<io::Error>),
-) {
-    let (node, store) = (host.get_node(), host.get_store());
-    let first_period = node.cluster.settings.timing.get_period(read_system_clock().now);
-    let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, false, false);
+) -> io::Result<()> {
+    let (node, store, mut layouts) = (host.get_node(), host.get_store(), LayoutTracker::new(&file));
+    let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, needs_write, false);
     let started_at = Instant::now();
-    let (mut due_at, mut periods_due_at, mut collected_at) = (started_at, started_at, started_at);
+    let [mut due_at, mut periods_due_at, mut collected_at, mut unsynchronized_at] = [started_at; _];
     let mut saved_periods = SavedPeriods::default();
     while !is_last {
         if !is_stopping.load(Relaxed) {
             store.wait_for_request(SAVE_INTERVAL.saturating_sub(collected_at.elapsed()));
         }
         (is_last, collected_at) = (is_stopping.load(Relaxed), Instant::now());
-        let collection = store.collect_certificates(&mut file);
-        has_unsaved_changes |= collection.has_changes;
-        let mut request = WriteRequest { periods: None, checkpoints: None };
-        if has_alarm || is_last || collection.is_requested || collected_at >= periods_due_at {
-            periods_due_at = collected_at + PERIOD_SAVE_INTERVAL - SAVE_INTERVAL / 8;
-            let periods = SavedPeriods::collect_periods(node, &file);
-            if has_alarm || periods != saved_periods {
-                saved_periods.clone_from(&periods);
-                request.periods = Some(periods);
-            }
+        if !matches!(read_clock_error_bound(), Ok(Some(_))) {
+            unsynchronized_at = collected_at;
+        } else if collected_at >= unsynchronized_at + SYNCHRONIZED_DURATION_MIN {
+            timelines.accept_wall_clock();
         }
-        if has_alarm || (has_unsaved_changes && (collection.is_requested || is_last || collected_at >= due_at)) {
+        let collection = store.collect_certificates(&mut file);
+        let periods = timelines.collect_periods(node, read_system_clock().monotonic);
+        if is_last {
+            file.stopped_loops = list_stopped_loops(node, &file);
+        }
+        let has_new_header = layouts.apply_updates(host, &mut file)
+            || (!file.certificates.is_empty() && (is_last || !periods.has_same_shifts(&file.timelines)));
+        has_unsaved_changes |= collection.has_changes || has_new_header;
+        let is_urgent = has_alarm || is_last || collection.is_requested || has_new_header;
+        let mut request = WriteRequest { periods: None, checkpoints: None };
+        if has_alarm || (has_unsaved_changes && (is_urgent || collected_at >= due_at)) {
+            file.timelines.clone_from(&periods);
             let bytes = file.encode(&node.cluster.id);
             let interval = store.find_save_interval().unwrap_or(get_default_save_interval(bytes.len()));
             // The interval grows with the uptime, so that the state after a start or a conversion is saved soon.
             due_at = Instant::now() + interval.min(started_at.elapsed()).saturating_sub(SAVE_INTERVAL / 2);
             (has_unsaved_changes, request.checkpoints) = (false, Some(bytes));
         }
+        if has_alarm || (periods != saved_periods && (is_urgent || collected_at >= periods_due_at)) {
+            periods_due_at = collected_at + PERIOD_SAVE_INTERVAL - SAVE_INTERVAL / 8;
+            saved_periods.clone_from(&periods);
+            request.periods = Some(periods);
+        }
         if request.periods.is_some() || request.checkpoints.is_some() {
             _ = disk.requests.send(request);
-            let result = disk.results.recv_timeout(SAVE_DURATION_MAX);
-            let is_overdue = result.is_err();
-            let error = result.unwrap_or_else(|_| Err(create_write_timeout())).err();
-            if std::mem::replace(&mut has_alarm, error.is_some()) != has_alarm {
-                report(error);
+            let timely_result = disk.results.recv_timeout(SAVE_DURATION_MAX).ok();
+            let alarm = match &timely_result {
+                Some(result) => result.as_ref().err().map(|error| io::Error::new(error.kind(), error.to_string())),
+                None => Some(create_write_timeout(SAVE_DURATION_MAX)),
+            };
+            if std::mem::replace(&mut has_alarm, alarm.is_some()) != has_alarm {
+                report(alarm);
             }
-            if has_alarm && !(is_overdue && matches!(disk.results.recv(), Ok(Ok(())))) {
-                continue;
+            match timely_result.or_else(|| disk.wait_for_result(is_stopping)) {
+                Some(Ok(has_imports)) => file.applied_imports.retain(|_| has_imports),
+                Some(Err(error)) if is_last => return Err(error),
+                Some(Err(_)) => continue,
+                None => return Err(create_write_timeout(STOP_TIMEOUT)),
             }
         }
-        if has_unsaved_changes {
-            continue;
-        }
-        node.command_mailbox.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
-        if file.layouts.len() > 1 {
-            retire_earlier_layouts(node, &mut file, first_period);
+        if !has_unsaved_changes {
+            node.command_mailbox.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
         }
     }
+    Ok(())
 }
 
-/// Ends the validity of earlier layouts for each loop that has been certified since `first_period`, and drops them from
-/// `file` once no loop needs them.
-fn retire_earlier_layouts(node: &Node, file: &mut CheckpointFile, first_period: Period) {
-    let (mut opener, layouts) = (CertificateOpener::default(), &node.earlier_layouts);
-    for (&loop_id, certificate) in &file.certificates {
-        if layouts.are_accepted_for(loop_id)
-            && Certificate::parse_checkpoint(certificate).is_ok_and(|checkpoint| checkpoint.period >= first_period)
-            && opener.is_of_present_layout(node, loop_id, certificate)
-        {
-            layouts.retire_for(loop_id);
-        }
-    }
-    if !node.get_shards().flat_map(|shard| shard.loops.clone()).any(|loop_id| layouts.are_accepted_for(loop_id)) {
-        file.layouts.truncate(1);
-    }
-}
-
-fn create_write_timeout() -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {SAVE_DURATION_MAX:?}"))
+fn create_write_timeout(timeout: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {timeout:?}"))
 }
 
 #[cfg(test)]

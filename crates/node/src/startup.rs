@@ -1,11 +1,11 @@
 //! Starts a node. The launcher's processes and deployed nodes both come through here.
 
 use crate::saved_periods::PeriodWriter;
-use crate::saving::WriteRequest;
+use crate::saving::{SavedData, WriteRequest};
 use crate::system::heap::reserve_whole_heaps;
 use crate::{
     CheckpointFile, Network, NetworkError, RecordRings, Runtime, SavedPeriods, Scheduling, StorageError, StoredState,
-    SystemHost, draw_random_bytes, load_stored_state, set_idle_policy, write_atomically,
+    SystemHost, draw_random_bytes, load_stored_state, set_idle_policy,
 };
 use quorumloop_engine::{Cluster, ClusterError, Layout, Node, Worker};
 use quorumloop_wire::{NodeId, SecretKey};
@@ -47,7 +47,6 @@ pub struct OpenNode {
     /// Once the workers have started, all other work gets the idle policy. That suits only a test run on shared cores,
     /// because other programs could then delay the writes without limit.
     pub has_idle_background: bool,
-    checkpoint_path: PathBuf,
     period_writer: PeriodWriter,
 }
 
@@ -71,17 +70,10 @@ impl OpenNode {
         let periods_path = SavedPeriods::get_path(data_directory);
         if node.get_shards().any(|shard| shard.replicas.contains(&node_id)) {
             stored = load_stored_state(&mut node, data_directory, settings.list_recorded_layouts)
-                .map_err(|cause| StartupError::Storage { path: checkpoint_path.clone(), cause })?;
-            node.saved_timelines = Arc::new(SavedPeriods::read_timelines(&periods_path, &node));
+                .map_err(|cause| StartupError::Storage { path: checkpoint_path, cause })?;
         }
         let period_writer = PeriodWriter::new(periods_path, cluster.id);
-        Ok(Self {
-            host: SystemHost::new(&node, network, rings)?,
-            stored,
-            has_idle_background: false,
-            checkpoint_path,
-            period_writer,
-        })
+        Ok(Self { host: SystemHost::new(&node, network, rings)?, stored, has_idle_background: false, period_writer })
     }
 
     /// `prepare_write` runs before each write of the checkpoints or periods, so that the testbed can delay or fail it.
@@ -95,13 +87,18 @@ impl OpenNode {
     ) -> io::Result<Runtime> {
         let mut runtime = Runtime::start_workers(&self.host, workers, scheduling)?;
         self.has_idle_background.then(set_idle_policy).transpose()?;
-        let (path, mut period_writer) = (self.checkpoint_path, self.period_writer);
+        let (StoredState { file, needs_write, timelines, mut writer, .. }, mut period_writer) =
+            (self.stored, self.period_writer);
         let write_files = move |WriteRequest { periods, checkpoints }| {
             prepare_write()?;
             let period_result = periods.map_or(Ok(()), |periods| period_writer.write_periods(&periods));
-            checkpoints.map_or(Ok(()), |bytes| write_atomically(&path, &bytes)).and(period_result)
+            checkpoints.map_or(Ok(()), |bytes| writer.write_file(&bytes)).and(period_result)?;
+            Ok(writer.has_imports())
         };
-        runtime.start_saving(self.stored.file, write_files, report_disk)?;
+        // Only a replica has a file.
+        if file.layout.is_some() {
+            runtime.start_saving(SavedData { file, needs_write, timelines }, write_files, report_disk)?;
+        }
         // These take up to 2 ms per MB, so a replica votes first; see `journal/startup.md`.
         self.host.run_deferred_allocation();
         self.host.get_rings().touch_pages();

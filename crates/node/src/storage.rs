@@ -1,17 +1,18 @@
 //! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
 
-use quorumloop_engine::Layout;
-use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, Reader};
+use crate::SavedPeriods;
+use quorumloop_engine::{EarlierLayout, Layout};
+use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, NodeId, Reader, Time};
+use serde::{Deserialize, Serialize};
 use spin::mutex::SpinMutex;
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, Write};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::sync::atomic::{
     AtomicBool,
     Ordering::{AcqRel, Relaxed, Release},
 };
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::Thread;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The shortest time between periodic writes. A command is written at once.
 pub const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const MAGIC: &[u8; 8] = b"QLCHECKP";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -44,19 +45,58 @@ impl From<DecodeError> for StorageError {
     }
 }
 
+/// A loop's start from its initial state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitialStart {
+    /// On the loop's timeline.
+    pub time: Time,
+    /// The loop had run before.
+    pub is_state_lost: bool,
+}
+
 /// The contents of a replica's checkpoint file. The crate's README has the format.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointFile {
-    /// First the writer's layout, then each earlier one under which a certificate may have been signed. A file of
-    /// version 1 has none.
-    pub layouts: Vec<Layout>,
-    /// The newest encoded certificate of each loop, by the loop's number in the writer's layout.
+    /// The writer's, which numbers the loops in all other fields. A file of version 1 has none.
+    pub layout: Option<Layout>,
+    /// In a file of version 2, they have neither a `change_id` nor `loops`.
+    pub earlier_layouts: Vec<EarlierLayout>,
+    /// Files of versions 1 and 2 have none.
+    pub writer_id: Option<NodeId>,
+    /// For a replica that imports the file.
+    pub timelines: SavedPeriods,
+    /// The loops that stopped together with the writer, so that no peer had a later state.
+    pub stopped_loops: BTreeSet<LoopId>,
+    /// The loops whose certificate the writer has lost, and not yet replaced.
+    pub lost_loops: BTreeSet<LoopId>,
+    /// The loops that have recently started from their initial state, and have had no command since.
+    pub initial_starts: BTreeMap<LoopId, InitialStart>,
+    /// The hashes of the imports that have been applied, until they are deleted.
+    pub applied_imports: BTreeSet<u64>,
+    /// By change id: how often a `carry_over` line has discarded state.
+    pub discard_counts: BTreeMap<String, u32>,
+    /// The newest encoded certificate of each loop.
+    #[serde(skip)]
     pub certificates: BTreeMap<LoopId, Vec<u8>>,
 }
 
 impl CheckpointFile {
     pub fn new(layout: Layout) -> Self {
-        Self { layouts: vec![layout], certificates: BTreeMap::new() }
+        Self { layout: Some(layout), ..Self::default() }
+    }
+
+    /// Takes the writer's layout and then the earlier ones, which is all that versions 1 and 2 tell about them.
+    pub(crate) fn set_layouts(&mut self, layouts: Vec<Layout>) {
+        let mut layouts = layouts.into_iter();
+        self.layout = layouts.next();
+        self.earlier_layouts =
+            layouts.map(|layout| EarlierLayout { layout, change_id: String::new(), loops: BTreeSet::new() }).collect();
+    }
+
+    /// Sets a `layout` that differs from the writer's only in keys. The former keys stay accepted for `loops`.
+    pub(crate) fn replace_keys(&mut self, layout: Layout, loops: BTreeSet<LoopId>) {
+        let former = self.layout.replace(layout).filter(|former| Some(former) != self.layout.as_ref());
+        self.earlier_layouts.extend(former.map(|layout| EarlierLayout { layout, change_id: String::new(), loops }));
     }
 
     pub fn get_path(data_directory: &Path) -> PathBuf {
@@ -79,7 +119,12 @@ impl CheckpointFile {
         let mut file = Self::default();
         if version > 1 {
             let size = reader.read_u32()? as usize;
-            file.layouts = serde_json::from_slice(reader.read_bytes(size)?).map_err(|_| StorageError::Corrupt)?;
+            let header = reader.read_bytes(size)?;
+            let result = match version {
+                2 => serde_json::from_slice(header).map(|layouts| file.set_layouts(layouts)),
+                _ => serde_json::from_slice(header).map(|fields| file = fields),
+            };
+            result.map_err(|_| StorageError::Corrupt)?;
         }
         while !reader.is_empty() {
             let loop_id = (version > 1).then(|| reader.read_u32()).transpose()?;
@@ -91,9 +136,9 @@ impl CheckpointFile {
     }
 
     pub fn encode(&self, cluster_id: &ClusterId) -> Vec<u8> {
-        let layouts = serde_json::to_vec(&self.layouts).expect("a layout has only strings and integers");
-        let size = (layouts.len() as u32).to_le_bytes();
-        let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes(), cluster_id, &size, &layouts].concat();
+        let header = serde_json::to_vec(self).expect("the keys of all maps are strings or integers");
+        let size = (header.len() as u32).to_le_bytes();
+        let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes(), cluster_id, &size, &header].concat();
         for (loop_id, certificate) in &self.certificates {
             bytes.extend(loop_id.to_le_bytes());
             bytes.extend((certificate.len() as u16).to_le_bytes());
@@ -108,6 +153,15 @@ impl CheckpointFile {
     }
 }
 
+/// What threads other than the workers have for the checkpoint file.
+#[derive(Default)]
+pub struct FileUpdates {
+    /// The layout after each reload that replaced keys. The lock must be held while the keyring changes.
+    pub layouts: Vec<Layout>,
+    /// Replaces [`CheckpointFile::initial_starts`].
+    pub initial_starts: Option<BTreeMap<LoopId, InitialStart>>,
+}
+
 /// The hand-over between the workers and the thread that writes.
 pub struct CheckpointStore {
     /// Sorted by loop. A buffer is empty unless it holds a certificate that has not been collected.
@@ -115,6 +169,7 @@ pub struct CheckpointStore {
     has_changes: AtomicBool,
     is_requested: AtomicBool,
     save_interval: SpinMutex<Option<Duration>>,
+    updates: Mutex<FileUpdates>,
     /// The thread that collects the certificates.
     collector: OnceLock<Thread>,
 }
@@ -128,6 +183,7 @@ impl CheckpointStore {
             has_changes: false.into(),
             is_requested: false.into(),
             save_interval: SpinMutex::new(Some(SAVE_INTERVAL)),
+            updates: Mutex::default(),
             collector: OnceLock::new(),
         }
     }
@@ -140,6 +196,11 @@ impl CheckpointStore {
 
     pub(crate) fn find_save_interval(&self) -> Option<Duration> {
         *self.save_interval.lock()
+    }
+
+    /// The updates are written within [`SAVE_INTERVAL`]. No thread holds the lock while it uses the disk.
+    pub fn lock_updates(&self) -> MutexGuard<'_, FileUpdates> {
+        self.updates.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Has the offered certificates written at once. It does not block.
@@ -190,25 +251,16 @@ pub(crate) struct Collection {
     pub is_requested: bool,
 }
 
-/// After a power loss, `path` holds either its old contents or `bytes`.
-pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_extension("new");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    std::fs::rename(&temporary_path, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::write_atomically;
     use quorumloop_wire::Checkpoint;
 
     fn create_file() -> CheckpointFile {
         let mut certificate = Vec::new();
         Checkpoint { loop_id: 7, ..Checkpoint::default() }.encode(&mut certificate);
-        CheckpointFile { layouts: Vec::new(), certificates: [(8, certificate)].into() }
+        CheckpointFile { certificates: [(8, certificate)].into(), writer_id: Some(2), ..CheckpointFile::default() }
     }
 
     #[test]
@@ -234,8 +286,8 @@ mod tests {
 
     #[test]
     fn a_later_version_is_refused_instead_of_overwritten() {
-        let mut bytes = [&MAGIC[..], &3_u32.to_le_bytes()].concat();
+        let mut bytes = [&MAGIC[..], &4_u32.to_le_bytes()].concat();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(3))));
+        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(4))));
     }
 }

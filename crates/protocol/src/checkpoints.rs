@@ -237,9 +237,22 @@ impl Checkpoints {
         if checkpoint.is_reset() {
             self.certify_checkpoint(checkpoint)
         } else {
+            self.drop_abandoned_epoch(checkpoint);
             self.certify_snapshot()
         }
         Ok(())
+    }
+
+    /// The signers of a `RESET` vote for no later period in an earlier epoch, unless a power loss has made them forget it.
+    /// If 2 replicas have signed such a checkpoint, the certified epoch is abandoned, and must not outrank theirs.
+    fn drop_abandoned_epoch(&mut self, signed: Checkpoint) {
+        if signed.id.epoch < self.certified.id.epoch
+            && signed.period > self.certified.period
+            && self.signatures.checkpoints.iter().filter(|&&other| other == Some(signed)).count() >= WEAK_QUORUM_SIZE
+        {
+            self.forget_certificate();
+            self.has_diverged = true;
+        }
     }
 
     fn certify_snapshot(&mut self) {

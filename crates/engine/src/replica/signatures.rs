@@ -245,9 +245,7 @@ impl Verifier {
             match self.opener.open_certificate(node, loop_id, bytes, state, may_verify) {
                 Ok(opened) => received.opened = Some(opened),
                 Err(OpenError::Invalid(reason)) => lane.count_drops(link, reason, 1),
-                Err(OpenError::Discarded | OpenError::NotConverted(..)) => {
-                    lane.count_drops(link, DropReason::OutOfRange, 1)
-                }
+                Err(OpenError::NotConverted(..)) => lane.count_drops(link, DropReason::OutOfRange, 1),
             }
         }
     }

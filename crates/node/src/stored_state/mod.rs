@@ -1,18 +1,26 @@
 //! Takes over the certificates in a data directory for the present configuration, or refuses to.
 //! `docs/stored-state.md` has the rules.
 
+mod reading;
 mod refusal;
+mod source;
 mod version_1;
+mod version_2;
 
-use crate::{CheckpointFile, StorageError, write_atomically};
+use crate::checkpoint_writer::Preparation;
+use crate::saved_periods::TimelineCollector;
+use crate::{CheckpointFile, CheckpointWriter, SavedPeriods, StorageError, read_system_clock};
 use quorumloop_controller::Retention;
-use quorumloop_engine::{CertificateOpener, EarlierLayouts, Layout, Node, OpenError};
-use quorumloop_wire::{LoopId, QUORUM_SIZE};
-use refusal::{IMPORT_DIRECTORY, Obstacle, Refusal};
+use quorumloop_engine::{EarlierLayout, EarlierLayouts, Layout, Node};
+use quorumloop_wire::{LoopId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
+use reading::{Import, decode_own_file, is_media_error, read_imports, read_with_retries};
+use refusal::{ImportObstacle, Obstacle, Refusals};
+use source::Source;
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// What a replica starts with.
 #[derive(Default)]
@@ -22,6 +30,11 @@ pub struct StoredState {
     pub loss: Option<StateLoss>,
     /// The loops that the file shows to have had a state to lose: not the initial one, nor one that the operator discards.
     pub started_loops: BTreeSet<LoopId>,
+    /// The file `periods` shows that the replica has run before.
+    pub has_saved_periods: bool,
+    pub writer: CheckpointWriter,
+    pub(crate) needs_write: bool,
+    pub(crate) timelines: TimelineCollector,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,217 +43,278 @@ pub enum StateLoss {
     Missing,
     #[error("the checkpoint file is corrupt")]
     Corrupt,
+    #[error("the disk fails to read the checkpoint file")]
+    Unreadable,
     #[error("{0} stored certificates are invalid")]
     Invalid(usize),
 }
 
-/// Returns `None` if the file does not exist.
-fn read_file(
-    path: &Path,
-    node: &Node,
-    list_recorded_layouts: &dyn Fn() -> Vec<Layout>,
-) -> Result<Option<CheckpointFile>, StorageError> {
-    let bytes = match std::fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result?,
-    };
-    let mut file = CheckpointFile::decode(&bytes, &node.cluster.id)?;
-    if file.layouts.is_empty() {
-        let written_at = std::fs::metadata(path)?.modified()?;
-        file.layouts = version_1::infer_layouts(&mut file, written_at, node, list_recorded_layouts())?;
-    }
-    Ok(Some(file))
+type Key = [u8; 32];
+
+fn list_loop_keys(layout: &Layout, loop_id: LoopId) -> BTreeSet<Key> {
+    layout.get_replicas(loop_id).iter().filter_map(|node_id| layout.signing_keys.get(node_id).copied()).collect()
 }
 
-/// Reads the files in [`IMPORT_DIRECTORY`]. Another replica wrote them, so only the keys that this one knows count.
-fn read_imports(
-    data_directory: &Path,
-    node: &Node,
-    known_layouts: &[Layout],
-) -> Result<Vec<(PathBuf, CheckpointFile)>, StorageError> {
-    let mut imports = Vec::new();
-    for entry in std::fs::read_dir(data_directory.join(IMPORT_DIRECTORY)).into_iter().flatten() {
-        let path = entry?.path();
-        let mut file = CheckpointFile::decode(&std::fs::read(&path)?, &node.cluster.id)
-            .and_then(|file| if file.layouts.is_empty() { Err(StorageError::UnknownVersion(1)) } else { Ok(file) })
-            .map_err(|cause| StorageError::Import { path: path.clone(), cause: cause.into() })?;
-        let is_known = |key: &[u8; 32]| known_layouts.iter().any(|known| known.signing_keys.values().any(|k| k == key));
-        file.layouts.iter_mut().for_each(|layout| layout.signing_keys.retain(|_, key| is_known(key)));
-        imports.push((path, file));
-    }
-    Ok(imports)
+fn list_layouts(file: &CheckpointFile) -> impl Iterator<Item = &Layout> {
+    file.layout.iter().chain(file.earlier_layouts.iter().map(|earlier| &earlier.layout))
 }
 
-/// True if too few of a loop's replicas under `earlier` hold it under `current` to start it with its state.
+fn list_keys<'a>(layouts: impl IntoIterator<Item = &'a Layout>) -> BTreeSet<Key> {
+    layouts.into_iter().flat_map(|layout| layout.signing_keys.values().copied()).collect()
+}
+
+/// True if enough of a loop's replicas under `earlier` hold it with the same key under `current` to start it with its state.
+fn has_common_quorum(earlier: &Layout, earlier_loop_id: LoopId, current: &Layout, loop_id: LoopId) -> bool {
+    list_loop_keys(earlier, earlier_loop_id).intersection(&list_loop_keys(current, loop_id)).count() >= QUORUM_SIZE
+}
+
+/// True if a loop has no common quorum for another reason than new keys of the same nodes.
 fn has_moved(earlier: &Layout, earlier_loop_id: LoopId, current: &Layout, loop_id: LoopId) -> bool {
-    let get_keys = |layout: &Layout, loop_id| -> BTreeSet<_> {
-        layout.get_replicas(loop_id).iter().filter_map(|node_id| layout.signing_keys.get(node_id).copied()).collect()
+    let is_same_node = |node_id| {
+        let [earlier_key, key] = [earlier, current].map(|layout| layout.signing_keys.get(node_id));
+        let has_key = |layout: &Layout, key| layout.signing_keys.values().any(|other| Some(other) == key);
+        earlier_key == key || !(has_key(current, earlier_key) || has_key(earlier, key))
     };
-    get_keys(earlier, earlier_loop_id).intersection(&get_keys(current, loop_id)).count() < QUORUM_SIZE
+    let replicas = current.get_replicas(loop_id);
+    !(has_common_quorum(earlier, earlier_loop_id, current, loop_id)
+        || (earlier.get_replicas(earlier_loop_id) == replicas && replicas.iter().all(is_same_node)))
+}
+
+/// Another replica wrote `file`, so only `known_keys` count in it, unless the operator accepts the others. Returns the key
+/// in `carry_over` for that, if it is missing.
+fn remove_unknown_keys(file: &mut CheckpointFile, known_keys: &BTreeSet<Key>, node: &Node) -> Option<String> {
+    let former_keys = Vec::from_iter(&list_keys(list_layouts(file)) - &list_keys([&node.cluster.get_layout()]));
+    let decision_id = format!("keys-{:016x}", xxh3_64(former_keys.as_flattened()));
+    if is_accepted(node, &decision_id) || former_keys.iter().all(|key| known_keys.contains(key)) {
+        return None;
+    }
+    let layouts = file.layout.iter_mut().chain(file.earlier_layouts.iter_mut().map(|earlier| &mut earlier.layout));
+    layouts.for_each(|layout| layout.signing_keys.retain(|_, key| known_keys.contains(key)));
+    Some(decision_id)
+}
+
+fn is_accepted(node: &Node, decision_id: &str) -> bool {
+    node.cluster.carry_over.get(decision_id) == Some(&Retention::Everything)
 }
 
 struct Loader<'a> {
     node: &'a Node,
     current: &'a Layout,
-    earlier_layouts: &'a [Layout],
-    opener: CertificateOpener,
-    stored: StoredState,
-    /// The loops whose loaded state has accepted a command.
-    commanded_loops: BTreeSet<LoopId>,
-    invalid_count: usize,
-    refusal: Option<Refusal>,
+    own: Source<'a>,
+    imports: Vec<(&'a Import, Source<'a>)>,
 }
 
 impl Loader<'_> {
-    fn is_replica_of(&self, loop_id: LoopId) -> bool {
-        self.current.get_replicas(loop_id).contains(&self.node.get_id())
+    fn list_loops(&self) -> impl Iterator<Item = LoopId> {
+        self.node.get_shards().flat_map(|shard| shard.loops.clone())
     }
 
-    fn find_retention(&self, earlier: &Layout) -> Option<Retention> {
-        self.node.cluster.carry_over.get(&earlier.compute_change_id(self.current)).copied()
+    fn format_name(&self, loop_id: LoopId) -> String {
+        self.node.cluster.get_loop_name(loop_id).to_string()
     }
 
-    fn refuse_change(&mut self, earlier: &Layout, obstacle: Obstacle) {
-        let retention = self.find_retention(earlier);
-        let refusal = self.refusal.get_or_insert_with(|| Refusal::new(earlier, self.current, retention));
-        refusal.add_obstacle(earlier, obstacle);
+    fn was_replica_of(&self, source: &Source, loop_id: LoopId) -> bool {
+        let own_key = &self.current.signing_keys[&self.node.get_id()];
+        list_loop_keys(&source.writer.layout, source.stored_ids[&loop_id]).contains(own_key)
     }
 
-    fn load_certificate(&mut self, loop_id: LoopId, bytes: &[u8]) {
-        let state = &mut vec![0; self.current.state_size];
-        match self.opener.open_certificate(self.node, loop_id, bytes, state, &mut || true) {
-            Ok(_) => {
-                self.stored.file.certificates.insert(loop_id, bytes.into());
-                if self.node.cluster.program.find_accepted_command(state).is_some() {
-                    self.commanded_loops.insert(loop_id);
-                }
-                let initial_state = &mut vec![0; state.len()];
-                self.node.cluster.program.write_initial_state(loop_id, initial_state);
-                if state == initial_state {
-                    return;
-                }
-            }
-            Err(OpenError::Discarded) => return,
-            Err(OpenError::Invalid(_)) => self.invalid_count += 1,
-            Err(OpenError::NotConverted(index, error)) => {
-                self.refuse_change(&self.earlier_layouts[index], Obstacle::Conversion(error));
-            }
-        }
-        self.stored.started_loops.insert(loop_id);
+    fn list_imports_of(&self, loop_id: LoopId) -> impl Iterator<Item = &(&Import, Source<'_>)> {
+        self.imports.iter().filter(move |(_, source)| source.candidates.contains_key(&loop_id))
     }
 
-    fn was_replica_of(&self, writer: &Layout, stored_id: LoopId) -> bool {
-        let own_key = self.current.signing_keys.get(&self.node.get_id());
-        writer.get_replicas(stored_id).iter().any(|node_id| writer.signing_keys.get(node_id) == own_key)
+    /// Returns the source with the loop's latest command, and among those the one with the latest checkpoint.
+    fn select_source(&self, loop_id: LoopId) -> &Source<'_> {
+        let imports = self.list_imports_of(loop_id).map(|(_, source)| (source, &source.candidates[&loop_id]));
+        let newest = imports.max_by(|(_, left), (_, right)| left.compare_commands(right).then(left.id.cmp(&right.id)));
+        let Some((source, imported)) = newest else { return &self.own };
+        let is_preferred = self.own.candidates.get(&loop_id).is_none_or(|own| match imported.compare_commands(own) {
+            // A new host may have started the loop from its initial state before the import.
+            Ordering::Equal if own.newest_command.is_none() && !self.was_replica_of(source, loop_id) => true,
+            order => order.then(imported.id.cmp(&own.id)).is_gt(),
+        });
+        if is_preferred { source } else { &self.own }
     }
 
-    /// True if the state that is already loaded outranks the one of `writer`. A new host may have started an arriving
-    /// loop from its initial state before the import, so its state counts only if it has a command.
-    fn has_preferred_state(&self, writer: &Layout, stored_id: LoopId, loop_id: LoopId) -> bool {
-        self.stored.file.certificates.contains_key(&loop_id)
-            && (self.commanded_loops.contains(&loop_id) || self.was_replica_of(writer, stored_id))
-    }
-
-    /// The first layout of a file numbers its loops.
-    fn load_file(&mut self, file: &CheckpointFile, is_import: bool) {
-        let writer = &file.layouts[0];
-        let needs_decision = !is_import && self.find_retention(writer).is_none();
-        for (&stored_id, bytes) in &file.certificates {
-            let Some(name) = writer.sites.find_name(stored_id) else { continue };
+    /// Every replica refuses, also one that keeps the loop or never held it. It would otherwise replace the state that the
+    /// operator has yet to decide about.
+    fn check_removed_and_moved_loops(&self, refusals: &mut Refusals) {
+        let Source { writer, file, retention: None, .. } = &self.own else { return };
+        for stored_id in writer.layout.sites.0.iter().flat_map(|(_, loops)| loops.clone()) {
+            let Some(name) = writer.layout.sites.find_name(stored_id).filter(|_| !file.certificates.is_empty()) else {
+                return;
+            };
             match self.current.sites.find_loop(name) {
-                Some(loop_id) if self.has_preferred_state(writer, stored_id, loop_id) => {}
-                Some(loop_id) if self.is_replica_of(loop_id) => self.load_certificate(loop_id, bytes),
-                Some(loop_id) if needs_decision && has_moved(writer, stored_id, self.current, loop_id) => {
-                    self.refuse_change(writer, Obstacle::MovedAway(name.to_string()));
-                }
-                None if needs_decision => self.refuse_change(writer, Obstacle::Removed(name.to_string())),
-                _ => {}
+                Some(loop_id) if !has_moved(&writer.layout, stored_id, self.current, loop_id) => {}
+                Some(_) => refusals.add_obstacle(writer, Obstacle::MovedAway(name.to_string())),
+                None => refusals.add_obstacle(writer, Obstacle::Removed(name.to_string())),
             }
         }
     }
 
     /// Refuses to run a loop under another number if the controller selects its parameters by that.
-    fn check_renumbered_loops(&mut self, writer: &Layout) {
-        let cluster = &self.node.cluster;
-        let find_numbers = |loop_id| Some([writer.sites.find_loop(cluster.get_loop_name(loop_id))?, loop_id]);
-        let loops = self.node.get_shards().flat_map(|shard| shard.loops.clone());
-        let renumbered: Vec<_> =
-            loops.filter_map(find_numbers).filter(|[earlier, current]| earlier != current).collect();
-        if self.find_retention(writer).is_none() && cluster.program.depends_on_loop_numbers(&renumbered) {
+    fn check_renumbered_loops(&self, source: &Source, refusals: &mut Refusals) {
+        let numbers = source.stored_ids.iter().map(|(&loop_id, &stored_id)| [stored_id, loop_id]);
+        let renumbered: Vec<_> = numbers.filter(|[earlier, current]| earlier != current).collect();
+        if source.retention.is_none() && self.node.cluster.program.depends_on_loop_numbers(&renumbered) {
             for [_, loop_id] in renumbered {
-                self.refuse_change(writer, Obstacle::Renumbered(cluster.get_loop_name(loop_id).to_string()));
+                refusals.add_obstacle(&source.writer, Obstacle::Renumbered(self.format_name(loop_id)));
             }
         }
     }
 
     /// Refuses to start a loop from its initial state while its former replicas have another one.
-    fn check_arrived_loops(&mut self, writer: &Layout) {
-        for loop_id in self.node.get_shards().flat_map(|shard| shard.loops.clone()) {
-            let name = self.node.cluster.get_loop_name(loop_id);
-            if !self.stored.file.certificates.contains_key(&loop_id)
-                && let Some(stored_id) = writer.sites.find_loop(name)
-                && !self.was_replica_of(writer, stored_id)
-                && has_moved(writer, stored_id, self.current, loop_id)
-                && self.find_retention(writer) != Some(Retention::Nothing)
+    fn check_arrived_loops(&self, refusals: &mut Refusals) {
+        for (&loop_id, &stored_id) in &self.own.stored_ids {
+            if !self.own.file.certificates.contains_key(&stored_id)
+                && self.list_imports_of(loop_id).next().is_none()
+                && !self.was_replica_of(&self.own, loop_id)
+                && has_moved(&self.own.writer.layout, stored_id, self.current, loop_id)
+                && self.own.retention != Some(Retention::Nothing)
             {
-                self.refuse_change(writer, Obstacle::MovedHere(name.to_string()));
+                refusals.add_obstacle(&self.own.writer, Obstacle::MovedHere(self.format_name(loop_id)));
             }
         }
     }
+
+    /// A confirmed command is on 3 of 4 disks. So the files of 2 former replicas have it, and so does that of one which
+    /// stopped together with the loop.
+    fn check_import_counts(&self, refusals: &mut Refusals) {
+        for loop_id in self.list_loops() {
+            let imports: Vec<_> = self.list_imports_of(loop_id).collect();
+            let Some((import, source)) = imports.first() else { continue };
+            let writers = imports.iter().map(|(import, _)| import.file.writer_id.ok_or(&import.path));
+            let has_own_copy = self.own.candidates.contains_key(&loop_id) && self.was_replica_of(source, loop_id);
+            let (stored_id, decision_id) = (source.stored_ids[&loop_id], format!("import-{:08x}", import.hash as u32));
+            if BTreeSet::from_iter(writers).len() + usize::from(has_own_copy) < WEAK_QUORUM_SIZE
+                && !import.file.stopped_loops.contains(&stored_id)
+                && !has_common_quorum(&source.writer.layout, stored_id, self.current, loop_id)
+                && !is_accepted(self.node, &decision_id)
+            {
+                refusals.refuse_import(
+                    &import.path,
+                    ImportObstacle::SingleFile(decision_id),
+                    self.format_name(loop_id),
+                );
+            }
+        }
+    }
+
+    fn merge_sources(&self) -> StoredState {
+        let (own, mut stored) = (&self.own, StoredState::default());
+        let file = &mut stored.file;
+        (file.layout, file.writer_id) = (Some(self.current.clone()), Some(self.node.get_id()));
+        (file.timelines, file.discard_counts) = (own.file.timelines.clone(), own.file.discard_counts.clone());
+        if matches!(own.retention, Some(Retention::Commands | Retention::Nothing)) {
+            *file.discard_counts.entry(own.writer.layout.compute_change_id(self.current)).or_default() += 1;
+        }
+        let selections: Vec<_> = self.list_loops().map(|loop_id| (loop_id, self.select_source(loop_id))).collect();
+        for source in [own].into_iter().chain(self.imports.iter().map(|(_, source)| source)) {
+            let selections = selections.iter().filter(|(_, selected)| std::ptr::eq(*selected, source));
+            let loops: BTreeSet<_> = selections.map(|&(loop_id, _)| loop_id).collect();
+            let restrict_layout =
+                |earlier: &EarlierLayout| EarlierLayout { loops: &earlier.loops & &loops, ..earlier.clone() };
+            let layouts = source.earlier_layouts.iter().map(restrict_layout);
+            file.earlier_layouts.extend(layouts.filter(|earlier| !earlier.loops.is_empty()));
+            let is_kept = |loop_id| loops.contains(loop_id) && source.retention != Some(Retention::Nothing);
+            for (&loop_id, stored_id) in source.stored_ids.iter().filter(|(loop_id, _)| is_kept(loop_id)) {
+                file.initial_starts.extend(source.file.initial_starts.get(stored_id).map(|&start| (loop_id, start)));
+                if let Some(candidate) = source.candidates.get(&loop_id) {
+                    file.certificates.insert(loop_id, source.file.certificates[stored_id].clone());
+                    stored.started_loops.extend((!candidate.is_initial_state).then_some(loop_id));
+                }
+                if source.invalid_loops.contains(&loop_id) || source.file.lost_loops.contains(stored_id) {
+                    file.lost_loops.insert(loop_id);
+                }
+            }
+        }
+        stored.started_loops.extend(&file.lost_loops);
+        stored.loss = (!own.invalid_loops.is_empty()).then_some(StateLoss::Invalid(own.invalid_loops.len()));
+        stored
+    }
 }
 
-/// Reads the checkpoint file of a replica node, and gives `node` the earlier layouts that its certificates need.
-/// `list_recorded_layouts` returns, newest first, those under which version 0.1.0 has recorded in `data_directory`.
+/// Selects each loop's state from the replica's own `file` and the `imports`.
+fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> Result<StoredState, StorageError> {
+    let current = &node.cluster.get_layout();
+    let (known_keys, mut refusals) = (list_keys(list_layouts(file).chain([current])), Refusals::new(&node.cluster));
+    let own = Source::open_file(file, node, current, &mut refusals);
+    // A file of version 2 does not list the imports that have been applied to it.
+    let is_discarded = own.retention == Some(Retention::Nothing) && file.writer_id.is_none();
+    let (mut loader, mut key_decisions) = (Loader { node, current, own, imports: Vec::new() }, Vec::new());
+    for import in imports.iter_mut().filter(|_| !is_discarded) {
+        key_decisions.push(remove_unknown_keys(&mut import.file, &known_keys, node));
+        loader.imports.push((import, Source::open_file(&import.file, node, current, &mut refusals)));
+    }
+    if loader.own.writer.layout != *current {
+        loader.check_removed_and_moved_loops(&mut refusals);
+        loader.check_arrived_loops(&mut refusals);
+        loader.check_renumbered_loops(&loader.own, &mut refusals);
+    }
+    for ((import, source), decision_id) in loader.imports.iter().zip(key_decisions) {
+        loader.check_renumbered_loops(source, &mut refusals);
+        if let Some(&loop_id) = source.invalid_loops.first() {
+            let obstacle = decision_id.map_or(ImportObstacle::InvalidCertificate, ImportObstacle::UnknownKeys);
+            refusals.refuse_import(&import.path, obstacle, loader.format_name(loop_id));
+        }
+    }
+    loader.check_import_counts(&mut refusals);
+    refusals.into_result()?;
+    log_renumbered_sites(&loader.own.writer.layout, current);
+    Ok(loader.merge_sources())
+}
+
+/// Reads the data directory of a replica node, and gives `node` its saved timelines and the earlier layouts that its
+/// certificates need. `list_recorded_layouts` returns, newest first, those under which version 0.1.0 has recorded there.
 ///
-/// A missing or corrupt file counts as empty, because the peers hold the same data. After an error no file has changed.
+/// A missing, corrupt or unreadable file counts as empty, because the peers hold the same data. No file changes before
+/// [`StoredState::writer`] is used.
 pub fn load_stored_state(
     node: &mut Node,
     data_directory: &Path,
     list_recorded_layouts: &dyn Fn() -> Vec<Layout>,
 ) -> Result<StoredState, StorageError> {
-    let (path, current) = (&CheckpointFile::get_path(data_directory), node.cluster.get_layout());
-    let empty_file = CheckpointFile::new(current.clone());
-    let (file, loss) = match read_file(path, node, list_recorded_layouts) {
-        Ok(Some(file)) => (file, None),
-        Ok(None) => (empty_file.clone(), Some(StateLoss::Missing)),
-        Err(StorageError::Corrupt) => (empty_file.clone(), Some(StateLoss::Corrupt)),
-        Err(error) => return Err(error),
+    let (path, cluster) = (CheckpointFile::get_path(data_directory), node.cluster.clone());
+    let empty_file = CheckpointFile::new(cluster.get_layout());
+    let (result, previous_bytes) = match read_with_retries(&path) {
+        Ok(bytes) => match decode_own_file(&bytes, &path, node, list_recorded_layouts) {
+            Err(StorageError::Corrupt) => (Err(StateLoss::Corrupt), bytes),
+            result => (Ok(result?), bytes),
+        },
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            (Err(StateLoss::Missing), empty_file.encode(&cluster.id))
+        }
+        Err(error) if is_media_error(&error) => (Err(StateLoss::Unreadable), Vec::new()),
+        Err(error) => return Err(error.into()),
     };
-    let mut layouts = [&empty_file.layouts[..], &file.layouts].concat();
-    let imports = read_imports(data_directory, node, &layouts)?;
-    layouts.extend(imports.iter().flat_map(|(_, file)| file.layouts.clone()));
-    let is_first = |(index, layout): &(usize, &Layout)| !layouts[..*index].contains(layout);
-    let layouts: Vec<_> = layouts.iter().enumerate().filter(is_first).map(|(_, layout)| layout.clone()).collect();
-    node.earlier_layouts = Arc::new(EarlierLayouts::new(&node.cluster, &layouts[1..]));
+    let (file, loss) = (result.as_ref().unwrap_or(&empty_file), result.as_ref().err().copied());
+    let (mut imports, mut writer) = (read_imports(data_directory, &cluster)?, CheckpointWriter::new(path));
+    let applied_imports = imports.iter().map(|import| import.hash).collect();
+    writer.import_paths = imports.iter().map(|import| import.path.clone()).collect();
+    imports.retain(|import| !file.applied_imports.contains(&import.hash));
+    let mut stored = select_states(node, file, &mut imports)?;
+    (stored.file.applied_imports, stored.loss) = (applied_imports, loss.or(stored.loss));
+    node.earlier_layouts =
+        EarlierLayouts::new(&cluster, &stored.file.earlier_layouts, &stored.file.certificates).into();
 
-    let mut loader = Loader {
-        node,
-        current: &current,
-        earlier_layouts: &layouts[1..],
-        opener: CertificateOpener::default(),
-        stored: StoredState::default(),
-        commanded_loops: BTreeSet::new(),
-        invalid_count: 0,
-        refusal: None,
+    let layouts: Vec<_> = list_layouts(file).chain(&stored.file.layout).collect();
+    let mut periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);
+    stored.has_saved_periods = !periods.is_empty();
+    imports.iter().map(|import| &import.file).chain([file]).for_each(|file| periods.add_entries(&file.timelines));
+    stored.timelines = TimelineCollector::restore_timelines(node, periods, read_system_clock());
+
+    let has_other_state = file.layout != stored.file.layout || file.certificates != stored.file.certificates;
+    let backup = Preparation::WriteBackup(previous_bytes);
+    writer.preparations = match loss {
+        Some(StateLoss::Unreadable) => vec![Preparation::RenameUnreadableFile],
+        // Restoring the backup of an empty file undoes the import.
+        Some(StateLoss::Missing) if has_other_state => vec![Preparation::CreateDirectory, backup],
+        Some(StateLoss::Missing) => vec![Preparation::CreateDirectory],
+        _ if has_other_state || file.writer_id.is_none() => vec![backup],
+        _ => Vec::new(),
     };
-    loader.load_file(&file, false);
-    imports.iter().for_each(|(_, file)| loader.load_file(file, true));
-    loader.check_arrived_loops(&file.layouts[0]);
-    loader.check_renumbered_loops(&file.layouts[0]);
-    if let Some(refusal) = loader.refusal {
-        return Err(StorageError::Refused(refusal.to_string()));
-    }
-    let mut stored = loader.stored;
-    stored.loss = loss.or((loader.invalid_count > 0).then_some(StateLoss::Invalid(loader.invalid_count)));
-    stored.file.layouts = layouts;
-    log_renumbered_sites(&file.layouts[0], &current);
-    if stored.file != file || stored.loss.is_some() {
-        let result = replace_file(path, &stored.file.encode(&node.cluster.id))
-            .and_then(|()| imports.iter().try_for_each(|(path, _)| std::fs::remove_file(path)));
-        // The storage thread raises the alarm if the disk stays unusable.
-        _ = result.inspect_err(|error| tracing::warn!("cannot replace {}: {error}", path.display()));
-    }
-    Ok(stored)
+    // An unreadable file stays in place until there is a state to replace it.
+    stored.needs_write = stored.file != *file && loss != Some(StateLoss::Unreadable);
+    Ok(StoredState { writer, ..stored })
 }
 
 fn log_renumbered_sites(earlier: &Layout, current: &Layout) {
@@ -254,14 +328,4 @@ fn log_renumbered_sites(earlier: &Layout, current: &Layout) {
             );
         }
     }
-}
-
-/// Keeps the present file under a name that tells its contents apart, so that a wrong decision can be undone.
-fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    if let Ok(previous) = std::fs::read(path) {
-        let backup_path = path.with_extension(format!("{:08x}.backup", xxhash_rust::xxh3::xxh3_64(&previous) as u32));
-        write_atomically(&backup_path, &previous)?;
-        tracing::info!("the previous checkpoint file is now {}", backup_path.display());
-    }
-    write_atomically(path, bytes)
 }

@@ -1,16 +1,19 @@
 //! Tells an operator which changed settings keep a replica from using its stored state, and how to go on.
 
+use crate::StorageError;
 use quorumloop_controller::{ConversionError, Retention};
-use quorumloop_engine::Layout;
+use quorumloop_engine::{Cluster, EarlierLayout, Layout};
 use std::fmt;
+use std::path::Path;
 
 /// In a data directory: copies of other replicas' checkpoint files, for loops that move to this one.
 pub const IMPORT_DIRECTORY: &str = "import";
+const LINE_INSTRUCTION: &str = "put this line at the top of the configuration on every host";
 const LISTED_LOOP_COUNT_MAX: usize = 4;
 
 /// Why one loop cannot be carried over. A string is the loop's name.
 pub enum Obstacle {
-    Conversion(ConversionError),
+    Conversion(String, ConversionError),
     Removed(String),
     MovedAway(String),
     MovedHere(String),
@@ -18,12 +21,66 @@ pub enum Obstacle {
     Renumbered(String),
 }
 
+/// Why an import cannot be used as it is. A string is the key in `carry_over` that accepts it.
+pub enum ImportObstacle {
+    InvalidCertificate,
+    UnknownKeys(String),
+    SingleFile(String),
+}
+
+/// Keeps the first refusal of a start. The others are reported at the next one.
+pub struct Refusals<'a> {
+    cluster: &'a Cluster,
+    change: Option<Refusal>,
+    import: Option<StorageError>,
+}
+
+impl<'a> Refusals<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        Self { cluster, change: None, import: None }
+    }
+
+    pub fn add_obstacle(&mut self, earlier: &EarlierLayout, obstacle: Obstacle) {
+        let refusal = self.change.get_or_insert_with(|| Refusal::new(earlier, self.cluster));
+        if refusal.change_id == earlier.change_id {
+            refusal.add_obstacle(obstacle);
+        }
+    }
+
+    pub fn refuse_import(&mut self, path: &Path, obstacle: ImportObstacle, loop_name: String) {
+        let format_remedy = |id| format!("{LINE_INSTRUCTION}: carry_over.{id} = \"everything\"");
+        let text = match obstacle {
+            ImportObstacle::InvalidCertificate => format!(
+                "its certificate of {loop_name} is invalid. Replace the file with that of another former replica"
+            ),
+            ImportObstacle::UnknownKeys(id) => format!(
+                "its state of {loop_name} was signed with keys that are not in the configuration. If the file comes from \
+                 a former replica that you trust, {}",
+                format_remedy(id)
+            ),
+            ImportObstacle::SingleFile(id) => format!(
+                "its replica did not stop together with the others, so it may lack the last command of {loop_name}. Copy \
+                 the file of a second former replica into {IMPORT_DIRECTORY}/ too. If no other is left, {}",
+                format_remedy(id)
+            ),
+        };
+        self.import
+            .get_or_insert(StorageError::Import { path: path.into(), cause: StorageError::Refused(text).into() });
+    }
+
+    pub fn into_result(self) -> Result<(), StorageError> {
+        self.import.or(self.change.map(|refusal| StorageError::Refused(refusal.to_string()))).map_or(Ok(()), Err)
+    }
+}
+
 /// The obstacles to one change of the layout.
-pub struct Refusal {
+struct Refusal {
+    change_id: String,
     earlier: Layout,
     current: Layout,
     retention: Option<Retention>,
     conversion_error: Option<ConversionError>,
+    unconverted: Vec<String>,
     removed: Vec<String>,
     moved_away: Vec<String>,
     moved_here: Vec<String>,
@@ -39,13 +96,15 @@ fn format_loops(names: &[String]) -> String {
 }
 
 impl Refusal {
-    pub fn new(earlier: &Layout, current: &Layout, retention: Option<Retention>) -> Self {
-        let (conversion_error, removed, moved_away, moved_here, renumbered) = Default::default();
+    fn new(earlier: &EarlierLayout, cluster: &Cluster) -> Self {
+        let (conversion_error, unconverted, removed, moved_away, moved_here, renumbered) = Default::default();
         Self {
-            earlier: earlier.clone(),
-            current: current.clone(),
-            retention,
+            change_id: earlier.change_id.clone(),
+            earlier: earlier.layout.clone(),
+            current: cluster.get_layout(),
+            retention: cluster.carry_over.get(&earlier.change_id).copied(),
             conversion_error,
+            unconverted,
             removed,
             moved_away,
             moved_here,
@@ -53,11 +112,13 @@ impl Refusal {
         }
     }
 
-    /// An obstacle to another change is reported at the next start.
-    pub fn add_obstacle(&mut self, earlier: &Layout, obstacle: Obstacle) {
+    fn add_obstacle(&mut self, obstacle: Obstacle) {
         match obstacle {
-            _ if *earlier != self.earlier => {}
-            Obstacle::Conversion(error) => _ = self.conversion_error.get_or_insert(error),
+            Obstacle::Conversion(name, error) => {
+                if *self.conversion_error.get_or_insert(error.clone()) == error {
+                    self.unconverted.push(name);
+                }
+            }
             Obstacle::Removed(name) => self.removed.push(name),
             Obstacle::MovedAway(name) => self.moved_away.push(name),
             Obstacle::MovedHere(name) => self.moved_here.push(name),
@@ -75,7 +136,7 @@ impl Refusal {
             if earlier.controller != current.controller {
                 causes.push(format!("the controller was {} and is {}", earlier.controller, current.controller));
             }
-            causes.push(error.to_string());
+            causes.push(format!("{error} (in {})", format_loops(&self.unconverted)));
         }
         if !self.removed.is_empty() {
             causes.push(format!(
@@ -93,8 +154,8 @@ impl Refusal {
         for (names, direction) in [(&self.moved_away, "to"), (&self.moved_here, "here from")] {
             if !names.is_empty() {
                 causes.push(format!(
-                    "the placement moves the loops {} {direction} other replicas (copy this file from one former replica \
-                     into {IMPORT_DIRECTORY}/ in the data directory of each new one)",
+                    "the placement moves the loops {} {direction} other replicas (copy this file from their former \
+                     replicas into {IMPORT_DIRECTORY}/ in the data directory of each replica that holds them now)",
                     format_loops(names)
                 ));
             }
@@ -124,10 +185,10 @@ impl fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(
             formatter,
-            "its state was stored under other settings: {}. Restore those settings, or put this line at the top of the \
-             configuration on every host: carry_over.{} = {}",
+            "its state was stored under other settings: {}. Restore those settings, or {LINE_INSTRUCTION}: \
+             carry_over.{} = {}",
             self.list_causes().join("; "),
-            self.earlier.compute_change_id(&self.current),
+            self.change_id,
             self.describe_choices()
         )
     }

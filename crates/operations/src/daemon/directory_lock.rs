@@ -3,43 +3,47 @@
 use super::TransientError;
 use super::failure::classify_system_error;
 use anyhow::{Context, Result, anyhow};
+use quorumloop_node::create_directory_durably;
+use rustix::io::Errno;
 use std::fs::{File, TryLockError};
-use std::io::{
-    self,
-    ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem},
-};
+use std::io;
 use std::path::Path;
 
 /// The kernel releases it when the process ends in any way.
 pub struct DirectoryLock {
-    _directory: File,
+    _directory: Option<File>,
 }
 
-/// A directory survives a power loss only once its parent is synced. An installer or a killed process may have created
-/// any of the ancestors, so all are synced for as long as the directory is empty.
-fn create_directory_durably(directory: &Path) -> io::Result<()> {
+/// It does not wait for the disk. A replica syncs the directory again before it first saves a checkpoint.
+fn open_directory(directory: &Path) -> io::Result<File> {
     std::fs::create_dir_all(directory)?;
-    if directory.read_dir()?.next().is_some() {
-        return Ok(());
+    if directory.read_dir()?.next().is_none() {
+        let directory = directory.to_owned();
+        std::thread::Builder::new().name("directory".into()).spawn(move || {
+            if let Err(error) = create_directory_durably(&directory) {
+                tracing::warn!("cannot sync {}: {error}", directory.display());
+            }
+        })?;
     }
-    for ancestor in directory.canonicalize()?.ancestors() {
-        match File::open(ancestor).and_then(|file| file.sync_all()) {
-            // No process of this user has created an entry that it can sync there.
-            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput) => {}
-            // Control must not depend on the disk, whose failure raises an alarm at the first save.
-            Err(error) => tracing::warn!("cannot sync {}: {error}", ancestor.display()),
-            Ok(()) => {}
-        }
-    }
-    Ok(())
+    File::open(directory)
+}
+
+fn is_disk_failure(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::ROFS | Errno::NOSPC | Errno::DQUOT | Errno::IO))
 }
 
 impl DirectoryLock {
     /// Creates `directory` if it is missing. The lock is on the directory itself, so it needs no free space.
     pub fn lock_directory(directory: &Path) -> Result<Self> {
-        let file = create_directory_durably(directory).and_then(|()| File::open(directory));
-        let file =
-            file.with_context(|| format!("cannot create {}", directory.display())).map_err(classify_system_error)?;
+        let context = format!("cannot create {}", directory.display());
+        let file = match open_directory(directory) {
+            // Control must not depend on the disk, whose failure raises an alarm at the first write.
+            Err(error) if is_disk_failure(&error) => {
+                tracing::warn!("{context}: {error}");
+                return Ok(Self { _directory: None });
+            }
+            result => result.context(context).map_err(classify_system_error)?,
+        };
         match file.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => {
@@ -49,6 +53,6 @@ impl DirectoryLock {
             // Control must not depend on a file system's support for locks.
             Err(TryLockError::Error(error)) => tracing::warn!("cannot lock {}: {error}", directory.display()),
         }
-        Ok(Self { _directory: file })
+        Ok(Self { _directory: Some(file) })
     }
 }

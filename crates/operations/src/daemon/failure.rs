@@ -1,6 +1,7 @@
 //! Tells a supervisor whether starting a node again can help.
 
 use quorumloop_node::{NetworkError, StartupError, StorageError};
+use rustix::io::Errno;
 use std::io::{self, ErrorKind};
 
 /// A failure that can end without an operator, such as a port in use or a name that does not resolve. Any other error of
@@ -26,6 +27,18 @@ pub fn classify_system_error(error: impl Into<anyhow::Error>) -> anyhow::Error {
     if is_permanent { error } else { TransientError(error).into() }
 }
 
+/// Marks an error as transient if the system has failed to read a file that may well be correct.
+pub fn classify_read_error(error: anyhow::Error) -> anyhow::Error {
+    let is_transient = error.chain().filter_map(|cause| cause.downcast_ref()).any(is_transient_read_error);
+    if is_transient { TransientError(error).into() } else { error }
+}
+
+fn is_transient_read_error(error: &io::Error) -> bool {
+    let is_wrong_path =
+        |errno| matches!(errno, Errno::NOENT | Errno::LOOP | Errno::NAMETOOLONG | Errno::INVAL | Errno::NXIO);
+    !is_permanent(error) && Errno::from_io_error(error).is_some_and(|errno| !is_wrong_path(errno))
+}
+
 pub fn classify_startup_error(error: StartupError) -> anyhow::Error {
     match &error {
         StartupError::Network(NetworkError::Socket { cause, .. })
@@ -33,6 +46,9 @@ pub fn classify_startup_error(error: StartupError) -> anyhow::Error {
         | StartupError::System(cause)
             if !is_permanent(cause) =>
         {
+            TransientError(error.into()).into()
+        }
+        StartupError::Storage { cause: StorageError::Import { cause, .. }, .. } if matches!(&**cause, StorageError::Read(cause) if is_transient_read_error(cause)) => {
             TransientError(error.into()).into()
         }
         _ => error.into(),

@@ -37,7 +37,7 @@ use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, anyhow, ensure};
 use clock_monitor::ClockMonitor;
 use directory_lock::DirectoryLock;
-use failure::{classify_startup_error, classify_system_error};
+use failure::{classify_read_error, classify_startup_error, classify_system_error};
 use loop_numbers::LoopNumbers;
 use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
@@ -101,13 +101,14 @@ impl Daemon {
     /// An error is a [`TransientError`] if another attempt can succeed without an operator.
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
-        let configuration = Arc::new(Configuration::read_file(&options.configuration_path, registry)?);
+        let configuration =
+            Arc::new(Configuration::read_file(&options.configuration_path, registry).map_err(classify_read_error)?);
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
         // Before the key is read and threads start, so that step processes get neither the key nor a held lock.
         configuration.cluster.program.start_zygote().map_err(classify_system_error)?;
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
-        let secret_key = &read_key_file(&key_path, &node.name, &node.public_key)?;
+        let secret_key = &read_key_file(&key_path, &node.name, &node.public_key).map_err(classify_read_error)?;
         let memory_lock = lock_memory();
         check_cores(&node.cores).with_context(|| format!("cores of {}", node.name))?;
         let data_directory = &options.data_directory.clone().unwrap_or(configuration.data_directory.join(&node.name));
@@ -144,7 +145,7 @@ impl Daemon {
             Err(error) => tracing::info!("memory is not locked: {error}"),
         }
         Ok(Self {
-            reloader: Reloader::new(&configuration, &node, secret_key),
+            reloader: Reloader::new(&configuration, &node, secret_key, registry),
             device_health: DeviceHealth::new(configuration.cluster.clone()),
             configuration,
             node,
@@ -289,10 +290,11 @@ impl Daemon {
     }
 
     fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
-        let Self { configuration, node, mut handlers, open_node, actuator_devices, .. } = self;
+        let Self { configuration, node, mut handlers, mut open_node, actuator_devices, .. } = self;
         let (host, is_replica) = (open_node.host.clone(), node.kind == NodeKind::Replica);
-        let stored_state = is_replica
-            .then(|| StoredStateSummary::log_stored_state(host.get_node(), &open_node.stored, &self.data_directory));
+        let stored_state = is_replica.then(|| {
+            StoredStateSummary::log_stored_state(host.get_node(), &mut open_node.stored, &self.data_directory)
+        });
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
@@ -333,7 +335,9 @@ impl Daemon {
             orderly_stop::stop_replicas(host.get_node());
         }
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
-        drop((runtime, actuator_devices, telemetry));
+        let last_write = runtime.stop_threads();
+        drop((actuator_devices, telemetry));
+        last_write.with_context(|| format!("{name} has stopped, but cannot save checkpoints"))?;
         tracing::info!("{name} has stopped");
         Ok(())
     }

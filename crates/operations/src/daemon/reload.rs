@@ -6,17 +6,19 @@ use crate::alarm::AlarmKind;
 use crate::configuration::read_text;
 use crate::configuration::settings::{Difference, SettingsFile};
 use crate::keys::OperatorKey;
-use crate::{Configuration, NodeConfiguration};
-use anyhow::{Context, Result};
+use crate::{Configuration, NodeConfiguration, NodeKind};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
 use quorumloop_node::SystemHost;
-use quorumloop_wire::SecretKey;
+use quorumloop_wire::{Keyring, SecretKey};
 use std::sync::Arc;
 
 pub struct Reloader {
     node: NodeConfiguration,
     secret_key: SecretKey,
+    registry: Registry,
     pub operator_key: OperatorKey,
     pub current_configuration: Arc<Mutex<Arc<Configuration>>>,
     /// Of the file at the path of `controller_library` when the node started.
@@ -28,10 +30,16 @@ fn hash_library(configuration: &Configuration) -> Option<u64> {
 }
 
 impl Reloader {
-    pub fn new(configuration: &Arc<Configuration>, node: &NodeConfiguration, secret_key: &SecretKey) -> Self {
+    pub fn new(
+        configuration: &Arc<Configuration>,
+        node: &NodeConfiguration,
+        secret_key: &SecretKey,
+        registry: &Registry,
+    ) -> Self {
         Self {
             node: node.clone(),
             secret_key: secret_key.clone(),
+            registry: registry.clone(),
             operator_key: OperatorKey::new(configuration.operator_public_key.into()),
             current_configuration: Arc::new(Mutex::new(configuration.clone())),
             library_hash: hash_library(configuration),
@@ -58,19 +66,28 @@ impl Reloader {
         telemetry.observer.set_alarm(AlarmKind::ReloadIncomplete, cause);
     }
 
+    /// Fails unless `text` is a valid configuration of the cluster that runs with `old`.
+    fn validate_text(&self, old: &Configuration, text: &str) -> Result<()> {
+        let (file, path) = (SettingsFile::parse_text(text), old.path.display());
+        let new = match file.as_ref().ok().and_then(SettingsFile::find_controller) {
+            Some(name) if name != old.cluster.program.get_description().name => {
+                let context =
+                    || format!("a restart is needed for controller = {name}, and this node cannot validate the file");
+                Configuration::parse(text, &old.path, &self.registry).with_context(context)?
+            }
+            _ => old.parse_revision(text)?,
+        };
+        let [new_id, old_id] = [&new, old].map(|configuration| hex::encode(configuration.cluster.id));
+        ensure!(new_id == old_id, "{path} is of another cluster: cluster_id is {new_id}, expected {old_id}");
+        Ok(())
+    }
+
     /// Returns the changes that need a restart. They do not hold back the others: a replaced key must stop being valid.
     fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
         let old = peers.configuration.clone();
         let (old_file, text) = (SettingsFile::parse_text(&old.text)?, read_text(&old.path)?);
-        let file = SettingsFile::parse_text(&text);
-        // Only the node that runs another controller can validate a file for it.
-        if !file
-            .as_ref()
-            .is_ok_and(|file| file.find_controller().is_some_and(|name| Some(name) != old_file.find_controller()))
-        {
-            old.parse_revision(&text)?;
-        }
-        let file = file?;
+        self.validate_text(&old, &text)?;
+        let file = SettingsFile::parse_text(&text)?;
         let merged_text = old_file.merge_reloadable_settings(&file, &self.node)?;
         let (running, configured) =
             (SettingsFile::parse_text(&merged_text)?.list_settings(&self.node), file.list_settings(&self.node));
@@ -82,16 +99,28 @@ impl Reloader {
         if hash_library(&new) != self.library_hash {
             unapplied.push("the new contents of controller_library".into());
         }
+        let replaced_peers: Vec<_> =
+            new.get_peers(self.node.id).filter(|peer| peer.public_key != old.get_node(peer.id).public_key).collect();
+        for peer in &replaced_peers {
+            Keyring::new(new.cluster.id, self.node.id, &self.secret_key, [(peer.id, peer.public_key)])
+                .with_context(|| format!("cannot replace the key of {}", peer.name))?;
+        }
 
         if new.operator_public_key != old.operator_public_key {
             *self.operator_key.lock() = new.operator_public_key;
             tracing::info!("the operator has a new key");
         }
-        for peer in new.get_peers(self.node.id).filter(|peer| peer.public_key != old.get_node(peer.id).public_key) {
+        let mut updates = host.get_store().lock_updates();
+        for peer in replaced_peers {
             let result = host.get_node().keyring.replace_public_key(&self.secret_key, peer.id, &peer.public_key);
-            result.with_context(|| format!("cannot replace the key of {}", peer.name))?;
+            result.expect("a keyring has been created with this key");
             tracing::info!("{} has a new key", peer.name);
         }
+        if self.node.kind == NodeKind::Replica && new.cluster.public_keys != old.cluster.public_keys {
+            updates.layouts.push(new.cluster.get_layout());
+            host.get_store().request_save();
+        }
+        drop(updates);
         *self.current_configuration.lock() = new.clone();
         peers.replace_configuration(new.clone());
         peers.refresh_addresses(host);

@@ -7,7 +7,8 @@ use super::device_health::DeviceHealth;
 use super::peers::Peers;
 use super::reload::Reloader;
 use super::telemetry::Telemetry;
-use quorumloop_node::SystemHost;
+use crate::observer::Observer;
+use quorumloop_node::{SystemHost, read_system_clock};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
 use std::sync::Arc;
@@ -47,6 +48,12 @@ pub struct DeviceReports<'a> {
     pub actuator_devices: Option<&'a ActuatorDevices>,
 }
 
+fn save_initial_starts(host: &SystemHost, Observer { lost_state, alarms, .. }: &mut Observer) {
+    if let Some(starts) = lost_state.update_listings(host.get_node(), read_system_clock().monotonic, alarms) {
+        host.get_store().lock_updates().initial_starts = Some(starts);
+    }
+}
+
 /// Returns on SIGTERM or SIGINT.
 pub fn supervise_node(
     host: &SystemHost,
@@ -79,6 +86,7 @@ pub fn supervise_node(
             }
             logged_at = Instant::now();
         }
+        save_initial_starts(host, &mut telemetry.observer.lock_observer());
         peers.refresh_addresses(host);
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -1,7 +1,8 @@
 //! Notices when a loop starts from its initial state, and so without the commands that it may have had.
 
 use crate::alarm::{AlarmKind, Alarms};
-use quorumloop_engine::Cluster;
+use quorumloop_engine::{Cluster, Node};
+use quorumloop_node::InitialStart;
 use quorumloop_wire::{Certificate, LoopId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,12 +13,13 @@ const LISTING_DURATION: Time = 3_600_000_000_000;
 pub struct LostStateMonitor {
     /// Loops that are known to have run before.
     pub started_loops: BTreeSet<LoopId>,
-    /// The monotonic time until which each loop that started from its initial state is listed.
-    listed_until: BTreeMap<LoopId, Time>,
+    /// The listed loops. The checkpoint file keeps them through a restart.
+    initial_starts: BTreeMap<LoopId, InitialStart>,
+    has_changes: bool,
 }
 
 impl LostStateMonitor {
-    pub fn note_installation(&mut self, cluster: &Cluster, certificate: &[u8], monotonic: Time, alarms: &mut Alarms) {
+    pub fn note_installation(&mut self, cluster: &Cluster, certificate: &[u8], alarms: &mut Alarms) {
         let Ok(Certificate { checkpoint, state, .. }) = Certificate::parse(certificate) else { return };
         let loop_id = checkpoint.loop_id;
         if !checkpoint.is_reset() || !cluster.has_current_binding(loop_id, state) {
@@ -26,23 +28,52 @@ impl LostStateMonitor {
         let mut initial_state = vec![0; state.len()];
         cluster.program.write_initial_state(loop_id, &mut initial_state);
         if state == initial_state {
-            self.listed_until.insert(loop_id, monotonic + LISTING_DURATION);
-            let cause = "no replica had a valid checkpoint, so send the operator commands again";
-            let cause = self.started_loops.contains(&loop_id).then(|| cause.into());
-            alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, cause);
+            let is_state_lost = self.started_loops.contains(&loop_id);
+            let start = InitialStart { time: cluster.settings.timing.get_tick(checkpoint.period), is_state_lost };
+            self.add_start(loop_id, start, alarms);
         }
     }
 
+    pub fn add_start(&mut self, loop_id: LoopId, start: InitialStart, alarms: &mut Alarms) {
+        self.initial_starts.insert(loop_id, start);
+        self.started_loops.extend(start.is_state_lost.then_some(loop_id));
+        self.has_changes = true;
+        let cause = "no replica had a valid checkpoint, so send the operator commands again";
+        alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, start.is_state_lost.then(|| cause.into()));
+    }
+
     #[inline]
-    pub fn note_execution(&mut self, loop_id: LoopId, has_command: bool, monotonic: Time, alarms: &mut Alarms) {
-        if self.listed_until.get(&loop_id).is_some_and(|&until| has_command || monotonic >= until) {
-            self.listed_until.remove(&loop_id);
+    pub fn end_listing(&mut self, loop_id: LoopId, alarms: &mut Alarms) {
+        if self.initial_starts.remove(&loop_id).is_some() {
+            self.has_changes = true;
             alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, None);
         }
     }
 
+    /// Ends the listings that have expired, and those of loops that got a command in a step that this replica skipped.
+    /// Returns the remaining ones if they have changed since the last call.
+    pub fn update_listings(
+        &mut self,
+        node: &Node,
+        monotonic: Time,
+        alarms: &mut Alarms,
+    ) -> Option<BTreeMap<LoopId, InitialStart>> {
+        for (loop_id, start) in self.initial_starts.clone() {
+            let timeline = node.find_timeline(loop_id).filter(|timeline| timeline.is_confirmed());
+            if timeline.is_some_and(|timeline| monotonic + timeline.get_offset() - LISTING_DURATION >= start.time)
+                || node
+                    .command_mailbox
+                    .read_status(loop_id)
+                    .is_some_and(|status| status.certified.find_newest().is_some())
+            {
+                self.end_listing(loop_id, alarms);
+            }
+        }
+        std::mem::take(&mut self.has_changes).then(|| self.initial_starts.clone())
+    }
+
     /// The loops that have recently started from their initial state, and have had no command since.
     pub fn list_loops(&self) -> Vec<LoopId> {
-        self.listed_until.keys().copied().collect()
+        self.initial_starts.keys().copied().collect()
     }
 }

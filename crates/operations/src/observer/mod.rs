@@ -119,7 +119,9 @@ impl Observer {
             self.totals.counters.recovery_count += u64::from(run.milestones.needed_recovery);
             self.stalled_loops.remove(&loop_id);
             self.failed_steps.note_execution(loop_id, clock.monotonic, &mut self.alarms);
-            self.lost_state.note_execution(loop_id, frames[COMMAND_SOURCE] != 0, clock.monotonic, &mut self.alarms);
+            if frames[COMMAND_SOURCE] != 0 {
+                self.lost_state.end_listing(loop_id, &mut self.alarms);
+            }
             let signed_period = &mut state.signed_periods[(loop_id - state.shard.loops.start) as usize];
             if std::mem::replace(signed_period, if run.is_output { run.period } else { 0 }) == 0 {
                 self.lost_state.started_loops.insert(loop_id);
@@ -148,7 +150,7 @@ impl Observer {
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
         match record {
             Record::Installed { certificate } => {
-                self.lost_state.note_installation(&self.node.cluster, certificate, clock.monotonic, &mut self.alarms)
+                self.lost_state.note_installation(&self.node.cluster, certificate, &mut self.alarms)
             }
             Record::Health { loop_id, supporters, liars, ages } => {
                 self.loop_values.store_ages(loop_id, ages, clock.monotonic);

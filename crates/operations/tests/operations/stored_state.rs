@@ -1,5 +1,8 @@
 //! What a replica makes of its checkpoint file, and of its peers' certificates, after the configuration has changed.
 
+#[path = "imports.rs"]
+mod imports;
+
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_controller::{COMMAND_SOURCE, Command, StepContext};
 use quorumloop_engine::{CertificateOpener, DropReason, Node, OpenError};
@@ -26,15 +29,34 @@ impl Deployment {
     fn new(replica_count: usize, site_count: usize, loop_count: usize) -> Self {
         let (directory, configuration) = initialize_directory(&create_blueprint(replica_count, site_count, loop_count));
         let deployment = Self { directory, configuration };
-        let cluster = &deployment.configuration.cluster;
-        for name in (0..replica_count).map(|index| format!("replica{index}")) {
-            let (node, mut file) = (deployment.create_node(&name), CheckpointFile::new(cluster.get_layout()));
-            let loops = node.get_shards().flat_map(|shard| shard.loops.clone());
-            file.certificates.extend(loops.map(|loop_id| (loop_id, deployment.create_certificate(loop_id, 0..2))));
-            fs::create_dir_all(deployment.get_data_directory(&name)).unwrap();
-            fs::write(deployment.get_file_path(&name), file.encode(&cluster.id)).unwrap();
-        }
+        (0..replica_count).for_each(|index| deployment.write_file(&format!("replica{index}"), PERIOD, 100.0));
         deployment
+    }
+
+    /// Writes the file of a replica that stopped together with its loops, after a command in `period`.
+    fn write_file(&self, name: &str, period: i64, unit_kw: f32) {
+        let (node, cluster) = (self.create_node(name), &self.configuration.cluster);
+        let mut file = CheckpointFile { writer_id: Some(node.get_id()), ..CheckpointFile::new(cluster.get_layout()) };
+        for loop_id in node.get_shards().flat_map(|shard| shard.loops.clone()) {
+            file.certificates.insert(loop_id, self.sign_state(loop_id, 0..2, period, Some(unit_kw)));
+            file.stopped_loops.insert(loop_id);
+        }
+        fs::create_dir_all(self.get_data_directory(name)).unwrap();
+        fs::write(self.get_file_path(name), file.encode(&cluster.id)).unwrap();
+    }
+
+    fn edit_file(&self, name: &str, edit: impl FnOnce(&mut CheckpointFile)) {
+        let (path, cluster_id) = (&self.get_file_path(name), &self.configuration.cluster.id);
+        let mut file = CheckpointFile::decode(&fs::read(path).unwrap(), cluster_id).unwrap();
+        edit(&mut file);
+        fs::write(path, file.encode(cluster_id)).unwrap();
+    }
+
+    fn import_file(&self, source: &str, target: &str) -> PathBuf {
+        let path = self.get_data_directory(target).join("import").join(source);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::copy(self.get_file_path(source), &path).unwrap();
+        path
     }
 
     fn get_data_directory(&self, name: &str) -> PathBuf {
@@ -52,32 +74,38 @@ impl Deployment {
     }
 
     fn create_certificate(&self, loop_id: LoopId, signers: std::ops::Range<usize>) -> Vec<u8> {
-        self.sign_state(loop_id, signers, true)
+        self.sign_state(loop_id, signers, PERIOD, Some(100.0))
     }
 
-    fn sign_state(&self, loop_id: LoopId, signers: std::ops::Range<usize>, has_command: bool) -> Vec<u8> {
+    fn sign_state(
+        &self,
+        loop_id: LoopId,
+        signers: std::ops::Range<usize>,
+        period: i64,
+        unit_kw: Option<f32>,
+    ) -> Vec<u8> {
         let cluster = &self.configuration.cluster;
         let (mut state, mut frames) = (vec![0; cluster.settings.state_size], [&[][..]; COMMAND_SOURCE + 1]);
-        let values = [100.0 * (loop_id + 1) as f32, 0.0, 1.0].into_iter().collect();
+        let values = [unit_kw.unwrap_or(0.0) * (loop_id + 1) as f32, 0.0, 1.0].into_iter().collect();
         let command = Command {
             sequence: 1,
-            activation_period: PERIOD,
-            expiry_period: PERIOD + 1000,
+            activation_period: period,
+            expiry_period: period + 1000,
             values,
             fallback: None,
             issue: None,
         };
         let (frame, period_ns) = (command.encode(), cluster.settings.timing.period_ns);
-        frames[COMMAND_SOURCE] = if has_command { &frame } else { &[] };
+        frames[COMMAND_SOURCE] = if unit_kw.is_some() { &frame } else { &[] };
         cluster.program.write_initial_state(loop_id, &mut state);
-        let context = StepContext { loop_id, period: PERIOD, previous_period: 0, period_ns, is_state_lost: true };
+        let context = StepContext { loop_id, period, previous_period: 0, period_ns, is_state_lost: true };
         cluster
             .program
             .execute_step(&context, &frames, &mut state, &mut cluster.program.get_default_setpoints())
             .unwrap();
 
-        let id = CheckpointId { epoch: PERIOD - 1, slot: 1 };
-        let checkpoint = Checkpoint { loop_id, id, period: PERIOD, state_digest: Digest::compute(&[&state]) };
+        let id = CheckpointId { epoch: period - 1, slot: 1 };
+        let checkpoint = Checkpoint { loop_id, id, period, state_digest: Digest::compute(&[&state]) };
         let (mut proofs, mut certificate) = (<[Vec<u8>; 4]>::default(), Vec::new());
         for signer in signers {
             let node = self
@@ -106,7 +134,9 @@ impl Deployment {
     fn start_replica(&self, name: &str) -> Result<(Node, StoredState), String> {
         let mut node = self.create_node(name);
         let stored = load_stored_state(&mut node, &self.get_data_directory(name), &Vec::new);
-        stored.map(|stored| (node, stored)).map_err(|error| error.to_string())
+        let mut stored = stored.map_err(|error| error.to_string())?;
+        stored.writer.write_file(&stored.file.encode(&node.cluster.id)).map_err(|error| error.to_string())?;
+        Ok((node, stored))
     }
 
     /// Returns the refusal, which must leave the file as it is.
@@ -221,9 +251,7 @@ fn a_loop_that_moves_to_other_replicas_is_imported_from_a_former_one() {
     let refusal = deployment.expect_refusal("replica4", "moves the loops site0/2 to other replicas");
     deployment.carry_over(&refusal, "everything");
     deployment.expect_refusal("replica0", "moves the loops site0/2 here from other replicas");
-    let import_path = deployment.get_data_directory("replica0").join("import/replica4");
-    fs::create_dir(import_path.parent().unwrap()).unwrap();
-    fs::copy(deployment.get_file_path("replica4"), &import_path).unwrap();
+    let import_path = deployment.import_file("replica4", "replica0");
     for _ in 0..2 {
         assert_eq!(deployment.list_commands("replica0"), ["site0/0 100", "site0/1 200", "site0/2 300"]);
         assert!(!import_path.exists());
@@ -238,11 +266,9 @@ fn an_import_replaces_the_initial_state_from_which_a_new_host_has_started_the_lo
     // Without a file, replica0 had no reason to refuse.
     let cluster = &deployment.configuration.cluster;
     let mut file = CheckpointFile::new(cluster.get_layout());
-    file.certificates.insert(2, deployment.sign_state(2, 0..2, false));
+    file.certificates.insert(2, deployment.sign_state(2, 0..2, PERIOD + 9, None));
     fs::write(deployment.get_file_path("replica0"), file.encode(&cluster.id)).unwrap();
-    let import_path = deployment.get_data_directory("replica0").join("import/replica4");
-    fs::create_dir(import_path.parent().unwrap()).unwrap();
-    fs::copy(deployment.get_file_path("replica4"), &import_path).unwrap();
+    deployment.import_file("replica4", "replica0");
     assert_eq!(deployment.list_commands("replica0"), ["site0/2 300"]);
 }
 
@@ -270,4 +296,86 @@ fn a_state_that_the_operator_has_reset_does_not_count_as_lost() {
     let refusal = deployment.expect_refusal("replica0", "the controller was");
     deployment.carry_over(&refusal, "nothing");
     assert_eq!(deployment.start_replica("replica0").unwrap().1.started_loops, [].into());
+}
+
+#[test]
+fn the_former_file_is_not_overwritten_before_its_backup_is_written() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    let former_bytes = fs::read(deployment.get_file_path("replica0")).unwrap();
+    deployment.start_replica("replica0").unwrap();
+    let mut paths = fs::read_dir(deployment.get_data_directory("replica0")).unwrap().map(|entry| entry.unwrap().path());
+    let backup_path = paths.find(|path| path.extension().is_some_and(|extension| extension == "backup")).unwrap();
+    fs::rename(&backup_path, deployment.get_file_path("replica0")).unwrap();
+
+    fs::create_dir(backup_path.with_extension("new")).unwrap();
+    let node = &mut deployment.create_node("replica0");
+    let mut writer = load_stored_state(node, &deployment.get_data_directory("replica0"), &Vec::new).unwrap().writer;
+    assert!(writer.write_file(b"next").is_err() && writer.write_file(b"next").is_err());
+    assert_eq!(fs::read(deployment.get_file_path("replica0")).unwrap(), former_bytes);
+    fs::remove_dir(backup_path.with_extension("new")).unwrap();
+    writer.write_file(b"next").unwrap();
+    assert_eq!(fs::read(backup_path).unwrap(), former_bytes);
+}
+
+/// Removes the last of 2 loops, which leaves the number, the binding and the keys of the first as they are.
+fn remove_loop(retention: &str) -> Deployment {
+    let mut deployment = Deployment::new(4, 1, 2);
+    deployment.edit_configuration("loop_count = 2", "loop_count = 1");
+    let refusal = deployment.expect_refusal("replica0", "the stored loops site0/1");
+    deployment.carry_over(&refusal, retention);
+    deployment
+}
+
+#[test]
+fn keeping_nothing_discards_only_what_was_stored_before_one_change() {
+    let mut deployment = remove_loop("nothing");
+    let (node, stored) = deployment.start_replica("replica0").unwrap();
+    let new_certificate = deployment.sign_state(0, 0..2, PERIOD + 99, Some(7.0));
+    assert!(stored.file.certificates.is_empty() && open_certificate(&node, 0, &new_certificate).is_ok());
+    deployment.edit_file("replica0", |file| _ = file.certificates.insert(0, new_certificate));
+    assert_eq!(deployment.list_commands("replica0"), ["site0/0 7"]);
+
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    assert_eq!(deployment.list_commands("replica0"), ["site0/0 7"]);
+    deployment.edit_configuration("loop_count = 2", "loop_count = 1");
+    let refusal = deployment.expect_refusal("replica0", "the stored loops site0/1");
+    deployment.carry_over(&refusal, "everything");
+    assert_eq!(deployment.list_commands("replica0"), ["site0/0 7"]);
+}
+
+#[test]
+fn keeping_commands_resets_only_the_states_from_before_the_change() {
+    let deployment = remove_loop("commands");
+    deployment
+        .edit_file("replica1", |file| _ = file.certificates.insert(0, deployment.sign_state(0, 0..2, PERIOD, None)));
+    assert_eq!(deployment.start_replica("replica1").unwrap().1.started_loops, [].into());
+    for _ in 0..2 {
+        let (node, stored) = deployment.start_replica("replica0").unwrap();
+        let is_unchanged = |bytes: &[u8]| {
+            open_certificate(&node, 0, bytes).unwrap().0 == Certificate::parse_checkpoint(bytes).unwrap()
+        };
+        assert!(!is_unchanged(&stored.file.certificates[&0]));
+        assert!(is_unchanged(&deployment.sign_state(0, 0..2, PERIOD + 99, Some(7.0))));
+    }
+    assert_eq!(deployment.list_commands("replica0"), ["site0/0 100"]);
+}
+
+#[test]
+fn a_file_of_version_2_opens_although_a_reload_had_replaced_its_keys() {
+    let mut deployment = Deployment::new(4, 2, 1);
+    let layouts = serde_json::to_vec(&[deployment.configuration.cluster.get_layout()]).unwrap();
+    let revoked_certificate = deployment.create_certificate(1, 0..2);
+    for name in ["replica0", "replica1"] {
+        replace_node(&deployment.configuration, name, None).unwrap();
+        deployment.reread_configuration();
+    }
+    let (certificate, cluster_id) = (deployment.create_certificate(1, 0..2), deployment.configuration.cluster.id);
+    let mut bytes = [&b"QLCHECKP\x02\0\0\0"[..], &cluster_id, &(layouts.len() as u32).to_le_bytes(), &layouts].concat();
+    bytes.extend([&[1, 0, 0, 0][..], &(certificate.len() as u16).to_le_bytes(), &certificate].concat());
+    bytes.extend(quorumloop_engine::hash_state(&bytes).to_le_bytes());
+    fs::write(deployment.get_file_path("replica2"), bytes).unwrap();
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    assert_eq!(deployment.list_commands("replica2"), ["site1/0 200"]);
+    assert!(open_certificate(&deployment.start_replica("replica2").unwrap().0, 2, &revoked_certificate).is_err());
 }

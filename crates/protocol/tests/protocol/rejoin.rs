@@ -94,3 +94,16 @@ fn decisions_for_old_periods_do_not_postpone_the_stall_alarm() {
     }
     assert_eq!((node.replica.get_head(0).0.slot, node.recorder.stall_alarm_count), (5, 1));
 }
+
+#[test]
+fn an_abandoned_epoch_yields_to_a_later_period_that_two_peers_sign_in_a_lower_epoch() {
+    let mut node = Node::start_at(0, EPOCH + 20, 0);
+    let id = CheckpointId { epoch: EPOCH - 8, slot: 5 };
+    for (signer, period, expected_epoch) in
+        [(1, EPOCH, EPOCH), (2, EPOCH, EPOCH), (1, EPOCH + 16, EPOCH), (2, EPOCH + 16, 0)]
+    {
+        node.replica.store_signature(signer, Checkpoint { id, period, ..create_checkpoint(0) }, &PROOF).unwrap();
+        node.apply_rules();
+        assert_eq!(node.replica.get_head(0).0.epoch, expected_epoch);
+    }
+}

@@ -22,8 +22,8 @@ impl ReplicaShard {
         let timeline_id = self.timeline.timeline.get_id();
         let clock = self.timeline.update_clock(input, wall, outbox, || self.replica.get_used_periods());
         self.shift = clock.now - wall.now;
-        if self.timeline.timeline.get_id() != timeline_id && clock != wall {
-            // A restart must not return to the earlier timeline.
+        if self.timeline.timeline.get_id() != timeline_id {
+            // A restart must not return to the earlier timeline, or to the time before an outage.
             host.request_save();
         }
         clock

@@ -1,0 +1,35 @@
+//! File operations whose results survive a power loss.
+
+use std::fs::File;
+use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+use std::io::{self, Write};
+use std::path::Path;
+
+/// After a power loss, `path` holds either its old contents or `bytes`.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("new");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    std::fs::rename(&temporary_path, path)?;
+    sync_parent_directory(path)
+}
+
+/// Makes the creation, renaming or deletion of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+/// A directory survives a power loss only once its parent is synced. An installer or a killed process may have created
+/// any of the ancestors, so all are synced.
+pub fn create_directory_durably(directory: &Path) -> io::Result<()> {
+    std::fs::create_dir_all(directory)?;
+    for ancestor in directory.canonicalize()?.ancestors().skip(1) {
+        match File::open(ancestor).and_then(|file| file.sync_all()) {
+            // No process of this user has created an entry that it can sync there.
+            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput) => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! Loops that move to other replicas through `import/`.
+
+use super::{Deployment, PERIOD};
+use quorumloop_operations::replace_node;
+
+/// Moves site0/2 from replicas 4 to 7 to replicas 0 to 3, after `prepare` has run under the former configuration.
+fn move_loop(prepare: impl FnOnce(&Deployment)) -> Deployment {
+    let mut deployment = Deployment::new(8, 1, 4);
+    prepare(&deployment);
+    deployment.edit_configuration("loop_count = 4", "loop_count = 6");
+    let refusal = deployment.expect_refusal("replica4", "moves the loops site0/2");
+    deployment.carry_over(&refusal, "everything");
+    deployment
+}
+
+#[test]
+fn the_latest_command_wins_among_the_own_file_and_all_imports() {
+    for newest_name in ["replica4", "replica5"] {
+        let deployment = move_loop(|deployment| deployment.write_file(newest_name, PERIOD + 20, 2.0));
+        for (name, own_period, expected) in
+            [("replica0", PERIOD + 10, "site0/2 6"), ("replica1", PERIOD + 30, "site0/2 3")]
+        {
+            deployment.write_file(name, own_period, 1.0);
+            ["replica4", "replica5"].into_iter().for_each(|source| _ = deployment.import_file(source, name));
+            assert_eq!(deployment.list_commands(name)[2], expected);
+        }
+    }
+}
+
+#[test]
+fn the_file_of_a_crashed_replica_needs_a_second_one_or_a_decision() {
+    let mut deployment = move_loop(|deployment| deployment.edit_file("replica4", |file| file.stopped_loops.clear()));
+    let path = deployment.import_file("replica4", "replica0");
+    std::fs::copy(&path, path.with_extension("copy")).unwrap();
+    let refusal = deployment.expect_refusal("replica0", "may lack the last command of site0/2");
+    deployment.import_file("replica5", "replica0");
+    assert_eq!(deployment.list_commands("replica0")[2], "site0/2 300");
+    deployment.import_file("replica4", "replica1");
+    deployment.carry_over(&refusal, "everything");
+    assert_eq!(deployment.list_commands("replica1")[2], "site0/2 300");
+}
+
+#[test]
+fn a_replica_that_keeps_a_moved_loop_waits_for_the_decision() {
+    // site1/0 moves from replicas 4, 5, 6 and 0 to replicas 4, 5, 1 and 2. replica4 holds no other loop.
+    let mut deployment = Deployment::new(7, 2, 1);
+    let mut table: toml::Table = deployment.configuration.text.parse().unwrap();
+    let replicas = table["replica"].as_array_mut().unwrap();
+    replicas.pop();
+    replicas[..3].rotate_left(1);
+    deployment.edit_configuration(&deployment.configuration.text.clone(), &table.to_string());
+    deployment.expect_refusal("replica4", "moves the loops site1/0");
+}
+
+#[test]
+fn an_import_from_hosts_that_left_the_configuration_needs_a_decision() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    for index in 0..4 {
+        replace_node(&deployment.configuration, &format!("replica{index}"), None).unwrap();
+        deployment.reread_configuration();
+    }
+    std::fs::remove_file(deployment.get_file_path("replica0")).unwrap();
+    let path = deployment.import_file("replica1", "replica0");
+    let refusal = deployment.start_replica("replica0").err().unwrap();
+    assert!(refusal.contains("keys that are not in the configuration") && path.exists(), "{refusal}");
+    deployment.carry_over(&refusal, "everything");
+    for _ in 0..2 {
+        assert_eq!(deployment.list_commands("replica0"), ["site0/0 100"]);
+    }
+}
+
+#[test]
+fn an_import_that_stays_in_its_directory_is_applied_once() {
+    let deployment = move_loop(|deployment| {
+        let certificate = deployment.sign_state(2, 0..2, PERIOD, None);
+        deployment.edit_file("replica4", |file| _ = file.certificates.insert(2, certificate));
+    });
+    deployment.import_file("replica4", "replica0");
+    deployment.start_replica("replica0").unwrap();
+    let later_certificate = deployment.sign_state(2, 0..2, PERIOD + 99, None);
+    deployment.edit_file("replica0", |file| _ = file.certificates.insert(2, later_certificate.clone()));
+    for _ in 0..2 {
+        deployment.import_file("replica4", "replica0");
+        assert!(deployment.start_replica("replica0").unwrap().1.file.certificates[&2] == later_certificate);
+    }
+}

@@ -1,0 +1,122 @@
+//! Nodes that start, reload and stop beside a failed disk, and what their disks hold after an outage.
+
+use super::virtual_hosts::HostFault;
+use super::{NODE_NAMES, Site, wait_until};
+use quorumloop_wire::Certificate;
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+
+/// Returns a site on which replica0 has saved a command and has been killed.
+fn create_site() -> Site {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    site.start_nodes();
+    site.run_command("dispatch --all active_power_kw=300 reactive_power_kvar=0 mode=1", 0);
+    site.stop_node("replica0", Signal::KILL);
+    site
+}
+
+fn start_first_replica(site: &mut Site) {
+    site.start_virtual_host("replica0");
+    site.wait_for_log("replica0", "is running");
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+}
+
+fn terminate_node(site: &mut Site, name: &str) -> Option<i32> {
+    let process = site.processes.get_mut(name).unwrap();
+    kill_process(Pid::from_child(process), Signal::TERM).unwrap();
+    wait_until("the node exits", || process.try_wait().unwrap().is_some());
+    site.processes.remove(name).unwrap().wait().unwrap().code()
+}
+
+#[test]
+fn a_replica_votes_and_keeps_a_file_that_it_cannot_read() {
+    let mut site = create_site();
+    let former_bytes = fs::read(site.get_path("data/replica0/checkpoints")).unwrap();
+    site.set_host_fault(HostFault::CheckpointReadErrno, Errno::IO.raw_os_error());
+    start_first_replica(&mut site);
+    site.wait_for_log("replica0", ".unreadable");
+    let mut paths = site.get_path("data/replica0").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    assert!(paths.any(|path| fs::read(path).is_ok_and(|bytes| bytes == former_bytes)));
+
+    site.stop_node("replica0", Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/replica0")).unwrap();
+    site.set_host_fault(HostFault::WriteErrno, Errno::ROFS.raw_os_error());
+    start_first_replica(&mut site);
+    site.wait_for_alarm("replica0", "cannot save checkpoints", true);
+    site.set_host_fault(HostFault::WriteErrno, 0);
+    site.wait_for_alarm("replica0", "cannot save checkpoints", false);
+}
+
+#[test]
+fn a_replica_starts_with_a_corrupt_file_or_an_empty_directory_on_a_hung_disk() {
+    let mut site = create_site();
+    site.set_host_fault(HostFault::SyncDelayMs, 3_600_000);
+    fs::write(site.get_path("data/replica0/checkpoints"), "").unwrap();
+    for _ in 0..2 {
+        start_first_replica(&mut site);
+        site.wait_for_log("replica0", "cannot save checkpoints");
+        site.stop_node("replica0", Signal::KILL);
+        fs::remove_dir_all(site.get_path("data/replica0")).unwrap();
+    }
+}
+
+#[test]
+fn a_failed_last_write_is_reported() {
+    let mut site = create_site();
+    start_first_replica(&mut site);
+    site.set_host_fault(HostFault::SyncErrno, Errno::IO.raw_os_error());
+    let (status, log) =
+        (terminate_node(&mut site, "replica0"), fs::read_to_string(site.get_path("replica0.log")).unwrap());
+    assert!(status == Some(75) && log.contains("has stopped, but cannot save checkpoints"), "{status:?}: {log}");
+}
+
+#[test]
+fn the_saved_time_keeps_running_while_a_loop_is_stalled() {
+    let mut site = create_site();
+    site.stop_node("replica1", Signal::KILL);
+    // Longer than the 2 s that a boot skips and the epoch change after it.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    let period = quorumloop_node::read_system_clock().now / 20_000_000;
+    for name in ["replica2", "replica2", "replica3", "replica3"] {
+        let read_periods = || fs::read(site.get_path(&format!("data/{name}/periods"))).unwrap();
+        let previous_bytes = read_periods();
+        wait_until("the time is saved", || read_periods() != previous_bytes);
+    }
+    site.stop_all_nodes(Signal::KILL);
+    let read_epoch = |site: &Site| {
+        Certificate::parse_checkpoint(&site.read_checkpoint_file("replica2").certificates[&0]).unwrap().id.epoch
+    };
+    let former_epoch = read_epoch(&site);
+    site.set_host_fault(HostFault::WallOffsetNs, -3_600_000_000_000_i64);
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    wait_until("a new epoch is saved", || read_epoch(&site) > former_epoch);
+    assert!(read_epoch(&site) > period);
+}
+
+#[test]
+fn lost_state_is_reported_without_a_recording_and_after_further_restarts() {
+    let mut site = create_site();
+    site.stop_all_nodes(Signal::KILL);
+    site.edit_configuration("recording_budget_mib = 1024", "recording_budget_mib = 0");
+    for name in &NODE_NAMES[2..] {
+        fs::remove_file(site.get_path(&format!("data/{name}/checkpoints"))).unwrap();
+        fs::remove_dir_all(site.get_path(&format!("data/{name}/recording"))).unwrap();
+        site.start_node(name);
+        site.wait_for_log(name, "stored state is lost: the checkpoint file is missing");
+        site.stop_node(name, Signal::TERM);
+    }
+    for _ in 0..2 {
+        NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+        for name in &NODE_NAMES[2..] {
+            wait_until("a step is saved", || {
+                let file = site.read_checkpoint_file(name);
+                file.lost_loops.is_empty() && !file.certificates.is_empty()
+            });
+        }
+        site.wait_for_log("replica0", "is running");
+        wait_until("status shows the loss", || site.run_command("status", 1).contains("state lost on loop 0"));
+        site.stop_all_nodes(Signal::TERM);
+    }
+}
