@@ -133,6 +133,10 @@ fn check_initial_level(source: &dyn Source, voltages: &[Series], level: f64) -> 
     if is_above || is_below && !source.is_fault_record() {
         return Err(describe_doubt(source, &voltages[0], medians[0], level));
     }
+    // The recovery from a sag looks like the start of a swell.
+    if voltages.iter().all(|series| series.compute_final_level() / level > *NORMAL_VOLTAGES_PU.end()) {
+        return Err(describe_doubt(source, &voltages[0], voltages[0].compute_final_level(), level));
+    }
     Ok(())
 }
 

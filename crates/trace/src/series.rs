@@ -42,10 +42,10 @@ impl Series {
         }
     }
 
-    /// Interpolates across missing samples, for at most `interval_count_max` median intervals.
+    /// Interpolates across missing samples, for at most `interval_count_max` median intervals between rows.
     pub fn bridge_missing_samples(mut self, interval_count_max: f64) -> Self {
-        self.samples.retain(|sample| !sample.value.is_nan());
         self.gap_max_s = interval_count_max * compute_median_interval(&self.get_times_s());
+        self.samples.retain(|sample| !sample.value.is_nan());
         self
     }
 
@@ -108,7 +108,7 @@ impl Series {
     }
 
     /// Skips missing samples.
-    pub fn get_values(&self) -> impl Iterator<Item = f64> {
+    pub fn get_values(&self) -> impl DoubleEndedIterator<Item = f64> {
         self.samples.iter().map(|sample| sample.value).filter(|value| !value.is_nan())
     }
 
@@ -122,6 +122,11 @@ impl Series {
     /// Returns the median of the first samples.
     pub fn compute_initial_level(&self) -> f64 {
         compute_median(self.get_values().take(INITIAL_SAMPLE_COUNT))
+    }
+
+    /// Returns the median of the last samples.
+    pub fn compute_final_level(&self) -> f64 {
+        compute_median(self.get_values().rev().take(INITIAL_SAMPLE_COUNT))
     }
 
     /// Returns the row index and the value of the first sample that `predicate` accepts.

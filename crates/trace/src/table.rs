@@ -106,7 +106,29 @@ impl Table {
                 "line {comma_line}: {comma:?} has a decimal comma, but {point:?} in line {point_line} has a decimal \
                  point; remove the thousands separators"
             )),
-            None => Ok(()),
+            None => columns.iter().try_for_each(|&column| self.validate_digit_groups(column)),
+        }
+    }
+
+    /// Fails if each comma of `column` may separate thousands, and a number without one is closer to that reading.
+    fn validate_digit_groups(&self, column: usize) -> Result<(), String> {
+        let cells = self.rows.iter().map(|row| row.get_cell(column)).enumerate();
+        let numbers = cells.filter_map(|(row_index, cell)| Some((row_index, cell, self.parse_number(cell)?.abs())));
+        let (with_comma, without_comma): (Vec<_>, Vec<_>) = numbers.partition(|(_, cell, _)| cell.contains(','));
+        let may_be_grouped = |&(_, cell, number): &(usize, &str, f64)| {
+            (1.0..1000.0).contains(&number) && cell.split_once(',').is_some_and(|(_, digits)| digits.len() == 3)
+        };
+        let smallest = with_comma.iter().min_by(|first, second| first.2.total_cmp(&second.2));
+        match smallest.filter(|_| with_comma.iter().all(may_be_grouped)) {
+            Some(&(row_index, _, number))
+                if without_comma.iter().any(|&(.., other)| other > number * 1000_f64.sqrt()) =>
+            {
+                Err(format!(
+                    "{} may have a thousands separator; remove those, or write decimal points",
+                    self.describe_cell(row_index, column)
+                ))
+            }
+            _ => Ok(()),
         }
     }
 

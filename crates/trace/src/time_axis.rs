@@ -69,9 +69,9 @@ impl TimeAxis {
             };
             let times = (0..cells.len()).map(parse_cell).collect::<Result<Vec<_>, _>>()?;
             check_order(&times)?;
-            let find_unit = || find_time_unit(&table.get_label(columns[0]), times[0], compute_median_interval(&times));
+            let find_unit = || find_time_unit(&table.get_label(columns[0]), &times);
             let unit = options.time_unit.or_else(find_unit).ok_or_else(|| {
-                let advice = "set time_unit (such as \"s\", \"ms\" or \"days\") or time_format";
+                let advice = "set time_unit (such as \"s\", \"ms\" or \"days\"), time_format or sample_interval_s";
                 format!("{} is followed by {:?}, and their unit is unknown; {advice}", describe_row(0), cells[1])
             })?;
             let times_s = times.iter().map(|time| (time - times[0]) * unit.get_duration_s()).collect();

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::TimeUnit::{self, Days, Hours, Microseconds, Milliseconds, Minutes, Nanoseconds, Seconds};
 use super::columns::split_words;
+use super::series::compute_median_interval;
 
 /// From 2001 to 2096. Most other encodings of a date, such as `YYYYMMDDhhmm`, are outside it in every unit.
 const UNIX_TIMES_S: Range<f64> = 1e9..4e9;
@@ -12,6 +13,8 @@ const UNIX_TIMES_S: Range<f64> = 1e9..4e9;
 const UNNAMED_INTERVALS_S: Range<f64> = 0.0009..10.0;
 /// And only if it starts below this. Above it are a spreadsheet's day numbers, and `hhmmss`.
 const UNNAMED_START_MAX_S: f64 = 1e4;
+/// And only if it cannot be whole milliseconds, of which a trace has at least this many.
+const DURATION_MIN_MS: f64 = 100.0;
 /// The words of a column name that cannot be a unit.
 const NEUTRAL_WORDS: [&str; 8] = ["t", "time", "timestamp", "stamp", "elapsed", "relative", "offset", "utc"];
 
@@ -47,8 +50,12 @@ impl TimeUnit {
 }
 
 /// Returns `None` if neither the column's name nor its numbers determine the unit.
-pub fn find_time_unit(column_name: &str, first_time: f64, median_interval: f64) -> Option<TimeUnit> {
-    let mut words = split_words(column_name);
+pub fn find_time_unit(column_name: &str, times: &[f64]) -> Option<TimeUnit> {
+    let (mut words, first_time, median_interval) = (split_words(column_name), times[0], compute_median_interval(times));
+    // A number may be a factor, as in "time (0.1 s)".
+    if words.iter().any(|word| word.trim_start_matches('x').starts_with(|character: char| character.is_ascii_digit())) {
+        return None;
+    }
     // The last word of "time of day" is not a unit.
     if let Some(index) = words.array_windows().position(|[first, second]| first == "of" && second == "day") {
         words.remove(index + 1);
@@ -61,7 +68,10 @@ pub fn find_time_unit(column_name: &str, first_time: f64, median_interval: f64) 
             named_units.all(|other| other == unit) && (unit != Seconds || first_time < UNIX_TIMES_S.end);
         return is_consistent.then_some(unit);
     }
-    let is_seconds = words.iter().all(|word| NEUTRAL_WORDS.contains(&&**word))
+    let may_be_milliseconds =
+        times.iter().all(|time| time.fract() == 0.0) && times[times.len() - 1] - first_time >= DURATION_MIN_MS;
+    let is_seconds = !may_be_milliseconds
+        && words.iter().all(|word| NEUTRAL_WORDS.contains(&&**word))
         && first_time < UNNAMED_START_MAX_S
         && UNNAMED_INTERVALS_S.contains(&median_interval);
     unix_unit.or(is_seconds.then_some(Seconds))

@@ -11,7 +11,8 @@ use std::fmt;
 const LOOP_OVERHEAD: Time = 3_000;
 /// A fault-free period has 4 hops. Steps and stalls must fit in the rest.
 const HOP_COUNT: Time = 4;
-const LOSS_RATIO_MAX: f64 = 0.001;
+/// A link has the first of these outcomes whose share of lost probes it exceeds. A probe crosses the link twice.
+const LOSS_RATIO_LIMITS: [(Outcome, f64); 2] = [(Outcome::Fail, 0.02), (Outcome::Warn, 0.001)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -131,8 +132,9 @@ pub fn evaluate_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -
     );
     let bound_us = round_up_us(slow / 2 + offset);
     let problem = if slow / 2 + offset <= timing.delay_bound_ns {
-        let is_lossy = lost_count as f64 > LOSS_RATIO_MAX * link.probe_count as f64;
-        is_lossy.then(|| (Outcome::Warn, "find the cause of the loss: each lost datagram can cost a deadline".into()))
+        let limit =
+            LOSS_RATIO_LIMITS.into_iter().find(|(_, ratio)| lost_count as f64 > ratio * link.probe_count as f64);
+        limit.map(|(outcome, _)| (outcome, "find the cause of the loss: each lost datagram can cost a deadline".into()))
     } else if offset > slow / 2 {
         Some((Outcome::Fail, format!("synchronize the clocks of this host and {peer_name} with PTP or chrony")))
     } else {

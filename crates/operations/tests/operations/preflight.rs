@@ -13,6 +13,7 @@ fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {
         (200_000, -110_000, 100, Outcome::Fail, "synchronize the clocks"),
         (1_490_000, 0, 100, Outcome::Fail, "delay_bound_us to at least 750 and period_us to at least 6000"),
         (200_000, 0, 98, Outcome::Warn, "loss"),
+        (200_000, 0, 97, Outcome::Fail, "loss"),
         (0, 0, 0, Outcome::Fail, "MTU"),
     ] {
         let link = LinkMeasurements {

@@ -72,6 +72,13 @@ impl Data {
             }
             Self::Binary { bytes, row_size } => {
                 let values = bytes.chunks(*row_size).map(|row| decode_field(row, field, configuration));
+                // The bits of a positive integer below 2^23 are those of a subnormal number, which no recorder measures.
+                if let Some(index) = values.clone().position(|value| (value as f32).is_subnormal()) {
+                    return Err(format!(
+                        "sample {} holds an integer, but the data file type is FLOAT32; declare it as BINARY32",
+                        index + 1
+                    ));
+                }
                 Ok(values.map(replace_marker).collect())
             }
         }

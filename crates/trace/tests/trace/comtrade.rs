@@ -254,3 +254,10 @@ fn either_correction_that_the_error_proposes_gives_the_times() {
     assert_eq!(read_duration_s(&text.replace("1000,5", "0,5")), Ok(0.103));
     assert_eq!(read_duration_s(&text.replace("FORMAT\n1", "FORMAT\n0")), Ok(0.004));
 }
+
+#[test]
+fn integers_that_are_declared_as_floats_are_refused() {
+    let (text, data) = (CONFIGURATION.replace("FORMAT", "FLOAT32"), encode_data("BINARY32", false));
+    let error = read_files(&[("a.cfg", text.as_bytes()), ("a.dat", &data)], &map_all_channels()).err();
+    assert!(error.as_ref().is_some_and(|error| error.contains("declare it as BINARY32")), "{error:?}");
+}

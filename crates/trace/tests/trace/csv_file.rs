@@ -200,3 +200,27 @@ fn a_trace_that_starts_in_a_sag_does_not_show_its_nominal_voltage() {
         read_trace(format!("t,Voltage (V)\n{}", rows.collect::<String>()), &TraceOptions::default()).unwrap_err();
     assert!(reason.starts_with("line 12") && reason.ends_with("set nominal_voltage"), "{reason}");
 }
+
+#[test]
+fn an_ambiguous_unit_separator_or_initial_voltage_is_refused() {
+    let format_voltage = |index| format!("{index},{}\n", if index < 60 { 297 } else { 398 });
+    let sag = format!("time (s),voltage (V)\n{}", String::from_iter((0..90).map(format_voltage)));
+    for (text, expected) in [
+        (format!("time,f\n{}", String::from_iter((0..500).map(|time| format!("{time},60\n")))), "set time_unit"),
+        ("time (0.1 s),f\n0,60\n1,60\n".into(), "set time_unit"),
+        ("time (s)\tvoltage (V)\n0\t990\n1\t990\n2\t1,005\n".into(), "line 4: \"1,005\""),
+        (sag, "set nominal_voltage"),
+    ] {
+        let error = read_trace(&text, &TraceOptions::default()).err().unwrap_or_default();
+        assert!(error.contains(expected), "{error:?} for {:?}", text.lines().next());
+    }
+    let decimal_commas = read_trace("time (s)\tf\n0\t50\n1\t50,125\n", &TraceOptions::default()).unwrap();
+    assert_eq!(decimal_commas.interpolate_frequency_hz(1.0), Some(50.125));
+}
+
+#[test]
+fn missing_samples_between_the_only_two_read_as_a_failed_sensor() {
+    let missing_rows = String::from_iter((1..100).map(|time| format!("{time},\n")));
+    let trace = read_trace(format!("time (s),f\n0,60\n{missing_rows}100,59\n"), &TraceOptions::default()).unwrap();
+    assert!(trace.interpolate_frequency_hz(50.0).unwrap().is_nan());
+}
