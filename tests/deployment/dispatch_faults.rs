@@ -49,7 +49,7 @@ fn start_fragile_site() -> Site {
 #[test]
 fn a_command_on_which_the_step_crashes_does_not_drop_the_trip_after_it() {
     let site = start_fragile_site();
-    let period = parse_effect_period(&site.run_command(&format_dispatch("--all", 900, RUN), 0)) + 150;
+    let period = parse_effect_period(&site.run_command(&format_dispatch("--all", 900, RUN), 0)) + 250;
     let arguments = format_dispatch(&format!("--all --activation-period {period}"), 13, RUN);
     let mut crashing = site.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
     site.run_command(&format_dispatch(&format!("--all --activation-period {}", period + 1), 0, TRIP), 0);
@@ -57,11 +57,15 @@ fn a_command_on_which_the_step_crashes_does_not_drop_the_trip_after_it() {
 }
 
 #[test]
-fn a_replaced_library_blocks_no_command() {
+fn a_replaced_library_blocks_no_command_and_makes_a_stop_unsafe() {
     let site = start_fragile_site();
     site.compile_library("new", &FRAGILE_CONTROLLER.replace("GAIN", "2"));
     fs::rename(site.get_path("libnew.so"), site.get_path("libfragile.so")).unwrap();
     site.run_command(&format_dispatch("--all", 0, TRIP), 0);
+    wait_until("the controller is the reason against the stop", || {
+        site.run_command("status --safe-to-stop replica0", 1)
+            .contains("would refuse it after a restart: its controller")
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ use super::State;
 use super::verdict::NodeReports;
 use crate::Configuration;
 use crate::alarm::Scope;
+use crate::report::SharedSettings;
 use quorumloop_engine::Shard;
 use quorumloop_wire::NodeId;
 
@@ -24,6 +25,7 @@ pub fn find_stop_hazard(
     let stop = Stop { configuration, shard, stopped, reports };
     let mut others = shard.replicas.iter().copied().enumerate().filter(|&(_, other)| other != stopped);
     (others.clone().find_map(|(replica, other)| stop.find_replica_fault(replica, other)))
+        .or_else(|| others.clone().find_map(|(_, other)| stop.find_rejoin_obstacle(other)))
         .or_else(|| others.find_map(|(_, other)| stop.find_link_fault(other)))
 }
 
@@ -55,6 +57,18 @@ impl Stop<'_> {
         let mut names =
             alarms.map(|alarm| alarm.find_kind().map_or("of a later version", |kind| kind.get_definition().name));
         names.next().map(|alarm| format!("{name} has the alarm {alarm}"))
+    }
+
+    /// The stopped replica restarts with the present files, and the replica `node_id` refuses it if it runs with others.
+    fn find_rejoin_obstacle(&self, node_id: NodeId) -> Option<String> {
+        let running = &self.reports.0[usize::from(node_id)]?.settings;
+        // Keys change by a reload, without a stop.
+        let configured = SharedSettings {
+            public_keys: running.public_keys.clone(),
+            ..SharedSettings::new(&self.configuration.cluster)
+        };
+        let difference = running.describe_differences(&configured).next()?;
+        Some(format!("{} would refuse it after a restart: {}", self.get_name(node_id), difference.escape_debug()))
     }
 
     /// Examines what the remaining nodes get from the replica `node_id`, and what it gets from the sensor nodes.
