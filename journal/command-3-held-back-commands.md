@@ -18,7 +18,8 @@ ended each new epoch.
 
 `OfferQueue` passes over a command after 4 slots that were decided without any. If only such commands remain, replicas try them in
 an order that a hash of the period gives, so that they meet on a shared one. A command whose step aborts is not offered again; a
-latching one gets a second try.
+latching one gets a second try. After an abort a due latching command goes first, and
+after two the newest, because several aborts in a row would outlast its 256 periods.
 
 Dropping a command after a count of a replica's own offers was considered and not built: replicas with different numbers of stray
 commands would offer a shared one at different times, and lose it.

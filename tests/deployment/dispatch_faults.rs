@@ -50,10 +50,12 @@ fn start_fragile_site() -> Site {
 fn a_command_on_which_the_step_crashes_does_not_drop_the_trip_after_it() {
     let site = start_fragile_site();
     let period = parse_effect_period(&site.run_command(&format_dispatch("--all", 900, RUN), 0)) + 250;
-    let arguments = format_dispatch(&format!("--all --activation-period {period}"), 13, RUN);
-    let mut crashing = site.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
-    site.run_command(&format_dispatch(&format!("--all --activation-period {}", period + 1), 0, TRIP), 0);
-    assert_eq!(crashing.wait().unwrap().code(), Some(1));
+    let processes = [0, 1, 2, 3, 4].map(|index| {
+        let arguments = format_dispatch(&format!("--all --activation-period {}", period + index), 13, RUN);
+        site.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap()
+    });
+    site.run_command(&format_dispatch(&format!("--all --activation-period {}", period + 5), 0, TRIP), 0);
+    assert_eq!(processes.map(|mut process| process.wait().unwrap().code()), [Some(1); 5]);
 }
 
 #[test]

@@ -92,7 +92,13 @@ impl OfferQueue {
             (candidates.clone().find(|entry| period % 3 == 0 && is_latching(entry)))
                 .or_else(|| candidates.clone().take(window_size).min_by_key(hash_command))
         };
-        let next = candidates.clone().find(|entry| entry.idle_slot_count < IDLE_SLOT_COUNT_MAX);
+        let mut untried = candidates.clone().filter(|entry| entry.idle_slot_count < IDLE_SLOT_COUNT_MAX);
+        // The commands in between may abort too, which would use up the entry periods of the one that is to stay.
+        let next = match self.entries.iter().filter(|entry| entry.abort_count > 0).count() {
+            0 => untried.next(),
+            1 => untried.clone().find(|entry| is_latching(entry)).or_else(|| untried.next()),
+            _ => untried.clone().find(|entry| is_latching(entry)).or_else(|| untried.next_back()),
+        };
         next.or_else(select_passed_command).map(|entry| &entry.command)
     }
 }
