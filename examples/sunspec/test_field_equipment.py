@@ -188,7 +188,7 @@ def a_setpoint_beyond_the_limit_is_clamped(loop: Loop) -> None:
     with loop.expect_power(LIMIT_KW):
         time.sleep(1)
         loop.dispatch_power(LIMIT_KW + 200)
-        loop.wait_for_alarm(r"704.WSet is 600 for a setpoint of 8\d\d, beyond limit = 600")
+        loop.wait_for_alarm("command deferred: the command is beyond the limit")
     assert max(loop.equipment.powers_kw) == LIMIT_KW
 
 

@@ -240,7 +240,7 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
         call_between_requests(healthy.set_value, "802.Evt1", 1 << 1)
         healthy.wait_for_state("0 kW, 0 kvar, disconnected")
         deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-90", "mode=1")
-        deployment.wait_for_alarm(1, r"704.VarSet is -70 for a setpoint of -9\d, beyond limit = 70")
+        deployment.wait_for_alarm(1, "command deferred: the command is beyond the limit")
         assert min(faulty[1].reactive_powers_var) == -70_000
         faulty[0].wait_for_command()
     for name, equipment in zip([*FAULTS, "healthy"], all_equipment, strict=True):

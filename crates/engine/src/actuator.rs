@@ -39,6 +39,11 @@ pub trait ActuatorDevice: Send {
     fn is_output_confirmed(&self) -> bool {
         true
     }
+    /// Called after each application and miss. Return the values that the equipment gets if the device has clamped the
+    /// setpoints to its rating. The feedback then has those, so that the controller does not wind up.
+    fn get_clamped_setpoints(&self) -> Option<&[f32]> {
+        None
+    }
     /// For the node's own wrapper of a device: what the node's previous process held when it stopped in order.
     #[doc(hidden)]
     fn get_restored_setpoints(&self) -> Option<&[f32]> {
@@ -321,6 +326,7 @@ impl ActuatorService {
             }
             return;
         }
+        let setpoints = device.get_clamped_setpoints().unwrap_or(setpoints);
         Sample::encode_in_buffer(
             &mut self.feedback,
             self.feedback_kind,

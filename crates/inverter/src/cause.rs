@@ -20,6 +20,7 @@ impl Cause {
     pub const UNRECORDED: Self = Self(9);
     /// The trip has cleared and is no longer reported, but the site is not connected yet.
     pub const RECONNECTION: Self = Self(10);
+    pub const EQUIPMENT_LIMIT: Self = Self(11);
 
     /// `index` is that of the limit in [`Settings::trip_limits`](crate::Settings::trip_limits).
     pub fn from_trip_limit(index: usize) -> Self {
@@ -27,11 +28,11 @@ impl Cause {
     }
 
     pub fn is_trip(self) -> bool {
-        !matches!(self, Self::NONE | Self::DROOP | Self::RECONNECTION)
+        !matches!(self, Self::NONE | Self::DROOP | Self::RECONNECTION | Self::EQUIPMENT_LIMIT)
     }
 
     /// Other settings have other trip limits, so a converted state does not name one.
     pub fn forget_trip_limit(self) -> Self {
-        if self.0 > Self::RECONNECTION.0 { Self::UNRECORDED } else { self }
+        if self.0 > Self::EQUIPMENT_LIMIT.0 { Self::UNRECORDED } else { self }
     }
 }

@@ -31,6 +31,7 @@ pub(crate) fn list_conditions(settings: &Settings) -> Vec<Condition> {
         (Cause::LOST_STATE, "state was lost, and no feedback ruled out a trip"),
         (Cause::UNRECORDED, "the stored state does not have the cause"),
         (Cause::RECONNECTION, "the site waits for a normal grid, and for the breaker and the contactor to close"),
+        (Cause::EQUIPMENT_LIMIT, "the command is beyond the limit to which the actuator clamps the power"),
     ];
     let limits = settings.trip_limits.iter().enumerate();
     let limits =

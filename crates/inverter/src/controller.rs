@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use quorumloop_controller::{Condition, Controller, Description, Input, StoredState, math};
 
-use crate::cause::Cause;
 use crate::conditions::list_conditions;
 use crate::conversion;
 use crate::mpc::SolverCache;
@@ -95,9 +94,7 @@ impl Controller for InverterController {
                 is_granted.then_some(delivery),
             );
             if is_granted {
-                if reference.is_command_deferred {
-                    state.protection.reported_cause = Cause::DROOP;
-                }
+                state.protection.reported_cause = reference.deferral_cause;
                 power = state.tracker.compute_setpoints(settings, &self.solvers, input, delivery.setpoints, &reference);
             }
             setpoints[setpoint::COOLING] = settings.battery.compute_cooling_percent(input) as f32;

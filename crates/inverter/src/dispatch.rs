@@ -20,7 +20,7 @@ pub(crate) struct Dispatch {
     /// The largest magnitude of active power in pu, which rises from 0 to 1 after a trip.
     pub enter_service_limit_pu: f64,
     /// When the actuator last ran the site on a recent output, or the site last rode through a voltage excursion.
-    last_delivery_ns: i64,
+    pub last_delivery_ns: i64,
 }
 
 impl Dispatch {

@@ -3,6 +3,7 @@
 use quorumloop_controller::{Input, math};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::cause::Cause;
 use crate::dispatch::Dispatch;
 use crate::observation::Interval;
 use crate::power::{Delivery, Power};
@@ -21,8 +22,8 @@ pub(crate) struct Reference {
     pub power: Power,
     pub active_limits: Limits,
     pub reactive_limits: Limits,
-    /// The frequency response keeps the dispatch from ramping to the commanded active power.
-    pub is_command_deferred: bool,
+    /// What keeps the dispatch from ramping to the command, other than a limit of the controller's own.
+    pub deferral_cause: Cause,
 }
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -35,7 +36,10 @@ pub(crate) struct GridSupport {
     /// The previous step's command in kW and kvar.
     last_command: [f32; 2],
     /// 1 while the output returns to a ramp from which a few missed periods have taken it.
-    is_returning: u64,
+    is_returning: u32,
+    /// 1 if the actuator has run the site on other values than the outputs for longer than the resume timeout, and those
+    /// no longer fall: it clamps the setpoints to the equipment's rating.
+    is_clamped: u32,
 }
 
 impl GridSupport {
@@ -47,6 +51,7 @@ impl GridSupport {
             volt_watt_limit_pu: 1.0,
             last_command: [0.0; 2],
             is_returning: 0,
+            is_clamped: 0,
         }
     }
 
@@ -64,6 +69,10 @@ impl GridSupport {
         let actual = if is_granted { delivery.setpoints } else { Power::default() };
         let has_same_command = std::mem::replace(&mut self.last_command, command.to_kilo_units()) == self.last_command;
         let was_returning = std::mem::take(&mut self.is_returning) != 0;
+        // A clamp is no part of the interruption that follows it.
+        if std::mem::take(&mut self.is_clamped) != 0 && !is_running {
+            self.dispatch.last_delivery_ns = interval.start_ns;
+        }
         let is_brief = self.dispatch.get_time_since_delivery_ns(interval) <= BRIEF_INTERRUPTION_NS;
         if !self.dispatch.track_interruption(settings, interval, permission, is_granted && delivery.is_following) {
             let (mut skipped, tolerance_pu) = (self.dispatch, if is_running { TRACKING_ERROR_MAX_PU } else { 0.0 });
@@ -78,13 +87,15 @@ impl GridSupport {
         } else if is_running {
             let get_limits =
                 |actual_pu: f64| Limits::new_between(0.0, actual_pu + TRACKING_ERROR_MAX_PU.copysign(actual_pu));
-            let active_limits = get_limits(actual.active_pu);
+            let (active_limits, previous) = (get_limits(actual.active_pu), self.dispatch.power);
             let delivered_pu = active_limits.clamp(self.dispatch.power.active_pu + self.frequency_response_pu);
             self.limit_state(
                 active_limits,
                 get_limits(actual.reactive_pu),
                 Power { active_pu: delivered_pu, ..actual },
             );
+            let has_power = math::max(actual.active_pu.abs(), actual.reactive_pu.abs()) > 2.0 * TRACKING_ERROR_MAX_PU;
+            self.is_clamped = u32::from(has_power && self.dispatch.power == previous);
         } else {
             (self.dispatch.power, self.frequency_response_pu, self.volt_var_pu) = (Power::default(), 0.0, 0.0);
         }
@@ -122,11 +133,15 @@ impl GridSupport {
         let response_target_pu = interpolate_curve(&response.curve, deviation_hz);
         let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0;
         let previous = self.dispatch.power;
-        if let Some(Delivery { is_running: true, is_reduced, .. }) = delivery {
+        if let Some(Delivery { is_running: true, setpoints, latest_output, .. }) = delivery {
             self.dispatch.advance_ramps(settings, command, elapsed_s, is_frozen);
-            if is_reduced {
-                self.dispatch.power = self.dispatch.power.clamp_towards_zero(previous);
-            }
+            // Neither power rises while the actuator holds less of it than the output.
+            let (dispatch, stopped) = (self.dispatch.power, self.dispatch.power.clamp_towards_zero(previous));
+            self.dispatch.power = Power {
+                active_pu: if setpoints.active_pu == latest_output.active_pu { dispatch } else { stopped }.active_pu,
+                reactive_pu: if setpoints.reactive_pu == latest_output.reactive_pu { dispatch } else { stopped }
+                    .reactive_pu,
+            };
         }
 
         let (battery_limits, reactive_limits) = settings.battery.compute_power_limits(input);
@@ -162,8 +177,19 @@ impl GridSupport {
         let active_pu = active_limits.clamp(base_pu + self.frequency_response_pu);
         let allowed_pu = battery_limits.clamp(command.active_pu);
         let tolerance_pu = if allowed_pu == command.active_pu { 0.0 } else { TRACKING_ERROR_MAX_PU };
-        let is_command_deferred = is_frozen && (allowed_pu - self.dispatch.power.active_pu).abs() > tolerance_pu;
-        Reference { power: Power { active_pu, reactive_pu }, active_limits, reactive_limits, is_command_deferred }
+        let is_short_of_command = |delivery: Delivery| {
+            let (Delivery { setpoints, latest_output, .. }, dispatch) = (delivery, self.dispatch.power);
+            (setpoints.active_pu != latest_output.active_pu && dispatch.active_pu != command.active_pu)
+                || (setpoints.reactive_pu != latest_output.reactive_pu && dispatch.reactive_pu != command.reactive_pu)
+        };
+        let deferral_cause = if is_frozen && (allowed_pu - self.dispatch.power.active_pu).abs() > tolerance_pu {
+            Cause::DROOP
+        } else if self.is_clamped != 0 && delivery.is_some_and(is_short_of_command) {
+            Cause::EQUIPMENT_LIMIT
+        } else {
+            Cause::NONE
+        };
+        Reference { power: Power { active_pu, reactive_pu }, active_limits, reactive_limits, deferral_cause }
     }
 }
 

@@ -9,6 +9,7 @@ use crate::site::channel;
 /// The time from the previous step to this one.
 #[derive(Clone, Copy)]
 pub(crate) struct Interval {
+    pub start_ns: i64,
     pub end_ns: i64,
     /// At least 1. Unlike `Input::elapsed_periods`, it includes the gap before a step with lost state.
     pub period_count: u32,
@@ -28,7 +29,7 @@ impl Interval {
         };
         let is_observed = !input.is_state_lost && is_age_within(period_count - 1, input, settings.fast_age_max_ms);
         let observed_s = if is_observed { input.get_elapsed_s() } else { input.get_period_s() };
-        Self { end_ns, period_count, is_observed, observed_s }
+        Self { start_ns, end_ns, period_count, is_observed, observed_s }
     }
 }
 

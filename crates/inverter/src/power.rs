@@ -48,6 +48,6 @@ pub(crate) struct Delivery {
     pub is_running: bool,
     /// Whether it also has one of the recent outputs, and not the values of a ride-through policy.
     pub is_following: bool,
-    /// Whether `setpoints` are closer to 0 than the latest output.
-    pub is_reduced: bool,
+    /// The previous step's output. `setpoints` are between it and 0.
+    pub latest_output: Power,
 }

@@ -71,15 +71,22 @@ impl Tracker {
         };
         let elapsed_ns = f64::from(interval.period_count - applied_count) * input.period_ns as f64;
         let time_constant_count = elapsed_ns * (1e-9 / INVERTER_TIME_CONSTANT_S);
+        // The output restarts from a decay, which `apply_lag` would underestimate in one long step.
+        let part_count = if is_running { 1 } else { 4 };
+        let advance_model = |power_pu, target_pu| {
+            (0..part_count).fold(power_pu, |power_pu, _| {
+                apply_lag(power_pu, target_pu, time_constant_count / f64::from(part_count))
+            })
+        };
         let modelled = Power {
-            active_pu: apply_lag(modelled.active_pu, in_force.active_pu, time_constant_count),
-            reactive_pu: apply_lag(modelled.reactive_pu, in_force.reactive_pu, time_constant_count),
+            active_pu: advance_model(modelled.active_pu, in_force.active_pu),
+            reactive_pu: advance_model(modelled.reactive_pu, in_force.reactive_pu),
         };
         (self.modelled_power_pu, self.modelled_reactive_pu) = (modelled.active_pu, modelled.reactive_pu as f32);
         let has_decayed =
             [modelled.active_pu, modelled.reactive_pu].iter().all(|power_pu| power_pu.abs() < NEGLIGIBLE_POWER_PU);
         let setpoints = if is_running || has_decayed { in_force } else { modelled.clamp_towards_zero(latest) };
-        Delivery { setpoints, is_running, is_following, is_reduced: setpoints != latest }
+        Delivery { setpoints, is_running, is_following, latest_output: latest }
     }
 
     /// Returns the next power setpoints in kW and kvar, which are at most one step of the ramp from `previous`.

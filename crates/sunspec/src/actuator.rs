@@ -1,5 +1,7 @@
 //! Passes the engine's setpoints to each [`Writer`](crate::writer::Writer), and tells the engine whether they arrive.
 
+use crate::setpoints::{SetpointMapping, Target};
+use quorumloop_controller::SETPOINT_COUNT_MAX;
 use quorumloop_engine::ActuatorDevice;
 use quorumloop_wire::Period;
 use std::sync::Arc;
@@ -26,9 +28,16 @@ pub struct GatewayActuator {
     /// One per piece of the loop's equipment.
     outlets: Vec<Outlet>,
     has_applied: bool,
+    mappings: Vec<SetpointMapping>,
+    /// The latest setpoints within their limits; empty if none was beyond.
+    clamped_setpoints: Vec<f32>,
 }
 
 impl GatewayActuator {
+    pub fn new(mappings: Vec<SetpointMapping>) -> Self {
+        Self { mappings, clamped_setpoints: Vec::with_capacity(SETPOINT_COUNT_MAX), ..Self::default() }
+    }
+
     /// Returns the source of the setpoints, and the flag that enables the loop's feedback.
     pub fn add_outlet(&mut self, values: Vec<f32>) -> (Output<Setpoints>, Arc<AtomicBool>) {
         let (input, output) = triple_buffer(&Setpoints { values, applied_period: None, received_at: None });
@@ -44,6 +53,18 @@ impl GatewayActuator {
             (buffer.applied_period, buffer.received_at) = (applied_period, Some(Instant::now()));
             outlet.setpoints.publish();
         }
+        self.clamped_setpoints.clear();
+        self.clamped_setpoints.extend(setpoints.iter().enumerate().map(|(index, &value)| {
+            let clamped_values = self.mappings.iter().filter_map(|mapping| match &mapping.target {
+                Target::Function(function) if mapping.setpoint_index == index => Some(function.clamp_setpoint(value)),
+                _ => None,
+            });
+            // Equipment with a higher limit must still get a higher setpoint.
+            clamped_values.max_by(|left, right| left.abs().total_cmp(&right.abs())).unwrap_or(value)
+        }));
+        if self.clamped_setpoints == setpoints {
+            self.clamped_setpoints.clear();
+        }
     }
 }
 
@@ -55,6 +76,10 @@ impl ActuatorDevice for GatewayActuator {
 
     fn signal_miss(&mut self, _period: Period, held_setpoints: &[f32]) {
         self.publish_setpoints(None, held_setpoints);
+    }
+
+    fn get_clamped_setpoints(&self) -> Option<&[f32]> {
+        (!self.clamped_setpoints.is_empty()).then_some(&self.clamped_setpoints)
     }
 
     /// Until the first application the setpoints are the safe ones. Replicas that start later need that feedback.

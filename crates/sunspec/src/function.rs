@@ -143,7 +143,7 @@ impl Function {
     }
 
     /// Clamps to `limit`, and to the sign that the point can hold.
-    fn clamp_setpoint(&self, value: f32) -> f32 {
+    pub fn clamp_setpoint(&self, value: f32) -> f32 {
         let is_unrepresentable = self.point.kind == Kind::Uint16 && f64::from(value) * self.base < 0.0;
         if is_unrepresentable { 0.0 } else { value.clamp(-self.limit, self.limit) }
     }

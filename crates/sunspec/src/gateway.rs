@@ -82,7 +82,8 @@ impl Gateway {
         let commands = CommandMonitor::start_queries(daemon.create_configuration_reader())?;
         let result = daemon.run_named_actuator(|name| {
             let loop_id = cluster.get_sites().find_loop(name).expect("the name is from the configuration");
-            let mut actuator = GatewayActuator::default();
+            let mut actuator =
+                GatewayActuator::new(self.groups.iter().flat_map(|group| group.setpoints.clone()).collect());
             if self.groups.iter().any(|group| !group.setpoints.is_empty()) {
                 let state = LoopState::new(&mut actuator, loop_id, &cluster.program, &commands, self.period);
                 let (state, groups) =

@@ -55,7 +55,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["2ae9723d38dc7df3", "01f72c74d74b8e8b", "c1aace90aba5441d"]);
+    assert_eq!(digests, ["bfd17762a087c90c", "a33d8783d2bcfac0", "737718b1ddf2241f"]);
 }
 
 #[test]

@@ -39,6 +39,40 @@ fn the_end_of_a_battery_limit_does_not_raise_the_power_against_the_droop() {
 }
 
 #[test]
+fn the_dispatch_stops_at_the_limit_to_which_the_actuator_clamps_it() {
+    let run_clamped = |site: &mut ClosedLoop, duration_s, frequency_hz| {
+        for _ in 0..count_periods(site, duration_s) {
+            site.sample_plant();
+            site.readings[channel::FREQUENCY] = frequency_hz;
+            site.applied = site.execute_step().unwrap();
+            site.applied.iter_mut().zip([1000.0, 70.0]).for_each(|(value, limit)| *value = math::min(*value, limit));
+            site.finish_period();
+        }
+    };
+    for name in TRACKING_NAMES {
+        for (period_ns, noise_scale) in
+            [(PERIOD_NS, 0.0), (PERIOD_NS, 1.0), (LONG_PERIOD_NS, 0.0), (LONG_PERIOD_NS, 1.0)]
+        {
+            let site = &mut create_registered_loop(name, 0, noise_scale);
+            (site.context.period_ns, site.command) = (period_ns, Some(vec![2500.0, 600.0, Mode::Run.to_value()]));
+            run_clamped(site, 12.0, 60.0);
+            site.command = Some(vec![2500.0, 0.0, Mode::Run.to_value()]);
+            for _ in 0..100 {
+                run_clamped(site, 0.02, 60.0);
+                assert_eq!(get_power_kw(site), 1000.0);
+                assert!(describe_conditions(site).starts_with("command deferred: the command is beyond the limit"));
+            }
+            miss_period(site);
+            run_clamped(site, 0.5, 60.0);
+            assert_near(get_power_kw(site), 1000.0, 1.0);
+            // The droop is 803 kW, of which 99 % are reached.
+            run_clamped(site, 10.0, 61.0);
+            assert_near(get_power_kw(site), 205.0, 30.0);
+        }
+    }
+}
+
+#[test]
 fn reactive_power_ramps_when_the_heatsink_limit_ends() {
     let mut site = create_deployed_loop("droop");
     site.command = Some(vec![0.0, 1200.0, Mode::Run.to_value()]);

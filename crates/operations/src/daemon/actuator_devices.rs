@@ -66,6 +66,10 @@ impl ActuatorDevice for ObservedDevice {
         })
     }
 
+    fn get_clamped_setpoints(&self) -> Option<&[f32]> {
+        self.state.as_ref()?.device.get_clamped_setpoints()
+    }
+
     fn get_restored_setpoints(&self) -> Option<&[f32]> {
         self.state.as_ref().filter(|state| state.provisional_setpoints.is_some()).map(|state| &state.setpoints[..])
     }
