@@ -50,6 +50,10 @@ impl<C: Controller> Controller for LongHorizon<C> {
         self.0.get_description()
     }
 
+    fn uses_loop_id(&self) -> bool {
+        self.0.uses_loop_id()
+    }
+
     fn get_initial_state(&self, loop_id: u32) -> C::State {
         self.0.get_initial_state(loop_id)
     }

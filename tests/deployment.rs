@@ -2,6 +2,8 @@
 
 #[path = "deployment/commands.rs"]
 mod commands;
+#[path = "deployment/controllers.rs"]
+mod controllers;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
 #[cfg(target_arch = "x86_64")]

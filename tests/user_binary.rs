@@ -51,7 +51,7 @@ impl Controller for DefectiveController {
     fn step(&self, state: &mut u64, input: &Input, setpoints: &mut [f32]) {
         static TABLE: LazyLock<f32> = LazyLock::new(compute_table);
         static RARE_TABLE: LazyLock<f32> = LazyLock::new(compute_table);
-        // This is 1 in the deployment, but not in the trial run, which has another period.
+        // This is 1 in the deployment and in the warm-up, but not in the trial run, which has another period.
         setpoints[0] = *TABLE * (input.period_ns / 10_000_000) as f32 + *state as f32;
         match input.command.map_or(0.0, |command| command[0]) {
             1001.0 => loop {

@@ -2,11 +2,14 @@
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, value_parser};
-use quorumloop_check::{CheckSettings, check_controller};
+use quorumloop_check::{CheckSettings, check_controller_with_new_process, replay_standard_input};
 use quorumloop_controller::{Registration, Registry};
 use std::path::Path;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::time::Duration;
+
+/// Set, to a controller's name, for the process that the command starts to repeat that controller's steps.
+const REPLAY_VARIABLE: &str = "QUORUMLOOP_CHECK_REPLAY";
 
 #[derive(Args)]
 pub struct CheckControllerArguments {
@@ -52,10 +55,18 @@ pub fn run_check(arguments: CheckControllerArguments, registry: &Registry) -> Re
     if registrations.is_empty() {
         bail!("no controller is registered; give the path of a shared library");
     }
+    if let Ok(name) = std::env::var(REPLAY_VARIABLE) {
+        let registration =
+            registrations.iter().find(|registration| registration.program.get_description().name == name);
+        replay_standard_input(registration.with_context(|| format!("unknown {REPLAY_VARIABLE} {name:?}"))?, &settings)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let mut has_failed = false;
     for registration in &registrations {
-        let report = check_controller(registration, &settings);
-        print!("{}: {report}", registration.program.get_description().name);
+        let (name, mut command) = (&registration.program.get_description().name, Command::new("/proc/self/exe"));
+        command.args(std::env::args_os().skip(1)).env(REPLAY_VARIABLE, name);
+        let report = check_controller_with_new_process(registration, &settings, command);
+        print!("{name}: {report}");
         has_failed |= !report.findings.is_empty();
     }
     Ok(ExitCode::from(u8::from(has_failed)))

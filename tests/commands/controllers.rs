@@ -71,6 +71,51 @@ fn check_controller_passes_the_inverter_and_fails_a_global_variable() {
 }
 
 #[test]
+fn check_controller_fails_what_differs_in_a_new_process_or_fails_outside_the_step() {
+    let check_library = |initialization: &str, step: &str, hold: &str, expected_status| {
+        let functions = format!(
+            "#include <math.h>\n#include <stdlib.h>\n#include <unistd.h>\nstatic volatile float global;
+            static void initialize(void *state, unsigned loop_id) {{ {initialization} }}
+            static void hold(float *held) {{ {hold} }}\n"
+        );
+        let source = EXAMPLE
+            .replace(
+                "controller_state *state = state_bytes;",
+                &format!("controller_state *state = state_bytes; {step}"),
+            )
+            .replace("sizeof(controller_state)", "64")
+            .replace(".step = step,", ".step = step, .initialize_state = initialize, .write_safe_setpoints = hold,");
+        let directory = tempfile::tempdir().unwrap();
+        compile_library(directory.path(), &(functions + &source));
+        run_binary(
+            directory.path(),
+            "check-controller libpressure.so --period-count 50 --budget-us 100000",
+            expected_status,
+        )
+    };
+    let tare = "if (!global) global = input->values[0]; ((float *)state)[8] = global;";
+    std::thread::scope(|scope| {
+        for (initialization, step, hold, expected) in [
+            ("", "if (!global) global = input->period_ns; ((float *)state)[8] = global;", "", "PASS"),
+            ("", "((volatile void **)state)[4] = &global;", "", "a newly started process gives another result"),
+            ("", tare, "", "a newly started process gives another result"),
+            ("((int *)state)[8] = getpid();", "", "", "nondeterministic initial state"),
+            ("global = loop_id;", "", "", "writes a global"),
+            ("", "", "global += 1;", "writes a global"),
+            ("", "", "if (*held > 0.1f) abort();", "write_safe_setpoints fails"),
+            ("", "", "*held = NAN;", "write_safe_setpoints fails"),
+            ("", "((float *)state)[8] = global / global;", "", "the state holds NaN"),
+            ("", "((double *)state)[4] = (double)global / global;", "", "the state holds NaN"),
+        ] {
+            scope.spawn(move || {
+                let output = check_library(initialization, step, hold, (expected != "PASS").into());
+                assert!(output.contains(expected), "{initialization}{step}{hold}: {output}");
+            });
+        }
+    });
+}
+
+#[test]
 fn a_50_hz_trace_gives_dynamic_containment_and_the_same_setpoints_with_a_lying_replica() {
     let temporary = tempfile::tempdir().unwrap();
     let directory = temporary.path();

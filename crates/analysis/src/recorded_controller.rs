@@ -101,7 +101,9 @@ pub fn select_recorded_controller(
     fingerprint: [u8; 8],
 ) -> Result<(Registration, ControllerMatch)> {
     let mut registration = select_named_controller(registry, &description.name)?.clone();
-    if registration.program.get_fingerprint().to_be_bytes() == fingerprint {
+    let fingerprint = u64::from_be_bytes(fingerprint);
+    if registration.program.has_fingerprint(fingerprint) {
+        registration.program = registration.program.with_fingerprint(fingerprint);
         return Ok((registration, ControllerMatch::Same));
     }
     let present = registration.program.get_description();

@@ -5,21 +5,26 @@
 
 #![warn(missing_docs)]
 
+mod new_process;
 mod recording;
 mod report;
 mod settings;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::resume_unwind;
+use std::process::Command;
 use std::sync::Barrier;
 use std::time::Duration;
 
 use fastrand::Rng;
+use new_process::replay_in_new_process;
+pub use new_process::replay_standard_input;
 use recording::{RecordedStep, Recording, StepInput, StepOutput, record_steps};
 pub use report::{CheckReport, Finding, Trial};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 pub use settings::CheckSettings;
 
-use quorumloop_controller::{Program, Registration, StepError};
+use quorumloop_controller::{Program, Registration, StepContext, StepError};
 
 const TIMING_PASS_COUNT: usize = 5;
 /// The steps after which a library's global variables are compared. They can be megabytes.
@@ -28,33 +33,58 @@ const VARIABLE_COMPARISON_COUNT: usize = 500;
 /// Reports nondeterminism, hidden global state, failed steps, setpoints that never changed, and the step time against
 /// its budget.
 pub fn check_controller(registration: &Registration, settings: &CheckSettings) -> CheckReport {
+    run_trials_on_one_core(registration, settings, None)
+}
+
+/// Like [`check_controller`], and also finds what differs in a newly started program, such as a pointer in the state.
+/// `command` must call [`replay_standard_input`] with the same controller and settings.
+pub fn check_controller_with_new_process(
+    registration: &Registration,
+    settings: &CheckSettings,
+    command: Command,
+) -> CheckReport {
+    run_trials_on_one_core(registration, settings, Some(command))
+}
+
+fn run_trials_on_one_core(
+    registration: &Registration,
+    settings: &CheckSettings,
+    command: Option<Command>,
+) -> CheckReport {
     let run_on_one_core = || {
         // A hand-over to a step process is several times quicker within a core.
         let mut cores = CpuSet::new();
         cores.set(sched_getcpu());
         _ = sched_setaffinity(None, &cores);
-        run_trials(registration, settings)
+        run_trials(registration, settings, command)
     };
     std::thread::scope(|scope| scope.spawn(run_on_one_core).join()).unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-fn run_trials(registration: &Registration, settings: &CheckSettings) -> CheckReport {
-    let program = &registration.program.with_isolation(true);
+fn run_trials(registration: &Registration, settings: &CheckSettings, command: Option<Command>) -> CheckReport {
+    let program = &registration.program.with_isolation(true).with_period(settings.period_ns);
+    // A replica forks before it computes an initial state. After an error, the first step reports it.
+    _ = program.start_zygote();
     let Recording { mut steps, have_setpoints_changed } = record_steps(registration, settings);
     let failure = find_step_failure(&steps);
     let constant_setpoints = (failure.is_none() && !have_setpoints_changed).then_some(Finding::ConstantSetpoints);
     steps.retain(|step| !matches!(step.outcome, Err(StepError::Timeout | StepError::Crash { .. })));
     let replay = Replay { program, steps: &steps, timeout: settings.get_timeout() };
+    let safe_setpoint_failure = replay.find_safe_setpoint_failure();
+    let global_variables = replay.compare_global_variables(safe_setpoint_failure.is_none());
     let mut findings: Vec<_> = [
         failure,
         constant_setpoints,
-        replay.compare_global_variables(),
+        safe_setpoint_failure,
+        replay.find_stored_nan(),
+        global_variables,
         replay.compare_initial_states(),
         replay.compare_repetitions(),
         replay.compare_after_candidates(settings.seed),
         replay.compare_in_random_order(Trial::RandomOrder, settings.seed),
         replay.compare_on_threads(settings),
         replay.compare_after_delay(settings),
+        command.and_then(|command| replay.compare_in_new_process(command)),
     ]
     .into_iter()
     .flatten()
@@ -93,22 +123,86 @@ impl Replay<'_> {
         input.execute_timed(self.program, self.timeout).0
     }
 
+    /// Calls `write_safe_setpoints` as in two missed periods after `step`.
+    fn call_safe_setpoints(&self, step: &RecordedStep) -> Result<(), StepError> {
+        let Ok(StepOutput { setpoints, .. }) = &step.outcome else { return Ok(()) };
+        let mut held = setpoints.clone();
+        (0..2).try_for_each(|_| self.program.finish_safe_setpoints(self.timeout, &mut held))
+    }
+
+    fn find_safe_setpoint_failure(&self) -> Option<Finding> {
+        self.steps.iter().find_map(|step| {
+            let (error, context) = (self.call_safe_setpoints(step).err()?, step.input.context);
+            Some(Finding::SafeSetpointFailure { loop_id: context.loop_id, period: context.period, error })
+        })
+    }
+
+    /// The state's types are unknown, so an offset counts once it has the bits of a computed NaN in two steps of each
+    /// of two loops.
+    fn find_stored_nan(&self) -> Option<Finding> {
+        let (mut step_counts, mut offsets) = (BTreeMap::new(), BTreeSet::new());
+        self.steps.iter().find_map(|step| {
+            let state = &step.outcome.as_ref().ok()?.state[self.program.get_controller_state_offset()..];
+            let StepContext { loop_id, period, .. } = step.input.context;
+            let offset = list_nan_offsets(state).find(|&offset| {
+                let step_count = step_counts.entry((loop_id, offset)).and_modify(|count| *count += 1).or_insert(1);
+                *step_count == 2 && !offsets.insert(offset)
+            })?;
+            Some(Finding::StoredNan { loop_id, period, offset })
+        })
+    }
+
+    fn list_first_steps(&self) -> impl Iterator<Item = &RecordedStep> {
+        let loops = self.steps.chunk_by(|first, second| first.input.context.loop_id == second.input.context.loop_id);
+        loops.map(|steps| &steps[0])
+    }
+
+    fn compute_initial_state(&self, first_step: &RecordedStep) -> Vec<u8> {
+        let mut state = first_step.input.state.clone();
+        self.program.with_demonstration().write_initial_state(first_step.input.context.loop_id, &mut state);
+        state
+    }
+
+    fn compare_in_new_process(&self, mut command: Command) -> Option<Finding> {
+        let results = match replay_in_new_process(&mut command, self.steps) {
+            Ok(results) => results,
+            Err(error) => return Some(Finding::NewProcessFailure { cause: error.to_string() }),
+        };
+        let compare_initial_state = |step: &RecordedStep| {
+            let state = &results.initial_states[step.input.context.loop_id as usize];
+            Some(create_mismatch(Trial::InitialState, step, self.describe_state_difference(&step.input.state, state)?))
+        };
+        self.list_first_steps().find_map(compare_initial_state).or_else(|| {
+            self.steps.iter().zip(&results.outcomes).find_map(|(step, outcome)| {
+                Some(create_mismatch(Trial::NewProcess, step, self.describe_difference(&step.outcome, outcome)?))
+            })
+        })
+    }
+
     /// Finds global state even where it has not changed a result. The plant, which may have some, does not run here.
-    fn compare_global_variables(&self) -> Option<Finding> {
+    fn compare_global_variables(&self, calls_safe_setpoints: bool) -> Option<Finding> {
         let expected = self.program.hash_global_variables();
         let mut groups = self.steps.chunks(self.steps.len().div_ceil(VARIABLE_COMPARISON_COUNT).max(1));
         let changes_variables = |steps: &[RecordedStep]| {
             steps.iter().for_each(|step| _ = self.execute_step(&step.input));
+            if calls_safe_setpoints {
+                _ = self.call_safe_setpoints(&steps[0]);
+            }
             self.program.hash_global_variables() != expected
         };
-        groups.any(changes_variables).then_some(Finding::GlobalVariableWritten)
+        let in_process = self.program.with_isolation(false);
+        let initialization_changes_variables = |step| {
+            let expected = in_process.hash_global_variables();
+            self.compute_initial_state(step);
+            in_process.hash_global_variables() != expected
+        };
+        (groups.any(changes_variables) || self.list_first_steps().any(initialization_changes_variables))
+            .then_some(Finding::GlobalVariableWritten)
     }
 
     fn compare_initial_states(&self) -> Option<Finding> {
-        let loops = self.steps.chunk_by(|first, second| first.input.context.loop_id == second.input.context.loop_id);
-        loops.map(|steps| &steps[0]).find_map(|step| {
-            let mut state = step.input.state.clone();
-            self.program.with_demonstration().write_initial_state(step.input.context.loop_id, &mut state);
+        self.list_first_steps().find_map(|step| {
+            let state = self.compute_initial_state(step);
             Some(create_mismatch(Trial::InitialState, step, self.describe_state_difference(&step.input.state, &state)?))
         })
     }
@@ -199,6 +293,16 @@ impl Replay<'_> {
         let offset = find_difference(first, second)?;
         Some(format!("state byte {offset} was {:#04x}, then {:#04x}", first[offset], second[offset]))
     }
+}
+
+/// Lists the aligned `f32` and `f64` values that are a quiet NaN without a payload, of either sign.
+fn list_nan_offsets(state: &[u8]) -> impl Iterator<Item = usize> {
+    (0..state.len()).step_by(size_of::<f32>()).filter(|&offset| {
+        let bytes = &state[offset..];
+        bytes.first_chunk().is_some_and(|&bytes| u32::from_ne_bytes(bytes) << 1 == 0x7fc << 21)
+            || (offset.is_multiple_of(size_of::<f64>())
+                && bytes.first_chunk().is_some_and(|&bytes| u64::from_ne_bytes(bytes) << 1 == 0x7ff8 << 49))
+    })
 }
 
 fn find_difference<T: PartialEq>(first: &[T], second: &[T]) -> Option<usize> {

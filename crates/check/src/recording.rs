@@ -62,6 +62,7 @@ pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Re
         }
         let plant = registration.create_plant(&PlantSettings { loop_id, seed: settings.seed, noise_scale: 1.0 });
         let mut closed_loop = ClosedLoop::new(registration.program.clone(), plant, loop_id, settings.period_ns);
+        closed_loop.program = registration.program.with_isolation(true).with_period(settings.period_ns);
         for period in 0..settings.period_count {
             if loop_id >= 1 && generator.u32(..100) == 0 {
                 change_conditions(&mut closed_loop, &registration.event_kinds, &mut generator);

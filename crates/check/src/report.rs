@@ -20,6 +20,8 @@ pub enum Trial {
     Threads,
     /// All steps after a delay, which exposes a clock with a resolution of one second.
     Delay,
+    /// All steps in reverse order, in a newly started program that has executed no other step.
+    NewProcess,
 }
 
 /// A reason why a controller cannot be replicated.
@@ -45,7 +47,30 @@ pub enum Finding {
         /// Why the step failed.
         error: StepError,
     },
-    /// A step of a C library changed the library's writable memory.
+    /// `write_safe_setpoints` failed in one of those ways on a step's setpoints.
+    SafeSetpointFailure {
+        /// The loop's number.
+        loop_id: u32,
+        /// The step's period.
+        period: i64,
+        /// Why the function failed.
+        error: StepError,
+    },
+    /// Steps left NaN in the state.
+    StoredNan {
+        /// The number of one such loop.
+        loop_id: u32,
+        /// The period of one such step.
+        period: i64,
+        /// In bytes, within the controller's own state.
+        offset: usize,
+    },
+    /// The program for [`Trial::NewProcess`] gave no results.
+    NewProcessFailure {
+        /// Its exit status, or the system's error.
+        cause: String,
+    },
+    /// A function of a C library changed the library's writable memory.
     GlobalVariableWritten,
     /// No valid reading or command changed a setpoint, so equal results show nothing.
     ConstantSetpoints,
@@ -81,6 +106,9 @@ impl Trial {
             Self::DiscardedCandidates => "a discarded candidate changes the result (hidden global state, or a clock)",
             Self::RandomOrder => "the order of steps changes the result (hidden global state, or a clock)",
             Self::Threads => "other processes give another result (hidden global state, a pointer, or a clock)",
+            Self::NewProcess => {
+                "a newly started process gives another result (a pointer, or a global variable that is written once)"
+            }
             Self::Delay => "a delay changes the result (a clock, or hidden global state)",
         }
     }
@@ -100,8 +128,20 @@ impl fmt::Display for Finding {
                 };
                 write!(formatter, "{kind}: loop {loop_id}, period {period}: {error}")
             }
-            Self::GlobalVariableWritten => formatter
-                .write_str("a step writes a global or static variable, which all loops share; move it into the state"),
+            Self::SafeSetpointFailure { loop_id, period, error } => {
+                write!(
+                    formatter,
+                    "write_safe_setpoints fails on the setpoints of loop {loop_id}, period {period}: {error}"
+                )
+            }
+            Self::StoredNan { loop_id, period, offset } => write!(
+                formatter,
+                "the state holds NaN, whose bits differ between processors: loop {loop_id}, period {period}: state byte {offset}"
+            ),
+            Self::NewProcessFailure { cause } => write!(formatter, "cannot repeat the steps in a new process: {cause}"),
+            Self::GlobalVariableWritten => formatter.write_str(
+                "the controller writes a global or static variable, which all loops share; move it into the state",
+            ),
             Self::ConstantSetpoints => formatter.write_str(
                 "the setpoints never changed, so the check has not reached the control law; supply a plant with \
                  realistic readings, or increase --period-count",

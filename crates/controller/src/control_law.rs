@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
 use crate::command::validate_values;
@@ -16,6 +17,14 @@ use crate::{
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
 pub const BINDING_SIZE: usize = size_of::<u64>();
+
+/// What the trial runs of one controller share.
+#[derive(Default)]
+pub struct TrialState {
+    pub uses_idle_time: AtomicBool,
+    pub first_digest: OnceLock<u64>,
+    pub former_digests: OnceLock<Vec<u64>>,
+}
 
 /// What a [`Program`](crate::Program) and its step processes share. Its methods are documented there.
 pub struct ControlLaw {
@@ -33,6 +42,7 @@ pub struct ControlLaw {
     pub state_size: usize,
     /// Computed on first use, because it takes a trial run.
     pub revision: OnceLock<ControllerRevision>,
+    pub trial_state: TrialState,
 }
 
 impl ControlLaw {
@@ -53,6 +63,7 @@ impl ControlLaw {
                 .map(|index| (controller.is_channel_used(index), controller.get_age_limit_ms(index)))
                 .collect(),
             revision: OnceLock::new(),
+            trial_state: TrialState::default(),
             controller,
             description,
             plausible_ranges,

@@ -19,8 +19,8 @@ pub trait Controller: Send + Sync + 'static {
     /// whose bits differ between processors.
     type State: FromBytes + IntoBytes + Immutable + Copy;
 
-    /// The length of the trial run, whose digest is part of the fingerprint. Every process that uses the controller
-    /// executes it once, so reduce it if a step takes over 50 us.
+    /// The length of the trial run, whose digest is part of the fingerprint. A process waits for it unless 2
+    /// replicas with the same executable are running, so a lower count shortens a cold start.
     const TRIAL_STEP_COUNT: u32 = DEFAULT_TRIAL_STEP_COUNT;
 
     /// Declares the channels, sources, setpoints and command fields.
@@ -55,6 +55,12 @@ pub trait Controller: Send + Sync + 'static {
     /// Returns true for command values, such as a trip, that never expire: only a later command ends them.
     fn is_latching_command(&self, _values: &[f32]) -> bool {
         false
+    }
+
+    /// Returns false if no result of `step`, `get_initial_state` or `convert_state` depends on `loop_id`. Otherwise a
+    /// replica refuses to start once its loops have other numbers, until the operator has confirmed that.
+    fn uses_loop_id(&self) -> bool {
+        true
     }
 
     /// Declares the conditions that `status`, the metrics and the alerts show while they hold in a loop's state.

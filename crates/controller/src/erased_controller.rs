@@ -1,14 +1,20 @@
 //! The interface that Rust and C controllers share.
 
+use std::io;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
+use object::read::elf::ElfFile64;
+use object::{NativeEndian, Object, ReadCache};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Condition, Controller, Input, StoredState};
+use crate::{Condition, Controller, Input, StoredState, math};
 
 /// What a controller contributes to its trial run.
 pub(crate) struct TrialSettings {
     pub step_count: u32,
+    /// The steps that show parameters which are neither in the code's file nor in the parameter hash.
+    pub first_step_count: u32,
     /// By channel, or empty.
     pub typical_readings: Vec<f32>,
 }
@@ -21,6 +27,9 @@ pub(crate) trait ErasedController: Send + Sync {
     fn is_channel_used(&self, channel_index: usize) -> bool;
     fn get_age_limit_ms(&self, channel_index: usize) -> u32;
     fn is_latching_command(&self, values: &[f32]) -> bool;
+    fn uses_loop_id(&self) -> bool;
+    /// Returns a hash of the library or the executable.
+    fn hash_code_file(&self) -> io::Result<u64>;
     fn get_conditions(&self) -> Vec<Condition>;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
@@ -66,6 +75,18 @@ impl<C: Controller> ErasedController for NativeController<C> {
         self.0.is_latching_command(values)
     }
 
+    fn uses_loop_id(&self) -> bool {
+        self.0.uses_loop_id()
+    }
+
+    fn hash_code_file(&self) -> io::Result<u64> {
+        static HASH: OnceLock<u64> = OnceLock::new();
+        if let Some(&hash) = HASH.get() {
+            return Ok(hash);
+        }
+        hash_executable().map(|hash| *HASH.get_or_init(|| hash))
+    }
+
     fn get_conditions(&self) -> Vec<Condition> {
         self.0.get_conditions()
     }
@@ -95,11 +116,25 @@ impl<C: Controller> ErasedController for NativeController<C> {
     }
 
     fn get_trial_settings(&self) -> TrialSettings {
-        TrialSettings { step_count: C::TRIAL_STEP_COUNT, typical_readings: self.0.get_typical_readings() }
+        TrialSettings {
+            step_count: C::TRIAL_STEP_COUNT,
+            first_step_count: C::TRIAL_STEP_COUNT.min(16),
+            typical_readings: self.0.get_typical_readings(),
+        }
     }
 
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
         self.0.convert_state(stored).map(|converted| state.copy_from_slice(converted.as_bytes())).is_some()
+    }
+}
+
+/// The linker's build id, if there is one, saves reading the whole file.
+fn hash_executable() -> io::Result<u64> {
+    const PATH: &str = "/proc/self/exe";
+    let reader = ReadCache::new(std::fs::File::open(PATH)?);
+    match ElfFile64::<NativeEndian, _>::parse(&reader).and_then(|file| file.build_id()) {
+        Ok(Some(build_id)) => Ok(math::hash_bytes(build_id)),
+        _ => Ok(math::hash_bytes(&std::fs::read(PATH)?)),
     }
 }
 

@@ -42,9 +42,9 @@ pub use description::{
     SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, UNLIMITED_RANGE,
 };
 pub use input::{AGE_UNKNOWN, Input};
-pub use isolation::StepRunner;
+pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
 pub use plant::{GridTrace, NoisePlant, Plant, PlantSettings, TRACE_EVENT_KIND, Trace};
-pub use program::Program;
+pub use program::{Program, TrialError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
 pub use step::{Step, StepContext, StepError, StepLimits, Suspension};

@@ -3,6 +3,9 @@
 mod calls;
 mod commands;
 mod conversion;
+mod revision;
+
+pub use revision::TrialError;
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -15,11 +18,11 @@ use crate::command;
 use crate::command_state::decode_records;
 use crate::control_law::{BINDING_SIZE, ControlLaw};
 use crate::erased_controller::{ErasedController, NativeController};
-use crate::isolation::{Function, Isolation};
+use crate::isolation::{Function, Isolation, Isolations};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{
     AGE_UNKNOWN, AcceptedCommand, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandHistory, Conditions, Controller,
-    Description, DescriptionError, Step, StepContext, StepError,
+    ControllerRevision, Description, DescriptionError, Step, StepContext, StepError,
 };
 
 /// A validated controller with run-time sizes. Clones share one controller.
@@ -31,6 +34,8 @@ use crate::{
 pub struct Program {
     pub(crate) law: Arc<ControlLaw>,
     pub(crate) isolation: Arc<Isolation>,
+    isolations: Arc<Isolations>,
+    assumed_revision: Option<Arc<ControllerRevision>>,
     initial_state: InitialState,
     bindings: Bindings,
     is_isolated: bool,
@@ -59,8 +64,17 @@ impl Program {
         static PANIC_HOOK: Once = Once::new();
         PANIC_HOOK.call_once(wrap_panic_hook);
         let law = Arc::new(ControlLaw::new(description, controller)?);
-        let (isolation, initial_state) = (Arc::new(Isolation::new(law.clone())), InitialState::Deployment);
-        Ok(Self { law, isolation, initial_state, bindings: Bindings::default(), is_isolated: true })
+        let (isolations, initial_state) = (Arc::new(Isolations::default()), InitialState::Deployment);
+        let isolation = isolations.get_isolation(&law, crate::trial::PERIOD_NS);
+        Ok(Self {
+            law,
+            isolation,
+            isolations,
+            assumed_revision: None,
+            initial_state,
+            bindings: Bindings::default(),
+            is_isolated: true,
+        })
     }
 
     /// Returns the program that a node executes in step processes if `is_isolated`, and otherwise on its workers.

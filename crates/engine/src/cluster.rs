@@ -172,7 +172,7 @@ impl Cluster {
 
 fn bind_program(program: &Program, timing: Timing, shards: &[Shard], sites: &Sites) -> (Program, Fingerprint) {
     let bindings = sites.compute_bindings(program.get_fingerprint(), timing.period_ns);
-    (program.with_bindings(bindings), compute_fingerprint(program, timing, shards, sites))
+    (program.with_period(timing.period_ns).with_bindings(bindings), compute_fingerprint(program, timing, shards, sites))
 }
 
 fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard], sites: &Sites) -> Fingerprint {

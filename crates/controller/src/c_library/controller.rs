@@ -18,6 +18,7 @@ use crate::{Condition, Input, StoredState, UNLIMITED_RANGE, math};
 pub struct LibraryController {
     state_size: usize,
     parameter_hash: u64,
+    file_hash: u64,
     /// 0 if the hash of the file already shows every change.
     trial_step_count: u32,
     initialize_state: Option<InitializeState>,
@@ -34,6 +35,7 @@ impl LibraryController {
         Ok(Self {
             state_size: raw.state_size,
             parameter_hash: if raw.parameter_hash == 0 { file_hash } else { raw.parameter_hash },
+            file_hash,
             trial_step_count: if raw.parameter_hash == 0 { 0 } else { DEFAULT_TRIAL_STEP_COUNT },
             initialize_state: raw.initialize_state,
             step: raw.step.ok_or("step is NULL")?,
@@ -55,7 +57,16 @@ impl ErasedController for LibraryController {
     }
 
     fn get_trial_settings(&self) -> TrialSettings {
-        TrialSettings { step_count: self.trial_step_count, typical_readings: Vec::new() }
+        TrialSettings { step_count: self.trial_step_count, first_step_count: 0, typical_readings: Vec::new() }
+    }
+
+    fn hash_code_file(&self) -> std::io::Result<u64> {
+        Ok(self.file_hash)
+    }
+
+    fn uses_loop_id(&self) -> bool {
+        // SAFETY: the function has no precondition.
+        self.optional.uses_loop_id.is_none_or(|uses_loop_id| unsafe { uses_loop_id() })
     }
 
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {

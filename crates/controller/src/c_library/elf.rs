@@ -8,6 +8,7 @@ use object::elf::{self, FileHeader64, Sym64};
 use object::read::elf::{Dyn, FileHeader, SectionHeader, SectionTable, Sym};
 use object::{NativeEndian, U16, U64};
 
+use super::instructions::check_instructions;
 use super::pinned_math::{find_pinned_function, is_exact_function};
 
 pub const ENTRY_NAME: &[u8] = b"quorumloop_get_controller";
@@ -38,6 +39,14 @@ pub fn bind_imports(image: &mut [u8]) -> Result<(), String> {
         entry.copy_from_slice(object::bytes_of(&bind_symbol(*symbol, &name, &system_math)?));
     }
     Ok(())
+}
+
+pub fn check_code_sections(image: &[u8]) -> Result<(), String> {
+    let sections = FileHeader64::parse(image).and_then(|header| header.sections(ENDIAN, image));
+    let sections: Sections = sections.map_err(describe_format_error)?;
+    let is_decodable = |flags| cfg!(target_arch = "x86_64") && flags & u64::from(elf::SHF_EXECINSTR) != 0;
+    (sections.iter().filter(|section| is_decodable(section.sh_flags(ENDIAN))))
+        .try_for_each(|section| check_instructions(section.data(ENDIAN, image).map_err(describe_format_error)?))
 }
 
 /// Returns the addresses of the library's writable sections, given the address at which `quorumloop_get_controller`

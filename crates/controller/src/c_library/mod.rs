@@ -8,7 +8,9 @@
 mod abi;
 mod controller;
 mod elf;
+mod float_control;
 mod guarded_buffer;
+mod instructions;
 mod pinned_math;
 mod plant;
 mod sealed_file;
@@ -63,6 +65,7 @@ unsafe fn load_registration(path: &Path) -> Result<Registration, String> {
             "loading it made the processor flush subnormal numbers to 0; link it without -ffast-math".to_owned()
         );
     }
+    elf::check_code_sections(&image)?;
     let mut controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
     controller.global_variables =
         elf::find_global_variables(&image, entry_address).ok_or("its ELF sections are invalid")?;

@@ -23,6 +23,7 @@ const EXACT_FUNCTIONS: &[&str] = &[
     "nan",
     "nearbyint",
     "nextafter",
+    "nexttoward",
     "remainder",
     "rint",
     "round",
@@ -65,6 +66,8 @@ pub fn find_pinned_function(name: &str) -> Option<*const ()> {
     match name {
         "sincos" => Some(write_sine_and_cosine as *const ()),
         "sincosf" => Some(write_float_sine_and_cosine as *const ()),
+        "remquo" => Some(compute_remainder_and_quotient as *const ()),
+        "remquof" => Some(compute_float_remainder_and_quotient as *const ()),
         _ => None,
     }
 }
@@ -78,4 +81,17 @@ unsafe extern "C" fn write_sine_and_cosine(angle: f64, sine: *mut f64, cosine: *
 unsafe extern "C" fn write_float_sine_and_cosine(angle: f32, sine: *mut f32, cosine: *mut f32) {
     // SAFETY: `sincosf` requires both pointers to be writable.
     unsafe { (*sine, *cosine) = (libm::sinf(angle), libm::cosf(angle)) };
+}
+
+/// The C standard leaves open how many bits the quotient has.
+unsafe extern "C" fn compute_remainder_and_quotient(x: f64, y: f64, quotient: *mut c_int) -> f64 {
+    let result = libm::remquo(x, y);
+    // SAFETY: `remquo` requires the pointer to be writable.
+    unsafe { *quotient = result.1 };
+    result.0
+}
+
+unsafe extern "C" fn compute_float_remainder_and_quotient(x: f32, y: f32, quotient: *mut c_int) -> f32 {
+    // SAFETY: `remquof` requires the pointer to be writable. The remainder is exact in either type.
+    unsafe { compute_remainder_and_quotient(x.into(), y.into(), quotient) as f32 }
 }

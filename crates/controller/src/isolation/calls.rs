@@ -1,5 +1,6 @@
 //! The calls in step processes that wait for their result.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -7,14 +8,18 @@ use arrayvec::ArrayVec;
 use zerocopy::IntoBytes;
 
 use super::function::{Function, Values};
-use super::pool::{SharedPool, execute_batch};
-use super::system::lock_mutex;
+use super::pool::{SharedPool, execute_batch, is_host_failure};
+use super::system::{lock_mutex, read_monotonic_time};
 use super::zygote::ProcessFactory;
 use crate::control_law::ControlLaw;
 use crate::{Step, StepContext, StepError, StepLimits, math};
 
-/// The processor time for a function of a few values. A worker waits for it, once per distinct argument.
+/// For how long a function of a few values may run or block. A worker waits for it, once per distinct argument.
 const QUERY_TIMEOUT: i64 = 4_000_000;
+/// The host may have caused a crash or a timeout, so the function is called again for that argument: at once after a
+/// first crash or stall of its process, and otherwise after this time, which doubles with each further failure.
+const RETRY_DELAY_MIN: i64 = 100_000_000;
+const RETRY_DELAY_MAX: i64 = 60_000_000_000;
 /// Lets a simulated step compute a table on a branch that the warm-up has not reached.
 const FIRST_HANG_TIMEOUT: i64 = 2_000_000_000;
 /// Some times the loops of the largest shard.
@@ -25,6 +30,14 @@ struct Query {
     argument: Values,
     /// `None` if the call has failed.
     result: Option<Values>,
+    /// `None` if the function has returned or panicked, which it would do again.
+    retry: Option<Retry>,
+}
+
+#[derive(Clone, Copy)]
+struct Retry {
+    failed_at: i64,
+    delay: i64,
 }
 
 /// The functions are pure, and a node asks about the same values in every period of an outage or a command.
@@ -37,9 +50,29 @@ impl ResultCache {
         &mut self.0[math::hash_bytes(argument.as_bytes()) as usize % CACHE_ENTRY_COUNT]
     }
 
-    fn find_result(&mut self, function: Function, argument: &[f32]) -> Option<Option<Values>> {
+    fn find_query(&mut self, function: Function, argument: &[f32]) -> Option<&Query> {
         let query = self.get_entry(argument).as_ref()?;
-        (query.function == function && query.argument.as_bytes() == argument.as_bytes()).then(|| query.result.clone())
+        (query.function == function && query.argument.as_bytes() == argument.as_bytes()).then_some(query)
+    }
+
+    fn find_result(&mut self, function: Function, argument: &[f32]) -> Option<Option<Values>> {
+        let Query { result, retry, .. } = self.find_query(function, argument)?;
+        retry.is_none_or(|retry| read_monotonic_time() < retry.failed_at + retry.delay).then(|| result.clone())
+    }
+
+    fn store_result(&mut self, function: Function, argument: Values, step: &Step) -> Option<Values> {
+        let result = step.result.is_ok().then(|| step.setpoints.iter().copied().collect());
+        let delay = match &step.result {
+            Ok(()) | Err(StepError::Panic { .. } | StepError::NonFiniteSetpoint { .. }) => None,
+            Err(error) if is_host_failure(error) => Some(0),
+            Err(error) => {
+                let previous = self.find_query(function, &argument).and_then(|query| query.retry);
+                let first_delay = if *error == StepError::Timeout { RETRY_DELAY_MIN } else { 0 };
+                Some(previous.map_or(first_delay, |retry| (2 * retry.delay).clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)))
+            }
+        };
+        let retry = delay.map(|delay| Retry { failed_at: read_monotonic_time(), delay });
+        self.get_entry(&argument).insert(Query { function, argument, result, retry }).result.clone()
     }
 }
 
@@ -53,10 +86,23 @@ pub struct Isolation {
     has_hung: AtomicBool,
 }
 
+/// By the length of the period, from which a step may derive a constant that stays in its process.
+#[derive(Default)]
+pub struct Isolations(Mutex<BTreeMap<i64, Arc<Isolation>>>);
+
+impl Isolations {
+    pub fn get_isolation(&self, law: &Arc<ControlLaw>, period_ns: i64) -> Arc<Isolation> {
+        lock_mutex(&self.0)
+            .entry(period_ns)
+            .or_insert_with(|| Arc::new(Isolation::new(law.clone(), period_ns, true)))
+            .clone()
+    }
+}
+
 impl Isolation {
-    pub fn new(law: Arc<ControlLaw>) -> Self {
+    pub fn new(law: Arc<ControlLaw>, period_ns: i64, warms_up: bool) -> Self {
         let (pools, results, has_hung) = Default::default();
-        Self { factory: Arc::new(ProcessFactory::new(law)), pools, results, has_hung }
+        Self { factory: Arc::new(ProcessFactory::new(law, period_ns, warms_up)), pools, results, has_hung }
     }
 
     pub fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {
@@ -90,8 +136,12 @@ impl Isolation {
 
     /// Replaces `values` with the result of `function`. Returns false if that fails.
     pub fn call_query(&self, function: Function, values: &mut [f32]) -> bool {
-        let result = lock_mutex(&self.results).find_result(function, values);
-        let result = result.unwrap_or_else(|| self.call_queries::<1>(function, [&*values].into_iter()));
+        let compute_result = || {
+            let result = lock_mutex(&self.results).find_result(function, values);
+            result.unwrap_or_else(|| self.call_queries::<1>(function, [&*values].into_iter()))
+        };
+        // No deadline depends on `is_latching_command`, but the expiry of a trip does.
+        let result = compute_result().or_else(|| (function == Function::IsLatchingCommand).then(compute_result)?);
         result.map(|result| values.copy_from_slice(&result)).is_some()
     }
 
@@ -109,9 +159,7 @@ impl Isolation {
         self.finish_batch(function, QUERY_TIMEOUT, &mut steps);
         let mut results = lock_mutex(&self.results);
         for (argument, step) in arguments.into_iter().zip(steps) {
-            last_result = step.result.is_ok().then(|| step.setpoints.iter().copied().collect());
-            let entry = results.get_entry(&argument);
-            *entry = Some(Query { function, argument, result: last_result.clone() });
+            last_result = results.store_result(function, argument, &step);
         }
         last_result
     }

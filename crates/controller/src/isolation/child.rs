@@ -1,5 +1,5 @@
 //! What a step process does. It first sends its process id. Each byte from its caller then starts or continues a batch,
-//! and gets one in answer: [`FINISHED`], [`PAUSED`], or the number of the signal of a fault.
+//! and gets one in answer: one of the constants below, or the number of the signal of a fault.
 
 use std::ffi::{c_int, c_void};
 use std::io;
@@ -15,11 +15,18 @@ use zerocopy::TryFromBytes;
 
 use super::exchange::{Control, Exchange, execute_slot};
 use super::function::Function;
+use super::resources::{AllocationLimit, detect_exhaustion};
 use super::system::{FAULT_SIGNALS, read_monotonic_time};
 use crate::control_law::ControlLaw;
 
 pub const FINISHED: u8 = 0;
 pub const PAUSED: u8 = TIMER_SIGNAL as u8;
+/// The batch has finished, and the process has leaked too much to execute another.
+pub const RETIRED: u8 = 0x80;
+/// The running step has met a limit on memory, threads or descriptors.
+pub const EXHAUSTED: u8 = 0x81;
+/// As [`PAUSED`], and the step has waited in a system call since the previous pause.
+pub const BLOCKED: u8 = 0x82;
 const TIMER_SIGNAL: c_int = libc::SIGALRM;
 const SIGNAL_STACK_SIZE: usize = 64 << 10;
 
@@ -27,6 +34,8 @@ static SOCKET: AtomicI32 = AtomicI32::new(-1);
 static CONTROL: AtomicPtr<Control> = AtomicPtr::new(null_mut());
 static TIMER: AtomicPtr<c_void> = AtomicPtr::new(null_mut());
 static TIMER_EXPIRES_AT: AtomicI64 = AtomicI64::new(0);
+/// [`count_waits`] at the end of the batch's last pause.
+static WAIT_COUNT: AtomicI64 = AtomicI64::new(i64::MAX);
 
 pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file: OwnedFd) -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -43,31 +52,43 @@ pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file
     CONTROL.store(std::ptr::from_ref(exchange.get_control()).cast_mut(), Relaxed);
     mask_timer_signal(libc::SIG_BLOCK);
     install_handlers()?;
+    let mut allocation_limit = AllocationLimit::apply_limit();
     send(&socket, &getpid().as_raw_pid().to_ne_bytes(), SendFlags::NOSIGNAL)?;
     while retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::empty()))?.1 > 0 {
+        WAIT_COUNT.store(i64::MAX, Relaxed);
         start_timer();
         mask_timer_signal(libc::SIG_UNBLOCK);
-        execute_batch(law, &mut exchange);
+        let result = execute_batch(law, &mut exchange);
         mask_timer_signal(libc::SIG_BLOCK);
-        send(&socket, &[FINISHED], SendFlags::NOSIGNAL)?;
+        let answer = match result {
+            None => EXHAUSTED,
+            Some(()) if allocation_limit.as_mut().is_some_and(AllocationLimit::is_exceeded) => RETIRED,
+            Some(()) => FINISHED,
+        };
+        send(&socket, &[answer], SendFlags::NOSIGNAL)?;
     }
     Ok(())
 }
 
-fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) {
+/// Returns `None` after a step that has exhausted a resource.
+fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) -> Option<()> {
     let function = [exchange.get_control().function.load(Relaxed)];
     let function = Function::try_read_from_bytes(&function).expect("the caller has stored a function");
     let (mut index, mut offset, mut started_at) = (0, 0, read_monotonic_time());
     while index < exchange.get_control().step_count.load(Relaxed) {
         // SAFETY: the caller does not access the slots until this process has answered.
-        offset += execute_slot(&mut unsafe { exchange.get_slots() }[offset..], |step| {
-            function.call_directly(law, step);
-            let ended_at = read_monotonic_time();
-            step.duration = Some(ended_at - std::mem::replace(&mut started_at, ended_at));
-        });
+        let slots = &mut unsafe { exchange.get_slots() }[offset..];
+        offset += detect_exhaustion(|| {
+            execute_slot(slots, |step| {
+                function.call_directly(law, step);
+                let ended_at = read_monotonic_time();
+                step.duration = Some(ended_at - std::mem::replace(&mut started_at, ended_at));
+            })
+        })?;
         index += 1;
         exchange.get_control().step_index.store(index, Relaxed);
     }
+    Some(())
 }
 
 fn mask_timer_signal(action: c_int) {
@@ -94,11 +115,22 @@ fn start_timer() {
     }
 }
 
+/// Returns how often this thread has given up its core by itself.
+fn count_waits() -> i64 {
+    // SAFETY: the structure is valid when zeroed and outlives the call, which is a plain system call.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+        usage.ru_nvcsw
+    }
+}
+
 /// Waits for the caller's next byte, and then returns into the step.
 extern "C" fn pause_step(_signal: c_int) {
     // Otherwise the signal is from a timer that expired between two batches.
     if read_monotonic_time() >= TIMER_EXPIRES_AT.load(Relaxed) {
-        send_answer(PAUSED);
+        send_answer(if count_waits() > WAIT_COUNT.load(Relaxed) { BLOCKED } else { PAUSED });
+        WAIT_COUNT.store(count_waits(), Relaxed);
         start_timer();
     }
 }

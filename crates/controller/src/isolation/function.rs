@@ -26,6 +26,11 @@ pub(crate) enum Function {
 }
 
 impl Function {
+    /// True if a worker waits for the result, so that the time for which the function blocks counts towards its timeout.
+    pub fn is_query(self) -> bool {
+        matches!(self, Self::SafeSetpoints | Self::IsLatchingCommand)
+    }
+
     #[inline]
     pub fn call_directly(self, law: &ControlLaw, step: &mut Step) {
         let (Step { context, frames, state, setpoints, .. }, controller) = (&mut *step, &law.controller);

@@ -13,12 +13,14 @@ mod exchange;
 mod function;
 mod pool;
 mod process;
+mod resources;
 mod step_runner;
 mod system;
 mod zygote;
 
-pub(crate) use calls::Isolation;
+pub(crate) use calls::{Isolation, Isolations};
 pub(crate) use function::Function;
+pub(crate) use resources::detect_exhaustion;
 pub use step_runner::StepRunner;
-pub(crate) use system::{detach_from_parent, set_timeouts};
-pub(crate) use zygote::INITIALIZATION_TIMEOUT;
+pub use system::INITIALIZATION_TIMEOUT;
+pub(crate) use system::{detach_from_parent, set_idle_priority, set_timeouts};

@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex};
 
 use super::exchange::get_slot_size;
 use super::function::Function;
-use super::process::{Process, Spare};
-use super::system::lock_mutex;
-use super::zygote::{INITIALIZATION_TIMEOUT, ProcessFactory};
+use super::process::{EXHAUSTION_ERROR, Process, Spare};
+use super::system::{INITIALIZATION_TIMEOUT, lock_mutex, read_monotonic_time};
+use super::zygote::ProcessFactory;
 use crate::{Step, StepError, StepLimits, Suspension};
 
 /// Unused processes per pool. Up to this many failures at once wait for no fork.
@@ -23,12 +23,20 @@ const WAIT_COUNT_MAX: usize = 8;
 /// A step also times out after its caller has waited this much longer than twice the timeout, since one that is blocked
 /// uses no processor time. A pause of the whole node counts as a single wait.
 const BLOCKED_STEP_MARGIN: i64 = 100_000_000;
+/// The time between two slices of a blocked step counts as a wait up to this long, so that the timeouts of many such
+/// steps run at the same time.
+const BLOCKED_INTERVAL_MAX: i64 = BLOCKED_STEP_MARGIN / 2;
 /// One timer of this length serves the batches of a period, which saves setting it for each.
 const SHARED_TIMER_DELAY: i64 = 500_000;
 /// Ends the wait for a process that gets no core, or whose step blocks signals. It is longer than the usual scheduler
 /// tick, so the kernel need not program a timer for it.
 const ANSWER_TIMEOUT: i64 = 5_000_000;
 const START_ERROR: StepError = StepError::Crash { signal: "an error in starting its process" };
+
+/// True if `error` says nothing about the function that was called.
+pub fn is_host_failure(error: &StepError) -> bool {
+    [START_ERROR, EXHAUSTION_ERROR].contains(error)
+}
 
 pub type SharedPool = Arc<Mutex<Pool>>;
 
@@ -88,6 +96,9 @@ impl Pool {
     }
 
     fn return_process(&mut self, process: Process) {
+        if process.is_retired {
+            return;
+        }
         if self.idle.len() == IDLE_COUNT_MAX {
             self.idle.remove(0);
         }
@@ -105,6 +116,10 @@ pub struct Execution {
     sampled_time: i64,
     run_time: i64,
     waited_time: i64,
+    /// The time slices that the process has ended itself. It had a core in each, so the step has run or was blocked.
+    answered_time: i64,
+    /// The end of the last slice, if the step was blocked in it.
+    blocked_at: Option<i64>,
     /// It has overrun a slice, so it may have threads or block signals. Stopping costs more than the pause alone.
     ignores_pauses: bool,
     is_stopped: bool,
@@ -115,7 +130,18 @@ impl Execution {
     fn new(process: Process, index: usize, offset: usize, run_time: i64) -> Self {
         process.stop_running();
         let (sampled_time, waited_time) = (process.read_processor_time(), run_time);
-        Self { process, index, offset, sampled_time, run_time, waited_time, ignores_pauses: false, is_stopped: true }
+        Self {
+            process,
+            index,
+            offset,
+            sampled_time,
+            run_time,
+            waited_time,
+            answered_time: run_time,
+            blocked_at: None,
+            ignores_pauses: false,
+            is_stopped: true,
+        }
     }
 
     /// Returns `None` if the step has not ended within `time_slice`.
@@ -132,7 +158,11 @@ impl Execution {
             self.process.stop_running();
             self.is_stopped = true;
         }
-        self.waited_time += time_slice;
+        let blocked_at = (self.process.is_blocked && used_time < time_slice / 2).then(read_monotonic_time);
+        let interval =
+            std::mem::replace(&mut self.blocked_at, blocked_at).zip(blocked_at).map_or(0, |(start, end)| end - start);
+        self.waited_time += time_slice.max(interval.min(BLOCKED_INTERVAL_MAX));
+        self.answered_time += if self.process.is_running { 0 } else { time_slice };
         // A hypervisor's pause can count as processor time, so that is limited by the waits.
         self.run_time += used_time;
         self.run_time = self.run_time.min(2 * self.waited_time);
@@ -171,7 +201,10 @@ impl SuspendedStep {
                 Execution::new(process, 0, 0, 0)
             }
         };
-        match execution.run_slice(time_slice) {
+        let result = execution.run_slice(time_slice);
+        let has_timed_out = execution.has_timed_out(self.timeout)
+            || (self.function.is_query() && execution.answered_time >= self.timeout);
+        match result {
             Some(Ok(())) => {
                 execution.process.read_results(execution.offset, std::slice::from_mut(step));
                 step.duration = Some(execution.run_time);
@@ -180,11 +213,14 @@ impl SuspendedStep {
             }
             Some(Err(error)) if self.is_alone => return Err(error),
             Some(Err(_)) => {}
-            None if !execution.has_timed_out(self.timeout) => self.execution = Some(execution),
+            None if !has_timed_out => self.execution = Some(execution),
             // The step returned just as it was suspended, and the next one of its batch hangs.
             None if !self.is_alone && execution.process.get_step_index() != execution.index => {}
             // A thread that an earlier step has left running may have used the time, or may hold a lock.
             None if !self.is_alone && execution.process.has_further_threads() => {}
+            None if self.function.is_query() && execution.answered_time.max(execution.run_time) < self.timeout => {
+                return Err(StepError::Crash { signal: "a stall of its process" });
+            }
             None => {
                 lock_mutex(&self.pool).initializing.get_or_insert(execution);
                 return Err(StepError::Timeout);
@@ -222,6 +258,9 @@ fn run_steps(
         }
         (pause_delays, timeout) = (time_slice / 2..=time_slice / 2, time_slice);
         let (index, time) = (Some(process.get_step_index().min(step_count - 1)), process.read_processor_time());
+        if process.is_blocked && index == step_index {
+            return None;
+        }
         if index > step_index {
             (step_index, started_at, wait_count) = (index, time, 0);
         }
@@ -260,6 +299,9 @@ pub fn execute_batch(
         let result = run_steps(&mut process, step_count, limits.time_slice, timer_delay);
         if result == Some(Ok(())) {
             process.read_results(0, &mut batch[..step_count]);
+            if process.is_retired {
+                _ = locked_pool.request_spares(factory);
+            }
             locked_pool.return_process(process);
             start += step_count;
             continue;

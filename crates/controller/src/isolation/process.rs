@@ -11,12 +11,14 @@ use rustix::net::{RecvFlags, SendFlags, recv, send};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use super::child::{FINISHED, PAUSED};
+use super::child::{BLOCKED, EXHAUSTED, FINISHED, PAUSED, RETIRED};
 use super::exchange::{Exchange, read_results, write_arguments};
 use super::function::Function;
-use super::system::FAULT_SIGNALS;
+use super::system::{FAULT_SIGNALS, set_idle_priority};
 use super::zygote::{ProcessFactory, count_threads, create_socket_pair};
 use crate::{Step, StepError};
+
+pub const EXHAUSTION_ERROR: StepError = StepError::Crash { signal: "exhausted memory, threads or file descriptors" };
 
 /// A process that has been requested, and may not exist yet.
 pub struct Spare {
@@ -33,7 +35,11 @@ pub struct Process {
     /// The thread whose cores and priority the process has.
     caller: Option<libc::pthread_t>,
     /// The process has not answered the last request.
-    is_running: bool,
+    pub is_running: bool,
+    /// Its last answer was [`BLOCKED`].
+    pub is_blocked: bool,
+    /// It must get no further batch.
+    pub is_retired: bool,
 }
 
 fn wait_for_message(socket: &OwnedFd, timeout: i64) -> bool {
@@ -63,7 +69,16 @@ impl Spare {
         if wait_for_message(&socket, 0) {
             return Err(io::Error::other("the step process has ended"));
         }
-        Ok(Process { socket, pid, pidfd, exchange: Exchange::map_file(file.as_fd())?, caller: None, is_running: false })
+        Ok(Process {
+            socket,
+            pid,
+            pidfd,
+            exchange: Exchange::map_file(file.as_fd())?,
+            caller: None,
+            is_running: false,
+            is_blocked: false,
+            is_retired: false,
+        })
     }
 }
 
@@ -90,13 +105,16 @@ impl Process {
             // If the process has ended, the wait reports that.
             _ = send(&self.socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
         }
+        self.is_blocked = false;
         let mut answer = [u8::MAX];
         wait_for_message(&self.socket, timeout).then(|| _ = recv(&self.socket, &mut answer, RecvFlags::DONTWAIT))?;
         self.is_running = false;
         let cause = FAULT_SIGNALS.iter().find(|(signal, _)| *signal == answer[0].into()).map(|(_, cause)| *cause);
+        (self.is_retired, self.is_blocked) = (answer == [RETIRED], answer == [BLOCKED]);
         match answer {
-            [FINISHED] => Some(Ok(())),
-            [PAUSED] => None,
+            [FINISHED | RETIRED] => Some(Ok(())),
+            [EXHAUSTED] => Some(Err(EXHAUSTION_ERROR)),
+            [PAUSED | BLOCKED] => None,
             _ => Some(Err(StepError::Crash { signal: cause.unwrap_or("a call of exit, or SIGKILL") })),
         }
     }
@@ -171,9 +189,7 @@ impl Drop for Process {
             let mut cores = CpuSet::new();
             (0..CpuSet::MAX_CPU).for_each(|core| cores.set(core));
             _ = sched_setaffinity(Some(self.pid), &cores);
-            let parameters = libc::sched_param { sched_priority: 0 };
-            // SAFETY: `parameters` outlives the call.
-            unsafe { libc::sched_setscheduler(self.pid.as_raw_pid(), libc::SCHED_IDLE, &parameters) };
+            set_idle_priority(self.pid);
         }
         _ = pidfd_send_signal(&self.pidfd, Signal::KILL);
     }

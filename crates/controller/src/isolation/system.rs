@@ -6,6 +6,8 @@ use std::ptr::null_mut;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+/// The processor time that code may take which runs once per process, such as the computation of a table on first use.
+pub const INITIALIZATION_TIMEOUT: i64 = 5_000_000_000;
 pub const FAULT_SIGNALS: [(c_int, &str); 6] = [
     (libc::SIGSEGV, "SIGSEGV (invalid memory access or stack overflow)"),
     (libc::SIGBUS, "SIGBUS (invalid memory access)"),
@@ -50,4 +52,11 @@ pub fn set_timeouts(processor_time: Duration, real_time: Duration) {
         // SAFETY: the new value outlives the call, and the pointer for the old one may be null.
         unsafe { libc::setitimer(timer, &libc::itimerval { it_interval: it_value, it_value }, null_mut()) };
     }
+}
+
+/// Lets the process run only on a core that has nothing else to do.
+pub fn set_idle_priority(pid: rustix::process::Pid) {
+    let parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: `parameters` outlives the call.
+    unsafe { libc::sched_setscheduler(pid.as_raw_pid(), libc::SCHED_IDLE, &parameters) };
 }

@@ -15,21 +15,17 @@ use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, SocketFlags, SocketType, recv, recvmsg, send, sendmsg, socketpair,
 };
-use rustix::process::{Pid, Resource, Rlimit, Signal, WaitOptions, getpid, kill_process, setrlimit, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, waitpid};
 
 use super::child;
-use super::system::{detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
+use super::system::{INITIALIZATION_TIMEOUT, detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
 use crate::panics::silence_panics;
-use crate::trial::iterate_first_steps;
+use crate::trial::{WarmUp, iterate_first_steps};
 
-/// The processor time that code may take which runs once per process, such as the computation of a table on first use.
-pub const INITIALIZATION_TIMEOUT: i64 = 5_000_000_000;
 const STACK_SIZE: usize = 2 << 20;
 /// C code can skip a guard page with one large array, so this much on both sides of the stack is inaccessible.
 const STACK_GUARD_SIZE: usize = 1 << 30;
-/// What a step process may allocate. A leak ends there, before it can exhaust the host's memory.
-const ALLOCATION_SIZE_MAX: u64 = 512 << 20;
 /// The warm-up starts no further step after this time, because a restarting replica waits for it.
 const WARM_UP_DURATION: i64 = 2_000_000;
 
@@ -51,18 +47,21 @@ pub fn count_threads(pid: Pid) -> usize {
 /// Creates the step processes of one controller.
 pub struct ProcessFactory {
     law: Arc<ControlLaw>,
+    /// The period of the warm-up, and of all steps in these processes.
+    pub period_ns: i64,
+    warms_up: bool,
     zygote: Mutex<Option<Zygote>>,
 }
 
 impl ProcessFactory {
-    pub fn new(law: Arc<ControlLaw>) -> Self {
-        Self { law, zygote: Mutex::default() }
+    pub fn new(law: Arc<ControlLaw>, period_ns: i64, warms_up: bool) -> Self {
+        Self { law, period_ns, warms_up, zygote: Mutex::default() }
     }
 
     pub fn start_zygote(&self) -> io::Result<()> {
         let mut zygote = lock_mutex(&self.zygote);
         if zygote.is_none() {
-            *zygote = Some(Zygote::start_process(&self.law)?);
+            *zygote = Some(Zygote::start_process(self)?);
         }
         Ok(())
     }
@@ -72,7 +71,7 @@ impl ProcessFactory {
         let mut zygote = lock_mutex(&self.zygote);
         match zygote.as_ref().map(|zygote| zygote.send_request([socket, file])) {
             None | Some(Err(rustix::io::Errno::PIPE | rustix::io::Errno::CONNRESET)) => {
-                Ok(zygote.insert(Zygote::start_process(&self.law)?).send_request([socket, file])?)
+                Ok(zygote.insert(Zygote::start_process(self)?).send_request([socket, file])?)
             }
             Some(result) => Ok(result?),
         }
@@ -80,19 +79,23 @@ impl ProcessFactory {
 }
 
 impl Zygote {
-    /// The warm-up's inputs are synthetic, so it may crash or hang. The second attempt omits it.
-    fn start_process(law: &Arc<ControlLaw>) -> io::Result<Self> {
-        Self::fork_process(law, true).or_else(|_| Self::fork_process(law, false))
+    /// The warm-up's inputs are synthetic, so it may crash or hang. The second attempt omits
+    /// `write_safe_setpoints`, and the third the steps too.
+    fn start_process(&ProcessFactory { ref law, period_ns, warms_up, .. }: &ProcessFactory) -> io::Result<Self> {
+        let warm_ups = [true, false].map(|calls_safe_setpoints| WarmUp { period_ns, calls_safe_setpoints });
+        let zygote =
+            warm_ups.into_iter().filter(|_| warms_up).find_map(|warm_up| Self::fork_process(law, Some(warm_up)).ok());
+        zygote.map_or_else(|| Self::fork_process(law, None), Ok)
     }
 
-    fn fork_process(law: &Arc<ControlLaw>, warms_up: bool) -> io::Result<Self> {
+    fn fork_process(law: &Arc<ControlLaw>, warm_up: Option<WarmUp>) -> io::Result<Self> {
         let (socket, child_socket) = create_socket_pair()?;
         // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
         let pid = match unsafe { libc::fork() } {
             -1 => return Err(io::Error::last_os_error()),
             0 => {
                 let law = law.clone();
-                run_on_new_stack(Box::new(move || silence_panics(|| run_zygote(&law, child_socket, warms_up))))
+                run_on_new_stack(Box::new(move || silence_panics(|| run_zygote(&law, child_socket, warm_up))))
             }
             pid => Pid::from_raw(pid).expect("the id is positive"),
         };
@@ -145,7 +148,7 @@ fn run_on_new_stack(function: Box<dyn FnOnce() -> io::Result<()>>) -> ! {
     }
 }
 
-fn run_zygote(law: &ControlLaw, socket: OwnedFd, warms_up: bool) -> io::Result<()> {
+fn run_zygote(law: &ControlLaw, socket: OwnedFd, warm_up: Option<WarmUp>) -> io::Result<()> {
     detach_from_parent(libc::STDERR_FILENO + 1, Some(socket.as_fd()));
     // A terminal's or a service manager's signals are for the node, which needs its steps until it has stopped.
     _ = rustix::process::setpgid(None, None);
@@ -154,17 +157,16 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warms_up: bool) -> io::Result<(
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
     _ = rustix::thread::set_name(c"step-zygote");
-    let has_quick_step = warms_up && warm_up_controller(law)?;
-    limit_allocations();
+    let has_quick_step = warm_up.map_or(Ok(false), |warm_up| warm_up_controller(law, warm_up))?;
     send(&socket, &[0], SendFlags::NOSIGNAL)?;
     let zygote_pid = getpid();
     while let Some([step_socket, file]) = receive_request(&socket) {
         // SAFETY: this process has one thread. If the call fails, the requester sees its socket closed.
         if unsafe { libc::fork() } == 0 {
             drop(socket);
-            if has_quick_step {
+            if let Some(warm_up) = warm_up.filter(|_| has_quick_step) {
                 // A fork copies no page table of the code, so the first batch would wait for those faults.
-                iterate_first_steps(law).next();
+                iterate_first_steps(law, warm_up).next();
             }
             return child::run_step_process(law, zygote_pid, step_socket, file);
         }
@@ -174,29 +176,18 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warms_up: bool) -> io::Result<(
 
 /// Executes steps, so that all step processes inherit what the controller computes on first use. Returns true if a
 /// step then takes a small part of [`WARM_UP_DURATION`].
-fn warm_up_controller(law: &ControlLaw) -> io::Result<bool> {
+fn warm_up_controller(law: &ControlLaw, warm_up: WarmUp) -> io::Result<bool> {
     let timeout = Duration::from_nanos(INITIALIZATION_TIMEOUT as u64);
     set_timeouts(timeout, 2 * timeout);
     let ends_at = read_monotonic_time() + WARM_UP_DURATION;
-    iterate_first_steps(law).take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
+    iterate_first_steps(law, warm_up).take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
     let started_at = read_monotonic_time();
-    iterate_first_steps(law).next();
+    iterate_first_steps(law, warm_up).next();
     let is_quick = read_monotonic_time() - started_at < WARM_UP_DURATION / 10;
     set_timeouts(Duration::ZERO, Duration::ZERO);
     match count_threads(getpid()) {
         1 => Ok(is_quick),
         _ => Err(io::Error::other("the controller has started a thread, which a fork would not copy")),
-    }
-}
-
-fn limit_allocations() {
-    let read_data_size = || {
-        let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(5)?.parse().ok()?;
-        Some(page_count * rustix::param::page_size() as u64)
-    };
-    if let Some(limit) = read_data_size().map(|size| size + ALLOCATION_SIZE_MAX) {
-        // It fails only if the limit is already lower.
-        _ = setrlimit(Resource::Data, Rlimit { current: Some(limit), maximum: Some(limit) });
     }
 }
 

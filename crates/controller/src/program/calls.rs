@@ -4,11 +4,32 @@ use std::io;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::isolation::{Function, INITIALIZATION_TIMEOUT};
+use crate::isolation::{Function, INITIALIZATION_TIMEOUT, Isolation};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{COMMAND_SOURCE, Program, Step, StepContext, StepError, StoredState};
 
 impl Program {
+    /// Returns the program for steps with a period of `period_ns`. Its step processes have seen no other period, so a
+    /// step may derive a constant from it on first use.
+    pub fn with_period(&self, period_ns: i64) -> Self {
+        Self { isolation: self.isolations.get_isolation(&self.law, period_ns), ..self.clone() }
+    }
+
+    /// Returns the program with step processes of its own, in which no synthetic step has run.
+    pub fn without_warm_up(&self) -> Self {
+        let isolation = Isolation::new(self.law.clone(), self.isolation.factory.period_ns, false).into();
+        Self { isolation, ..self.clone() }
+    }
+
+    /// Like [`write_safe_setpoints`](Self::write_safe_setpoints), but caches nothing, has the timeout of
+    /// [`finish_steps`](Self::finish_steps), and returns a failure.
+    pub fn finish_safe_setpoints(&self, timeout: i64, held: &mut [f32]) -> Result<(), StepError> {
+        let mut steps = [Step::new(StepContext::default(), Default::default(), &mut [], held)];
+        self.finish_calls(Function::SafeSetpoints, timeout, &mut steps);
+        let [Step { result, .. }] = steps;
+        result
+    }
+
     /// Forks the process from which step processes are made, unless it exists or the controller is not isolated. The
     /// first use does that too, but a lock that another thread holds at that moment stays held in every step process.
     pub fn start_zygote(&self) -> io::Result<()> {
@@ -42,7 +63,12 @@ impl Program {
         if !self.is_isolated() {
             return silence_panics(|| steps.iter_mut().for_each(|step| function.call_directly(&self.law, step)));
         }
-        self.isolation.finish_calls(function, timeout, steps);
+        match steps.first().map(|step| step.context.period_ns) {
+            Some(period_ns) if period_ns != 0 && period_ns != self.isolation.factory.period_ns => {
+                self.with_period(period_ns).finish_calls(function, timeout, steps)
+            }
+            _ => self.isolation.finish_calls(function, timeout, steps),
+        }
     }
 
     /// Returns a hash of a library's writable memory in the step process that the last blocking call has used.

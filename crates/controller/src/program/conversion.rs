@@ -3,13 +3,9 @@
 use super::Program;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
 use crate::command_state::{self, convert_periods, import_version_1_state, validate_state};
-use crate::control_law::{BINDING_SIZE, ControlLaw};
+use crate::control_law::BINDING_SIZE;
 use crate::failed_steps::FAILED_STEPS_SIZE;
-use crate::trial::{compute_digest_of_loops, compute_trial_digest};
-use crate::{
-    COMMAND_HISTORY_LENGTH, ControllerIdentity, ControllerRevision, Conversion, ConversionError, Description,
-    Retention, StoredState, math,
-};
+use crate::{COMMAND_HISTORY_LENGTH, ControllerRevision, Conversion, ConversionError, Retention, StoredState};
 
 /// The parts of a stored state that are carried over.
 struct StoredParts<'a> {
@@ -30,46 +26,11 @@ fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision, is_versi
     Some(StoredParts { channels, controller, commands: &rest[failed_steps_size..][..command_size] })
 }
 
-fn compute_revision(law: &ControlLaw) -> ControllerRevision {
-    let (controller, description_hash) = (&law.controller, law.description.compute_hash(&law.plausible_ranges));
-    let identity = [
-        description_hash,
-        controller.get_state_size() as u64,
-        controller.get_parameter_hash(),
-        compute_trial_digest(law),
-    ];
-    let hash_texts = |texts: Vec<&str>| math::hash_bytes(texts.join("\0").as_bytes());
-    let Description { version, channels, command_fields, .. } = &law.description;
-    ControllerRevision {
-        version: *version,
-        fingerprint: math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened()),
-        channel_count: channels.len() as u16,
-        channel_hash: hash_texts(channels.iter().flat_map(|channel| [&*channel.name, &channel.unit]).collect()),
-        command_field_count: command_fields.len() as u8,
-        command_field_hash: hash_texts(command_fields.iter().map(|field| &*field.name).collect()),
-    }
-}
-
 impl Program {
-    /// Returns a hash of the description, the state size, the controller's parameters and the results of a trial run.
-    pub fn get_fingerprint(&self) -> u64 {
-        self.get_revision().fingerprint
-    }
-
-    /// Returns what identifies this build of the controller. The first call makes the trial run.
-    pub fn get_revision(&self) -> &ControllerRevision {
-        self.law.revision.get_or_init(|| compute_revision(&self.law))
-    }
-
-    /// Returns the name and the revision that stored files record.
-    pub fn get_identity(&self) -> ControllerIdentity {
-        ControllerIdentity { name: self.law.description.name.clone(), revision: Some(*self.get_revision()) }
-    }
-
-    /// True if a trial run gives other results with the first of each pair of `loop_ids` than with the second.
+    /// True if the controller may give other results with the first of a pair of `loop_ids` than with the second. See
+    /// [`Controller::uses_loop_id`](crate::Controller::uses_loop_id).
     pub fn depends_on_loop_numbers(&self, loop_ids: &[[u32; 2]]) -> bool {
-        let compute_digest = |side: usize| compute_digest_of_loops(&self.law, loop_ids.iter().map(|pair| pair[side]));
-        !loop_ids.is_empty() && compute_digest(0) != compute_digest(1)
+        loop_ids.iter().any(|[earlier, current]| earlier != current) && self.law.controller.uses_loop_id()
     }
 
     /// Overwrites `state` with what `stored` means to this program.
@@ -115,8 +76,7 @@ impl Program {
     ) -> Result<(), ConversionError> {
         let Conversion { loop_id, stored_controller, stored_period_ns, period_ns, retention } = *conversion;
         let has_same_name = stored_controller.name == self.law.description.name;
-        let is_unchanged =
-            |revision| has_same_name && stored_period_ns == period_ns && revision == *self.get_revision();
+        let is_unchanged = |revision| has_same_name && stored_period_ns == period_ns && self.has_revision(&revision);
         if has_same_name && !stored_controller.revision.is_some_and(is_unchanged) {
             let version = stored_controller.revision.map(|revision| revision.version);
             let stored = &StoredState { loop_id, version, stored_period_ns, period_ns, bytes };

@@ -4,13 +4,15 @@
 
 mod child_process;
 
+use std::io;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::{F32, U16};
 
-use child_process::compute_last_item;
+use child_process::collect_items;
 
 use crate::control_law::ControlLaw;
 use crate::{CommandField, Input};
@@ -19,7 +21,8 @@ use crate::{CommandField, Input};
 const EPISODE_LENGTH: u32 = 16;
 /// Covers episodes with and without a command.
 const STEP_COUNT_PER_LOOP_MAX: u32 = 4 * EPISODE_LENGTH;
-const PERIOD_NS: i64 = 2_000_000;
+pub(crate) const PERIOD_NS: i64 = 2_000_000;
+const START_TIME_NS: i64 = 900_000_000_000 * PERIOD_NS;
 const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
 /// The bits that are set in a quiet `f32` NaN, and in the upper half of a quiet `f64` NaN.
 const NAN_BITS: u32 = 0x7fc0_0000;
@@ -51,8 +54,33 @@ impl Random {
     }
 }
 
+/// Mirrors `value` at the nearer end of `range`, modulo its width. Clamping would make most readings equal.
+fn wrap_into_range(value: f32, range: &RangeInclusive<f32>) -> f32 {
+    let [value, minimum, maximum] = [value, *range.start(), *range.end()].map(f64::from);
+    let limit = value.clamp(minimum, maximum);
+    let excess = if minimum < maximum { (value - limit) % (maximum - minimum) } else { 0.0 };
+    (limit - excess).clamp(minimum, maximum) as f32
+}
+
+#[derive(Clone, Copy)]
+enum Readings {
+    /// Within each channel's plausible range, as in a deployment.
+    Plausible,
+    Unlimited,
+}
+
+/// What the zygote executes before it forks.
+#[derive(Clone, Copy)]
+pub(crate) struct WarmUp {
+    pub period_ns: i64,
+    pub calls_safe_setpoints: bool,
+}
+
 struct Trial<'a> {
     law: &'a ControlLaw,
+    readings: Readings,
+    period_ns: i64,
+    calls_safe_setpoints: bool,
     typical_readings: Vec<f32>,
     random: Random,
     state: Vec<u8>,
@@ -109,8 +137,13 @@ impl Trial<'_> {
                     (self.random.draw_fraction() - offset) * READING_SCALES[scale_index % READING_SCALES.len()]
                 }
             };
+            let (value, range) = (if value.is_finite() { value } else { 0.0 }, &self.law.plausible_ranges[index]);
+            let value = match self.readings {
+                Readings::Plausible if !range.contains(&value) => wrap_into_range(value, range),
+                _ => value,
+            };
             // Adding zero clears the sign of -0.0.
-            self.values[index].set(if value.is_finite() { value + 0.0 } else { 0.0 });
+            self.values[index].set(value + 0.0);
             // The ages 1 to 16, and then their multiples.
             let age = if episode % 6 == 5 { (step + 1) * (1 + episode / 12 * (episode / 12)) } else { 0 };
             self.ages[index].set(age.try_into().unwrap_or(u16::MAX));
@@ -125,13 +158,15 @@ impl Trial<'_> {
         self.period += i64::from(elapsed_periods);
         let (period, command, values, ages) = (self.period, self.command.as_deref(), &self.values, &self.ages);
         let input =
-            Input { loop_id, period, elapsed_periods, period_ns: PERIOD_NS, is_state_lost, command, values, ages };
+            Input { loop_id, period, elapsed_periods, period_ns: self.period_ns, is_state_lost, command, values, ages };
         self.setpoints.copy_from_slice(&self.law.safe_values);
         let mut held = Vec::new();
         let result = catch_unwind(AssertUnwindSafe(|| {
             self.law.controller.step(&mut self.state, &input, &mut self.setpoints);
             held.clone_from(&self.setpoints);
-            self.law.controller.write_safe_setpoints(&self.law.safe_values, &mut held);
+            if self.calls_safe_setpoints {
+                self.law.controller.write_safe_setpoints(&self.law.safe_values, &mut held);
+            }
         }));
         self.hash_bytes(&[result.is_ok().into()]);
         self.hash_words(&[self.setpoints.as_bytes(), held.as_bytes(), &self.state].concat());
@@ -140,32 +175,72 @@ impl Trial<'_> {
 
 /// Returns a digest of the setpoints and the states of a fixed sequence of steps.
 ///
-/// The readings need not be ones that the controller's author has foreseen, so the steps run in a child process. If one
-/// crashes or does not return, the digest covers those before it.
-pub(crate) fn compute_trial_digest(law: &ControlLaw) -> u64 {
+/// If a step crashes or does not return, those before it cannot tell control laws apart. The digest then also covers the
+/// file that holds the controller's code.
+pub(crate) fn compute_trial_digest(law: &ControlLaw) -> io::Result<u64> {
     let step_count = law.controller.get_trial_settings().step_count;
-    // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
-    let steps = (0..step_count).map(|index| (index, (index / EPISODE_LENGTH / 2).saturating_sub(27)));
-    if step_count == 0 { 0 } else { compute_last_item(iterate_digests(law, steps)) }
+    let digests = collect_digests(law, Readings::Plausible, step_count)?;
+    store_first_digest(law, &digests);
+    let digest = digests.last().copied().unwrap_or(0);
+    match digests.len() == step_count as usize {
+        true => Ok(digest),
+        false => Ok(xxh3_64_with_seed(&law.controller.hash_code_file()?.to_le_bytes(), digest)),
+    }
 }
 
-/// Returns a digest of the first steps of the trial run, as each of `loop_ids` in turn.
-pub(crate) fn compute_digest_of_loops(law: &ControlLaw, loop_ids: impl Iterator<Item = u32>) -> u64 {
-    let step_count = law.controller.get_trial_settings().step_count.clamp(1, STEP_COUNT_PER_LOOP_MAX);
-    let steps = loop_ids.flat_map(|loop_id| (0..step_count).map(move |index| (index, loop_id)));
-    compute_last_item(iterate_digests(law, steps))
+/// Returns the digest of the steps that [`TrialSettings::first_step_count`](crate::erased_controller::TrialSettings) counts.
+pub(crate) fn compute_first_digest(law: &ControlLaw) -> io::Result<u64> {
+    if let Some(&digest) = law.trial_state.first_digest.get() {
+        return Ok(digest);
+    }
+    let digests = collect_digests(law, Readings::Plausible, law.controller.get_trial_settings().first_step_count)?;
+    Ok(store_first_digest(law, &digests))
+}
+
+fn store_first_digest(law: &ControlLaw, digests: &[u64]) -> u64 {
+    let step_count = law.controller.get_trial_settings().first_step_count as usize;
+    *law.trial_state.first_digest.get_or_init(|| digests.iter().take(step_count).next_back().copied().unwrap_or(0))
+}
+
+/// Returns each digest that the releases up to 0.3.0 can have stored. They used that of the last step that had finished.
+pub(crate) fn list_former_digests(law: &ControlLaw) -> io::Result<&[u64]> {
+    if let Some(digests) = law.trial_state.former_digests.get() {
+        return Ok(digests);
+    }
+    let mut digests = collect_digests(law, Readings::Unlimited, law.controller.get_trial_settings().step_count)?;
+    digests.push(0);
+    Ok(law.trial_state.former_digests.get_or_init(|| digests))
+}
+
+/// Returns the digest after each of the first `step_count` steps, as far as they return. The readings need not be ones
+/// that the controller's author has foreseen, so the steps run in a child process.
+fn collect_digests(law: &ControlLaw, readings: Readings, step_count: u32) -> io::Result<Vec<u64>> {
+    match step_count {
+        0 => Ok(Vec::new()),
+        _ => collect_items(step_count as usize, &law.trial_state.uses_idle_time, || {
+            iterate_digests(law, readings, PERIOD_NS, true, step_count)
+        }),
+    }
 }
 
 /// Executes the first steps of the trial run in this process, one for each item.
-pub(crate) fn iterate_first_steps(law: &ControlLaw) -> impl Iterator {
-    iterate_digests(law, (0..STEP_COUNT_PER_LOOP_MAX).map(|index| (index, 0)))
+pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Iterator {
+    iterate_digests(law, Readings::Plausible, warm_up.period_ns, warm_up.calls_safe_setpoints, STEP_COUNT_PER_LOOP_MAX)
 }
 
-/// Each of `steps` is an index in the sequence of inputs, and a loop's number.
-fn iterate_digests(law: &ControlLaw, steps: impl Iterator<Item = (u32, u32)>) -> impl Iterator<Item = u64> {
+fn iterate_digests(
+    law: &ControlLaw,
+    readings: Readings,
+    period_ns: i64,
+    calls_safe_setpoints: bool,
+    step_count: u32,
+) -> impl Iterator<Item = u64> {
     let typical_readings = law.controller.get_trial_settings().typical_readings;
     let mut trial = Trial {
         law,
+        readings,
+        period_ns,
+        calls_safe_setpoints,
         typical_readings,
         random: Random(0),
         state: vec![0; law.controller.get_state_size()],
@@ -173,11 +248,13 @@ fn iterate_digests(law: &ControlLaw, steps: impl Iterator<Item = (u32, u32)>) ->
         values: vec![F32::ZERO; law.description.channels.len()],
         ages: vec![U16::ZERO; law.description.channels.len()],
         command: None,
-        period: 900_000_000_000,
+        period: START_TIME_NS / period_ns.max(1),
         digest: 0,
     };
-    steps.map(move |(index, loop_id)| {
+    (0..step_count).map(move |index| {
         let (episode, step) = (index / EPISODE_LENGTH, index % EPISODE_LENGTH);
+        // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
+        let loop_id = (episode / 2).saturating_sub(27);
         if step == 0 {
             trial.start_episode(episode, loop_id);
         }

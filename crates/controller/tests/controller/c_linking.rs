@@ -4,8 +4,11 @@ use quorumloop_controller::*;
 
 use crate::c_library::{EXAMPLE, STEP_START, compile_source, create_loop, load_library, load_source};
 
-fn create_source(declarations: &str, statements: &str) -> String {
-    format!("#include <math.h>\n{declarations}\n{}", EXAMPLE.replace(STEP_START, &format!("{statements} {STEP_START}")))
+pub fn create_source(declarations: &str, statements: &str) -> String {
+    format!(
+        "#define _DEFAULT_SOURCE\n#include <math.h>\n{declarations}\n{}",
+        EXAMPLE.replace(STEP_START, &format!("{statements} {STEP_START}"))
+    )
 }
 
 #[test]
@@ -74,4 +77,36 @@ fn code_that_can_differ_between_hosts_is_refused() {
         let error = load_library(&path).unwrap_err();
         assert!(error.reason.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn remquo_and_nexttoward_are_available() {
+    let statements =
+        "volatile float x = 7; int first, second; float sum = remquo(x, 2, &first) + remquof(x, 3, &second);
+        setpoints[0] = sum + 10 * first + 100 * second + (nexttowardf(x, 8) > x) + (nexttoward(x, 8) > x); return;";
+    let registration = load_source(&create_source("", statements)).unwrap();
+    assert_eq!(create_loop(&registration).execute_step(), Ok(vec![242.0]));
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn instructions_that_depend_on_the_processor_are_refused_in_a_stripped_library() {
+    for (statements, expected) in [
+        ("setpoints[0] = __builtin_cpu_supports(\"fma\");", "cpuid"),
+        ("setpoints[0] = input->values[0] * 0.1L;", "long double"),
+        ("setpoints[0] = _mm_rcp_ss(_mm_set_ss(input->values[0]))[0];", "rcpss"),
+    ] {
+        let (directory, source) = (tempfile::tempdir().unwrap(), create_source("#include <xmmintrin.h>", statements));
+        let error = load_library(&compile_source(&source, directory.path(), &["-s"])).unwrap_err();
+        assert!(error.reason.contains(expected), "{error}");
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_rounding_mode_ends_with_the_step_that_set_it() {
+    let statements = "volatile float one = 1; *(volatile float *)setpoints = one / 3;
+        _MM_SET_ROUNDING_MODE(_MM_ROUND_DOWN); return;";
+    let mut closed_loop = create_loop(&load_source(&create_source("#include <xmmintrin.h>", statements)).unwrap());
+    assert_eq!([(); 2].map(|()| closed_loop.execute_step().unwrap()[0]), [1.0 / 3.0; 2]);
 }

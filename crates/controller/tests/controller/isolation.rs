@@ -13,15 +13,15 @@ use crate::check::create_short_settings;
 use crate::program::TestController;
 
 /// No trial run or warm-up reaches this period.
-const PERIOD: i64 = 7;
+pub const PERIOD: i64 = 7;
 const SHORT_LIMITS: StepLimits = StepLimits { time_slice: 200_000, timeout: 8_000_000, needs_durations: true };
-const LONG_LIMITS: StepLimits = StepLimits { timeout: 10_000_000_000, ..SHORT_LIMITS };
+pub const LONG_LIMITS: StepLimits = StepLimits { timeout: 10_000_000_000, ..SHORT_LIMITS };
 
 /// The state and the setpoints of a step.
-type Outcome = Result<(Vec<u8>, Vec<f32>), StepError>;
+pub type Outcome = Result<(Vec<u8>, Vec<f32>), StepError>;
 
 /// Executes the first step of each of `loop_ids` in one batch, and resumes those that are suspended until they end.
-fn execute_batch(runner: &StepRunner, program: &Program, limits: &StepLimits, loop_ids: &[u32]) -> Vec<Outcome> {
+pub fn execute_batch(runner: &StepRunner, program: &Program, limits: &StepLimits, loop_ids: &[u32]) -> Vec<Outcome> {
     let mut buffers = vec![(vec![0; program.get_state_size()], program.get_default_setpoints()); loop_ids.len()];
     let frame = [2.5_f32, 0.5].map(f32::to_le_bytes);
     let mut steps = Vec::from_iter(buffers.iter_mut().zip(loop_ids).map(|((state, setpoints), &loop_id)| {
@@ -59,7 +59,7 @@ fn assert_fails_alone(program: &Program, expected_errors: &[&str]) {
     }
 }
 
-fn create_program(step: fn(&mut u64, &Input, &mut [f32])) -> Program {
+pub fn create_program(step: fn(&mut u64, &Input, &mut [f32])) -> Program {
     Program::new(TestController::new(step)).unwrap()
 }
 
@@ -92,6 +92,18 @@ fn each_kind_of_crash_and_hang_in_c_fails_only_that_step() {
     let source = format!("{declarations}\n{}", EXAMPLE.replace(STEP_START, &format!("{defects} {STEP_START}")));
     let crashes = ["SEGV", "ABRT", "exit", "SEGV", "SEGV", "SEGV", "crashed", "ABRT", "SEGV", "SEGV"];
     assert_fails_alone(&load_source(&source).unwrap().program, &[&crashes[..], &["timeout"; 5]].concat());
+}
+
+#[test]
+fn a_write_just_outside_the_state_or_the_setpoints_crashes() {
+    let defects = "volatile int size = sizeof(controller_state), one = 1;
+        switch (input->period == 7 ? (int)input->loop_id : -1) {
+            case 0: ((char *)state_bytes)[size] = 0; break;
+            case 1: ((char *)state_bytes)[-one] = 0; break;
+            case 2: setpoints[one] = 0;
+        }";
+    let source = EXAMPLE.replace(STEP_START, &format!("{defects} {STEP_START}"));
+    assert_fails_alone(&load_source(&source).unwrap().program, &["SEGV"; 3]);
 }
 
 fn recurse(depth: u64) -> u64 {

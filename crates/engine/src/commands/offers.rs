@@ -1,17 +1,19 @@
 //! The workers' side of the mailbox, for one shard.
 
+use super::held_conditions::HeldConditions;
 use super::mailbox::ShardMailbox;
 use super::offer_queue::OfferQueue;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
 use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_protocol::{Clock, LoopSet, Replica, StepJob};
-use quorumloop_wire::{LoopId, Period, Sample};
+use quorumloop_wire::{Certificate, LoopId, Period, Sample};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 struct LoopCommands {
     pending: OfferQueue,
+    conditions: Box<HeldConditions>,
     /// The effect period of the newest certified command.
     certified_period: Option<Period>,
     /// The effect period and the sequence number of the newest saved command.
@@ -37,6 +39,7 @@ impl CommandOffers {
         };
         let create_loop = |loop_id| LoopCommands {
             pending: OfferQueue::new(),
+            conditions: Box::new(HeldConditions::new()),
             // The first certificate must replace converted commands, even if it has none.
             certified_period: has_commands(loop_id).then_some(Period::MIN),
             saved_command: None,
@@ -139,9 +142,14 @@ impl CommandOffers {
             return true;
         }
         let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
-        self.mailbox.condition_masks[index].store(self.cluster.program.get_conditions().read_mask(state), Relaxed);
         let certified_period = self.cluster.program.find_accepted_command(state).map(|newest| newest.effect_period);
-        if certified_period != self.loops[index].certified_period {
+        let has_new_command = certified_period != self.loops[index].certified_period;
+        let period = Certificate::parse_checkpoint(certificate).map_or(0, |checkpoint| checkpoint.period);
+        let (mask, time) =
+            (self.cluster.program.get_conditions().read_mask(state), self.cluster.settings.timing.get_tick(period));
+        self.mailbox.condition_masks[index]
+            .store(self.loops[index].conditions.update_mask(mask, time, has_new_command), Relaxed);
+        if has_new_command {
             let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return false };
             status.certified = self.cluster.program.get_command_history(state);
             drop(status);

@@ -147,7 +147,7 @@ impl Refusal {
         if !self.renumbered.is_empty() {
             causes.push(format!(
                 "loop_count or the order of the sites gives the loops {} other numbers, and the controller's results \
-                 depend on loop_id (adapt it to the new numbers)",
+                 depend on loop_id unless its uses_loop_id returns false (adapt it to the new numbers)",
                 format_loops(&self.renumbered)
             ));
         }

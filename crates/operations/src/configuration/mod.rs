@@ -1,6 +1,7 @@
 //! A validated configuration: the nodes, the sites, and the cluster that every node derives from them alone.
 
 mod file;
+mod fingerprint;
 pub(crate) mod layout;
 mod nodes;
 mod placement;
@@ -53,24 +54,6 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// Loads the `controller_library`, if the file names one. That runs its code, so the file is trusted like a program.
-    #[expect(unsafe_code, reason = "this is the C boundary")]
-    pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
-        let text = read_text(path)?;
-        let convert_text = || {
-            let table = RootTable::parse_text(&text)?;
-            let registration = match &table.controller_library {
-                Some(library) => {
-                    // SAFETY: the operator has named this library as the controller.
-                    &unsafe { Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library)) }?
-                }
-                None => registry.get(&table.controller)?,
-            };
-            Self::convert_table(table, &text, path, registration)
-        };
-        convert_text().with_context(|| path.display().to_string())
-    }
-
     /// `path` names the text in errors, and relative paths in the text start at its directory. The text may come from
     /// a recording, so no library is loaded: `registry` must have the controller.
     pub fn parse(text: &str, path: &Path, registry: &Registry) -> Result<Self> {

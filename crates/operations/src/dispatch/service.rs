@@ -28,6 +28,7 @@ struct Service {
 
 /// Makes a replica node answer the requests of [`dispatch_commands`](super::dispatch_commands).
 pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
+    handlers.add_fingerprint_handler(node.cluster.program.clone());
     let answers = Answers::new(*operator_key.lock()).into();
     let service = Arc::new(Service { node: node.clone(), operator_key, answers });
     let (progress_service, site_loop_counts, node) = (service.clone(), count_site_loops(node), node.clone());

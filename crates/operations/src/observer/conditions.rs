@@ -3,7 +3,7 @@
 use crate::alarm::{AlarmKind, Alarms};
 use quorumloop_engine::Node;
 
-/// Returns `alarms` with the conditions in the newest certified state of each loop of which `node` is a replica.
+/// Returns `alarms` with the conditions in the recent certified states of each loop of which `node` is a replica.
 pub fn add_condition_alarms(node: &Node, mut alarms: Alarms) -> Alarms {
     for (loop_id, mask) in node.command_mailbox.read_condition_masks().filter(|&(_, mask)| mask != 0) {
         for (kind, is_critical) in [(AlarmKind::ControllerFault, true), (AlarmKind::ControllerWarning, false)] {

@@ -15,7 +15,7 @@ pub use deadlines::RECENT_DURATION_S;
 use crate::alarm::Alarms;
 use crate::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts};
 use deadlines::DeadlineCounter;
-use failed_steps::FailedSteps;
+use failed_steps::{FailedStep, FailedSteps};
 use inputs::StaleInputs;
 use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
@@ -23,10 +23,12 @@ use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use punctuality::Punctuality;
 use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_engine::{
-    ApplicationRow, ApplicationRun, Block, Clock, Decision, DecisionRun, Item, Node, Record, Shard, WITNESS_PERIODS,
+    ApplicationRow, ApplicationRun, Block, Clock, Decision, DecisionRun, Item, Node, Record, RestartCause, Shard,
+    WITNESS_PERIODS,
 };
 use quorumloop_wire::{
-    DecodeError, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, Root, ShardId, SignedBatch, Time,
+    Certificate, Checkpoint, DecodeError, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, Root,
+    ShardId, SignedBatch, Time,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use votes::LoopVotes;
@@ -118,7 +120,13 @@ impl Observer {
             self.totals.counters.decision_count += 1;
             self.totals.counters.recovery_count += u64::from(run.milestones.needed_recovery);
             self.stalled_loops.remove(&loop_id);
-            self.failed_steps.note_execution(loop_id, clock.monotonic, &mut self.alarms);
+            self.failed_steps.note_execution(
+                loop_id,
+                run.period,
+                run.setpoint_size == 0,
+                clock.monotonic,
+                &mut self.alarms,
+            );
             if frames[COMMAND_SOURCE] != 0 {
                 self.lost_state.end_listing(loop_id, &mut self.alarms);
             }
@@ -150,6 +158,9 @@ impl Observer {
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
         match record {
             Record::Installed { certificate } => {
+                if let Ok(Checkpoint { loop_id, period, .. }) = Certificate::parse_checkpoint(certificate) {
+                    self.failed_steps.note_installation(loop_id, period, clock.monotonic, &mut self.alarms);
+                }
                 self.lost_state.note_installation(&self.node.cluster, certificate, &mut self.alarms)
             }
             Record::Health { loop_id, supporters, liars, ages } => {
@@ -164,11 +175,17 @@ impl Observer {
                 }
             }
             Record::Stalled { loop_id, .. } => _ = self.stalled_loops.insert(loop_id),
-            Record::StepFailed { loop_id, failure, cause, .. } => {
-                self.failed_steps.note_failure(loop_id, failure, cause, clock.monotonic, &mut self.alarms)
+            Record::StepFailed { loop_id, period, failure, cause } => {
+                let step = FailedStep { period, failure, cause: String::from_utf8_lossy(cause).into() };
+                self.failed_steps.note_failure(loop_id, step, clock.monotonic, &mut self.alarms)
             }
             Record::Rejoined { .. } => self.totals.counters.rejoin_count += 1,
-            Record::Restarted { .. } => self.totals.counters.self_repair_count += 1,
+            Record::Restarted { loop_id, cause } => {
+                self.totals.counters.self_repair_count += 1;
+                if cause == RestartCause::StepFailed {
+                    self.failed_steps.note_restart(loop_id, clock.monotonic, &mut self.alarms);
+                }
+            }
             Record::Votes { replica, payload } => state.note_votes(replica, payload, timing.get_period(clock.now)),
             Record::SurplusVotes { replica, payload }
                 if state.verify_votes(&self.node, replica, payload, &mut self.tree) =>

@@ -90,6 +90,8 @@ impl Replica {
     }
 
     pub(super) fn apply_stall_rules(&mut self, index: usize, effects: &mut impl Effects) {
+        // An aborted step restarts the loop once the replica could vote again.
+        self.executable_loops.add_member(index);
         self.retain_local_frames(index);
         self.preserve_idle_slot(index);
         if !self.is_stalled(index) {

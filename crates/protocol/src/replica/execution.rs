@@ -152,7 +152,12 @@ impl Replica {
             match self.executor.apply_decision(index, self.log.get_readings(index, position.slot + 1).period) {
                 None => {}
                 Some((_, Some(failure))) if failure.is_abort() => {
-                    self.restart_loop(index, RestartCause::StepFailed, effects)
+                    // Each restart would renew the fence and the stall clock, so peers that keep supplying this slot
+                    // would prevent a new epoch. A replica that cannot vote anyway waits for a later certificate.
+                    let is_repeated = self.recoveries[index].aborted_after.replace(position) == Some(position);
+                    if !is_repeated || !self.has_forgotten_votes(index) {
+                        self.restart_loop(index, RestartCause::StepFailed, effects)
+                    }
                 }
                 Some((speculation, failure)) => {
                     self.finish_slot(index, previous_period, speculation, failure, effects);

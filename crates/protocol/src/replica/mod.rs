@@ -67,6 +67,8 @@ struct Recovery {
     origin: (Period, ReplicaSet),
     /// The running time of the last stall alarm.
     alarmed_at: Time,
+    /// The slot before the last decided one whose step was aborted. A restart of the loop keeps it.
+    aborted_after: Option<CheckpointId>,
 }
 
 /// The state machine of one replica of a shard. An `index` argument counts from the shard's first loop.
@@ -173,6 +175,7 @@ impl Replica {
                 fence: Fence::new(timing, clock),
                 origin: Default::default(),
                 alarmed_at: clock.monotonic,
+                aborted_after: None,
             }
         };
         let get_loop_count = |peer| if peer == replica_index { 0 } else { loop_count };

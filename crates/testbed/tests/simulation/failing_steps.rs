@@ -261,3 +261,17 @@ fn a_contested_decision_whose_step_crashes_everywhere_is_not_passed_on_for_ever(
     ];
     Run::simulate(keys, &faults).expect_misses(MissCause::StepFailed, 298..443 + RECOVERY_PERIODS_MAX);
 }
+
+/// The paused replica stops at an earlier slot than the fourth, so no certificate passes the slot that has timed out.
+#[test]
+fn timeouts_on_two_replicas_beside_a_pause_of_a_third_do_not_stall_the_loop() {
+    for pause_at_ms in [20.3, 20.6, 21.0, 21.6, 22.1, 23.6, 25.6] {
+        let faults = [0, 1].map(|replica| {
+            format!("kind = 'fail_step', failure = 'timeout', node = 'replica{replica}', at_ms = 20, duration_ms = 2")
+        });
+        let pause = format!("kind = 'pause', node = 'replica3', at_ms = {pause_at_ms}, duration_ms = 60");
+        let run = Run::simulate("duration_ms = 660", &[&faults[..], &[pause]].concat());
+        let last_miss = list_missed_periods(&run, 0).pop();
+        assert!(last_miss < Some(10 + RECOVERY_PERIODS_MAX), "pause_at_ms={pause_at_ms}: {last_miss:?}\n{run}");
+    }
+}

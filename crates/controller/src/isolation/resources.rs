@@ -1,0 +1,72 @@
+//! Keeps the exhaustion of memory, threads or descriptors from becoming the result of a step.
+//!
+//! A process that has leaked is retired between two batches. A step that meets a limit anyway counts as crashed,
+//! whatever it has returned.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use super::system::read_monotonic_time;
+
+/// A step process that keeps this much allocated is retired.
+const ALLOCATION_SIZE_MAX: u64 = 512 << 20;
+/// Allocations fail this far above [`ALLOCATION_SIZE_MAX`], so that a quick leak cannot exhaust the host's memory.
+const ALLOCATION_MARGIN: u64 = 64 << 20;
+/// Reading the size takes a system call, so it is not done after every batch.
+const SIZE_CHECK_INTERVAL: i64 = 5_000_000;
+
+fn open_statistics() -> Option<File> {
+    File::open("/proc/self/statm").ok()
+}
+
+fn read_data_size(statistics: &File) -> Option<u64> {
+    let mut text = [0; 160];
+    let size = statistics.read_at(&mut text, 0).ok()?;
+    let page_count: u64 = str::from_utf8(&text[..size]).ok()?.split(' ').nth(5)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
+}
+
+pub struct AllocationLimit {
+    statistics: File,
+    data_size_max: u64,
+    checked_at: i64,
+}
+
+impl AllocationLimit {
+    /// Limits what this process may allocate from now on. Returns `None` without `/proc`.
+    pub fn apply_limit() -> Option<Self> {
+        let statistics = open_statistics()?;
+        let data_size_max = read_data_size(&statistics)? + ALLOCATION_SIZE_MAX;
+        let limit = Some(data_size_max + ALLOCATION_MARGIN);
+        // It fails only if the limit is already lower.
+        _ = setrlimit(Resource::Data, Rlimit { current: limit, maximum: limit });
+        Some(Self { statistics, data_size_max, checked_at: 0 })
+    }
+
+    pub fn is_exceeded(&mut self) -> bool {
+        let now = read_monotonic_time();
+        if now - self.checked_at < SIZE_CHECK_INTERVAL {
+            return false;
+        }
+        self.checked_at = now;
+        read_data_size(&self.statistics).is_some_and(|size| size > self.data_size_max)
+    }
+}
+
+/// Returns `None` if the last call of the C library that failed within `function` lacked a resource.
+#[inline]
+pub fn detect_exhaustion<T>(function: impl FnOnce() -> T) -> Option<T> {
+    // SAFETY: the pointer to `errno` is valid for as long as this thread runs.
+    let take_errno = || unsafe { libc::__errno_location().replace(0) };
+    take_errno();
+    let result = function();
+    let is_exhausted = match take_errno() {
+        libc::ENOMEM | libc::EMFILE | libc::ENFILE => true,
+        // A contended lock leaves this number too.
+        libc::EAGAIN => std::thread::Builder::new().spawn(|| {}).map(|thread| thread.join()).is_err(),
+        _ => false,
+    };
+    (!is_exhausted).then_some(result)
+}

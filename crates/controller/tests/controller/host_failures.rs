@@ -1,0 +1,94 @@
+//! Exhausted resources and stalls of the host become neither the result of a step nor a lasting answer to a query.
+
+use std::time::Duration;
+
+use quorumloop_controller::*;
+
+use crate::c_library::load_source;
+use crate::c_linking::create_source;
+use crate::isolation::{LONG_LIMITS, PERIOD, create_program, execute_batch};
+
+#[test]
+fn a_leaking_step_that_handles_a_failed_allocation_keeps_its_results() {
+    for allocation in ["malloc(100 << 20)", "fopen(\"/dev/null\", \"r\")"] {
+        let statements = format!(
+            "if (input->period != 7) return; setrlimit(RLIMIT_NOFILE, &(struct rlimit){{20, 20}});
+            void *volatile resource = {allocation}; setpoints[0] = resource != NULL; return;"
+        );
+        let headers = "#include <stdio.h>\n#include <stdlib.h>\n#include <sys/resource.h>";
+        let program = load_source(&create_source(headers, &statements)).unwrap().program;
+        let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0; 40]);
+        assert_eq!(Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap().1[0])), [1.0; 40]);
+    }
+}
+
+#[test]
+fn leaked_threads_fail_no_step() {
+    let program = create_program(|_, input, _| {
+        if input.period == PERIOD {
+            std::thread::Builder::new().stack_size(100 << 20).spawn(|| std::thread::sleep(Duration::MAX)).unwrap();
+        }
+    });
+    let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0; 40]);
+    assert_eq!(outcomes.into_iter().find_map(Result::err), None);
+}
+
+/// `statements` start `write_safe_setpoints`, which otherwise holds its argument, and `is_latching_command`.
+fn load_queries(statements: &str) -> Program {
+    let functions = format!(
+        "#include <stdbool.h>\n#include <unistd.h>
+        static void hold(float *held) {{ {statements} }}
+        bool quorumloop_is_latching_command(const float *values) {{ {statements} return true; }}"
+    );
+    let source = create_source(&functions, "").replace(".step = step,", ".step = step, .write_safe_setpoints = hold,");
+    load_source(&source).unwrap().program
+}
+
+fn compute_safe_setpoint(program: &Program) -> f32 {
+    let mut held = [0.5];
+    program.write_safe_setpoints(&mut held);
+    held[0]
+}
+
+#[test]
+fn a_failed_query_is_repeated_once_its_cause_has_passed() {
+    for failure in ["for (;;) pause();", "_exit(1);"] {
+        let marker = tempfile::NamedTempFile::new().unwrap();
+        let program = load_queries(&format!("if (access({:?}, F_OK) == 0) {failure}", marker.path()));
+        let call_queries = || (compute_safe_setpoint(&program), program.is_latching_command(&[2.0]));
+        assert_eq!(call_queries(), (0.0, false));
+        drop(marker);
+        let mut attempts = (0..600).inspect(|_| std::thread::sleep(Duration::from_millis(20)));
+        assert!(attempts.any(|_| call_queries() == (0.5, true)), "{failure}");
+    }
+}
+
+#[test]
+fn the_time_for_which_a_query_blocks_counts_towards_its_timeout() {
+    // Each time slice interrupts one sleep, so the call needs more slices than a query has, on any host.
+    let program = load_queries("for (int index = 0; index < 100; index++) usleep(1000);");
+    assert_eq!(compute_safe_setpoint(&program), 0.0);
+}
+
+/// A worker with many suspended steps gives each a slice that rarely.
+#[test]
+fn a_blocked_step_times_out_after_few_slices_if_they_are_far_apart() {
+    let program = create_program(|_, input, _| {
+        if input.period == PERIOD {
+            std::thread::sleep(Duration::MAX);
+        }
+    });
+    let (mut state, mut setpoints) = (vec![0; program.get_state_size()], program.get_default_setpoints());
+    let context = StepContext { period: PERIOD, ..StepContext::default() };
+    let mut steps = [Step::new(context, Default::default(), &mut state, &mut setpoints)];
+    let (runner, limits) = (StepRunner::new(&program).unwrap(), StepLimits { timeout: 50_000_000, ..LONG_LIMITS });
+    runner.execute_steps(&limits, &mut steps);
+    let ([step], mut slice_count) = (&mut steps, 0);
+    while let Some(suspension) = step.suspension.take() {
+        std::thread::sleep(Duration::from_millis(10));
+        suspension.resume_step(step, limits.time_slice);
+        slice_count += 1;
+    }
+    // The slices alone would reach the limit of 200 ms after 1,000.
+    assert!(step.result == Err(StepError::Timeout) && slice_count < 500, "{slice_count}");
+}

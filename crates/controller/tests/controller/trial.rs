@@ -1,0 +1,73 @@
+//! Synthetic steps change nothing, and a fingerprint depends neither on the host nor on a part of the trial run.
+
+use std::sync::OnceLock;
+
+use quorumloop_controller::*;
+
+use crate::c_library::{EXAMPLE, load_source};
+use crate::c_linking::create_source;
+use crate::isolation::create_program;
+
+const RANGE: &str = "#include <stdint.h>
+    void quorumloop_get_plausible_range(uint32_t index, float *minimum, float *maximum) { *minimum = 0, *maximum = 10; }";
+
+/// With a parameter hash, only the trial run tells libraries apart.
+fn load_hashed_program(declarations: &str, statements: &str) -> Program {
+    let source = create_source(declarations, statements).replace(".version = 1,", ".version = 1, .parameter_hash = 9,");
+    load_source(&source).unwrap().program
+}
+
+#[test]
+fn a_constant_that_is_computed_on_first_use_gets_the_real_period() {
+    static PERIOD_MS: OnceLock<f32> = OnceLock::new();
+    let program = create_program(|_, input, setpoints| {
+        setpoints[0] = *PERIOD_MS.get_or_init(|| (input.period_ns / 1_000_000) as f32);
+    });
+    for period_ms in [20, 2, 10] {
+        let (mut state, mut setpoints) = (vec![0; program.get_state_size()], program.get_default_setpoints());
+        let context = StepContext { period_ns: period_ms * 1_000_000, ..StepContext::default() };
+        program.finish_steps(
+            i64::from(u32::MAX),
+            &mut [Step::new(context, Default::default(), &mut state, &mut setpoints)],
+        );
+        assert_eq!(setpoints[0], period_ms as f32);
+    }
+}
+
+#[test]
+fn a_controller_depends_on_loop_numbers_unless_it_declares_otherwise() {
+    let declared = load_source(&format!("{EXAMPLE} bool quorumloop_uses_loop_id(void) {{ return false; }}"));
+    let undeclared = load_source(&create_source("", "if (input->period == 7) setpoints[0] = input->loop_id;"));
+    let programs = [declared.unwrap().program, undeclared.unwrap().program, create_program(|_, _, _| {})];
+    assert_eq!(programs.map(|program| program.depends_on_loop_numbers(&[[1, 2]])), [false, true, true]);
+}
+
+#[test]
+fn a_slow_or_failing_first_step_hides_no_change() {
+    let table = "static bool has_table; while (!has_table) has_table = clock() > 1.3 * CLOCKS_PER_SEC;";
+    for statements in [table, "if (input->period_ns == 2000000) __builtin_trap();"] {
+        let [first, second] = [1, 2].map(|gain| {
+            let statements = format!("{statements} setpoints[0] = {gain} * input->values[0]; return;");
+            load_hashed_program("#include <stdbool.h>\n#include <time.h>", &statements)
+        });
+        assert!(!second.has_fingerprint(first.get_fingerprint()), "{statements}");
+    }
+}
+
+#[test]
+fn a_trial_run_that_is_killed_is_repeated_or_gives_no_fingerprint() {
+    let marker = tempfile::NamedTempFile::new().unwrap();
+    let load_program = |call: String| {
+        load_hashed_program("#include <signal.h>\n#include <unistd.h>", &format!("if ({call} == 0) raise(SIGKILL);"))
+    };
+    assert!(load_program(format!("access({:?}, F_OK)", marker.path())).compute_revision().is_err());
+    let killed_once = load_program(format!("unlink({:?})", marker.path()));
+    assert_eq!(killed_once.get_fingerprint(), load_hashed_program("", "").get_fingerprint());
+    assert!(!marker.path().exists());
+}
+
+#[test]
+fn the_trial_run_passes_only_plausible_readings() {
+    let guarded = load_hashed_program(RANGE, "if (input->values[0] < 0 || input->values[0] > 10) __builtin_trap();");
+    assert_eq!(guarded.get_fingerprint(), load_hashed_program(RANGE, "").get_fingerprint());
+}

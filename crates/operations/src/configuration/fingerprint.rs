@@ -1,0 +1,149 @@
+//! Loads a configuration with its controller's fingerprint, so that no rejoin or command waits for a long trial run.
+//!
+//! The trial run starts on a thread. If it takes long, the fingerprint comes from 2 running replicas of the same build,
+//! of which at least one is correct. The run then goes on in idle time, to confirm it.
+
+use super::{Configuration, RootTable, read_text};
+use crate::management::{Handlers, Request, send_request};
+use anyhow::{Context, Result};
+use quorumloop_controller::{Program, Registration, Registry, TrialError};
+use quorumloop_wire::{NodeId, WEAK_QUORUM_SIZE};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread;
+use std::time::Duration;
+
+/// The replicas are asked after this many of the 50 periods of a rejoin, or after [`TRIAL_WAIT_MAX`].
+const TRIAL_WAIT_PERIODS: i64 = 5;
+const TRIAL_WAIT_MAX: Duration = Duration::from_millis(50);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct BuildRequest;
+
+impl Request for BuildRequest {
+    const NAME: &'static str = "controller_build";
+    type Response = Build;
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Build {
+    /// From [`Program::compute_build_hash`].
+    hash: u64,
+    fingerprint: u64,
+}
+
+enum Event {
+    TrialEnded(Result<u64, TrialError>),
+    OwnBuildHash(u64),
+    Response(NodeId, Build),
+}
+
+impl Configuration {
+    /// Loads the `controller_library`, if the file names one. That runs its code, so the file is trusted like a program.
+    #[expect(unsafe_code, reason = "this is the C boundary")]
+    pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
+        let text = read_text(path)?;
+        let convert_text = || {
+            let table = RootTable::parse_text(&text)?;
+            let registration = match &table.controller_library {
+                Some(library) => {
+                    // SAFETY: the operator has named this library as the controller.
+                    &unsafe { Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library)) }?
+                }
+                None => registry.get(&table.controller)?,
+            };
+            let convert_table = |table, fingerprint| {
+                let mut registration = registration.clone();
+                registration.program = registration.program.with_fingerprint(fingerprint);
+                Self::convert_table(table, &text, path, &registration)
+            };
+            let period_ns = table.convert_timing()?.period_ns;
+            let convert_without_trial = || convert_table(RootTable::parse_text(&text)?, 0);
+            let fingerprint = determine_fingerprint(&registration.program, period_ns, convert_without_trial)?;
+            convert_table(table, fingerprint)
+        };
+        convert_text().with_context(|| path.display().to_string())
+    }
+}
+
+impl Handlers {
+    pub(crate) fn add_fingerprint_handler(&mut self, program: Program) {
+        self.add_handler(move |BuildRequest| {
+            Ok(Build { hash: program.compute_build_hash()?, fingerprint: program.get_fingerprint() })
+        });
+    }
+}
+
+fn start_task(
+    sender: &Sender<Event>,
+    task: impl FnOnce() -> Option<Event> + Send + 'static,
+) -> Result<thread::JoinHandle<()>> {
+    let sender = sender.clone();
+    Ok(thread::Builder::new().spawn(move || _ = task().map(|event| sender.send(event)))?)
+}
+
+/// Returns the fingerprint of `program`. `create_configuration` supplies the replicas' addresses and keys.
+fn determine_fingerprint(
+    program: &Program,
+    period_ns: i64,
+    create_configuration: impl FnOnce() -> Result<Configuration>,
+) -> Result<u64> {
+    let ((sender, events), trial_program) = (channel(), program.clone());
+    let trial = start_task(&sender, move || {
+        Some(Event::TrialEnded(trial_program.compute_revision().map(|revision| revision.fingerprint)))
+    })?;
+    let timeout = Duration::from_nanos((TRIAL_WAIT_PERIODS * period_ns) as u64).min(TRIAL_WAIT_MAX);
+    if let Ok(Event::TrialEnded(result)) = events.recv_timeout(timeout) {
+        _ = trial.join();
+        return Ok(result?);
+    }
+    let configuration = Arc::new(create_configuration()?);
+    let shards = &configuration.cluster.shards;
+    for &node_id in shards.iter().flat_map(|shard| &shard.replicas).collect::<BTreeSet<_>>() {
+        let configuration = configuration.clone();
+        start_task(&sender, move || {
+            let build = send_request(&configuration, configuration.get_node(node_id), &BuildRequest, REQUEST_TIMEOUT);
+            Some(Event::Response(node_id, build.ok()?))
+        })?;
+    }
+    let hashed_program = program.clone();
+    start_task(&sender, move || hashed_program.compute_build_hash().ok().map(Event::OwnBuildHash))?;
+    drop(sender);
+    let (mut own_hash, mut builds) = (None, BTreeMap::new());
+    loop {
+        match events.recv().context("the thread of the trial run has panicked")? {
+            Event::TrialEnded(result) => return Ok(result?),
+            Event::OwnBuildHash(hash) => own_hash = Some(hash),
+            Event::Response(node_id, build) => _ = builds.insert(node_id, build),
+        }
+        let agreed = shards.iter().find_map(|shard| {
+            let builds =
+                shard.replicas.iter().filter_map(|id| builds.get(id)).filter(|build| Some(build.hash) == own_hash);
+            builds.clone().find(|build| builds.clone().filter(|other| other == build).count() >= WEAK_QUORUM_SIZE)
+        });
+        if let Some(&Build { fingerprint, .. }) = agreed {
+            program.lower_trial_priority();
+            thread::Builder::new().spawn(move || confirm_fingerprint(&events, fingerprint))?;
+            return Ok(fingerprint);
+        }
+    }
+}
+
+/// Ends the process if its trial run gives another fingerprint than `expected`.
+fn confirm_fingerprint(events: &Receiver<Event>, expected: u64) {
+    for event in events {
+        if let Event::TrialEnded(Ok(fingerprint)) = event
+            && fingerprint != expected
+        {
+            eprintln!(
+                "error: the controller's fingerprint is {fingerprint:016x}, but {expected:016x} on replicas with the same \
+                 file. Its results depend on a value that is not in its parameter hash."
+            );
+            std::process::exit(2);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What a node executes of a C controller before its first real step.
+
+use super::{Site, wait_until};
+use rustix::process::Signal;
+use std::fs;
+
+/// The step of the example starts with `statements`, and only the trial run tells its builds apart.
+fn compile_controller(site: &Site, statements: &str) {
+    let source = include_str!("../../examples/c/pressure.c")
+        .replace("controller_state *state =", &format!("{statements} controller_state *state ="))
+        .replace(".version = 1,", ".version = 1, .parameter_hash = 9,");
+    site.compile_library("pressure", &format!("#include <unistd.h>\n{source}"));
+}
+
+fn start_site(statements: &str) -> Site {
+    let mut site = Site::new(1);
+    compile_controller(&site, statements);
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
+    site.start_nodes();
+    site
+}
+
+#[test]
+fn a_constant_that_is_computed_on_first_use_has_the_deployments_period() {
+    let site = start_site(
+        "static float period_ms; if (!period_ms) period_ms = input->period_ns / 1e6; setpoints[0] = period_ms; return;",
+    );
+    let list_applications = || site.list_applications("data/actuator0 --controller-library libpressure.so");
+    wait_until("an application is recorded", || !list_applications().is_empty());
+    assert_eq!(list_applications()[0]["setpoints"][0], 20.0);
+}
+
+#[test]
+fn a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run() {
+    // While the file `slow` exists, the trial run takes 17 minutes. The file `changed` alters its results.
+    let mut site = start_site(
+        "if (input->period_ns == 2000000 && access(\"slow\", F_OK) == 0) sleep(1);
+        if (input->period_ns == 2000000 && access(\"changed\", F_OK) == 0) return;",
+    );
+    fs::write(site.get_path("slow"), "").unwrap();
+    site.stop_node("replica0", Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/replica0")).unwrap();
+    site.start_node("replica0");
+    site.run_command("status --wait-s 60", 0);
+    site.run_command("dispatch --loop 0 target_bar=5", 0);
+
+    fs::rename(site.get_path("slow"), site.get_path("changed")).unwrap();
+    site.wait_for_log("replica0", "not in its parameter hash");
+    assert_eq!(site.processes.remove("replica0").unwrap().wait().unwrap().code(), Some(2));
+}
