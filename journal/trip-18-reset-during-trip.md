@@ -8,6 +8,6 @@
 
 **Fix.** It asks after each application and each miss.
 
-**Test.** `the_latch_is_reset_during_a_trip`.
+**Test.** `the_latch_is_reset_while_it_applies_a_trip` on processes, and `the_latch_is_reset_during_a_trip` with the checker.
 
 **Cost.** One branch per application.

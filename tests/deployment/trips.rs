@@ -1,8 +1,8 @@
 //! Trips and protection timers of the inverter across lost state, and the conditions that it reports.
 
-use crate::real_devices::{OUTPUTS_FILE, READINGS_FILE};
+use crate::real_devices::{OUTPUTS_FILE, READINGS_FILE, RESET_FILE};
 use crate::{NODE_NAMES, Site, wait_until};
-use quorumloop_inverter::site::channel::{BATTERY_ALARMS, FREQUENCY, PHASE_VOLTAGES};
+use quorumloop_inverter::site::channel::{BATTERY_ALARMS, CELL_TEMPERATURES, FREQUENCY, PHASE_VOLTAGES};
 use rustix::process::Signal;
 use std::fs;
 use std::path::PathBuf;
@@ -164,4 +164,30 @@ fn a_trip_outlasts_empty_replica_disks_and_an_orderly_restart_of_the_device_node
     site.start_devices();
     assert_eq!(site.restart_replicas(), ["3"; 25]);
     assert!(site.read_outputs().iter().all(|output| output.2.starts_with("0 0 3")));
+}
+
+#[test]
+fn a_fractional_mode_is_refused() {
+    let output =
+        Site::start_at_power().run_command("dispatch --loop 0 active_power_kw=0.5 reactive_power_kvar=0 mode=0.5", 1);
+    assert!(output.contains("mode = 0.5 is not an integer"), "{output}");
+}
+
+#[test]
+fn the_latch_is_reset_while_it_applies_a_trip() {
+    let mut site = Site::new(1);
+    let policy = "ride_through = { hold_until_miss = 5, ramp_until_miss = 10, latch_at_miss = 40 }";
+    site.edit_configuration("\noperator_public_key", &format!("\n{policy}\noperator_public_key"));
+    // At this temperature the cooling has its safe value, so the latch refuses no setpoint of a trip.
+    site.impose_reading(CELL_TEMPERATURES.start, 42.0);
+    site.start_devices();
+    REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
+    site.run_command("status --wait-s 60", 0);
+    site.run_command("dispatch --loop 0 active_power_kw=0 reactive_power_kvar=0 mode=3", 0);
+    site.signal_nodes(&REPLICA_NAMES[..2], Signal::STOP);
+    site.wait_for_log("actuator0", "latched on loop 0");
+    site.signal_nodes(&REPLICA_NAMES[..2], Signal::CONT);
+    wait_until("10 applications", || site.read_outputs().iter().rev().take(10).all(|output| output.0 == "applied"));
+    fs::write(site.get_path(RESET_FILE), "").unwrap();
+    site.wait_for_alarm("actuator0", "latched on loop 0", false);
 }

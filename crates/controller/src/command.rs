@@ -82,6 +82,14 @@ pub enum CommandError {
         /// The inclusive end of the range.
         maximum: f32,
     },
+    /// A field that takes only integers has a fraction.
+    #[error("{name} = {value} is not an integer")]
+    NotInteger {
+        /// The field's name.
+        name: String,
+        /// The command's value.
+        value: f32,
+    },
 }
 
 /// A frame is this header, the values, and the fallback values or as many zeros.

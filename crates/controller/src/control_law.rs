@@ -35,6 +35,7 @@ pub struct ControlLaw {
     merge_plan: MergePlan,
     pub safe_values: Vec<f32>,
     pub provisional_setpoints: Option<Vec<f32>>,
+    pub integer_field_indexes: Vec<usize>,
     /// By channel: whether it is used, and its age limit. A running node so calls no controller code for them.
     pub channel_uses: Vec<(bool, u32)>,
     /// Where the command's part of the state starts.
@@ -59,6 +60,9 @@ impl ControlLaw {
             merge_plan: MergePlan::new(&description, &plausible_ranges),
             safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
             provisional_setpoints: controller.get_provisional_setpoints(),
+            integer_field_indexes: (0..description.command_fields.len())
+                .filter(|&index| controller.is_integer_field(index))
+                .collect(),
             channel_uses: (0..description.channels.len())
                 .map(|index| (controller.is_channel_used(index), controller.get_age_limit_ms(index)))
                 .collect(),

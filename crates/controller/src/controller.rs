@@ -63,6 +63,11 @@ pub trait Controller: Send + Sync + 'static {
         true
     }
 
+    /// Returns true for a command field, such as a mode, in which a new command must have an integer.
+    fn is_integer_field(&self, _field_index: usize) -> bool {
+        false
+    }
+
     /// Declares the conditions that `status`, the metrics and the alerts show while they hold in a loop's state.
     fn get_conditions(&self) -> Vec<Condition> {
         Vec::new()

@@ -30,6 +30,9 @@ pub(crate) trait ErasedController: Send + Sync {
     fn uses_loop_id(&self) -> bool;
     /// Returns a hash of the library or the executable.
     fn hash_code_file(&self) -> io::Result<u64>;
+    fn is_integer_field(&self, _field_index: usize) -> bool {
+        false
+    }
     fn get_conditions(&self) -> Vec<Condition>;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
@@ -85,6 +88,10 @@ impl<C: Controller> ErasedController for NativeController<C> {
             return Ok(hash);
         }
         hash_executable().map(|hash| *HASH.get_or_init(|| hash))
+    }
+
+    fn is_integer_field(&self, field_index: usize) -> bool {
+        self.0.is_integer_field(field_index)
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

@@ -73,6 +73,10 @@ impl Controller for InverterController {
         Mode::from_value(values[setpoint::MODE]) == Mode::Trip
     }
 
+    fn is_integer_field(&self, field_index: usize) -> bool {
+        field_index == setpoint::MODE
+    }
+
     fn get_conditions(&self) -> Vec<Condition> {
         list_conditions(&self.settings)
     }

@@ -1,8 +1,21 @@
-//! The rules for commands that depend on which values a controller declares as latching.
+//! The rules for commands that depend on which values a controller declares as latching or as integers.
 
-use crate::{Command, CommandOrder, CommandRules, Program};
+use crate::{Command, CommandError, CommandOrder, CommandRules, Program};
 
 impl Command {
+    /// Validates a command that an operator submits. Stored commands of release 0.3.0 can have a fraction in any field.
+    pub fn validate_submission(&self, program: &Program) -> Result<(), CommandError> {
+        let fields = &program.get_description().command_fields;
+        self.validate(fields)?;
+        for values in [&self.values].into_iter().chain(&self.fallback) {
+            if let Some(&index) = program.law.integer_field_indexes.iter().find(|&&index| values[index].fract() != 0.0)
+            {
+                return Err(CommandError::NotInteger { name: fields[index].name.clone(), value: values[index] });
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the key by which the commands of a loop are ordered.
     pub fn get_order(&self, program: &Program) -> CommandOrder {
         self.create_order(program.is_latching_command(&self.values))
