@@ -91,7 +91,7 @@ fn a_partition_does_not_count_towards_the_reconnection_delay() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("frequency.csv");
     let format_row = |time_s| format!("{time_s},{}\n", if matches!(time_s, 2..5 | 20..318) { "56.0" } else { "60.0" });
-    std::fs::write(&path, format!("time,frequency\n{}", (0..650).map(format_row).collect::<String>())).unwrap();
+    std::fs::write(&path, format!("time (s),frequency\n{}", (0..650).map(format_row).collect::<String>())).unwrap();
     let sides = "[['replica0', 'replica1'], ['replica2', 'replica3']]";
     let setpoints = Setpoints::simulate(&format!(
         "duration_ms = 640000
