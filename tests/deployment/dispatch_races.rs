@@ -1,6 +1,6 @@
 //! What `dispatch` reports when other commands are pending, and when responses are delayed.
 
-use crate::{Site, wait_until};
+use crate::Site;
 use std::fs;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -23,10 +23,9 @@ fn a_pending_command_that_would_evict_the_permanent_one_is_refused() {
     };
     let start_dispatch = |index| {
         let process = site.create_command(&format_nested(index)).stdout(Stdio::null()).spawn().unwrap();
-        let count_acceptances = |replica| {
-            fs::read_to_string(site.get_path(&format!("replica{replica}.log"))).unwrap().matches("accepted a").count()
-        };
-        wait_until("the command is pending", || (0..4).all(|replica| count_acceptances(replica) == index as usize + 2));
+        for replica in 0..4 {
+            site.wait_for_log(&format!("replica{replica}"), &format!("): active_power_kw={} ", 110 + index));
+        }
         process
     };
     let processes = [0, 1, 2].map(start_dispatch);
