@@ -9,7 +9,11 @@ memory, threads or descriptors anyway, `errno` shows it. The step then counts as
 Repeating every panic there was rejected: it costs a fork per period. A step that leaks 64 MiB within 5 ms and also overwrites `errno`
 can still get one batch of wrong results on a replica.
 
-**Test.** `a_leaking_step_that_handles_a_failed_allocation_keeps_its_results`, `leaked_threads_fail_no_step`.
+Nothing repaired a loop whose replicas all had different states. A replica now restarts the loop after two checkpoints in a row
+that no peer has signed and 2 have contradicted. A new epoch then starts from the newest certificate.
+
+**Test.** `a_loop_resumes_after_failures_in_different_periods_have_split_its_states`,
+`a_leaking_step_that_handles_a_failed_allocation_keeps_its_results`, `leaked_threads_fail_no_step`.
 
 **Cost.** In a step process: two accesses of `errno` per step, a clock reading per batch, and one `pread` per 5 ms. A step whose own
 allocation fails in an unused process now crashes, even if it handles that.

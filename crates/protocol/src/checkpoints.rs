@@ -44,8 +44,10 @@ pub struct Checkpoints {
     certificate: Vec<u8>,
     /// `certificate` changed since the caller last stored it.
     pub is_unsaved: bool,
-    /// Two replicas signed a state that differs from the snapshot.
+    /// Two replicas signed a state that differs from the snapshot, or two snapshots in a row were disputed.
     pub has_diverged: bool,
+    /// [`Self::is_snapshot_disputed`] of the previous snapshot.
+    was_disputed: bool,
     pub vouchers: Vouchers,
     /// The period of the last restart. The replica may have signed a `RESET` up to it.
     restart_period: Period,
@@ -72,6 +74,7 @@ impl Checkpoints {
             certificate: allocate_vector(size_max),
             is_unsaved: false,
             has_diverged: false,
+            was_disputed: false,
             vouchers: Vouchers::new(timing.period_ns),
             restart_period: period,
             initial_state: initial_state.into(),
@@ -105,7 +108,7 @@ impl Checkpoints {
             self.forget_certificate()
         }
         (self.snapshot.id, self.snapshot.is_voted, self.snapshot.needs_signature) = Default::default();
-        (self.has_diverged, self.unsigned_reset, self.signatures, self.resets) = Default::default();
+        (self.has_diverged, self.was_disputed, self.unsigned_reset, self.signatures, self.resets) = Default::default();
     }
 
     pub fn find_certificate(&self) -> Option<&[u8]> {
@@ -133,7 +136,18 @@ impl Checkpoints {
         self.snapshot.id.max(self.certified.id)
     }
 
+    /// True if no peer has signed the snapshot's state, and 2 have signed others for its slot. One of those is correct.
+    fn is_snapshot_disputed(&self) -> bool {
+        let Snapshot { id, digest, .. } = self.snapshot;
+        let differs = |signed: &&Checkpoint| signed.id == id && digest.is_some_and(|own| own != signed.state_digest);
+        id > self.certified.id
+            && self.signatures.checkpoints.iter().flatten().filter(differs).count() >= WEAK_QUORUM_SIZE
+    }
+
     pub fn store_snapshot(&mut self, id: CheckpointId, period: Period, state: &[u8], is_voted: bool, clock: Clock) {
+        // If all states differ, the loop decides but applies nothing, until restarts force a new epoch.
+        let is_disputed = self.is_snapshot_disputed();
+        self.has_diverged |= std::mem::replace(&mut self.was_disputed, is_disputed) && is_disputed;
         let snapshot = &mut self.snapshot;
         (snapshot.id, snapshot.period, snapshot.digest) = (id, period, None);
         (snapshot.is_voted, snapshot.needs_signature) = (is_voted, is_voted);

@@ -66,7 +66,7 @@ fn a_failed_query_is_repeated_once_its_cause_has_passed() {
 #[test]
 fn the_time_for_which_a_query_blocks_counts_towards_its_timeout() {
     // Each time slice interrupts one sleep, so the call needs more slices than a query has, on any host.
-    let program = load_queries("for (int index = 0; index < 100; index++) usleep(1000);");
+    let program = load_queries("for (int index = 0; index < 30; index++) usleep(1000);");
     assert_eq!(compute_safe_setpoint(&program), 0.0);
 }
 

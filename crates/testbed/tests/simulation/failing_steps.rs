@@ -275,3 +275,31 @@ fn timeouts_on_two_replicas_beside_a_pause_of_a_third_do_not_stall_the_loop() {
         assert!(last_miss < Some(10 + RECOVERY_PERIODS_MAX), "pause_at_ms={pause_at_ms}: {last_miss:?}\n{run}");
     }
 }
+
+#[test]
+fn a_loop_resumes_after_failures_in_different_periods_have_split_its_states() {
+    let mut registry = Registry::default();
+    registry.register_trusted(DefectiveController(|| {}), |_: &_| ConstantPlant, &[]).unwrap();
+    // Each replica omits this many steps from its count; `None` is a crashed one.
+    for failure_counts in [
+        [1, 1, 2, 2].map(Some),
+        [1, 2, 2, 1].map(Some),
+        [1, 2, 1, 2].map(Some),
+        [1, 2, 3, 4].map(Some),
+        [None, Some(1), Some(2), Some(3)],
+    ] {
+        let faults = Vec::from_iter(failure_counts.iter().enumerate().map(|(replica, count)| match count {
+            Some(count) => format!(
+                "kind = 'fail_step', failure = 'panic', node = 'replica{replica}', at_ms = 40, duration_ms = {}",
+                2 * count
+            ),
+            None => format!("kind = 'crash', node = 'replica{replica}', at_ms = 10"),
+        }));
+        let text = format_scenario("controller = 'defective'; duration_ms = 700", &faults);
+        // The checker follows one of the states, so it cannot verify the steps of another.
+        let run = Run::simulate_unchecked(&registry, text, false, |_| ());
+        assert_eq!(run.report.violation_count, 0, "{run}");
+        let last_miss = list_missed_periods(&run, 0).pop();
+        assert!(last_miss < Some(24 + RECOVERY_PERIODS_MAX), "{failure_counts:?}: {last_miss:?}\n{run}");
+    }
+}

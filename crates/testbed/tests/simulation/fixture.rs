@@ -79,6 +79,18 @@ impl Run {
         has_probe: bool,
         configure: impl FnOnce(&mut Simulator),
     ) -> Self {
+        let run = Self::simulate_unchecked(registry, text, has_probe, configure);
+        let Report { violation_count, unverified_count, is_complete, .. } = run.report;
+        assert_eq!((violation_count, unverified_count, is_complete), (0, 0, true), "{run}");
+        run
+    }
+
+    pub fn simulate_unchecked(
+        registry: &Registry,
+        text: String,
+        has_probe: bool,
+        configure: impl FnOnce(&mut Simulator),
+    ) -> Self {
         let mut simulator = Simulator::new(&Scenario::parse(&text, "test", registry).unwrap(), registry).unwrap();
         configure(&mut simulator);
         let monotonic_offset = simulator.setup.manifest.monotonic_offset.unwrap();
@@ -88,10 +100,7 @@ impl Run {
             Entry::Start { first_period: period } => first_period = period,
             _ => {}
         });
-        let run = Self { report: report.unwrap(), probe, blocks, first_period, monotonic_offset, text };
-        let Report { violation_count, unverified_count, is_complete, .. } = run.report;
-        assert_eq!((violation_count, unverified_count, is_complete), (0, 0, true), "{run}");
-        run
+        Self { report: report.unwrap(), probe, blocks, first_period, monotonic_offset, text }
     }
 
     #[track_caller]
