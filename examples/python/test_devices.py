@@ -195,14 +195,19 @@ def test_a_datagram_matches_the_documented_example_and_cannot_be_altered():
         0: "0e700498abc84ad9b24ddacfb3e03943fe3dc6c1f5bcb95a5ac91d76afd9267d",
         2: "8d3cdcbacaa235d3bb925f62a0ca7887cd1b9938d25f6a6dd2b04f0a1ed94917",
     }
-    sender = wire.Link(b"\3" * 16, 0, 0, b"\1" * 32, 2, bytes.fromhex(keys[2]))
-    receiver = wire.Link(b"\3" * 16, 0, 2, b"\2" * 32, 0, bytes.fromhex(keys[0]))
+    channels = [("channel", 0, "applied", "kW", 0), ("channel", 1, "voltage", "pu"), ("channel", 1, "frequency", "Hz")]
+    interface_hash = wire.compute_interface_hash([("site", "east", 5, 2000000), *channels, ("setpoint", "power", "kW")])
+    sender = wire.Link(b"\3" * 16, 0, 0, b"\1" * 32, 2, bytes.fromhex(keys[2]), interface_hash)
+    receiver = wire.Link(b"\3" * 16, 0, 2, b"\2" * 32, 0, bytes.fromhex(keys[0]), interface_hash)
     sender.nonce, sample = 0, wire.Sample(7, 1000, 1, (1.0, 60.0))
     datagram = sender.seal_datagram(wire.FRAMES, 2 * 10**9, *wire.encode_samples([sample]))
-    assert datagram[-16:].hex() == "a2ceca7843864f2a54eb8e1943b5c625"
+    assert datagram[-16:].hex() == "5c4847e11b7e9be9577dc693544252c7"
     assert list(wire.decode_samples(receiver.open_datagram(wire.FRAMES, datagram))) == [sample]
     with pytest.raises(InvalidTag):
         receiver.open_datagram(wire.FRAMES, datagram[:40] + b"\0" + datagram[41:])
+    receiver.interface_hash += 1
+    with pytest.raises(ValueError, match="interface hash"):
+        receiver.open_datagram(wire.FRAMES, datagram)
 
 
 def test_a_vote_counts_only_for_its_signer_and_its_setpoints():

@@ -91,13 +91,14 @@ pub fn create_actuator_workers(
     let cluster = &node.cluster;
     let create_lane = |shard: &Shard| {
         shard.replicas.iter().for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
+        let timeline = LaneTimeline::new(&node, shard, clock);
+        let clock = timeline.timeline.convert_clock(clock);
         let loops = shard.loops.clone().map(|loop_id| {
             let (device, mut held) =
                 (create_device(loop_id), HeldSetpoints::new(&cluster.program, cluster.ride_through));
             device.get_restored_setpoints().into_iter().for_each(|setpoints| held.restore_setpoints(setpoints));
             Loop { actuator: Actuator::new(&cluster.settings, clock), device, held }
         });
-        let timeline = LaneTimeline::new(&node, shard, clock);
         let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
         Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset, unused_votes })
     };

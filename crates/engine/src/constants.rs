@@ -27,8 +27,10 @@ pub const VISIT_DATAGRAM_COUNT: usize = 32;
 pub const DEFERRAL_COUNT_MAX: u32 = 64;
 /// Reads that empty a full socket buffer.
 pub const DISCARD_READ_COUNT_MAX: usize = 4096;
-/// Answers to clock requests per link and period, at most. It bounds the system calls that a faulty replica can cause.
-pub const CLOCK_ANSWER_RATE: Time = 4;
+/// Different clock requests of one link that one visit answers. A correct node sends at most 2 per period.
+pub const CLOCK_ANSWER_COUNT_MAX: usize = 4;
+/// Sending an answer takes about as long as receiving this many datagrams, which it costs of a device's share.
+pub const CLOCK_ANSWER_DATAGRAM_COST: usize = 2;
 
 // Steps
 

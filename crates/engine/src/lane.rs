@@ -17,6 +17,8 @@ pub struct Link {
     pub role: Role,
     /// The index of the peer's device in the lane's shard; 0 for a replica.
     pub device_index: usize,
+    /// `None` between two replicas.
+    pub interface_hash: Option<u32>,
     /// In datagrams of replies to the peer's `FETCH`. See [`create_reply_budget`].
     pub reply_budget: Budget,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
@@ -72,6 +74,7 @@ impl Link {
             peer,
             role: shard.find_role(peer).expect("a peer has a role in the shard"),
             device_index: shard.find_device_index(peer).unwrap_or(0),
+            interface_hash: node.cluster.find_interface_hash(shard, [node.get_id(), peer]),
             reply_budget: create_reply_budget(node, shard),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),

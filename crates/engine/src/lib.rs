@@ -10,6 +10,7 @@ mod digest_cache;
 mod fair_queue;
 mod feedback;
 mod host;
+mod interface;
 mod lane;
 mod layout;
 mod link;
@@ -34,6 +35,7 @@ pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use constants::WITNESS_PERIODS;
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
+pub use interface::compute_interface_hash;
 pub use layout::{Layout, LoopName, Sites};
 pub use placement::{
     DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, place_devices, place_loops,

@@ -357,6 +357,9 @@ impl Inbox {
         let key = node.keyring.get_incoming_key(link.peer);
         let (header, kind, payload) =
             open_datagram(&self.bytes[range], key).map_err(|_| DropReason::Unauthenticated)?;
+        if link.interface_hash.is_some_and(|hash| hash != header.fingerprint.get_interface_hash()) {
+            return Err(DropReason::InterfaceDiffers);
+        }
         if matches!(kind, Kind::Messages | Kind::Checkpoints) {
             compare_fingerprints(header.fingerprint, node.cluster.fingerprint)?;
         }
@@ -458,7 +461,8 @@ impl Sender {
         for (_, link) in select_links(lane, links) {
             let is_to_replica = matches!(link.role, Role::Replica(_));
             let is_shifted = is_to_replica && !lane.shard.replicas.contains(&sender) && lane.timeline.is_confirmed();
-            let fingerprint = if is_to_replica { node.cluster.fingerprint } else { lane.timeline.get_fingerprint() };
+            let fingerprint =
+                link.interface_hash.map_or(node.cluster.fingerprint, |hash| lane.timeline.get_fingerprint(hash));
             let header = Header { sender, shard, fingerprint, caused_at, is_shifted };
             let datagrams = buffer.seal_datagrams(&header, node.keyring.get_outgoing_key(link.peer), &mut self.nonces);
             host.send_datagrams(lane.shard.id, link.peer, datagrams);

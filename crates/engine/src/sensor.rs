@@ -38,6 +38,8 @@ struct SensorShard {
     sampled_period: Period,
     /// Monotonic. The process before a restart may have sent other readings for any earlier tick, whatever the wall clock showed.
     started_at: Time,
+    /// Monotonic. A frame with an unconfirmed time may have been taken for any earlier tick.
+    reserved_until: Time,
     feedback_kind: Kind,
 }
 
@@ -114,6 +116,7 @@ pub fn create_sensor_workers(
             channels: vec![0.0; sampling_plan.channel_count * shard.loops.len()],
             sampling_plan,
             started_at: wall.monotonic,
+            reserved_until: Time::MIN,
             sampled_period: timing.get_period(wall.now),
             feedback_kind: node.device_kind.get_feedback_kind(),
         };
@@ -154,7 +157,20 @@ impl SensorShard {
         result
     }
 
-    fn sample_loops(&mut self, node: &Node, period: Period) {
+    /// True if the frames of the monotonic time `tick` cannot be the second ones for a period. Replicas can take a frame with an
+    /// unconfirmed time for any period from [`FRAME_PERIODS`] back to the next.
+    fn reserve_period(&mut self, tick: Time, timing: Timing) -> bool {
+        if !self.timeline.timeline.is_tentative() {
+            return tick > self.reserved_until;
+        }
+        let is_unused = tick > self.started_at + timing.get_tick(FRAME_PERIODS + 1);
+        if is_unused {
+            self.reserved_until = tick + timing.get_tick(2);
+        }
+        is_unused
+    }
+
+    fn sample_loops(&mut self, node: &Node, period: Period, may_send: bool) {
         let loops = self.loops.iter().zip(self.applied.chunks_exact(self.sampling_plan.setpoint_count));
         let silent_loops = loops.filter(|(state, _)| !state.feedback_age.has_recent_report(period));
         node.cluster.program.prepare_safe_setpoints(silent_loops.map(|(_, applied)| applied));
@@ -167,6 +183,7 @@ impl SensorShard {
                 node.cluster.program.write_safe_setpoints(applied);
             }
             state.has_readings = state.device.read_channels(period, applied, channels)
+                && may_send
                 && (has_feedback || node.device_kind != DeviceKind::Simulated);
             for &(channel, setpoint) in &self.sampling_plan.feedback_channels {
                 channels[channel] = if has_feedback { applied[setpoint] } else { f32::NAN };
@@ -228,7 +245,8 @@ impl Service for SensorService {
         let is_new_period = !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period)
             && timing.get_tick(period) - clock.get_offset() > state.started_at;
         if is_new_period {
-            state.sample_loops(node, period);
+            let may_send = state.reserve_period(timing.get_tick(period) - clock.get_offset(), timing);
+            state.sample_loops(node, period, may_send);
             host.note_work(Work::Messages(state.loops.len()));
             let recipients = (0..lane.shard.replicas.len()).collect::<ReplicaSet>();
             state.encode_frames(&lane.shard, &mut self.frames, |sample| {

@@ -1,6 +1,7 @@
 //! Connects a lane to its shard's timeline: converts its clock, and exchanges the clock messages.
 
-use crate::constants::CLOCK_ANSWER_RATE;
+use crate::constants::{CLOCK_ANSWER_COUNT_MAX, CLOCK_ANSWER_DATAGRAM_COST};
+use crate::fair_queue::list_links;
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::{DropReason, Host, LinkSet, Node, Role, Shard};
@@ -42,10 +43,10 @@ impl PublishedTimeline {
         self.is_confirmed().then(|| SavedTimeline { period, shift: self.get_shift(), offset: Some(self.get_offset()) })
     }
 
-    /// Returns the fingerprint for a datagram to a device node, which holds the timeline id.
+    /// Returns the fingerprint for a datagram on a device node's link, which holds the timeline id.
     #[inline]
-    pub fn get_fingerprint(&self) -> Fingerprint {
-        Fingerprint { controller: self.id.load(Relaxed), ..Fingerprint::default() }
+    pub fn get_fingerprint(&self, interface_hash: u32) -> Fingerprint {
+        Fingerprint::create_for_device(self.id.load(Relaxed), interface_hash)
     }
 }
 
@@ -56,10 +57,13 @@ pub struct ClockOutbox {
 }
 
 impl ClockOutbox {
-    /// It has room for an answer on every link, a request and an announcement.
+    /// It has room for the answers on every link, a request and an announcement.
     #[expect(clippy::new_without_default, reason = "it allocates")]
     pub fn new() -> Self {
-        Self { messages: Vec::with_capacity(LinkSet::BITS as usize + 2), buffer: DatagramBuffer::new(1) }
+        Self {
+            messages: Vec::with_capacity(CLOCK_ANSWER_COUNT_MAX * LinkSet::BITS as usize + 2),
+            buffer: DatagramBuffer::new(1),
+        }
     }
 
     pub fn clear(&mut self) {
@@ -69,8 +73,16 @@ impl ClockOutbox {
     #[inline]
     pub fn send_messages<State>(&mut self, node: &Node, lane: &Lane<State>, sender: &mut Sender, host: &mut dyn Host) {
         for (links, message) in self.messages.drain(..) {
+            let started_at = host.read_clock().monotonic;
             message.encode_in_buffer(&mut self.buffer);
             sender.send_on_links(node, lane, &mut self.buffer, message.time, host, links);
+            if !message.is_request() && message.token != 0 {
+                // A rate limit would let a replayed request displace a new one, so an answer uses its link's share instead.
+                let duration = host.read_clock().monotonic - started_at;
+                for link_index in list_links(links) {
+                    lane.queue.add_service(link_index, CLOCK_ANSWER_DATAGRAM_COST, duration, true);
+                }
+            }
         }
     }
 }
@@ -86,9 +98,6 @@ pub fn select_roles<State>(lane: &Lane<State>, is_selected: impl Fn(Role) -> boo
 #[educe(Clone)]
 pub struct LaneTimeline {
     pub timeline: Timeline,
-    answer_interval: Time,
-    /// By link: the monotonic time from which a request is answered.
-    answer_times: Box<[Time]>,
 }
 
 impl LaneTimeline {
@@ -105,11 +114,7 @@ impl LaneTimeline {
         if let TimelineRole::Replica(_) = role {
             timeline.restore_saved_timeline(node.saved_timelines.get(&shard.id).copied().unwrap_or_default(), wall);
         }
-        let lane_timeline = Self {
-            timeline,
-            answer_interval: settings.timing.period_ns / CLOCK_ANSWER_RATE,
-            answer_times: vec![Time::MIN; shard.get_peers(node_id).len()].into(),
-        };
+        let lane_timeline = Self { timeline };
         lane_timeline.publish_clock(&node.timelines[usize::from(shard.id)], wall);
         lane_timeline
     }
@@ -146,14 +151,19 @@ impl LaneTimeline {
         outbox: &mut ClockOutbox,
         get_used_periods: &dyn Fn() -> UsedPeriods,
     ) {
+        let mut answer_counts = [0; LinkSet::BITS as usize];
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Clock) {
-            let (link, answer_at) = (&lane.links[datagram.link_index], &mut self.answer_times[datagram.link_index]);
+            let (link, answer_count) = (&lane.links[datagram.link_index], &mut answer_counts[datagram.link_index]);
             match (ClockMessage::parse(datagram.payload), link.role) {
                 (Ok(request), _) if request.is_request() => {
                     let answer = self.timeline.create_answer(&request, wall);
-                    if may_receive(link.role, &answer) && wall.monotonic >= *answer_at {
-                        *answer_at = wall.monotonic + self.answer_interval;
-                        outbox.messages.push((1 << datagram.link_index, answer));
+                    let entry = (1 << datagram.link_index, answer);
+                    if may_receive(link.role, &answer)
+                        && *answer_count < CLOCK_ANSWER_COUNT_MAX
+                        && !outbox.messages.contains(&entry)
+                    {
+                        *answer_count += 1;
+                        outbox.messages.push(entry);
                     }
                 }
                 (Ok(message), Role::Replica(replica)) => {

@@ -19,7 +19,20 @@ impl UnusedVotes {
         }
         let Ok(batch) = SignedBatch::parse(payload) else { return false };
         let is_admitted = self.vote_counts[replica] < 2 * loop_count;
-        self.vote_counts[replica] += batch.get_statements().len();
+        // A batch without statements takes room too.
+        self.vote_counts[replica] += batch.get_statements().len().max(1);
         is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_without_statements_count_against_the_limit() {
+        let (mut votes, mut payload) = (UnusedVotes::default(), [1; 1400]);
+        payload[0] = 0;
+        assert_eq!((0..100).filter(|_| votes.admit_batch(3, &payload, 1000, 1)).count(), 2);
     }
 }

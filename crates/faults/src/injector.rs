@@ -112,10 +112,12 @@ impl Injector {
         peer: NodeId,
         caused_at: Time,
     ) -> Route<'a> {
-        let fingerprint = match self.scenario.find_device(peer) {
-            Some(_) => self.node.timelines[usize::from(shard)].get_fingerprint(),
-            None => self.node.cluster.fingerprint,
-        };
+        let cluster = &self.node.cluster;
+        let fingerprint =
+            match cluster.find_interface_hash(&cluster.shards[usize::from(shard)], [self.node.get_id(), peer]) {
+                Some(hash) => self.node.timelines[usize::from(shard)].get_fingerprint(hash),
+                None => self.node.cluster.fingerprint,
+            };
         self.get_route(
             active,
             peer,

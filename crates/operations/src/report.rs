@@ -121,6 +121,7 @@ pub enum Refusal {
     Timing,
     Placement,
     Devices,
+    Interface,
 }
 
 /// The loops on which a replica has recently signed the applied value in time, and those on which it signed another.
@@ -227,7 +228,10 @@ impl SharedSettings {
 
     /// Says what a refused peer must have instead.
     pub fn describe_expectation(&self, refusal: Refusal) -> String {
-        let settings = self.list_settings().into_iter().filter(|setting| setting.2 == refusal);
+        let settings = self
+            .list_settings()
+            .into_iter()
+            .filter(|setting| setting.2 == refusal || refusal == Refusal::Interface && setting.2 != Refusal::Key);
         settings.map(|(name, value, _)| format!("{name} = {value}")).collect::<Vec<_>>().join(", ")
     }
 }
@@ -251,6 +255,7 @@ impl Refusal {
             Self::Timing => "its period_us or delay_bound_us differs, or its sensor_delay_us",
             Self::Placement => "its placement of loops differs",
             Self::Devices => "one of the two nodes is simulated and the other is real",
+            Self::Interface => "its loop numbers, period_us, channels or setpoints differ",
         }
     }
 }

@@ -108,6 +108,10 @@ pub const UNANSWERED_REQUEST_COUNT_MAX: i64 = 8;
 pub const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
 /// The year 2079. A replica ignores a later wall clock, which would leave too little room below the largest time.
 pub const START_TIME_MAX: Time = 3 << 60;
+/// The year 2097. A later time in an answer is false, and following it could leave no room below the largest time.
+pub const ANSWER_TIME_MAX: Time = 7 << 59;
+/// Periods after its arrival for which an answer can move a replica. The fault may move after 4.
+pub const FRESH_ANSWER_PERIODS: Period = 2;
 
 // Defaults
 

@@ -55,13 +55,26 @@ impl Kind {
     }
 }
 
-/// Hashes of the settings that replicas must share. They refuse each other's datagrams if one differs. Towards a
-/// device node, `controller` holds the sender's [timeline id](crate::ClockMessage::timeline_id) instead.
+/// Hashes of the settings that replicas must share. They refuse each other's datagrams if one differs. A device
+/// node's links carry [`Self::create_for_device`] instead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fingerprint {
     pub controller: u32,
     pub timing: u16,
     pub placement: u16,
+}
+
+impl Fingerprint {
+    /// Holds the sender's [timeline id](crate::ClockMessage::timeline_id) as `controller`, and then `interface_hash`.
+    #[inline]
+    pub fn create_for_device(timeline_id: u32, interface_hash: u32) -> Self {
+        Self { controller: timeline_id, timing: interface_hash as u16, placement: (interface_hash >> 16) as u16 }
+    }
+
+    #[inline]
+    pub fn get_interface_hash(self) -> u32 {
+        u32::from(self.timing) | u32::from(self.placement) << 16
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -157,10 +157,12 @@ pub enum DropReason {
     Excessive,
     /// One of a sensor node and an actuator node is simulated, and the other is real.
     DevicesDiffer,
+    /// The two ends of a device node's link differ in loop numbers, period, channels or setpoints.
+    InterfaceDiffers,
 }
 
 impl DropReason {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Unauthenticated,
         Self::Malformed,
         Self::OutOfRange,
@@ -174,6 +176,7 @@ impl DropReason {
         Self::PlacementDiffers,
         Self::Excessive,
         Self::DevicesDiffer,
+        Self::InterfaceDiffers,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -191,6 +194,7 @@ impl DropReason {
             Self::PlacementDiffers => "placement_differs",
             Self::Excessive => "excessive",
             Self::DevicesDiffer => "devices_differ",
+            Self::InterfaceDiffers => "interface_differs",
         }
     }
 }

@@ -165,7 +165,8 @@ impl ActuatorDevice for IdleActuator {
 }
 
 pub struct TestCluster {
-    cluster: Arc<Cluster>,
+    /// The configuration with which a node restarts.
+    pub cluster: Arc<Cluster>,
     registration: Registration,
     /// By node id.
     workers: [Vec<Box<dyn Worker>>; 6],
@@ -230,6 +231,14 @@ impl TestCluster {
             ACTUATOR => create_actuator_workers(node, host.read_clock(), |_| Box::new(IdleActuator)),
             _ => create_replica_workers(node, host, |_| None),
         };
+    }
+
+    /// Delivers the first datagrams that `sender` has sent to each replica again.
+    pub fn replay_first_datagrams(&mut self, sender: NodeId) {
+        for replica in 0..SENSORS {
+            let link = self.world.links.get_mut(&(sender, replica)).unwrap();
+            link.queue.extend(link.first_datagrams.clone());
+        }
     }
 
     pub fn allocate_standbys(&mut self) {

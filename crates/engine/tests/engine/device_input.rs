@@ -26,8 +26,9 @@ fn create_node(cluster: &Arc<Cluster>, node_id: NodeId) -> Node {
 }
 
 fn seal_buffer(mut buffer: DatagramBuffer, sender: &Node, recipient: NodeId) -> Vec<u8> {
-    let timeline_fingerprint = Fingerprint { controller: TIMELINE_ID, ..Fingerprint::default() };
-    let fingerprint = if recipient == ACTUATOR { timeline_fingerprint } else { sender.cluster.fingerprint };
+    let interface_hash = sender.cluster.find_interface_hash(&sender.cluster.shards[0], [sender.get_id(), recipient]);
+    let fingerprint =
+        interface_hash.map_or(sender.cluster.fingerprint, |hash| Fingerprint::create_for_device(TIMELINE_ID, hash));
     let header = Header { sender: sender.get_id(), shard: 0, fingerprint, ..Header::default() };
     buffer.seal_datagrams(&header, sender.keyring.get_outgoing_key(recipient), &mut NonceSequence::new(7)).to_vec()
 }

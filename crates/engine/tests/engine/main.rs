@@ -2,5 +2,6 @@ mod actuator;
 mod allocation;
 mod cluster;
 mod device_input;
+mod device_links;
 mod standby;
 mod takeover;

@@ -32,6 +32,7 @@ impl LinkState {
             DropReason::TimingDiffers => Refusal::Timing,
             DropReason::PlacementDiffers => Refusal::Placement,
             DropReason::DevicesDiffer => Refusal::Devices,
+            DropReason::InterfaceDiffers => Refusal::Interface,
             DropReason::Malformed | DropReason::InvalidSignature | DropReason::OverBudget => {
                 return self.invalid_message_at = Some(now);
             }

@@ -143,7 +143,13 @@ impl Replica {
         if self.clock.monotonic >= requests.accepted_at + self.settings.timing.delay_bound_ns {
             (requests.accepted_loops, requests.accepted_at) = (LoopSet::EMPTY, self.clock.monotonic);
         }
-        if !requests.accepted_loops.contains(index) {
+        // A replayed request from before the peer's restart must not displace the one that needs a certificate.
+        let is_accepted = match (requests.requests[index].1.is_current, request.is_current) {
+            (true, false) => true,
+            (false, true) if requests.unanswered_loops.contains(index) => false,
+            _ => !requests.accepted_loops.contains(index),
+        };
+        if is_accepted {
             requests.requests[index] = (open_slot, *request);
             requests.accepted_loops.add_member(index);
             requests.unanswered_loops.add_member(index);

@@ -1,6 +1,8 @@
 //! Asks the replicas for their time, and keeps the bounds that their answers put on it.
 
-use crate::{CLOCK_REQUEST_PERIODS, Clock, Timing, UNANSWERED_REQUEST_COUNT_MAX};
+use crate::{
+    ANSWER_TIME_MAX, CLOCK_REQUEST_PERIODS, Clock, FRESH_ANSWER_PERIODS, Timing, UNANSWERED_REQUEST_COUNT_MAX,
+};
 use quorumloop_wire::{ClockMessage, Period, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
 /// What one replica has answered.
@@ -14,6 +16,7 @@ pub struct Answer {
     pub shift: Time,
     /// The monotonic time of the request.
     sent_at: Time,
+    received_at: Time,
 }
 
 /// Times are monotonic.
@@ -72,6 +75,25 @@ impl ReplicaBounds {
         self.peers.iter().filter_map(|peer| peer.answer.as_ref())
     }
 
+    /// True if a weak quorum of *fresh* answers calls for the move from `offset` to `target`: they have just arrived, to recent
+    /// requests, so they are not those of successive liars. If only older ones do, it asks all replicas again in one round.
+    pub fn check_move(&mut self, offset: Time, target: Time, needs_established_peers: bool, now: Time) -> bool {
+        let [received_at_min, sent_at_min] =
+            [FRESH_ANSWER_PERIODS, CLOCK_REQUEST_PERIODS].map(|age| now - self.timing.get_tick(age));
+        let answers = self.get_answers().filter(|answer| {
+            let distance = if target > offset { target - answer.highest } else { answer.lowest - target };
+            distance <= self.timing.delay_bound_ns && !(needs_established_peers && answer.is_tentative)
+        });
+        let fresh_answers =
+            answers.clone().filter(|answer| answer.received_at >= received_at_min && answer.sent_at >= sent_at_min);
+        let (fresh_count, answer_count) = (fresh_answers.count(), answers.count());
+        let is_confirmed = fresh_count >= self.get_weak_quorum();
+        if !is_confirmed && answer_count >= self.get_weak_quorum() {
+            self.replicas.iter().for_each(|replica| self.schedule_request(replica, now));
+        }
+        is_confirmed
+    }
+
     /// Returns the answers whose bounds are within Δ of `offset`.
     pub fn select_supporters(&self, offset: Time) -> impl Iterator<Item = &Answer> {
         let tolerance = self.timing.delay_bound_ns;
@@ -82,6 +104,11 @@ impl ReplicaBounds {
     /// Returns the highest value of `get_number` that a weak quorum has reached, so no single replica can raise it.
     pub fn find_common_value(&self, get_number: impl Fn(&Answer) -> Time) -> Option<Time> {
         find_highest_common(self.get_answers().map(get_number), self.get_weak_quorum())
+    }
+
+    /// Returns the lowest offset that is at or above the upper bounds of a quorum.
+    pub fn find_quorum_bound(&self) -> Option<Time> {
+        Some(-find_highest_common(self.get_answers().map(|answer| -answer.highest), self.get_quorum())?)
     }
 
     /// Returns the lowest and the highest offset that no weak quorum excludes.
@@ -136,12 +163,19 @@ impl ReplicaBounds {
         let sent_at_min = stored.map_or(self.started_at, |answer| answer.sent_at + 1).max(now - age_max);
         // So a faulty replica causes at most 2 evaluations per request.
         let is_awaited = peer.unanswered_count > 0 || sent_at == peer.requested_at;
-        if !is_awaited || !(sent_at_min..=peer.requested_at).contains(&sent_at) {
+        if !is_awaited || !(sent_at_min..=peer.requested_at).contains(&sent_at) || message.time > ANSWER_TIME_MAX {
             return false;
         }
         let ClockMessage { time, shift, timeline_id, is_tentative, .. } = *message;
-        let mut answer =
-            Answer { lowest: time - now, highest: time - sent_at, is_tentative, timeline_id, shift, sent_at };
+        let mut answer = Answer {
+            lowest: time - now,
+            highest: time - sent_at,
+            is_tentative,
+            timeline_id,
+            shift,
+            sent_at,
+            received_at: now,
+        };
         if let Some(stored) = stored.filter(|_| is_same_timeline) {
             // Two free-running clocks drift apart by less than 244 ppm. Bounds that contradict the new ones are outdated.
             let drift = (sent_at - stored.sent_at) / 4096;

@@ -4,12 +4,16 @@ use super::{Timeline, TimelineRole};
 use quorumloop_wire::Time;
 
 impl Timeline {
-    pub(super) fn update_device(&mut self) {
+    pub(super) fn update_device(&mut self, now: Time) {
         let (bounds, is_actuator) = (&self.bounds, self.role == TimelineRole::Actuator);
         let Some(range) = bounds.find_range() else { return };
         // A slow request leaves the time uncertain. That must shorten an actuator's deadline, and never extend it.
         let highest = bounds.find_common_value(|answer| answer.highest).filter(|_| is_actuator);
-        let offset_min = highest.map_or(Time::MIN, |highest| highest - self.timing.delay_bound_ns);
+        // With one replica down, confirmation needs the highest of the other 3 too, unless that one is implausible.
+        let is_plausible = |&bound: &Time| self.has_reached(bounds.widen_range(range).1, bound);
+        let quorum_bound =
+            bounds.find_quorum_bound().filter(|bound| is_actuator && self.is_tentative && is_plausible(bound));
+        let offset_min = highest.max(quorum_bound).map_or(Time::MIN, |highest| highest - self.timing.delay_bound_ns);
         let [range, wide_range] =
             [range, bounds.widen_range(range)].map(|range| (range.0.max(offset_min), range.1.max(offset_min)));
         let wall_offset = bounds.find_common_shift(None).map(|shift| self.wall_offset.saturating_add(shift));
@@ -29,6 +33,10 @@ impl Timeline {
             }
             false => bounds.select_supporters(offset).count() >= bounds.get_weak_quorum(),
         };
+        let is_jump = !self.is_tentative && offset.abs_diff(self.offset) > self.timing.delay_bound_ns as u64;
+        if is_jump && !self.bounds.check_move(self.offset, offset, false, now) {
+            return;
+        }
         self.is_estimate = is_estimate;
         self.set_offset(offset, self.is_tentative && !is_confirmed);
     }

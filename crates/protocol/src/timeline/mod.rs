@@ -13,7 +13,7 @@ mod replica;
 pub use fence_guard::FenceGuard;
 pub use replica::{SavedTimeline, UsedPeriods};
 
-use crate::{Clock, Settings, Timing};
+use crate::{Clock, START_TIME_MAX, Settings, Timing};
 use bounds::ReplicaBounds;
 use quorumloop_wire::{ClockMessage, Period, ReplicaSet, Time};
 
@@ -54,7 +54,7 @@ impl Timeline {
         Self {
             timing: settings.timing,
             role,
-            offset: wall.get_offset(),
+            offset: settings.timing.limit_start_time(wall.now) - wall.monotonic,
             wall_offset: wall.get_offset(),
             id: (seed >> 40).max(1) as u32,
             is_tentative: !replicas.is_empty(),
@@ -107,7 +107,7 @@ impl Timeline {
         self.update_wall_offset(wall);
         let is_replica = matches!(self.role, TimelineRole::Replica(_));
         if (is_replica || !message.is_tentative) && self.bounds.store_message(replica, message, wall.monotonic) {
-            if is_replica { self.update_replica(wall, get_used_periods()) } else { self.update_device() }
+            if is_replica { self.update_replica(wall, get_used_periods()) } else { self.update_device(wall.monotonic) }
         }
     }
 
@@ -145,6 +145,11 @@ impl Timeline {
 }
 
 impl Timing {
+    /// Returns `wall_time`, or only its phase within the period if it is no time at which a node can start.
+    fn limit_start_time(&self, wall_time: Time) -> Time {
+        if (0..START_TIME_MAX).contains(&wall_time) { wall_time } else { wall_time.rem_euclid(self.period_ns) }
+    }
+
     /// Two readings of a wall clock's offset differ slightly without any step.
     fn is_same_offset(&self, left: Time, right: Time) -> bool {
         left.abs_diff(right) <= self.delay_bound_ns as u64 / 32

@@ -1,7 +1,7 @@
-//! How the replicas agree on their timeline. Only 2 peers together, or a certified period, move a replica's.
+//! How the replicas agree on their timeline. Only 2 peers together, or a certified period, move an established one.
 
 use super::Timeline;
-use crate::{CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock, START_TIME_MAX};
+use crate::{CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock};
 use quorumloop_wire::{Period, Time};
 
 /// What a replica's disk holds of the timeline.
@@ -32,15 +32,17 @@ pub struct ReplicaState {
     is_new_timeline: bool,
     /// The monotonic time since which the offset has been in doubt.
     doubted_since: Option<Time>,
+    /// The wall clock was behind a used period, so the offset says nothing about the length of the outage.
+    is_clock_behind: bool,
+    /// See [`Timeline::find_single_peer_offset`].
+    has_followed_single_peer: bool,
 }
 
 impl Timeline {
     /// Call once on a new replica, with its default if the disk holds none.
     pub fn restore_saved_timeline(&mut self, saved: SavedTimeline, wall: Clock) {
         let wall_time = wall.now.saturating_add(saved.shift);
-        // The remainder keeps the ticks of a clock that is ignored.
-        let is_valid = (0..START_TIME_MAX).contains(&wall_time);
-        self.offset = if is_valid { wall_time } else { wall_time.rem_euclid(self.timing.period_ns) } - wall.monotonic;
+        self.offset = self.timing.limit_start_time(wall_time) - wall.monotonic;
         match saved.offset {
             Some(offset) => {
                 self.offset = if self.timing.is_same_offset(offset, self.offset) { self.offset } else { offset };
@@ -48,6 +50,7 @@ impl Timeline {
             }
             None if saved.period == 0 => {}
             None => {
+                self.replica.is_clock_behind = self.timing.get_period(wall.monotonic + self.offset) + 1 < saved.period;
                 self.replica.unused_time = self.get_unused_time(saved.period);
                 self.offset = self.skip_periods(self.replica.unused_time, wall.monotonic);
             }
@@ -95,6 +98,34 @@ impl Timeline {
             >= self.bounds.get_weak_quorum()
     }
 
+    /// Returns how far a correct peer's time can be ahead after its host has booted, without an error of its clock.
+    fn get_boot_lead_max(&self) -> Time {
+        self.get_unused_time(CHECKPOINT_PERIODS)
+    }
+
+    /// With one replica down, 2 tentative ones that share a clock error cannot move the third, so they follow it. It may
+    /// lie, so they go back only to an unused time, and forward only if their own clock is no evidence against it.
+    fn find_single_peer_offset(&self, now: Time, used_period: Period) -> Option<Time> {
+        if !self.is_tentative
+            || self.replica.has_followed_single_peer
+            || self.bounds.select_supporters(self.offset).count() >= self.bounds.get_weak_quorum()
+        {
+            return None;
+        }
+        let tolerance = self.timing.delay_bound_ns;
+        self.bounds.get_answers().find_map(|answer| {
+            let wall_offset = Some(self.wall_offset)
+                .filter(|offset| (answer.lowest - tolerance..=answer.highest + tolerance).contains(offset));
+            let offset =
+                wall_offset.unwrap_or(self.bounds.estimate_offset((answer.lowest, answer.highest), self.offset));
+            if offset > self.offset + tolerance {
+                return (wall_offset.is_some() || self.replica.is_clock_behind).then_some(offset);
+            }
+            let offset_min = self.replica.unused_time.max(self.timing.get_tick(used_period)) - now;
+            (!answer.is_tentative && self.offset - offset > self.get_unused_time(0)).then_some(offset.max(offset_min))
+        })
+    }
+
     pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
         let (timing, now) = (self.timing, wall.monotonic);
         let Some((peer_offset, is_estimate)) = self.find_peer_offset() else { return };
@@ -106,6 +137,7 @@ impl Timeline {
         let is_behind_log = |offset: Time| timing.get_period(now + offset) + 1 < used_period;
         if is_behind_log(target) {
             target = if is_behind_log(self.offset) {
+                self.replica.is_clock_behind = true;
                 self.skip_periods(self.get_unused_time(used_period), now)
             } else {
                 self.offset
@@ -113,11 +145,25 @@ impl Timeline {
         } else if now + target < self.replica.unused_time && !self.is_established_offset(target) {
             target = target.max(self.offset);
         }
+        // Tentative peers may share a clock error, which would end timed commands. Only a certificate proves their time.
+        let is_certified = timing.get_period(now + self.offset) + 1 < used.logged.max(used.offered.unwrap_or(0));
+        let needs_established_peers =
+            !self.is_tentative && !is_certified && target - self.offset > self.get_boot_lead_max();
+        if target != self.offset
+            && !is_behind_log(peer_offset)
+            && !self.bounds.check_move(self.offset, target, needs_established_peers, now)
+        {
+            return;
+        }
+        let single_peer_offset =
+            (target == self.offset).then(|| self.find_single_peer_offset(now, used_period)).flatten();
+        let target = single_peer_offset.unwrap_or(target);
         // Tentative peers get time to follow the others first. Going back takes longest, so that of two groups only
         // the earlier one moves. A replica that all its peers contradict is in no group.
         let is_alone = self.bounds.get_answers().count() == self.bounds.get_quorum()
             && self.bounds.select_supporters(self.offset).next().is_none();
         let request_count = match (target > self.offset, self.is_tentative, self.is_established_offset(target)) {
+            _ if single_peer_offset.is_some() => 2,
             (true, true, _) | (true, _, true) | (_, true, true) => 0,
             (false, false, true) if is_alone => 0,
             (true, false, false) | (false, true, false) => 1,
@@ -132,6 +178,7 @@ impl Timeline {
         if self.is_tentative && has_quorum {
             self.replica.is_new_timeline = !self.is_established_offset(target);
         }
+        self.replica.has_followed_single_peer |= single_peer_offset.is_some();
         self.is_estimate = is_estimate || target != peer_offset;
         self.set_offset(target, self.is_tentative && !has_quorum);
     }

@@ -143,3 +143,17 @@ fn a_lost_checkpoint_signature_is_repeated_on_request() {
     node.replica.answer_requests(3, usize::MAX, &mut node.recorder);
     assert_eq!(node.take_unsigned_checkpoint(), Some(create_checkpoint(16)));
 }
+
+#[test]
+fn a_replayed_fetch_does_not_displace_one_that_needs_a_certificate() {
+    let mut node = Node::start_at(0, EPOCH + 20, 0);
+    node.receive_certificate(&[1, 2], &create_certificate(16));
+    node.apply_rules();
+    let replayed = Body::Fetch(quorumloop_wire::Request { is_current: true, ..Default::default() });
+    node.receive_message(&[3], 10, replayed);
+    node.receive_message(&[3], 1, create_fetch(CheckpointId::default()));
+    node.set_time(EPOCH + 20, 2);
+    node.receive_message(&[3], 10, replayed);
+    node.replica.answer_requests(3, 1, &mut node.recorder);
+    assert!(node.get_sent_messages().any(|message| matches!(message.body, Body::Checkpoint(_))));
+}

@@ -219,6 +219,83 @@ fn the_last_answer_of_a_failed_liar_expires() {
 }
 
 #[test]
+fn the_answers_of_successive_liars_do_not_add_up() {
+    for (lie, gap_periods) in [HOUR, SECOND, -HOUR].into_iter().flat_map(|lie| [4, 10, 100].map(|gap| (lie, gap))) {
+        let mut shard = Shard::start();
+        shard.lie = lie;
+        shard.run_periods(17);
+        shard.timelines[LIAR] = None;
+        shard.run_periods(gap_periods);
+        shard.liar = 2;
+        shard.run_periods(100);
+        assert_eq!(shard.get_errors()[..3], [Some(0); 3], "lie={lie}, gap_periods={gap_periods}");
+        assert!(shard.get_errors().iter().flatten().all(|error| error.abs() <= HOP), "{lie}, {gap_periods}");
+    }
+}
+
+#[test]
+fn no_answers_move_a_node_to_the_end_of_the_time_range() {
+    let mut shard = Shard::start();
+    shard.drifts[2..4].fill(NUMBER_MAX - START - 3 * SECOND);
+    shard.run_periods(40);
+    assert_eq!([0, 1, SENSOR, ACTUATOR].map(|node| shard.get_errors()[node]), [Some(0); 4]);
+}
+
+#[test]
+fn two_replicas_that_boot_with_one_wrong_clock_follow_the_only_established_one() {
+    for error in [HOUR, 10 * SECOND, -HOUR] {
+        let mut shard = Shard::start();
+        let saved = shard.save_timeline(1);
+        shard.now += 5 * SECOND;
+        shard.timelines[3] = None;
+        shard.wall_errors[1..3].fill(error);
+        (1..3).for_each(|replica| shard.restart_node(replica, saved));
+        shard.run_periods(150);
+        let errors = shard.get_errors();
+        assert!(errors[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{error}: {errors:?}");
+    }
+}
+
+#[test]
+fn two_replicas_that_boot_with_clocks_behind_follow_one_that_restarted_without_a_boot() {
+    let mut shard = Shard::start();
+    let (saved, offset) = (shard.save_timeline(0), Some(shard.read_wall_clock(0).get_offset()));
+    shard.now += 30 * SECOND;
+    shard.timelines[3] = None;
+    shard.wall_errors[1..3].fill(-HOUR);
+    shard.restart_node(0, SavedTimeline { offset, ..saved });
+    (1..3).for_each(|replica| shard.restart_node(replica, saved));
+    shard.run_periods(100);
+    let errors = shard.get_errors();
+    assert!(errors[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{errors:?}");
+}
+
+#[test]
+fn three_replicas_confirm_an_actuator_with_any_small_clock_error() {
+    for twentieths in -40..40 {
+        let mut shard = Shard::start();
+        (shard.timelines[3], shard.drifts[0]) = (None, HOP * 2 / 5);
+        shard.wall_errors[ACTUATOR] = twentieths * HOP / 20;
+        shard.restart_node(ACTUATOR, SavedTimeline::default());
+        shard.run_periods(4);
+        assert!(shard.counts_votes(1), "twentieths={twentieths}");
+    }
+}
+
+#[test]
+fn a_device_node_ignores_a_wall_clock_past_the_time_range() {
+    for node in [SENSOR, ACTUATOR] {
+        let mut shard = Shard::start();
+        shard.wall_errors[node] = NUMBER_MAX - START + HOUR;
+        shard.restart_node(node, SavedTimeline::default());
+        let wall = shard.read_wall_clock(node);
+        assert!(shard.get_timeline(node).convert_clock(wall).now < NUMBER_MAX);
+        shard.run_periods(2);
+        assert!(shard.get_errors()[node].is_some_and(|error| error.abs() <= HOP), "node={node}");
+    }
+}
+
+#[test]
 fn a_node_whose_monotonic_clock_has_drifted_returns_to_the_others() {
     for node in 0..NODE_COUNT {
         for drift in [3 * HOP, -3 * HOP, SECOND, -10 * PERIOD] {

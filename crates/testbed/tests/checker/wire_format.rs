@@ -1,6 +1,10 @@
 //! The example in `docs/wire-format.md` is what the code produces.
 
-use quorumloop_wire::{DatagramBuffer, Header, Keyring, Kind, NonceSequence, Sample, SecretKey, encode_floats};
+use quorumloop_controller::{Channel, Description, Setpoint, Source};
+use quorumloop_engine::compute_interface_hash;
+use quorumloop_wire::{
+    DatagramBuffer, Fingerprint, Header, Keyring, Kind, NonceSequence, Sample, SecretKey, encode_floats,
+};
 
 const DOCUMENT: &str = include_str!("../../../../docs/wire-format.md");
 
@@ -12,7 +16,18 @@ fn the_documented_keys_and_datagram_are_current() {
     encode_floats(&[1.0, 60.0], &mut values);
     Sample { loop_id: 7, period: 1000, source: 1, values: &values }.encode(&mut message);
     buffer.push_message(Kind::Frames, &message);
-    let header = Header { caused_at: 2_000_000_000, ..Header::default() };
+    let description = Description {
+        channels: vec![
+            Channel::new_feedback("applied", "kW", 0),
+            Channel::new("voltage", "pu"),
+            Channel::new("frequency", "Hz"),
+        ],
+        sources: vec![Source::new("feedback", [0]), Source::new("meter", [1, 2])],
+        setpoints: vec![Setpoint::new("power", "kW", 0.0)],
+        ..Description::default()
+    };
+    let fingerprint = Fingerprint::create_for_device(0, compute_interface_hash("east", 5, 2_000_000, &description));
+    let header = Header { fingerprint, caused_at: 2_000_000_000, ..Header::default() };
     let datagram = buffer.seal_datagrams(&header, keyring.get_outgoing_key(2), &mut NonceSequence::new(0));
 
     let digits: String = DOCUMENT.chars().filter(|character| !character.is_whitespace()).collect();

@@ -1,0 +1,31 @@
+//! The *interface hash*, which binds a device node's datagrams to the meaning of their loop numbers, periods and values.
+//! `docs/wire-format.md` specifies it.
+
+use crate::{Cluster, Shard};
+use quorumloop_controller::Description;
+use quorumloop_wire::{Digest, LoopId, NodeId, Time};
+
+/// `first_loop_id` is the number of loop 0 of the site `site_id`.
+pub fn compute_interface_hash(site_id: &str, first_loop_id: LoopId, period_ns: Time, description: &Description) -> u32 {
+    let mut text = format!("site\t{site_id}\t{first_loop_id}\t{period_ns}\n");
+    for (source_index, source) in description.sources.iter().enumerate() {
+        for channel in source.channel_indexes.iter().map(|&index| &description.channels[index]) {
+            let feedback = channel.feedback_setpoint.map_or_else(String::new, |index| format!("\t{index}"));
+            text += &format!("channel\t{source_index}\t{}\t{}{feedback}\n", channel.name, channel.unit);
+        }
+    }
+    for setpoint in &description.setpoints {
+        text += &format!("setpoint\t{}\t{}\n", setpoint.name, setpoint.unit);
+    }
+    u32::from_le_bytes(*Digest::compute(&[text.as_bytes()]).0.first_chunk().expect("a digest has over 4 bytes"))
+}
+
+impl Cluster {
+    /// Returns the interface hash of the link between `node_ids` in `shard`, unless both are replicas.
+    pub fn find_interface_hash(&self, shard: &Shard, node_ids: [NodeId; 2]) -> Option<u32> {
+        let device_index = node_ids.into_iter().find_map(|node_id| shard.find_device_index(node_id))?;
+        let loop_id = shard.devices[device_index].loops.start;
+        let (name, period_ns) = (self.get_loop_name(loop_id), self.settings.timing.period_ns);
+        Some(compute_interface_hash(name.site_id, loop_id - name.index, period_ns, self.program.get_description()))
+    }
+}
