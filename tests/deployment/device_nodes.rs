@@ -27,6 +27,13 @@ fn run_device_node(site: &mut Site, name: &'static str, uses_names: bool) {
     }
     site.processes.insert(name, real_devices::spawn_node(site.directory.path(), name));
     site.wait_for_log(name, "is running");
+    let has_added_loop = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap().contains("loop_count = 2");
+    let first_loop = if name.ends_with('0') { 0 } else { 1 + u8::from(has_added_loop) };
+    wait_until("the loop number is saved", || {
+        let read_text = |file| fs::read_to_string(site.get_path(&format!("data/{name}/{file}"))).unwrap_or_default();
+        read_text("first_loop").ends_with(&format!(" {first_loop}\n"))
+            && (uses_names || read_text("first_loop_runs").contains(&format!("\"first_loop\":{first_loop}")))
+    });
     site.stop_node(name, Signal::KILL);
 }
 
@@ -49,6 +56,13 @@ fn devices_that_are_opened_by_number_refuse_other_numbers_until_those_are_confir
     site.edit_configuration("\ncluster_id", confirmation);
     run_device_node(&mut site, "sensor1", false);
     site.edit_configuration(confirmation, "\ncluster_id");
+    run_device_node(&mut site, "sensor1", false);
+
+    // The former number needs a confirmation with other settings than the former ones.
+    site.edit_configuration("loop_count = 2", "loop_count = 1");
+    site.edit_configuration("\"site1\"\nloop_count = 1", "\"site1\"\nloop_count = 3");
+    assert!(!real_devices::spawn_node(site.directory.path(), "sensor1").wait().unwrap().success());
+    site.edit_configuration("loop_count = 3", "loop_count = 1");
     run_device_node(&mut site, "sensor1", false);
 }
 

@@ -120,3 +120,26 @@ fn lost_state_is_reported_without_a_recording_and_after_further_restarts() {
         site.stop_all_nodes(Signal::TERM);
     }
 }
+
+#[test]
+fn a_node_starts_reloads_and_stops_beside_a_hung_disk() {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    site.set_host_fault(HostFault::SyncDelayMs, 3_600_000);
+    site.start_virtual_host("actuator0");
+    site.wait_for_log("actuator0", "the disk is too slow");
+    site.reload_nodes();
+    site.wait_for_log("actuator0", "reloaded");
+    assert_eq!(terminate_node(&mut site, "actuator0"), Some(0));
+    site.wait_for_log("actuator0", "gave the devices their safe setpoints");
+}
+
+#[test]
+fn a_read_error_at_a_start_is_transient() {
+    let site = Site::new(1);
+    // Reading this file at offset 0 fails with EIO.
+    for option in ["--config", "--key-file"] {
+        site.run_command(&format!("sensor sensor0 {option} /proc/self/mem"), 75);
+        site.run_command(&format!("sensor sensor0 {option} missing"), 2);
+    }
+}

@@ -146,7 +146,14 @@ pub(crate) fn convert_periods(state: &mut [u8], conversion: &Conversion) {
     history.encode_state(state);
 }
 
-/// Checks every command in `state` against the declared `fields`.
-pub(crate) fn validate_state(state: &[u8], fields: &[CommandField]) -> Result<(), CommandError> {
-    decode_records(state).try_for_each(|accepted| accepted.command.validate(fields))
+/// Checks the commands in `state` against the declared `fields`. It removes an invalid one that is never in force again.
+pub(crate) fn validate_state(state: &mut [u8], fields: &[CommandField]) -> Result<(), CommandError> {
+    let (mut history, mut covered_until) = (CommandHistory::decode_state(state), None);
+    history.records.retain(|accepted| {
+        let is_obsolete = Some(accepted.get_end_period()) <= covered_until;
+        covered_until = covered_until.max(Some(accepted.get_end_period().max(accepted.effect_period)));
+        !is_obsolete || accepted.command.validate(fields).is_ok()
+    });
+    history.encode_state(state);
+    history.records.iter().try_for_each(|accepted| accepted.command.validate(fields))
 }

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 
 /// After a power loss, `path` holds either its old contents or `bytes`.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -13,6 +14,20 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.sync_all()?;
     std::fs::rename(&temporary_path, path)?;
     sync_parent_directory(path)
+}
+
+/// Runs `write` on its own thread, which goes on if it has not finished after `timeout`.
+pub fn write_with_timeout(
+    timeout: Duration,
+    write: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let (sender, result) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name("write".into()).spawn(move || _ = sender.send(write()))?;
+    result.recv_timeout(timeout).unwrap_or_else(|_| Err(create_write_timeout(timeout)))
+}
+
+pub(crate) fn create_write_timeout(timeout: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {timeout:?}"))
 }
 
 /// Makes the creation, renaming or deletion of `path` durable.

@@ -1,5 +1,6 @@
 //! The loop of the thread that writes a node's certificates and their periods.
 
+use crate::durable_files::create_write_timeout;
 use crate::saved_periods::TimelineCollector;
 use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_clock_error_bound, read_system_clock};
 use quorumloop_engine::{CHECKPOINT_PERIODS, CertificateOpener, Node, Shard};
@@ -206,10 +207,6 @@ pub(crate) fn save_certificates(
         }
     }
     Ok(())
-}
-
-fn create_write_timeout(timeout: Duration) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {timeout:?}"))
 }
 
 #[cfg(test)]

@@ -3,7 +3,10 @@
 use crate::address::split_address;
 use crate::keys::{draw_secret_key, format_public_key, get_key_path, write_key_file};
 use crate::{Address, Configuration};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use quorumloop_node::{sync_parent_directory, write_atomically};
+use quorumloop_wire::PublicKey;
+use std::fs;
 use std::path::PathBuf;
 use toml_edit::{DocumentMut, Item, Value};
 
@@ -51,13 +54,23 @@ pub fn replace_node(configuration: &Configuration, name: &str, address: Option<&
     configuration.parse_revision(&text)?;
 
     let key_path = get_key_path(&configuration.get_directory(), name);
+    let get_retired_path =
+        |key: PublicKey| key_path.with_extension(format!("{}.retired", hex::encode(&key.signing[..4])));
+    // An interrupted replacement has already retired the configured key.
+    let retired_paths = [node.public_key, secret_key.derive_public_key()].map(get_retired_path);
+    let retired_path = retired_paths.iter().find(|path| !path.exists());
+    let retired_path = retired_path
+        .with_context(|| format!("{} exists, and a key is never overwritten", retired_paths[1].display()))?;
     if key_path.exists() {
-        let old_path = key_path.with_extension(format!("{}.retired", hex::encode(&node.public_key.signing[..4])));
-        ensure!(!old_path.exists(), "{} exists, and a key is never overwritten", old_path.display());
-        std::fs::rename(&key_path, old_path).with_context(|| format!("cannot rename {}", key_path.display()))?;
+        fs::rename(&key_path, retired_path).with_context(|| format!("cannot rename {}", key_path.display()))?;
     }
-    write_key_file(&key_path, &secret_key)?;
-    quorumloop_node::write_atomically(path, text.as_bytes())
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(key_path)
+    let result = write_key_file(&key_path, &secret_key).and_then(|()| {
+        sync_parent_directory(&key_path).with_context(|| format!("cannot write {}", key_path.display()))?;
+        write_atomically(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+    });
+    if result.is_err() && !fs::read(path).is_ok_and(|bytes| bytes == text.as_bytes()) {
+        // If that fails too, the next replacement still works.
+        _ = fs::rename(retired_path, &key_path).or_else(|_| fs::remove_file(&key_path));
+    }
+    result.map(|()| key_path)
 }

@@ -44,6 +44,8 @@ pub const ACTUATOR_SUSPICION_PERIODS: Period = 512;
 
 /// Periods between checkpoints. A corrupted state is detected within them.
 pub const CHECKPOINT_PERIODS: Period = 16;
+/// At long periods, checkpoints are more frequent, so that they are no further apart than this or one period.
+pub const CHECKPOINT_INTERVAL_MAX: Time = 320_000_000;
 /// Decided slots that are kept: one checkpoint interval, and time to repeat its lost signatures.
 pub const LOG_LENGTH: SlotIndex = 24;
 /// A peer that lacks fewer slots before a certified checkpoint gets them beside the certificate.

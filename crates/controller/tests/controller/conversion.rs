@@ -152,6 +152,27 @@ fn state_is_kept_only_if_the_controller_or_the_operator_vouches_for_it() {
 }
 
 #[test]
+fn a_command_outside_a_narrowed_range_is_an_obstacle_only_if_it_can_be_in_force_again() {
+    let [stored_program, program] =
+        [10.0, 8.0].map(|target_max| Program::new(Regulator { target_max, ..REGULATOR }).unwrap());
+    for (last_expiry_period, is_converted) in [(i64::MAX, true), (4000, false)] {
+        let [stored, state] = &mut [(); 2].map(|()| vec![0; program.get_state_size()]);
+        stored_program.write_initial_state(0, stored);
+        for (period, expiry_period, target) in [(1000, i64::MAX, 9.0), (1001, last_expiry_period, 1.0)] {
+            let (sequence, values) = (period as u64, [target].into_iter().collect());
+            let command =
+                Command { sequence, activation_period: period, expiry_period, values, fallback: None, issue: None };
+            execute_step(&stored_program, period, &command.encode(), stored);
+        }
+        let (stored_controller, retention) = (&stored_program.get_identity(), Some(Retention::Commands));
+        let conversion =
+            Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns: PERIOD_NS, retention };
+        assert_eq!(program.convert_state(&conversion, stored, state).is_ok(), is_converted);
+        assert_eq!(program.find_accepted_command(state).unwrap().command.values[0], 1.0);
+    }
+}
+
+#[test]
 fn a_command_keeps_its_times_under_another_period() {
     for (period_ns, expected) in [(PERIOD_NS * 4, (250, 1000)), (PERIOD_NS / 2, (2000, 8000))] {
         assert_eq!(convert_state(REGULATOR, period_ns, None).err(), Some(ConversionError::NotConverted));

@@ -49,6 +49,7 @@ impl Configuration {
         let text = read_text(path)?;
         let convert_text = || {
             let table = RootTable::parse_text(&text)?;
+            super::placement::check_site_names(&table)?;
             let registration = match &table.controller_library {
                 Some(library) => {
                     // SAFETY: the operator has named this library as the controller.

@@ -16,7 +16,7 @@ use quorumloop_controller::{Registration, Registry, RideThrough};
 use quorumloop_engine::{Cluster, ExecutionMode};
 use quorumloop_files::cluster_keys::{convert_candidate_limit, convert_step_timeout};
 use quorumloop_files::toml_file::{self, check_range};
-use quorumloop_wire::{NodeId, PublicKey};
+use quorumloop_wire::{ClusterId, NodeId, PublicKey};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,8 +66,25 @@ impl Configuration {
 
     /// Parses an edited version of this configuration's file.
     pub fn parse_revision(&self, text: &str) -> Result<Self> {
-        let convert_table = |table| Self::convert_table(table, text, &self.path, &self.registration);
+        let convert_table = |table| {
+            placement::check_site_names(&table)?;
+            Self::convert_table(table, text, &self.path, &self.registration)
+        };
         RootTable::parse_text(text).and_then(convert_table).with_context(|| self.path.display().to_string())
+    }
+
+    /// Validates an edited version of the file, which may name another controller of `registry`. It runs none of that
+    /// controller's code. Returns the file's `cluster_id`.
+    pub(crate) fn validate_revision(&self, text: &str, registry: &Registry) -> Result<ClusterId> {
+        let name = RootTable::parse_text(text).with_context(|| self.path.display().to_string())?.controller;
+        let mut registration = self.registration.clone();
+        if name != registration.program.get_description().name {
+            let context =
+                || format!("a restart is needed for controller = {name}, and this node cannot validate the file");
+            registration = registry.get(&name).with_context(context)?.clone();
+            registration.program = registration.program.with_fingerprint(0);
+        }
+        Ok(Self { registration, ..self.clone() }.parse_revision(text)?.cluster.id)
     }
 
     /// Names the first setting that keeps nodes with `other` from working with these. Keys and addresses may differ.

@@ -29,6 +29,19 @@ pub struct Site {
     pub actuator: NodeId,
 }
 
+/// `dispatch` splits its lists of sites at commas. An `id` may be any text, so that a site can keep its state.
+pub fn check_site_names(root: &RootTable) -> Result<()> {
+    for SiteTable { name, .. } in &root.site {
+        ensure!(
+            (1..=64).contains(&name.chars().count())
+                && !name.contains(|character: char| character == ',' || character.is_control()),
+            "the site name {name:?} must have 1 to 64 characters, and no comma or control character: rename the site, and \
+             if it has stored state, give it the former name as `id`"
+        );
+    }
+    Ok(())
+}
+
 pub fn list_site_loops(sites: &[Site]) -> Sites {
     Sites(sites.iter().map(|site| (site.id.clone(), site.loops.clone())).collect())
 }

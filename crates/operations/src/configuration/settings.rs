@@ -155,10 +155,6 @@ impl SettingsFile {
         Ok(Self { root, node_tables, common_settings })
     }
 
-    pub fn find_controller(&self) -> Option<&str> {
-        self.root.get("controller")?.as_str()
-    }
-
     pub fn get_recording_budget_mib(&self) -> u64 {
         let budget_mib = self.root.get(RECORDING_BUDGET_KEY).and_then(Value::as_integer);
         budget_mib.map_or(DEFAULT_RECORDING_BUDGET_MIB, |budget_mib| budget_mib.clamp(0, 1 << 30) as u64)

@@ -1,14 +1,21 @@
 //! Keeps device code that selects its hardware by loop number from driving another loop's, once the numbers have moved.
 
-use crate::Configuration;
 use crate::recording::list_version_1_layouts;
-use quorumloop_node::write_atomically;
+use crate::{Configuration, NodeConfiguration};
+use quorumloop_engine::hash_state;
+use quorumloop_node::{write_atomically, write_with_timeout};
 use quorumloop_wire::LoopId;
+use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 const FILE_NAME: &str = "first_loop";
 /// Names the format and its version. The number of the site's first loop follows.
 const FILE_HEADER: &str = "quorumloop-first-loop-1 ";
+/// Holds the last [`Run`] with each number, as JSON.
+const RUNS_FILE_NAME: &str = "first_loop_runs";
+/// How long a start waits for the disk.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// A site's loops have other numbers than in its device node's last run. A restart does not end this error.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +35,23 @@ pub struct RenumberedLoops {
 impl RenumberedLoops {
     fn format_change_id(&self) -> String {
         format!("{}-from-{}-to-{}", self.site_id, self.earlier_first_loop, self.first_loop)
+    }
+}
+
+/// The program and the settings that drove the devices under one number.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Run {
+    first_loop: LoopId,
+    /// Of the executable, the node's table `device`, the sites and the keys in `carry_over`.
+    hash: u64,
+}
+
+impl Run {
+    /// Returns `None` if the executable is unreadable.
+    fn new(configuration: &Configuration, node: &NodeConfiguration, first_loop: LoopId) -> Option<Self> {
+        let (cluster, executable_hash) = (&configuration.cluster, hash_state(&std::fs::read("/proc/self/exe").ok()?));
+        let settings = (executable_hash, &node.device, cluster.get_sites(), Vec::from_iter(cluster.carry_over.keys()));
+        Some(Self { first_loop, hash: hash_state(&serde_json::to_vec(&settings).ok()?) })
     }
 }
 
@@ -56,16 +80,36 @@ impl LoopNumbers {
         Self { path, first_loop, stored_first_loop, unconfirmed_change }
     }
 
-    /// Makes the present numbers those of the last run, unless `uses_numbers` and they have moved.
-    pub fn accept_numbers(self, uses_numbers: bool) -> Result<(), RenumberedLoops> {
-        if let Some(change) = self.unconfirmed_change.filter(|_| uses_numbers) {
+    /// Makes the present numbers those of the last run, unless `uses_numbers` and they have moved. Numbers may move back
+    /// if the program and the settings that ran with them are back too.
+    pub fn accept_numbers(
+        self,
+        configuration: &Configuration,
+        node: &NodeConfiguration,
+        uses_numbers: bool,
+    ) -> Result<(), RenumberedLoops> {
+        let (runs_path, mut files) = (self.path.with_file_name(RUNS_FILE_NAME), Vec::new());
+        let mut runs: Vec<Run> =
+            serde_json::from_slice(&std::fs::read(&runs_path).unwrap_or_default()).unwrap_or_default();
+        let run = uses_numbers.then(|| Run::new(configuration, node, self.first_loop)).flatten();
+        let is_known_run = run.as_ref().is_some_and(|run| runs.contains(run));
+        if let Some(change) = self.unconfirmed_change.filter(|_| uses_numbers && !is_known_run) {
             return Err(change);
         }
-        if self.stored_first_loop != Some(self.first_loop)
-            && let Err(error) = write_atomically(&self.path, format!("{FILE_HEADER}{}\n", self.first_loop).as_bytes())
-        {
-            tracing::warn!("cannot write {}: {error}", self.path.display());
+        if self.stored_first_loop != Some(self.first_loop) {
+            files.push((self.path, format!("{FILE_HEADER}{}\n", self.first_loop)));
         }
+        if let Some(run) = run.filter(|_| !is_known_run) {
+            runs.retain(|other| other.first_loop != run.first_loop);
+            runs.push(run);
+            files.push((runs_path, serde_json::to_string(&runs).expect("a run has only integers")));
+        }
+        _ = write_with_timeout(WRITE_TIMEOUT, move || {
+            files.iter().try_for_each(|(path, text)| {
+                write_atomically(path, text.as_bytes())
+                    .inspect_err(|error| tracing::warn!("cannot write {}: {error}", path.display()))
+            })
+        });
         Ok(())
     }
 }

@@ -282,8 +282,11 @@ impl Daemon {
         mut create_device: Create,
     ) -> Result<impl FnMut(LoopId) -> Device + use<Device, Create>> {
         let first_loop = self.get_loops().min().context("the node has no loop")?;
-        LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory)
-            .accept_numbers(!self.is_simulated && !self.uses_loop_names)?;
+        LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory).accept_numbers(
+            &self.configuration,
+            &self.node,
+            !self.is_simulated && !self.uses_loop_names,
+        )?;
         let create_entry = |id| Ok((id, create_device(id).with_context(|| format!("the device of loop {id}"))?));
         let mut devices = self.get_loops().map(create_entry).collect::<Result<std::collections::HashMap<_, _>>>()?;
         Ok(move |loop_id| devices.remove(&loop_id).expect("the engine asks once for each of the node's loops"))

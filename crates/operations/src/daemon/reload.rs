@@ -66,27 +66,16 @@ impl Reloader {
         telemetry.observer.set_alarm(AlarmKind::ReloadIncomplete, cause);
     }
 
-    /// Fails unless `text` is a valid configuration of the cluster that runs with `old`.
-    fn validate_text(&self, old: &Configuration, text: &str) -> Result<()> {
-        let (file, path) = (SettingsFile::parse_text(text), old.path.display());
-        let new = match file.as_ref().ok().and_then(SettingsFile::find_controller) {
-            Some(name) if name != old.cluster.program.get_description().name => {
-                let context =
-                    || format!("a restart is needed for controller = {name}, and this node cannot validate the file");
-                Configuration::parse(text, &old.path, &self.registry).with_context(context)?
-            }
-            _ => old.parse_revision(text)?,
-        };
-        let [new_id, old_id] = [&new, old].map(|configuration| hex::encode(configuration.cluster.id));
-        ensure!(new_id == old_id, "{path} is of another cluster: cluster_id is {new_id}, expected {old_id}");
-        Ok(())
-    }
-
     /// Returns the changes that need a restart. They do not hold back the others: a replaced key must stop being valid.
     fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
         let old = peers.configuration.clone();
         let (old_file, text) = (SettingsFile::parse_text(&old.text)?, read_text(&old.path)?);
-        self.validate_text(&old, &text)?;
+        let [new_id, old_id] = [old.validate_revision(&text, &self.registry)?, old.cluster.id].map(hex::encode);
+        ensure!(
+            new_id == old_id,
+            "{} is of another cluster: cluster_id is {new_id}, expected {old_id}",
+            old.path.display()
+        );
         let file = SettingsFile::parse_text(&text)?;
         let merged_text = old_file.merge_reloadable_settings(&file, &self.node)?;
         let (running, configured) =

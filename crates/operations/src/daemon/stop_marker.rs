@@ -5,6 +5,7 @@
 
 use quorumloop_controller::Description;
 use quorumloop_engine::LoopName;
+use quorumloop_node::{STOP_TIMEOUT, write_with_timeout};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
@@ -95,12 +96,14 @@ impl StopMarker {
         let path = self.directory.join(FILE_NAME);
         let loops = loops.map(|(name, setpoints)| (name.to_string(), setpoints.into())).collect();
         // A partial file is not valid JSON, and so lists no loop.
-        let result = File::create(&path).and_then(|mut file| {
+        let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
+        let result = write_with_timeout(STOP_TIMEOUT, move || {
+            let mut file = File::create(directory.join(FILE_NAME))?;
             let identity = FileIdentity::new(&file.metadata()?);
-            let content = Content { file: identity, setpoint_names: self.setpoint_names.clone(), loops };
+            let content = Content { file: identity, setpoint_names, loops };
             file.write_all(format!("{FILE_HEADER}{}\n", serde_json::to_string(&content)?).as_bytes())?;
             file.sync_all()?;
-            File::open(&self.directory)?.sync_all()
+            File::open(directory)?.sync_all()
         });
         if let Err(error) = result {
             tracing::warn!("cannot write {}: {error}", path.display());

@@ -9,20 +9,21 @@ use crate::{Configuration, NodeKind};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::encode_entry;
-use quorumloop_node::{SystemHost, read_system_clock};
+use quorumloop_node::{STOP_TIMEOUT, SystemHost, read_system_clock};
 use quorumloop_wire::{Period, ShardId, Time};
+use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{Builder, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 /// Drains that may wait for the disk, which is about 5 seconds. Further ones are missing from the recording.
 const QUEUE_CAPACITY: usize = 512;
-/// A state is certified within this many periods.
+/// A state is certified within half this many periods.
 const CERTIFICATION_PERIODS: Period = 48;
 
 /// The observer, shared by the threads that feed it and those that report from it. No worker takes this lock.
@@ -52,8 +53,23 @@ struct Drain {
     lost_counts: Vec<u64>,
     detector: TriggerDetector,
     unsent_trigger: Option<Trigger>,
-    /// The monotonic time at which the checkpoints hold a recent trip.
-    trip_certified_at: Option<Time>,
+    trip_saves: TripSaves,
+    configurations: Receiver<Arc<Configuration>>,
+    unsent_configuration: Option<Arc<Configuration>>,
+}
+
+/// The monotonic times at which to save the checkpoints after recent trips, in order.
+#[derive(Default)]
+struct TripSaves(VecDeque<Time>);
+
+impl TripSaves {
+    /// Returns true if a save is due at `now`. A new trip gets one after `delay`, unless one follows in its second half.
+    fn update_schedule(&mut self, now: Time, delay: Time, has_new_trip: bool) -> bool {
+        if has_new_trip && self.0.back().is_none_or(|&due_at| due_at < now + delay / 2) {
+            self.0.push_back(now + delay);
+        }
+        self.0.front().is_some_and(|&due_at| now >= due_at) && self.0.pop_front().is_some()
+    }
 }
 
 impl Drain {
@@ -84,11 +100,9 @@ impl Drain {
     /// Without this, a power loss on all replicas could undo a trip that is as old as the interval between checkpoints.
     fn save_trips(&mut self) {
         let (now, timing) = (read_system_clock().monotonic, self.host.get_node().cluster.settings.timing);
-        if self.trip_certified_at.take_if(|certified_at| now >= *certified_at).is_some() {
+        let has_new_trip = std::mem::take(&mut self.detector.has_new_trip);
+        if self.trip_saves.update_schedule(now, timing.get_tick(CERTIFICATION_PERIODS), has_new_trip) {
             self.host.get_store().request_save();
-        }
-        if self.trip_certified_at.is_none() && std::mem::take(&mut self.detector.has_new_trip) {
-            self.trip_certified_at = Some(now + timing.get_tick(CERTIFICATION_PERIODS));
         }
     }
 
@@ -102,6 +116,9 @@ impl Drain {
             observer.observe_block(*shard, bytes).expect("this process encoded the block");
         }
         let Some(recorder) = &self.recorder else { return };
+        let configuration = self.configurations.try_iter().last().or(self.unsent_configuration.take());
+        self.unsent_configuration =
+            configuration.filter(|new| recorder.try_send(RecorderInput::Configuration(new.clone())).is_err());
         // A trigger goes first, and waits while the queue is full.
         let triggers = self.detector.take_trigger(time_s).into_iter().chain(self.unsent_trigger.take());
         self.unsent_trigger = triggers.max_by_key(|trigger| trigger.severity).filter(|trigger| {
@@ -148,6 +165,8 @@ pub struct Telemetry {
     pub observer: SharedObserver,
     pub notices: NoticeExchange,
     recorder: Option<SyncSender<RecorderInput>>,
+    /// They reach the recorder through the thread that drains the rings, so that no reload waits for the disk.
+    configurations: Sender<Arc<Configuration>>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -165,6 +184,7 @@ impl Telemetry {
         let (node, recorder) = (host.get_node(), (configuration.recording_budget_mib > 0).then_some(sender));
         let clock = RecordingClock(node.clone());
         let notices = NoticeExchange::start_thread(configuration.clone(), clock.clone(), recorder.clone())?;
+        let (configurations, pending_configurations) = channel();
         let mut drain = Drain {
             host: host.clone(),
             clock: clock.clone(),
@@ -173,9 +193,12 @@ impl Telemetry {
             lost_counts: vec![0; node.get_shards().count()],
             detector: TriggerDetector::new(configuration),
             unsent_trigger: None,
-            trip_certified_at: None,
+            trip_saves: TripSaves::default(),
+            configurations: pending_configurations,
+            unsent_configuration: None,
         };
-        let mut telemetry = Self { observer, notices, recorder, is_stopping: Arc::default(), threads: Vec::new() };
+        let mut telemetry =
+            Self { observer, notices, recorder, configurations, is_stopping: Arc::default(), threads: Vec::new() };
         if telemetry.recorder.is_some() {
             let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
             let is_replica = configuration.get_node(node.get_id()).kind == NodeKind::Replica;
@@ -207,9 +230,9 @@ impl Telemetry {
         self.observer.lock_observer().totals.node_settings = node_settings;
         self.observer.lock_observer().totals.settings = SharedSettings::new(&configuration.cluster);
         self.notices.replace_configuration(configuration.clone());
-        self.recorder
-            .iter()
-            .for_each(|recorder| _ = recorder.send(RecorderInput::Configuration(configuration.clone())));
+        if self.recorder.is_some() {
+            _ = self.configurations.send(configuration.clone());
+        }
     }
 }
 
@@ -218,6 +241,34 @@ impl Drop for Telemetry {
         self.recorder = None;
         self.notices.disconnect_recorder();
         self.is_stopping.store(true, Relaxed);
-        self.threads.drain(..).for_each(|thread| _ = thread.join());
+        let (started_at, timeout) = (Instant::now(), 2 * STOP_TIMEOUT);
+        while !self.threads.iter().all(JoinHandle::is_finished) {
+            if started_at.elapsed() > timeout {
+                return tracing::error!(
+                    "the recording is incomplete: its last write has not finished after {timeout:?}"
+                );
+            }
+            std::thread::sleep(DRAIN_INTERVAL);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_two_trips_is_saved_after_its_certification_and_within_the_delay() {
+        for second_trip_at in 1..100 {
+            let mut saves = TripSaves::default();
+            let is_due = |&now: &Time| saves.update_schedule(now, 48, now == 0 || now == second_trip_at);
+            let save_times: Vec<_> = (0..200).filter(is_due).collect();
+            for trip_at in [0, second_trip_at] {
+                assert!(
+                    save_times.iter().any(|time| (24..=48).contains(&(time - trip_at))),
+                    "{trip_at}: {save_times:?}"
+                );
+            }
+        }
     }
 }

@@ -171,3 +171,31 @@ fn a_replacement_changes_two_lines_and_keeps_the_old_key() {
     let mut paths = directory.path().join("keys").read_dir().unwrap().map(|entry| entry.unwrap().path());
     assert!(paths.any(|path| read_key_file(&path, "replica1", &old.get_node(3).public_key).is_ok()));
 }
+
+#[test]
+fn a_failed_replacement_keeps_the_old_key_and_can_be_repeated() {
+    let (directory, old) = initialize_directory(&create_blueprint(4, 1, 1));
+    fs::create_dir(old.path.with_extension("new")).unwrap();
+    assert_error_line(replace_node(&old, "replica1", None), "cannot write");
+    read_key_file(&get_key_path(directory.path(), "replica1"), "replica1", &old.get_node(3).public_key).unwrap();
+    fs::remove_dir(old.path.with_extension("new")).unwrap();
+    // The second one finds what a crash before the write of the configuration leaves.
+    for _ in 0..2 {
+        let key_path = replace_node(&old, "replica1", None).unwrap();
+        let new = Configuration::read_file(&old.path, &create_registry()).unwrap();
+        read_key_file(&key_path, "replica1", &new.get_node(3).public_key).unwrap();
+    }
+}
+
+#[test]
+fn a_site_name_that_dispatch_cannot_address_is_refused_except_in_a_recording() {
+    let (_directory, Configuration { path, text, .. }) = initialize_directory(&create_blueprint(4, 1, 1));
+    for name in ["north,south", "north\nsouth", "", &"n".repeat(65)] {
+        let invalid_text = text.replace("\"site0\"", &format!("{name:?}"));
+        fs::write(&path, &invalid_text).unwrap();
+        assert_error_line(Configuration::read_file(&path, &create_registry()), "the site name");
+        Configuration::parse(&invalid_text, &path, &create_registry()).unwrap();
+        fs::write(&path, text.replace("\"site0\"", &format!("'Süd 1'\nid = {name:?}"))).unwrap();
+        Configuration::read_file(&path, &create_registry()).unwrap();
+    }
+}

@@ -2,7 +2,7 @@
 //! See `journal/rejoin-limits.md`.
 
 use super::Replica;
-use crate::{CHECKPOINT_PERIODS, LoopSet, OFFER_PERIODS};
+use crate::{CHECKPOINT_INTERVAL_MAX, CHECKPOINT_PERIODS, LoopSet, OFFER_PERIODS};
 use quorumloop_wire::{BATCH_SIZE_MAX, Period};
 
 /// The loops whose execution lags behind their log.
@@ -27,12 +27,18 @@ impl Backlog {
     }
 }
 
+const _: () = assert!(CHECKPOINT_PERIODS.count_ones() == 1);
+
 impl Replica {
     /// Returns the last period up to `period` in which a checkpoint of the loop is due. Each batch of signatures has its own,
     /// so that a large shard does not take them all at once.
     #[inline]
     pub(super) fn get_checkpoint_period(&self, index: usize, period: Period) -> Period {
-        period - (period + self.checkpoint_phase + (index / BATCH_SIZE_MAX) as Period) % CHECKPOINT_PERIODS
+        let mut interval = CHECKPOINT_PERIODS;
+        while interval > 1 && interval * self.settings.timing.period_ns > CHECKPOINT_INTERVAL_MAX {
+            interval /= 2;
+        }
+        period - ((period + self.checkpoint_phase + (index / BATCH_SIZE_MAX) as Period) & (interval - 1))
     }
 
     /// True if 2 replicas have signed a checkpoint that the loop has neither computed nor adopted.

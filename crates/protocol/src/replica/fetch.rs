@@ -6,7 +6,7 @@ use crate::deferred::get_reply_slot_count;
 use crate::transfer::split_certificate;
 use crate::{
     BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, FRAME_PERIODS, LOG_LENGTH, LOG_REPLY_SLOT_COUNT,
-    LoopSet, REPLY_SIZE_MAX, SHARD_SIZE_MAX, SlotSet,
+    LoopSet, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Body, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
@@ -84,6 +84,18 @@ impl Replica {
         self.backlog.lasting_loops.contains(index) && self.has_newer_signatures(index)
     }
 
+    /// True if a new epoch of the restarted loop waits for a certificate that a peer has reported. The wait ends with the
+    /// first rotation of attempts, so a false report occupies the window no longer.
+    pub(super) fn awaits_reported_certificate(&self, index: usize) -> bool {
+        let (reports, certified) =
+            (&self.recoveries[index].epoch_change.reports, self.recoveries[index].checkpoints.certified.id);
+        let started_at_min = self.clock.monotonic - self.settings.timing.get_tick(STALL_PERIODS + ROTATION_PERIODS);
+        reports.find_quorum_time().is_some_and(|time| time >= started_at_min)
+            && !reports.select_peers(|report| report.certified > certified).is_empty()
+            && self.is_stalled(index)
+            && self.has_forgotten_votes(index)
+    }
+
     /// Sends `FETCH` from 2Δ into a loop's first undecided period, or once it needs a certificate, at intervals that double. A
     /// contested slot waits until its ballot is due, because its peers are waiting too, and would repeat every message of the shard.
     pub(super) fn send_fetches(&mut self, effects: &mut impl Effects) {
@@ -96,8 +108,11 @@ impl Replica {
         self.fetch_check_at = Time::MAX;
         let outdated_loops = self.backlog.lasting_loops.select_members(|index| self.needs_certificate(index));
         let overtaken_loops = self.undecided_loops & self.fetch_window.get_overtaken_loops();
-        let windowed_loops =
-            outdated_loops | overtaken_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);
+        let awaiting_loops =
+            (self.undecided_loops - self.voting_loops).select_members(|index| self.awaits_reported_certificate(index));
+        let windowed_loops = awaiting_loops
+            | outdated_loops
+            | overtaken_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);
         self.fetch_window.release_loops(self.loops - windowed_loops);
         let (loops, waiting_loops) =
             (self.undecided_loops | outdated_loops, windowed_loops - self.fetch_window.admitted_loops);

@@ -65,6 +65,11 @@ impl Replica {
 
     /// Returns the replicas that vouch for `checkpoint`.
     fn store_offer(&mut self, sender: usize, index: usize, checkpoint: Checkpoint) -> ReplicaSet {
+        // No second peer may have the certificate, so one offer answers the request.
+        if self.fetch_window.admitted_loops.contains(index) && self.awaits_reported_certificate(index) {
+            self.fetch_window.release_loops(LoopSet::from_iter([index]));
+            self.fetch_check_at = Time::MIN;
+        }
         let (recovery, now) = (&mut self.recoveries[index], self.clock.monotonic);
         let (vouchers, reports) = (&mut recovery.checkpoints.vouchers, &mut recovery.epoch_change.reports);
         vouchers.store_offer(sender, checkpoint, now);

@@ -2,8 +2,10 @@
 
 use crate::fixture::*;
 use quorumloop_analysis::report::MissCause;
+use quorumloop_engine::Record;
 use quorumloop_inverter::site::Mode;
-use quorumloop_wire::Period;
+use quorumloop_scenario::get_replica_node;
+use quorumloop_wire::{Certificate, Period};
 use std::ops::RangeInclusive;
 
 /// A checkpoint is up to 16 periods old when it is saved, and a save happens every 125 periods.
@@ -86,4 +88,29 @@ fn a_trip_stays_latched_through_the_loss_of_all_state() {
     };
     assert!(get_modes(0).len() > 20 && get_modes(0).iter().all(|&mode| mode == Mode::Trip), "{:?}", get_modes(0));
     assert_eq!(get_modes(1).last(), Some(&Mode::Run));
+}
+
+#[test]
+fn a_large_shard_resumes_every_loop_from_the_only_disk() {
+    let keys = "controller = 'droop'; loop_count = 512; shard_size = 512; shard_count = 1; period_us = 20_000; \
+                delay_bound_us = 2_500; duration_ms = 5_400";
+    let run = Run::simulate(keys, &format_power_loss(400, ["empty", "empty", "empty", "intact"]));
+    let mut digests = vec![Vec::new(); 512];
+    for (_, record) in run.get_records(get_replica_node(3)) {
+        if let Record::Installed { certificate } = record {
+            let checkpoint = Certificate::parse_checkpoint(certificate).unwrap();
+            digests[checkpoint.loop_id as usize].push(checkpoint.state_digest);
+        }
+    }
+    let is_kept = |digests: &&Vec<_>| matches!(&digests[..], [_initial, stored, resumed] if stored == resumed);
+    assert_eq!(digests.iter().filter(is_kept).count(), 512);
+    run.expect_misses(MissCause::Recovery, 20..20 + 100);
+}
+
+#[test]
+fn at_a_long_period_a_power_loss_loses_no_more_than_a_second() {
+    for at_ms in [4_000, 6_000] {
+        let keys = "period_us = 250_000; delay_bound_us = 20_000; duration_ms = 32_000";
+        expect_discontinuity(&Run::simulate(keys, &format_power_loss(at_ms, ["intact"; 4])), 0..=4);
+    }
 }
