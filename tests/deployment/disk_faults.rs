@@ -142,4 +142,32 @@ fn a_read_error_at_a_start_is_transient() {
         site.run_command(&format!("sensor sensor0 {option} /proc/self/mem"), 75);
         site.run_command(&format!("sensor sensor0 {option} missing"), 2);
     }
+    site.edit_configuration("\"inverter\"", "'other'\ncontroller_library = '/proc/self/mem'");
+    site.run_command("sensor sensor0", 75);
+}
+
+#[test]
+fn a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline() {
+    let mut site = create_site();
+    wait_until("the applied periods are saved", || site.get_path("data/actuator0/periods").exists());
+    site.stop_all_nodes(Signal::KILL);
+    NODE_NAMES[2..].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.set_host_fault(HostFault::WallOffsetNs, -3_600_000_000_000_i64);
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    let has_applied = |site: &Site| {
+        let metrics = site.scrape_metrics(6);
+        !metrics.lines().find(|line| line.starts_with("quorumloop_applied_periods_total")).unwrap().ends_with(" 0")
+    };
+    site.wait_for_log("actuator0", "has already applied");
+    wait_until("the replicas have decided 50 slots", || {
+        let file = site.read_checkpoint_file("replica0");
+        file.find_certificate(0).is_some_and(|bytes| Certificate::parse_checkpoint(bytes).unwrap().id.slot > 50)
+    });
+    assert!(!has_applied(&site));
+
+    site.stop_node("actuator0", Signal::TERM);
+    fs::remove_file(site.get_path("data/actuator0/periods")).unwrap();
+    site.start_virtual_host("actuator0");
+    site.wait_for_log("actuator0", "is running");
+    wait_until("an application", || has_applied(&site));
 }

@@ -97,7 +97,8 @@ pub fn create_actuator_workers(
             let (device, mut held) =
                 (create_device(loop_id), HeldSetpoints::new(&cluster.program, cluster.ride_through));
             device.get_restored_setpoints().into_iter().for_each(|setpoints| held.restore_setpoints(setpoints));
-            Loop { actuator: Actuator::new(&cluster.settings, clock), device, held }
+            let saved_period = node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period);
+            Loop { actuator: Actuator::new(&cluster.settings, clock).with_saved_period(saved_period), device, held }
         });
         let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
         Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset, unused_votes })

@@ -27,8 +27,8 @@ pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_S
 pub use process_usage::ProcessUsage;
 pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, Scheduling, count_cores, draw_random_bytes};
-pub use saved_periods::SavedPeriods;
-pub use saving::{SAVE_DURATION_MAX, STOP_TIMEOUT};
+pub use saved_periods::{AppliedPeriods, SavedPeriods};
+pub use saving::{PERIOD_SAVE_INTERVAL, SAVE_DURATION_MAX, STOP_TIMEOUT};
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError, raise_descriptor_limit};
 pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};

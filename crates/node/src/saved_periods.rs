@@ -2,8 +2,8 @@
 //! README has the format.
 
 use crate::write_atomically;
-use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Sites};
-use quorumloop_wire::{ClusterId, DecodeError, LoopId, Reader, ShardId, Time};
+use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Shard, Sites};
+use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, ShardId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -104,9 +104,7 @@ impl TimelineCollector {
         stored.0.retain(|entry| known_names.insert((entry.names.site_hash, entry.names.indexes.clone())));
         let (mut timelines, mut uncorrected_shifts) = (BTreeMap::new(), BTreeMap::new());
         for shard in node.get_shards() {
-            let names: Vec<_> = LoopNames::list_names(node.cluster.get_sites(), &shard.loops).collect();
-            let is_of_shard = |entry: &&Entry| names.iter().any(|names| names.has_common_loop(&entry.names));
-            let Some(entry) = stored.0.iter().find(is_of_shard) else { continue };
+            let Some(entry) = stored.select_entries(node.cluster.get_sites(), shard).next() else { continue };
             let (shift, uncorrected_shift) = entry.select_shift(wall.now);
             // The timeline adds the periods between checkpoints, which `time` already includes.
             let period = (node.cluster.settings.timing.get_period(entry.time - 1) + 1 - CHECKPOINT_PERIODS).max(0);
@@ -164,6 +162,11 @@ impl SavedPeriods {
         let copies = copies.into_iter().filter_map(|copy| Self::decode(copy, cluster_id, boot_id, layouts).ok()?);
         let get_time_sum = |copy: &Self| copy.0.iter().map(|entry| i128::from(entry.time)).sum::<i128>();
         copies.max_by_key(|(sequence, copy)| (*sequence, get_time_sum(copy))).unwrap_or_default().1
+    }
+
+    fn select_entries(&self, sites: &Sites, shard: &Shard) -> impl Iterator<Item = &Entry> {
+        let names: Vec<_> = LoopNames::list_names(sites, &shard.loops).collect();
+        self.0.iter().filter(move |entry| names.iter().any(|names| names.has_common_loop(&entry.names)))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -235,6 +238,50 @@ impl SavedPeriods {
         let checksum = xxh3_64(&bytes[8..]);
         bytes[..8].copy_from_slice(&checksum.to_le_bytes());
         bytes
+    }
+}
+
+/// An actuator node's file. The time of an entry is the end of the last applied period.
+pub struct AppliedPeriods {
+    saved: SavedPeriods,
+    writer: PeriodWriter,
+}
+
+impl AppliedPeriods {
+    /// Gives each shard of `node` the last period that an earlier process has saved for any of its loops.
+    pub fn read_from_directory(node: &mut Node, data_directory: &Path) -> Self {
+        let (path, cluster) = (SavedPeriods::get_path(data_directory), node.cluster.clone());
+        let mut saved = SavedPeriods::read_file(&path, &cluster.id, &[]);
+        saved.0.retain(|entry| (1..TIME_MAX).contains(&entry.time));
+        let find_timeline = |shard: &Shard| {
+            let time = saved.select_entries(cluster.get_sites(), shard).map(|entry| entry.time).max()?;
+            Some((
+                shard.id,
+                SavedTimeline { period: cluster.settings.timing.get_period(time - 1), ..Default::default() },
+            ))
+        };
+        node.saved_timelines = BTreeMap::from_iter(node.get_shards().filter_map(find_timeline)).into();
+        Self { saved, writer: PeriodWriter::new(path, cluster.id) }
+    }
+
+    /// Writes the file if `applied_periods`, which are in the order of the node's shards, have advanced.
+    pub fn save_periods(&mut self, node: &Node, applied_periods: &[Period]) -> io::Result<()> {
+        let mut periods = self.saved.clone();
+        for (shard, period) in node.get_shards().zip(applied_periods).filter(|(_, period)| **period > 0) {
+            for names in LoopNames::list_names(node.cluster.get_sites(), &shard.loops) {
+                periods.0.retain(|entry| entry.names != names);
+                periods.0.push(Entry {
+                    names,
+                    time: node.cluster.settings.timing.get_tick(period + 1),
+                    ..Entry::default()
+                });
+            }
+        }
+        if periods != self.saved {
+            self.writer.write_periods(&periods)?;
+            self.saved = periods;
+        }
+        Ok(())
     }
 }
 

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 pub const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
 /// The time between writes of [`SavedPeriods`], which add 0.7 GB a day. Without a disk alarm, the saved periods are
 /// at most twice [`SAVE_DURATION_MAX`] old, which is the age that a restarted timeline allows for.
-const PERIOD_SAVE_INTERVAL: Duration = Duration::from_millis(500);
+pub const PERIOD_SAVE_INTERVAL: Duration = Duration::from_millis(500);
 /// The default interval keeps the periodic writes to this many bytes per second, which is 2.6 GB a day.
 const WRITE_RATE: f64 = 30e3;
 /// What a file system writes for a synchronized rename, besides the file.

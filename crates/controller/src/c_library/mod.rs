@@ -35,6 +35,8 @@ pub struct LibraryError {
     pub path: PathBuf,
     /// Why it was refused.
     pub reason: String,
+    /// The system's error number, if the file could not be read.
+    pub read_errno: Option<i32>,
 }
 
 impl Registration {
@@ -45,15 +47,16 @@ impl Registration {
     /// It must implement `include/quorumloop.h`, and be trusted like the program's own code. So `path` must come from
     /// the user, and never from a peer or a recording.
     pub unsafe fn load_library(path: &Path) -> Result<Self, LibraryError> {
+        let create_error = |reason, read_errno| LibraryError { path: path.to_owned(), reason, read_errno };
+        let image = std::fs::read(path).map_err(|error| create_error(error.to_string(), error.raw_os_error()))?;
         // SAFETY: the caller vouches for the library.
-        unsafe { load_registration(path) }.map_err(|reason| LibraryError { path: path.to_owned(), reason })
+        unsafe { load_registration(image) }.map_err(|reason| create_error(reason, None))
     }
 }
 
 /// # Safety
 /// As for [`Registration::load_library`].
-unsafe fn load_registration(path: &Path) -> Result<Registration, String> {
-    let mut image = std::fs::read(path).map_err(|error| error.to_string())?;
+unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> {
     let file_hash = math::hash_bytes(&image);
     elf::bind_imports(&mut image)?;
     let sealed_path =

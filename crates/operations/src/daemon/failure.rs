@@ -1,5 +1,6 @@
 //! Tells a supervisor whether starting a node again can help.
 
+use quorumloop_controller::LibraryError;
 use quorumloop_node::{NetworkError, StartupError, StorageError};
 use rustix::io::Errno;
 use std::io::{self, ErrorKind};
@@ -29,7 +30,10 @@ pub fn classify_system_error(error: impl Into<anyhow::Error>) -> anyhow::Error {
 
 /// Marks an error as transient if the system has failed to read a file that may well be correct.
 pub fn classify_read_error(error: anyhow::Error) -> anyhow::Error {
-    let is_transient = error.chain().filter_map(|cause| cause.downcast_ref()).any(is_transient_read_error);
+    let library_errno = error.downcast_ref::<LibraryError>().and_then(|error| error.read_errno);
+    let library_error = library_errno.map(io::Error::from_raw_os_error);
+    let is_transient =
+        error.chain().filter_map(|cause| cause.downcast_ref()).chain(&library_error).any(is_transient_read_error);
     if is_transient { TransientError(error).into() } else { error }
 }
 

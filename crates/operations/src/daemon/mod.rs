@@ -3,6 +3,7 @@
 mod actuator_devices;
 mod address_file;
 mod alarms;
+mod applied_periods;
 mod clock_monitor;
 mod device_health;
 mod directory_lock;
@@ -46,8 +47,8 @@ use quorumloop_engine::{
     create_replica_workers, create_sensor_workers,
 };
 use quorumloop_node::{
-    NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores, count_cores,
-    lock_memory, read_system_clock,
+    AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores,
+    count_cores, lock_memory, read_system_clock,
 };
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
@@ -95,6 +96,7 @@ pub struct Daemon {
     is_simulated: bool,
     uses_loop_names: bool,
     actuator_devices: Option<ActuatorDevices>,
+    applied_periods: Option<(AppliedPeriods, Node)>,
 }
 
 impl Daemon {
@@ -162,6 +164,7 @@ impl Daemon {
             is_simulated: false,
             uses_loop_names: false,
             actuator_devices: None,
+            applied_periods: None,
         })
     }
 
@@ -250,7 +253,10 @@ impl Daemon {
         let mut devices =
             ActuatorDevices::new(cluster, cluster.settings.timing.get_period(clock.now), &self.data_directory);
         let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
-        let workers = create_actuator_workers(self.create_device_node(), clock, take_device);
+        let mut node = self.create_device_node();
+        self.applied_periods =
+            Some((AppliedPeriods::read_from_directory(&mut node, &self.data_directory), node.clone()));
+        let workers = create_actuator_workers(node, clock, take_device);
         self.actuator_devices = Some(devices);
         self.run_workers(workers)
     }
@@ -301,6 +307,8 @@ impl Daemon {
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
+        let start_saving = |(file, node)| applied_periods::start_saving(file, node, telemetry.observer.clone());
+        let _period_saving = self.applied_periods.map(start_saving).transpose()?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));

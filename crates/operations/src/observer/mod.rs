@@ -137,6 +137,13 @@ impl Observer {
         }
     }
 
+    /// Returns the last period that this process has applied in each of its shards, or 0.
+    pub(crate) fn list_applied_periods(&self) -> Vec<Period> {
+        let get_last_period =
+            |state: &ShardState| state.loops.iter().map(|votes| votes.applied_period).fold(0, Period::max);
+        self.shards.values().map(get_last_period).collect()
+    }
+
     fn observe_applications(&mut self, shard: ShardId, clock: Clock, run: ApplicationRun) {
         let (timing, period) = (self.node.cluster.settings.timing, run.period);
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");

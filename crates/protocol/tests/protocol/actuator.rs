@@ -218,3 +218,14 @@ fn a_move_back_delays_no_miss_beyond_two_periods_after_the_last_call() {
         assert_eq!(device.missed.len(), 1, "jump={jump_hop_count}");
     }
 }
+
+#[test]
+fn a_restart_on_a_timeline_behind_the_saved_period_applies_nothing_until_2_s_after_it() {
+    let unsaved_count = TIMING.get_period(2_000_000_000);
+    for (saved_period, expected) in [(START, START + 2), (START + 10, START + 11 + unsaved_count)] {
+        let mut device = Device::start_at(START, 0);
+        device.actuator = device.actuator.with_saved_period(saved_period);
+        device.deliver_quorums(START + 2..=expected, 4);
+        assert_eq!((device.applied, device.missed), (vec![expected], Vec::from_iter(START + 1..expected)));
+    }
+}
