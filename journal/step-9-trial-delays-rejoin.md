@@ -6,7 +6,7 @@ An independent test of users' controllers found it. With a step of a fifth of th
 
 **Fix.** After 5 periods or 50 ms, the process asks the replicas. It takes a fingerprint that 2 replicas of a shard sign for the same
 file, description and parameters, and in Rust the same first 16 steps. The run goes on in idle time, and a mismatch ends the process.
-A cache on disk would not have served an empty disk.
+`dispatch` makes no trial run for a library, since it signs for the build that the replicas report. A cache on disk would not have served an empty disk.
 
 **Test.** `a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run`.
 

@@ -41,7 +41,7 @@ pub struct OperatorArguments {
 
 impl OperatorArguments {
     pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
-        let configuration = Configuration::read_file(&self.configuration.path, registry)?;
+        let configuration = Configuration::read_file_for_operator(&self.configuration.path, registry)?;
         let key_path = self.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
         read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key).map(|key| (configuration, key))
     }

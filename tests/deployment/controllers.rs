@@ -42,6 +42,8 @@ fn a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run() {
     fs::remove_dir_all(site.get_path("data/replica0")).unwrap();
     site.start_node("replica0");
     site.run_command("status --wait-s 60", 0);
+    // The operator's host may have another build.
+    compile_controller(&site, "sleep(1);");
     site.run_command("dispatch --loop 0 target_bar=5", 0);
 
     fs::rename(site.get_path("slow"), site.get_path("changed")).unwrap();

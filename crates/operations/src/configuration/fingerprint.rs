@@ -44,8 +44,18 @@ enum Event {
 
 impl Configuration {
     /// Loads the `controller_library`, if the file names one. That runs its code, so the file is trusted like a program.
-    #[expect(unsafe_code, reason = "this is the C boundary")]
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
+        Self::load_file(path, registry, true)
+    }
+
+    /// Like [`read_file`](Self::read_file), but a library gets the fingerprint 0 without a trial run. Sign commands for
+    /// the controller that the replicas report, which may be another build.
+    pub fn read_file_for_operator(path: &Path, registry: &Registry) -> Result<Self> {
+        Self::load_file(path, registry, false)
+    }
+
+    #[expect(unsafe_code, reason = "this is the C boundary")]
+    fn load_file(path: &Path, registry: &Registry, needs_library_fingerprint: bool) -> Result<Self> {
         let text = read_text(path)?;
         let convert_text = || {
             let table = RootTable::parse_text(&text)?;
@@ -62,6 +72,9 @@ impl Configuration {
                 registration.program = registration.program.with_fingerprint(fingerprint);
                 Self::convert_table(table, &text, path, &registration)
             };
+            if table.controller_library.is_some() && !needs_library_fingerprint {
+                return convert_table(table, 0);
+            }
             let period_ns = table.convert_timing()?.period_ns;
             let convert_without_trial = || convert_table(RootTable::parse_text(&text)?, 0);
             let fingerprint = determine_fingerprint(&registration.program, period_ns, convert_without_trial)?;
