@@ -191,3 +191,25 @@ fn the_latch_is_reset_while_it_applies_a_trip() {
     fs::write(site.get_path(RESET_FILE), "").unwrap();
     site.wait_for_alarm("actuator0", "latched on loop 0", false);
 }
+
+#[test]
+fn a_run_under_another_site_name_causes_a_trip_only_if_it_ends_in_one() {
+    let mut site = Site::start_at_power();
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    let files = site.read_checkpoint_files();
+    for is_tripped in [false, true] {
+        site.edit_configuration("name = \"site0\"", "name = \"other\"");
+        site.start_devices();
+        if is_tripped {
+            files.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+            site.restart_replicas();
+            site.trip_by_alarm();
+            site.roll_back_replicas(&files);
+        }
+        NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+        site.edit_configuration("name = \"other\"", "name = \"site0\"");
+        site.start_devices();
+        assert_eq!(site.restart_replicas().contains(&"3".into()), is_tripped);
+        NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    }
+}

@@ -46,6 +46,7 @@ struct Content {
 
 pub struct StopMarker {
     directory: PathBuf,
+    declared_setpoints: Vec<f32>,
     setpoint_names: Vec<String>,
     loops: LoopSetpoints,
 }
@@ -83,7 +84,12 @@ impl StopMarker {
                 content.file == FileIdentity::new(&metadata) && (content.file.created_at.is_some() || is_unchanged);
             (is_original && content.setpoint_names == setpoint_names).then_some(content.loops)
         });
-        Self { directory: data_directory.into(), setpoint_names, loops: loops.unwrap_or_default() }
+        Self {
+            directory: data_directory.into(),
+            declared_setpoints: declared,
+            setpoint_names,
+            loops: loops.unwrap_or_default(),
+        }
     }
 
     pub fn find_setpoints(&self, name: LoopName) -> Option<&[f32]> {
@@ -91,10 +97,17 @@ impl StopMarker {
         (setpoints.len() == self.setpoint_names.len()).then_some(setpoints)
     }
 
-    /// Call it once the workers have stopped.
+    /// Call it once the workers have stopped. It keeps the loops of an earlier configuration, which may be restored. After a
+    /// new trip it keeps only their trips, because the tripped equipment may have had any of their names.
     pub fn write_loops<'a>(&self, loops: impl Iterator<Item = (LoopName<'a>, &'a [f32])>) {
         let path = self.directory.join(FILE_NAME);
-        let loops = loops.map(|(name, setpoints)| (name.to_string(), setpoints.into())).collect();
+        let mut present: LoopSetpoints = loops.map(|(name, setpoints)| (name.to_string(), setpoints.into())).collect();
+        let is_trip = |setpoints: &[f32]| setpoints != self.declared_setpoints;
+        let has_new_trip =
+            present.iter().any(|(name, setpoints)| is_trip(setpoints) && self.loops.get(name) != Some(setpoints));
+        let mut loops = self.loops.clone();
+        loops.retain(|_, setpoints| !has_new_trip || is_trip(setpoints));
+        loops.append(&mut present);
         // A partial file is not valid JSON, and so lists no loop.
         let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
         let result = write_with_timeout(STOP_TIMEOUT, move || {
