@@ -216,3 +216,25 @@ fn status_asks_again_when_a_busy_replica_closes_the_connection() {
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(text.contains("replica3") && !text.contains("no answer"), "{text}");
 }
+
+#[test]
+fn a_command_that_all_replicas_lose_at_its_activation_is_repeated() {
+    let mut site = start_site(1);
+    let mut trip =
+        site.create_command(&format_dispatch("--all --delay-ms 2000", 0, TRIP)).stdout(Stdio::null()).spawn().unwrap();
+    (0..4).for_each(|replica| site.wait_for_log(&format!("replica{replica}"), "accepted a command"));
+    site.stop_replicas(Signal::KILL);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    site.start_replicas();
+    assert!(trip.wait().unwrap().success());
+}
+
+#[test]
+fn the_longest_delay_is_accepted_with_a_period_that_does_not_divide_it() {
+    let mut site = Site::new(1);
+    site.edit_configuration("period_us = 20000", "period_us = 35000");
+    site.start_nodes();
+    let process = site.create_command(&format_dispatch("--all --delay-ms 60000", 0, RUN)).spawn().unwrap();
+    site.processes.insert("dispatch", process);
+    site.wait_for_log("replica0", "accepted a command");
+}

@@ -13,9 +13,10 @@ use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, SOURCE_COUNT_MAX};
 /// The index of the command's frame in a step's input, after those of the sensors.
 pub const COMMAND_SOURCE: usize = SOURCE_COUNT_MAX;
 
-/// Periods from its activation in which a command can enter the input. A loop recovers from any outage in fewer, and
-/// the limit ends the disagreement that a command causes if it reached only one replica.
-const ENTRY_PERIOD_COUNT: i64 = 256;
+/// Periods from its activation in which a command can enter the input, and so the longest outage that it outlasts.
+const ENTRY_PERIOD_COUNT: i64 = 30_000;
+/// The same for a command without a time of issue.
+const UNDATED_ENTRY_PERIOD_COUNT: i64 = 256;
 
 /// One value per declared field.
 pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
@@ -136,9 +137,14 @@ pub(crate) const fn get_frame_size(field_count: usize) -> usize {
 }
 
 impl Command {
-    /// The periods in which replicas offer the command as input, until one is decided with it.
+    /// The periods in which a step accepts the command.
     pub fn get_entry_periods(&self) -> Range<i64> {
-        self.activation_period..self.expiry_period.min(self.activation_period.saturating_add(ENTRY_PERIOD_COUNT))
+        let (end_period, period_count) = match self.issue {
+            None => (self.expiry_period, UNDATED_ENTRY_PERIOD_COUNT),
+            Some(_) if self.fallback.is_some() => (i64::MAX, ENTRY_PERIOD_COUNT),
+            Some(_) => (self.expiry_period, ENTRY_PERIOD_COUNT),
+        };
+        self.activation_period..end_period.min(self.activation_period.saturating_add(period_count))
     }
 
     pub(crate) fn create_order(&self, is_latching: bool) -> CommandOrder {

@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Slots that are decided without any command before a due one is passed over.
 const IDLE_SLOT_COUNT_MAX: usize = 4;
+/// Such slots before it is abandoned. That ends the disagreement that a command causes if it reached only one replica.
+const ABANDON_SLOT_COUNT: usize = 256;
 
 struct Entry {
     command: Command,
@@ -49,6 +51,10 @@ impl OfferQueue {
                 self.entries.insert(index, entry);
             }
         }
+    }
+
+    pub fn list_abandoned_commands(&self) -> impl Iterator<Item = &Command> {
+        self.entries.iter().filter(|entry| entry.idle_slot_count >= ABANDON_SLOT_COUNT).map(|entry| &entry.command)
     }
 
     pub fn drop_expired_commands(&mut self, period: Period) {
@@ -93,7 +99,7 @@ impl OfferQueue {
                 .or_else(|| candidates.clone().take(window_size).min_by_key(hash_command))
         };
         let mut untried = candidates.clone().filter(|entry| entry.idle_slot_count < IDLE_SLOT_COUNT_MAX);
-        // The commands in between may abort too, which would use up the entry periods of the one that is to stay.
+        // The commands in between may abort too, which would delay the one that is to stay by an epoch each.
         let next = match self.entries.iter().filter(|entry| entry.abort_count > 0).count() {
             0 => untried.next(),
             1 => untried.clone().find(|entry| is_latching(entry)).or_else(|| untried.next()),

@@ -93,6 +93,9 @@ impl CommandOffers {
             let history = program.get_command_history(replica.get_state(index));
             let rules = self.cluster.get_command_rules();
             pending.note_progress(replica.get_head(index).1, history.find_newest().map(|newest| newest.effect_period));
+            if pending.list_abandoned_commands().next().is_some() {
+                self.mailbox.note_change(index);
+            }
             let is_acceptable = |command: &_| rules.apply_command(&history, command, period).is_some();
             if let Some(command) = pending.select_command(program, period, is_acceptable) {
                 Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] }.encode(frames);
@@ -109,6 +112,7 @@ impl CommandOffers {
         has_change.store(false, SeqCst);
         status.drop_finished_commands(&self.cluster, period);
         let commands = &mut self.loops[index];
+        status.pending.retain(|command| commands.pending.list_abandoned_commands().all(|other| other != command));
         commands.pending.replace_commands(&status.pending);
         self.pending_loops.set_member(index, !commands.pending.is_empty());
         let saved = status.saved.find_newest().map(|saved| (saved.effect_period, saved.command.sequence));

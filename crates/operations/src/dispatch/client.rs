@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 
 /// A pending command is only in memory, so it is submitted again for a replica that restarts before the activation.
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval is at most a quarter of the time until the activation, but not below this.
+const RESUBMIT_INTERVAL_MIN: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_millis(10);
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -90,11 +92,15 @@ impl Session {
 
     /// Returns once each of `deliveries` has an outcome or is saved on the node.
     fn serve_node(&self, node_id: NodeId, mut deliveries: Vec<Delivery>) {
-        let (mut resubmit_at, mut backoff) = (Instant::now() + RESUBMIT_INTERVAL, Backoff::default());
+        let (mut resubmitted_at, mut backoff) = (Instant::now(), Backoff::default());
         let mut has_resubmitted = false;
         while !deliveries.is_empty() {
             let (trackers, now) = (self.trackers.lock(), Instant::now());
             let (mut submissions, mut polls) = (Vec::new(), Vec::new());
+            let lead_times =
+                deliveries.iter().filter_map(|&(index, _)| trackers[index].activates_at.checked_duration_since(now));
+            let resubmit_at = resubmitted_at
+                + (lead_times.min().unwrap_or_default() / 4).clamp(RESUBMIT_INTERVAL_MIN, RESUBMIT_INTERVAL);
             let mut is_resubmitting = false;
             deliveries.retain(|&(index, replica)| {
                 let (tracker, view) = (&trackers[index], &trackers[index].views[replica]);
@@ -114,7 +120,7 @@ impl Session {
             drop(trackers);
             has_resubmitted |= is_resubmitting;
             if now >= resubmit_at {
-                resubmit_at = now + RESUBMIT_INTERVAL;
+                resubmitted_at = now;
             }
             let store_progress = |view: &mut ReplicaView, progress| view.progress = view.progress.max(progress);
             let is_answered = self.exchange_batches(node_id, &submissions, SubmitRequest, ReplicaView::store_answer)

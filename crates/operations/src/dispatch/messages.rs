@@ -183,6 +183,8 @@ impl Request for ProgressRequest {
 pub(super) enum Progress {
     #[default]
     Absent,
+    /// The replica has started since it was signed, and does not hold it.
+    Lost,
     /// The certified state does not hold it, but holds one that it cannot follow.
     Replaced,
     /// The certified state holds it, with this effect period.

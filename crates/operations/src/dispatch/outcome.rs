@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The periods that a certificate and its transfer to a replica can add to either timeout.
 const CERTIFICATE_PERIOD_COUNT: Period = 32;
+/// From the activation until a command counts as not confirmed. A loop recovers from any outage in fewer periods.
+const EFFECT_PERIOD_COUNT: Period = 256;
 /// From the second refusal as late until a command that some replica may have accepted is given up for a repetition.
 const LATE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The periods that the decision and its certificate add to that.
@@ -91,6 +93,7 @@ impl ReplicaView {
             (Progress::InEffect(_), ..) => "has not saved it; `status` shows whether its disk has failed".into(),
             (_, _, Some(refusal)) if !self.has_accepted => format!("refused: {}", refusal.reason.escape_debug()),
             (_, _, Some(refusal)) => format!("refused its resubmission: {}", refusal.reason.escape_debug()),
+            (Progress::Lost, ..) => "has lost it in a restart".into(),
             (Progress::Replaced, ..) => "has a command with a later activation or a higher sequence in effect".into(),
             _ if self.has_accepted => "accepted it, but has not reported it in effect".into(),
             _ => "did not answer".into(),
@@ -127,7 +130,9 @@ impl Tracker {
         let lead_time = measure_until(periods.start);
         let is_within_lead_time = lead_time <= Duration::from_secs(LEAD_TIME_MAX_S as u64) + REQUEST_TIMEOUT;
         let activates_at = if is_within_lead_time { now + lead_time } else { now };
-        let effect_timeout = measure_until(periods.end) + Duration::from_nanos(slack) + REQUEST_TIMEOUT;
+        let effect_timeout = measure_until(periods.end.min(periods.start.saturating_add(EFFECT_PERIOD_COUNT)))
+            + Duration::from_nanos(slack)
+            + REQUEST_TIMEOUT;
         Self {
             activates_at,
             is_within_lead_time,
@@ -185,9 +190,11 @@ impl Tracker {
                 || self.count_refusals(RefusalScope::Cluster) >= WEAK_QUORUM_SIZE)
     }
 
-    /// True if a correct replica found the command late, and too few report its effect.
+    /// True if a correct replica found the command late or has lost it in a restart, and too few report its effect.
     fn is_late(&self) -> bool {
-        self.count_views(|view| view.refusal.as_ref().is_some_and(|refusal| refusal.is_late)) >= WEAK_QUORUM_SIZE
+        self.count_views(|view| {
+            view.progress == Progress::Lost || view.refusal.as_ref().is_some_and(|refusal| refusal.is_late)
+        }) >= WEAK_QUORUM_SIZE
             && self.count_views(|view| matches!(view.progress, Progress::InEffect(_) | Progress::Saved(_)))
                 < WEAK_QUORUM_SIZE
     }

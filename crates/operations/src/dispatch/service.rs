@@ -17,10 +17,12 @@ use quorumloop_wire::{Digest, LoopId, Period, Time, VerifyingKey};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Instant;
 
 struct Service {
     node: Node,
     operator_key: OperatorKey,
+    started_at: Instant,
     /// Locked for one command at a time and in turn, so that clients can occupy only one core, and no request waits
     /// for the whole of another.
     answers: FairMutex<Answers>,
@@ -30,7 +32,7 @@ struct Service {
 pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
     handlers.add_fingerprint_handler(node.cluster.program.clone());
     let answers = Answers::new(*operator_key.lock()).into();
-    let service = Arc::new(Service { node: node.clone(), operator_key, answers });
+    let service = Arc::new(Service { node: node.clone(), operator_key, started_at: Instant::now(), answers });
     let (progress_service, site_loop_counts, node) = (service.clone(), count_site_loops(node), node.clone());
     handlers.add_handler(move |ClockRequest| {
         let read_time = |shard: &Shard| (shard.id, read_loop_time(&node, shard.loops.start));
@@ -85,11 +87,20 @@ impl Service {
         let period_ns = self.node.cluster.settings.timing.period_ns;
         let period = read_loop_period(&self.node, signed.loop_id);
         // The request is not authenticated, so its values must not reach the controller, as in `check_order`.
-        let is_replaced = status.certified.find_newest()?.command.activation_period > command.activation_period
+        let is_replaced = status
+            .certified
+            .find_newest()
+            .is_some_and(|newest| newest.command.activation_period > command.activation_period)
             || status.certified.check_sequence(&command, period, period_ns).is_err();
+        let is_lost = self.is_signed_before(signed, self.started_at) && !status.pending.contains(&command);
         (status.saved.find_effect_period(&command, period_ns).map(Progress::Saved))
             .or(status.certified.find_effect_period(&command, period_ns).map(Progress::InEffect))
             .or(is_replaced.then_some(Progress::Replaced))
+            .or(is_lost.then_some(Progress::Lost))
+    }
+
+    fn is_signed_before(&self, signed: &SignedCommand, instant: Instant) -> bool {
+        signed.signing_time < read_loop_time(&self.node, signed.loop_id) - instant.elapsed().as_nanos() as Time
     }
 
     fn submit_commands(&self, commands: &[SignedCommand]) -> Result<Vec<Option<Refusal>>> {
@@ -129,9 +140,7 @@ impl Service {
                 "the signature does not verify: the operator key, cluster_id, controller, period_us or numbering of loops differs"
             ),
         }
-        let uptime = answers.complete_since.elapsed().as_nanos() as Time;
-        let may_be_forgotten =
-            !is_resubmission && signed.signing_time < read_loop_time(&self.node, signed.loop_id) - uptime;
+        let may_be_forgotten = !is_resubmission && self.is_signed_before(signed, answers.complete_since);
         let answer = self.submit_command(signed, may_be_forgotten).err();
         answers.store_answer(digest, answer.clone());
         Ok(answer)
@@ -207,7 +216,8 @@ impl Service {
     fn check_lead_time(&self, command: &Command, period: Period) -> Result<()> {
         let activation_period = command.activation_period;
         ensure!(
-            activation_period - period <= self.node.cluster.settings.timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000),
+            activation_period - period
+                <= self.node.cluster.settings.timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000 - 1) + 1,
             "the activation is period {activation_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
         );
         Ok(())

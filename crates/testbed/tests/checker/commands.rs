@@ -253,3 +253,14 @@ fn a_new_epoch_without_readings_keeps_the_held_trip_and_starts_none() {
         assert!(actuations.last().is_some_and(|last| last.is_applied && last.setpoints[2] == mode));
     }
 }
+
+#[test]
+fn a_trip_and_a_fallback_outlast_an_outage_of_400_periods() {
+    let faults = [0, 1].map(|index| format!("kind = 'pause', node = 'replica{index}', at_ms = 39, duration_ms = 800"));
+    let timed = "at_ms = 42, duration_ms = 20, values = [100, 0, 1], fallback = [0, 0, 0]";
+    for command in ["at_ms = 42, values = [0, 0, 3]", timed] {
+        let trace = simulate_commands(1400, &faults, &[command]);
+        trace.expect_clean();
+        assert_eq!(list_applied_modes(&trace, 420).last(), Some(if command == timed { &STANDBY } else { &TRIP }));
+    }
+}
