@@ -4,12 +4,12 @@
 //! certificate of the present one. After that, a replaced key is worthless.
 
 use crate::roots::RootCache;
-use crate::{Cluster, DropReason, Layout, Node};
+use crate::{Cluster, DropReason, Layout, LoopName, Node};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Conversion, ConversionError, Retention, STATE_SIZE_MAX};
 use quorumloop_wire::{
     Certificate, Checkpoint, CheckpointId, Digest, LoopId, MerkleTree, NodeId, Period, PublicKey, REPLICA_COUNT,
-    ReplicaSet, VerifyingKey,
+    ReplicaSet, Time, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -84,6 +84,8 @@ pub struct EarlierLayouts {
     is_accepted: Box<[AtomicBool]>,
     /// The epoch of each stored certificate. A change of the settings starts a later one.
     stored_epochs: BTreeMap<LoopId, Period>,
+    /// The operator has discarded the states up to these periods.
+    discarded_periods: BTreeMap<LoopId, Period>,
 }
 
 impl EarlierLayouts {
@@ -98,8 +100,25 @@ impl EarlierLayouts {
         Self {
             layouts: layouts.iter().cloned().map(open_layout).collect(),
             is_accepted: (0..loop_count).map(|_| true.into()).collect(),
+            discarded_periods: BTreeMap::new(),
             stored_epochs: certificates.iter().filter_map(|(&id, bytes)| Some((id, find_epoch(bytes)?))).collect(),
         }
+    }
+
+    /// Invalidates the certificates of any layout up to `times`, which are by loop name.
+    #[must_use]
+    pub fn with_discarded_times(self, cluster: &Cluster, times: &BTreeMap<String, Time>) -> Self {
+        let find_period = |(name, &time): (&String, _)| {
+            let (site_id, index) = name.rsplit_once('/')?;
+            let loop_id = cluster.get_sites().find_loop(LoopName { site_id, index: index.parse().ok()? })?;
+            Some((loop_id, cluster.settings.timing.get_period(time)))
+        };
+        Self { discarded_periods: times.iter().filter_map(find_period).collect(), ..self }
+    }
+
+    fn check_period(&self, checkpoint: Checkpoint) -> Result<Checkpoint, DropReason> {
+        let is_kept = Some(&checkpoint.period) > self.discarded_periods.get(&checkpoint.loop_id);
+        is_kept.then_some(checkpoint).ok_or(DropReason::OutOfRange)
     }
 
     /// 0 if there is no earlier layout.
@@ -158,7 +177,8 @@ impl CertificateOpener {
     ) -> Result<(Checkpoint, ReplicaSet), OpenError> {
         let (cluster, certificate) = (&*node.cluster, &Certificate::parse(bytes).map_err(DropReason::from)?);
         let (name, layouts) = (cluster.get_loop_name(loop_id), &node.earlier_layouts);
-        let mut reason = DropReason::Malformed;
+        // A correct peer can hold a certificate of a layout that this replica does not know.
+        let mut reason = DropReason::OutOfRange;
         let is_current = cluster.is_current_certificate(loop_id, bytes) && certificate.state.len() == state.len();
         let accepted_layouts = if layouts.are_accepted_for(loop_id) { &layouts.layouts[..] } else { &[] };
         for (index, earlier) in accepted_layouts.iter().enumerate() {
@@ -179,7 +199,7 @@ impl CertificateOpener {
                     let checkpoint =
                         convert_certificate(cluster, loop_id, &earlier.layout, retention, certificate, state)
                             .map_err(|error| OpenError::NotConverted(index, error))?;
-                    return Ok((checkpoint, certificate.get_signers()));
+                    return Ok((layouts.check_period(checkpoint)?, certificate.get_signers()));
                 }
                 Err(error) => reason = error,
             }
@@ -189,7 +209,7 @@ impl CertificateOpener {
         }
         self.verify_present_quorum(node, certificate, may_verify)?;
         state.copy_from_slice(certificate.state);
-        Ok((certificate.checkpoint, certificate.get_signers()))
+        Ok((layouts.check_period(certificate.checkpoint)?, certificate.get_signers()))
     }
 
     /// True if `bytes` can be opened without an earlier layout.

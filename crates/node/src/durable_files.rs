@@ -3,13 +3,30 @@
 use std::fs::File;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 use std::time::Duration;
 
 /// After a power loss, `path` holds either its old contents or `bytes`.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    write_and_rename(path, bytes, |_| Ok(()))
+}
+
+/// As [`write_atomically`], for a user's existing file. It follows symbolic links, keeps the mode, and keeps the owner
+/// and the group where that is permitted.
+pub fn replace_contents(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let metadata = path.metadata()?;
+    write_and_rename(&path.canonicalize()?, bytes, |file| {
+        _ = fchown(file, Some(metadata.uid()), None);
+        _ = fchown(file, None, Some(metadata.gid()));
+        file.set_permissions(metadata.permissions())
+    })
+}
+
+fn write_and_rename(path: &Path, bytes: &[u8], prepare_file: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
     let temporary_path = path.with_extension("new");
     let mut file = File::create(&temporary_path)?;
+    prepare_file(&file)?;
     file.write_all(bytes)?;
     file.sync_all()?;
     std::fs::rename(&temporary_path, path)?;

@@ -4,7 +4,7 @@ use crate::address::split_address;
 use crate::keys::{draw_secret_key, format_public_key, get_key_path, write_key_file};
 use crate::{Address, Configuration};
 use anyhow::{Context, Result};
-use quorumloop_node::{sync_parent_directory, write_atomically};
+use quorumloop_node::{replace_contents, sync_parent_directory};
 use quorumloop_wire::PublicKey;
 use std::fs;
 use std::path::PathBuf;
@@ -66,7 +66,7 @@ pub fn replace_node(configuration: &Configuration, name: &str, address: Option<&
     }
     let result = write_key_file(&key_path, &secret_key).and_then(|()| {
         sync_parent_directory(&key_path).with_context(|| format!("cannot write {}", key_path.display()))?;
-        write_atomically(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+        replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
     });
     if result.is_err() && !fs::read(path).is_ok_and(|bytes| bytes == text.as_bytes()) {
         // If that fails too, the next replacement still works.

@@ -12,12 +12,12 @@ use crate::saved_periods::TimelineCollector;
 use crate::{CheckpointFile, CheckpointWriter, SavedPeriods, StorageError, read_system_clock};
 use quorumloop_controller::Retention;
 use quorumloop_engine::{EarlierLayout, EarlierLayouts, Layout, Node};
-use quorumloop_wire::{LoopId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Certificate, LoopId, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use reading::{Import, decode_own_file, is_media_error, read_imports, read_with_retries};
 use refusal::{ImportObstacle, Obstacle, Refusals};
 use source::Source;
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
@@ -199,6 +199,18 @@ impl Loader<'_> {
         }
     }
 
+    /// A replica that was down during a change still has the states that the change has discarded.
+    fn list_discarded_times(&self) -> BTreeMap<String, Time> {
+        let Source { file, writer: EarlierLayout { layout, .. }, retention, .. } = &self.own;
+        let discarded = file.certificates.iter().filter_map(|(&stored_id, bytes)| {
+            let name = layout.sites.find_name(stored_id)?;
+            let time = Certificate::parse_checkpoint(bytes).ok()?.period.saturating_mul(layout.period_ns);
+            let is_discarded = (*retention)? == Retention::Nothing || self.current.sites.find_loop(name).is_none();
+            is_discarded.then(|| (name.to_string(), time))
+        });
+        file.discarded_times.clone().into_iter().chain(discarded).collect()
+    }
+
     fn merge_sources(&self) -> StoredState {
         let (own, mut stored) = (&self.own, StoredState::default());
         let file = &mut stored.file;
@@ -227,6 +239,8 @@ impl Loader<'_> {
                 }
             }
         }
+        file.discarded_times = self.list_discarded_times();
+        file.certificates.keys().for_each(|&loop_id| _ = file.discarded_times.remove(&self.format_name(loop_id)));
         stored.started_loops.extend(&file.lost_loops);
         stored.loss = (!own.invalid_loops.is_empty()).then_some(StateLoss::Invalid(own.invalid_loops.len()));
         stored
@@ -293,8 +307,9 @@ pub fn load_stored_state(
     imports.retain(|import| !file.applied_imports.contains(&import.hash));
     let mut stored = select_states(node, file, &mut imports)?;
     (stored.file.applied_imports, stored.loss) = (applied_imports, loss.or(stored.loss));
-    node.earlier_layouts =
-        EarlierLayouts::new(&cluster, &stored.file.earlier_layouts, &stored.file.certificates).into();
+    node.earlier_layouts = EarlierLayouts::new(&cluster, &stored.file.earlier_layouts, &stored.file.certificates)
+        .with_discarded_times(&cluster, &stored.file.discarded_times)
+        .into();
 
     let layouts: Vec<_> = list_layouts(file).chain(&stored.file.layout).collect();
     let mut periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);

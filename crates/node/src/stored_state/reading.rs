@@ -61,7 +61,7 @@ fn read_import(path: &Path, cluster: &Cluster) -> Result<Import, StorageError> {
 pub fn read_imports(data_directory: &Path, cluster: &Cluster) -> Result<Vec<Import>, StorageError> {
     let add_path = |path: &Path, cause: StorageError| StorageError::Import { path: path.into(), cause: cause.into() };
     let directory = &data_directory.join(IMPORT_DIRECTORY);
-    if !directory.exists() {
+    if directory.symlink_metadata().is_err() {
         return Ok(Vec::new());
     }
     let paths = directory.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());

@@ -199,3 +199,15 @@ fn a_site_name_that_dispatch_cannot_address_is_refused_except_in_a_recording() {
         Configuration::read_file(&path, &create_registry()).unwrap();
     }
 }
+
+#[test]
+fn a_replacement_edits_the_target_of_a_symbolic_link_and_keeps_its_mode() {
+    let (directory, old) = initialize_directory(&create_blueprint(4, 1, 1));
+    let target_path = &directory.path().join("versioned.toml");
+    fs::rename(&old.path, target_path).unwrap();
+    fs::set_permissions(target_path, fs::Permissions::from_mode(0o664)).unwrap();
+    std::os::unix::fs::symlink(target_path, &old.path).unwrap();
+    replace_node(&old, "replica1", None).unwrap();
+    assert!(old.path.is_symlink() && fs::read_to_string(target_path).unwrap() != old.text);
+    assert_eq!(target_path.metadata().unwrap().permissions().mode() & 0o777, 0o664);
+}

@@ -84,3 +84,11 @@ fn an_import_that_stays_in_its_directory_is_applied_once() {
         assert!(deployment.start_replica("replica0").unwrap().1.file.certificates[&2] == later_certificate);
     }
 }
+
+#[test]
+fn an_import_directory_that_cannot_be_listed_is_refused() {
+    let deployment = Deployment::new(4, 1, 1);
+    std::fs::write(deployment.get_data_directory("replica0").join("import"), "").unwrap();
+    std::os::unix::fs::symlink("unmounted", deployment.get_data_directory("replica1").join("import")).unwrap();
+    ["replica0", "replica1"].into_iter().for_each(|name| _ = deployment.expect_refusal(name, "cannot import"));
+}

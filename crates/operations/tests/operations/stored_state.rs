@@ -186,7 +186,7 @@ fn a_command_stays_with_its_loop_when_a_loop_is_added_before_it() {
 
     // No peer can pass it off as that of the loop which has taken over its number.
     let (node, _) = deployment.start_replica("replica0").unwrap();
-    assert_eq!(open_certificate(&node, 1, &second_site_certificate), Err(OpenError::Invalid(DropReason::Malformed)));
+    assert_eq!(open_certificate(&node, 1, &second_site_certificate), Err(OpenError::Invalid(DropReason::OutOfRange)));
     assert_eq!(open_certificate(&node, 2, &second_site_certificate).unwrap().0.loop_id, 2);
 }
 
@@ -224,7 +224,7 @@ fn another_controller_and_period_need_a_decision_that_holds_for_that_change_alon
     // A replica whose disk was emptied does not take the period numbers of one whose disk was not.
     fs::remove_file(deployment.get_file_path("replica2")).unwrap();
     let (node, _) = deployment.start_replica("replica2").unwrap();
-    assert_eq!(open_certificate(&node, 0, &earlier_certificate), Err(OpenError::Invalid(DropReason::Malformed)));
+    assert_eq!(open_certificate(&node, 0, &earlier_certificate), Err(OpenError::Invalid(DropReason::OutOfRange)));
 }
 
 #[test]
@@ -378,4 +378,20 @@ fn a_file_of_version_2_opens_although_a_reload_had_replaced_its_keys() {
     deployment.edit_configuration("loop_count = 1", "loop_count = 2");
     assert_eq!(deployment.list_commands("replica2"), ["site1/0 200"]);
     assert!(open_certificate(&deployment.start_replica("replica2").unwrap().0, 2, &revoked_certificate).is_err());
+}
+
+#[test]
+fn a_replica_that_missed_a_change_does_not_bring_back_the_discarded_state() {
+    for (retention, loop_id) in [("everything", 1), ("nothing", 0)] {
+        let mut deployment = remove_loop(retention);
+        deployment.start_replica("replica0").unwrap();
+        deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+        for _ in 0..2 {
+            let (node, _) = deployment.start_replica("replica0").unwrap();
+            let is_accepted = |period| {
+                open_certificate(&node, loop_id, &deployment.sign_state(loop_id, 0..2, period, Some(1.0))).is_ok()
+            };
+            assert_eq!([PERIOD - 99, PERIOD, PERIOD + 99].map(is_accepted), [false, false, true]);
+        }
+    }
 }
