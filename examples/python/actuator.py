@@ -91,12 +91,16 @@ class Actuator:
         return Sample(loop_id, self.period, 0, setpoints)
 
     def send_feedback(self, samples: list[Sample]) -> None:
+        # What the process before a crash held is unknown, so a loop reports nothing until its first application.
+        samples = [sample for sample in samples if self.applied_periods[sample.loop_id]]
         self.node.send_samples([SENSOR_ID], FEEDBACK, self.timeline.read_time(), samples)
 
 
 if __name__ == "__main__":
     actuator = Actuator(open_node(ACTUATOR_ID, __doc__))
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # This node cannot reload its configuration, so SIGHUP ends it in the same safe way, and its supervisor restarts it.
+    for signal_number in [signal.SIGTERM, signal.SIGHUP]:
+        signal.signal(signal_number, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
         while True:
             actuator.run_period()

@@ -3,6 +3,7 @@
 import os
 import queue
 import re
+import signal
 import struct
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import threading
 import time
 from collections import namedtuple
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from cryptography.exceptions import InvalidSignature, InvalidTag
@@ -17,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 import timeline
 import wire
+from actuator import Actuator
 
 EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
 BINARY_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", EXAMPLE_DIRECTORY.parents[1] / "target")).resolve() / "debug"
@@ -126,7 +129,17 @@ def test_an_actuator_counts_votes_only_after_3_answers_to_its_own_requests():
     assert HOUR_NS <= follower.read_time() < HOUR_NS + 10**10
 
 
-def test_a_simulated_sensor_does_not_drive_the_python_actuator_which_stops_safely(cluster):
+def test_the_python_actuator_sends_no_feedback_before_its_first_application() -> None:
+    node = Mock(period_ns=50_000_000, delay_bound_ns=6_000_000, loop_ids=range(2))
+    actuator = Actuator(node)
+    actuator.applied_periods[1] = 7
+    samples = [wire.Sample(loop_id, 8, 0, (0.0,)) for loop_id in node.loop_ids]
+    actuator.send_feedback(samples)
+    assert node.send_samples.call_args.args[-1] == samples[1:]
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGHUP])
+def test_a_simulated_sensor_does_not_drive_the_python_actuator_which_stops_safely(cluster, stop_signal):
     cluster.start_replicas(loop_count=1)
     simulated_sensor = cluster.start_process(TANK, "sensor", "sensor0")
     actuator = cluster.start_actuator(sys.executable, EXAMPLE_DIRECTORY / "actuator.py", "quorumloop.toml")
@@ -137,7 +150,7 @@ def test_a_simulated_sensor_does_not_drive_the_python_actuator_which_stops_safel
     simulated_sensor.wait()
     cluster.start_process(sys.executable, EXAMPLE_DIRECTORY / "sensor.py", "quorumloop.toml")
     cluster.wait_until(0, lambda output: output.valve > 0)
-    actuator.terminate()
+    actuator.send_signal(stop_signal)
     assert actuator.wait(TIMEOUT_S) == 0
     cluster.wait_until(0, lambda output: (output.outcome, output.valve) == ("missed", 0), period_count=1)
 

@@ -216,3 +216,64 @@ fn the_units_do_not_restart_a_node_with_a_wrong_key() {
         assert!(final_statuses.contains(&status.code().unwrap()) && !final_statuses.contains(&75), "{kind}: {line}");
     }
 }
+
+/// Returns a site in a new namespace whose nodes have the names `host-1` to `host-6`. The tools keep the addresses.
+fn create_named_site(test_name: &str) -> Site {
+    enter_namespace(test_name);
+    let site = Site::new(1);
+    let configuration = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    fs::write(site.get_path("named.toml"), configuration.replace(&format!("{}.", site.subnet), "host-")).unwrap();
+    fs::write(site.get_path("resolv.conf"), "").unwrap();
+    fs::write(site.get_path("nsswitch.conf"), "hosts: files\n").unwrap();
+    site
+}
+
+/// Gives `host-{index + 1}` the address `prefix` and `numbers[index]`, or none for 0.
+fn write_host_addresses(site: &Site, prefix: &str, numbers: [u8; 6]) {
+    let hosts = (1..).zip(numbers).filter(|&(_, number)| number != 0);
+    fs::write(
+        site.get_path("hosts"),
+        String::from_iter(hosts.map(|(host, number)| format!("{prefix}{number} host-{host}\n"))),
+    )
+    .unwrap();
+}
+
+fn save_addresses_of_replica0(site: &mut Site) {
+    site.start_named_node("replica0");
+    let path = site.get_path("data/replica0/addresses");
+    wait_until("the addresses are saved", || fs::read_to_string(&path).is_ok_and(|text| text.lines().count() == 7));
+    site.stop_node("replica0", Signal::KILL);
+}
+
+#[test]
+#[ignore = "needs root, for network and mount namespaces"]
+fn a_dead_peer_loses_its_saved_address_to_a_live_one() {
+    let mut site = create_named_site("reuse");
+    let prefix = format!("{}.", site.subnet);
+    write_host_addresses(&site, &prefix, [1, 2, 3, 4, 5, 6]);
+    save_addresses_of_replica0(&mut site);
+    write_host_addresses(&site, &prefix, [1, 4, 3, 0, 5, 6]);
+    NODE_NAMES[..5].iter().for_each(|name| site.start_named_node(name));
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    site.wait_for_log("replica0", "is now that of replica1");
+}
+
+#[test]
+#[ignore = "needs root, for network and mount namespaces"]
+fn a_loopback_or_partial_answer_does_not_replace_the_own_address() {
+    let mut site = create_named_site("answers");
+    run_ip("address add 192.0.2.1/32 dev lo");
+    for answer in ["fd00::1", "127.0.0.2"] {
+        write_host_addresses(&site, "192.0.2.", [1, 2, 3, 4, 5, 6]);
+        _ = fs::remove_file(site.get_path("data/replica0/addresses"));
+        save_addresses_of_replica0(&mut site);
+        fs::write(site.get_path("hosts"), format!("{answer} host-1\n192.0.2.2 host-2\n")).unwrap();
+        site.start_named_node("replica0");
+        wait_until("replica0 listens", || std::net::TcpStream::connect("192.0.2.1:7400").is_ok());
+        site.stop_node("replica0", Signal::KILL);
+    }
+    // Without a network the start fails, but a supervisor repeats it.
+    run_ip("address delete 192.0.2.1/32 dev lo");
+    site.start_named_node("replica0");
+    assert_eq!(site.processes.remove("replica0").unwrap().wait().unwrap().code(), Some(75));
+}

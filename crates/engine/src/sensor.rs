@@ -158,12 +158,12 @@ impl SensorShard {
     }
 
     /// True if the frames of the monotonic time `tick` cannot be the second ones for a period. Replicas can take a frame with an
-    /// unconfirmed time for any period from [`FRAME_PERIODS`] back to the next.
+    /// unconfirmed time for any of the last [`FRAME_PERIODS`], or for the next.
     fn reserve_period(&mut self, tick: Time, timing: Timing) -> bool {
         if !self.timeline.timeline.is_tentative() {
             return tick > self.reserved_until;
         }
-        let is_unused = tick > self.started_at + timing.get_tick(FRAME_PERIODS + 1);
+        let is_unused = tick > self.started_at + timing.get_tick(FRAME_PERIODS - 1);
         if is_unused {
             self.reserved_until = tick + timing.get_tick(2);
         }

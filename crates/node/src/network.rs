@@ -18,6 +18,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 /// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
 pub const SOCKET_BUFFER_SIZE: usize = 1 << 20;
+/// The kernel doubles the buffer size, and charges each datagram at least 256 bytes.
+const QUEUED_DATAGRAM_COUNT_MAX: usize = 2 * SOCKET_BUFFER_SIZE / 256;
 /// Datagrams per send, which is limited to 65,507 bytes.
 pub const SEGMENT_COUNT_MAX: usize = 44;
 /// After its route has refused segmentation, a link does this many sends without it, and then tries again.
@@ -38,6 +40,8 @@ struct Link {
     /// The position of the link's port in the peer's range.
     port_offset: u16,
     socket: Socket,
+    /// Otherwise the socket receives from any host, so its input is discarded.
+    is_connected: AtomicBool,
     /// False on a kernel without segmentation.
     can_segment: bool,
     /// The sends that remain until segmentation is tried again.
@@ -66,21 +70,33 @@ impl Link {
         socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
         socket.bind(&local.into())?;
-        if !remote.ip().is_unspecified() {
-            // Without a route to the peer, the link stays unconnected until `Network::move_peer` succeeds.
-            _ = socket.connect(&remote.into());
-        }
         // Both offloads only save system calls, so a kernel without them still works.
         _ = udp::enable_coalescing(socket.as_fd());
         let can_segment = udp::supports_segmentation(socket.as_fd());
-        Ok(Self {
+        let link = Self {
             peer,
             port_offset,
             socket,
+            is_connected: false.into(),
             can_segment,
             unsegmented_send_count: 0.into(),
             received_byte_count: 0.into(),
-        })
+        };
+        if !remote.ip().is_unspecified() {
+            // Without a route to the peer, the link stays unconnected until `Network::move_peer` succeeds.
+            _ = link.connect_socket(remote);
+        }
+        Ok(link)
+    }
+
+    fn connect_socket(&self, remote: SocketAddr) -> io::Result<()> {
+        self.socket.connect(&remote.into())?;
+        if !self.is_connected.load(Relaxed) {
+            let receptions = std::iter::from_fn(|| self.socket.recv(&mut [MaybeUninit::uninit()]).ok());
+            receptions.take(QUEUED_DATAGRAM_COUNT_MAX).for_each(drop);
+            self.is_connected.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     /// A single datagram is cheaper without segmentation, which puts it into a page that the receiver shares.
@@ -177,8 +193,17 @@ impl Network {
             let port = address.port().checked_add(link.port_offset);
             let port =
                 port.ok_or(NetworkError::PortRange { address, port_count: usize::from(link.port_offset) + 1 })?;
-            let result = link.socket.connect(&SocketAddr::new(address.ip(), port).into());
+            let result = link.connect_socket(SocketAddr::new(address.ip(), port));
             result.map_err(|cause| NetworkError::Socket { address, cause })?;
+        }
+        Ok(())
+    }
+
+    /// Makes `peer` unreachable until [`Self::move_peer`], so that another peer's links receive from its former address.
+    pub fn disconnect_peer(&self, peer: NodeId) -> io::Result<()> {
+        for link in self.lanes.iter().flat_map(|lane| &lane.links).filter(|link| link.peer == peer) {
+            link.is_connected.store(false, Relaxed);
+            rustix::net::connect_unspec(&link.socket)?;
         }
         Ok(())
     }
@@ -248,7 +273,8 @@ impl Network {
     #[inline]
     pub fn receive_datagrams(&self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
         let link = self.get_link(shard, peer);
-        let reception = udp::receive_segments(link.socket.as_fd(), buffer).ok()?;
+        let is_connected = link.is_connected.load(Relaxed);
+        let reception = udp::receive_segments(link.socket.as_fd(), buffer).ok().filter(|_| is_connected)?;
         // Ethernet, IPv4 and UDP headers take 42 bytes.
         link.received_byte_count.fetch_add((reception.size + 42 * reception.get_datagram_count()) as u64, Relaxed);
         Some(reception)

@@ -1,5 +1,5 @@
 //! The node against the kernel: unreachable peers, links without offloads, and an inherited real-time policy.
-//! Each test needs root, `ip` and `ethtool`, so they run only with `--ignored`.
+//! Most tests need root, `ip` and `ethtool`, so they run only with `--ignored`.
 
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Cluster, ExecutionMode, Host, Node, Poll, RECEIVE_SIZE_MAX, Timing, Worker, place_loops};
@@ -189,4 +189,33 @@ fn a_busy_worker_leaves_an_inherited_real_time_policy_that_would_be_throttled() 
         assert!(policy.as_ref().unwrap().contains(expected_policy), "{policy:?}");
         assert_eq!(runtime.policy, expected_report);
     }
+}
+
+#[test]
+fn a_link_without_an_address_receives_nothing() {
+    // A loopback address of its own keeps the port free of other tests.
+    let [_, high, middle, low] = (std::process::id() | 1 << 23).to_be_bytes();
+    let (local, mut addresses) =
+        (SocketAddr::from(([127, high, middle, low], 7000)), [SocketAddr::from(([0; 4], 1)); 6]);
+    addresses[usize::from(SENDER)] = local;
+    let network = Network::open(&create_node(SENDER), &addresses).unwrap();
+    let [stranger, peer] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let receive_sizes = || {
+        Vec::from_iter(
+            (1..6).filter_map(|peer| Some(network.receive_datagrams(0, peer, &mut [0; RECEIVE_SIZE_MAX])?.size)),
+        )
+    };
+    let send_bytes = |socket: &std::net::UdpSocket, bytes: &[u8]| {
+        socket.send_to(bytes, local).unwrap();
+        let started_at = Instant::now();
+        while network.poll_links(0) == 0 {
+            assert!(started_at.elapsed() < TIMEOUT);
+        }
+    };
+    send_bytes(&stranger, b"stranger");
+    assert!(receive_sizes().is_empty());
+    send_bytes(&stranger, b"stranger");
+    (1..6).for_each(|node_id| network.move_peer(node_id, peer.local_addr().unwrap()).unwrap());
+    send_bytes(&peer, b"peer");
+    assert_eq!(receive_sizes(), [4]);
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 /// A name that is in use is looked up again after this time.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
-/// Applies instead while a name has no address.
+/// Applies instead while a name has no address, or has lost its preferred one.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Further names wait for a thread.
 const THREAD_COUNT_MAX: usize = 32;
@@ -19,6 +19,9 @@ const THREAD_COUNT_MAX: usize = 32;
 pub struct Lookup {
     /// The last known address, which a failed lookup does not remove.
     pub ip: Option<IpAddr>,
+    /// An earlier address of a better [class](get_address_class) than `ip`. The last answer may then be partial, or that of a
+    /// host without a network.
+    pub preferred_ip: Option<IpAddr>,
     /// Of the last lookup; `None` until one has finished.
     pub result: Option<Result<(), String>>,
     is_pending: bool,
@@ -35,6 +38,11 @@ struct State {
 static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
 static LOOKUP_FINISHED: Condvar = Condvar::new();
 
+/// A lower class is better.
+pub fn get_address_class(ip: IpAddr) -> (bool, bool) {
+    (ip.is_loopback(), ip.is_ipv6())
+}
+
 /// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
 fn resolve_name(name: &str) -> Result<IpAddr> {
     let addresses = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
@@ -50,8 +58,14 @@ fn resolve_queued_names() {
         state = STATE.lock();
         let lookup = state.lookups.entry(name).or_default();
         let ip = result.clone().ok().or(lookup.ip);
-        let valid_until = Some(Instant::now() + if ip.is_some() { LOOKUP_INTERVAL } else { RETRY_INTERVAL });
-        *lookup = Lookup { ip, result: Some(result.map(drop)), is_pending: false, valid_until };
+        let preferred_ip = lookup
+            .preferred_ip
+            .or(lookup.ip)
+            .filter(|&earlier| Some(get_address_class(earlier)) < ip.map(get_address_class));
+        let valid_until = Some(
+            Instant::now() + if ip.is_some() && preferred_ip.is_none() { LOOKUP_INTERVAL } else { RETRY_INTERVAL },
+        );
+        *lookup = Lookup { ip, preferred_ip, result: Some(result.map(drop)), is_pending: false, valid_until };
         LOOKUP_FINISHED.notify_all();
     }
     state.thread_count -= 1;
@@ -103,6 +117,11 @@ pub fn expire_lookups() {
 /// Gives `name` an address until a lookup finds another.
 pub fn add_known_address(name: &str, ip: IpAddr) {
     STATE.lock().lookups.entry(name.into()).or_default().ip.get_or_insert(ip);
+}
+
+/// Removes the address that `name` has kept through failed lookups.
+pub fn forget_address(name: &str) {
+    STATE.lock().lookups.entry(name.into()).and_modify(|lookup| (lookup.ip, lookup.preferred_ip) = (None, None));
 }
 
 /// Returns the address of each name that this process has asked for.

@@ -95,6 +95,9 @@ pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
 pub const QUORUM_DELAY_PERIODS: Period = 16;
 /// Periods of one rotation of attempts. The first leaves out no replica, and the next 4 each leave out one.
 pub const ROTATION_PERIODS: Period = (REPLICA_COUNT as Period + 1) * RESET_PERIODS;
+/// Periods of failed attempts among three replicas after which one gives up its votes. They exceed a rotation, and the
+/// following stall still ends within 250 periods of the first.
+pub const DEADLOCK_PERIODS: Period = ROTATION_PERIODS + 2 * RESET_PERIODS;
 /// Distinct states that a replica remembers having signed a `RESET` for. Each is a value that one of 4 replicas committed.
 pub const RESET_STATE_COUNT_MAX: usize = 8;
 
@@ -110,8 +113,8 @@ pub const UNANSWERED_REQUEST_COUNT_MAX: i64 = 8;
 pub const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
 /// The year 2079. A replica ignores a later wall clock, which would leave too little room below the largest time.
 pub const START_TIME_MAX: Time = 3 << 60;
-/// The year 2097. A later time in an answer is false, and following it could leave no room below the largest time.
-pub const ANSWER_TIME_MAX: Time = 7 << 59;
+/// The year 2113. A later time in an answer is false, and following it could leave no room below the largest time.
+pub const ANSWER_TIME_MAX: Time = 63 << 56;
 /// Periods after its arrival for which an answer can move a replica. The fault may move after 4.
 pub const FRESH_ANSWER_PERIODS: Period = 2;
 

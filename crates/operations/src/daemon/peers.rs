@@ -2,7 +2,7 @@
 
 use super::address_file::AddressFile;
 use super::failure::{StartCancelled, TransientError};
-use crate::lookup::{Lookup, expire_lookups, poll_lookup, wait_for_lookups};
+use crate::lookup::{Lookup, expire_lookups, forget_address, get_address_class, poll_lookup, wait_for_lookups};
 use crate::{Address, Configuration, NodeConfiguration};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
@@ -59,6 +59,13 @@ fn check_compatibility(
     )
 }
 
+/// As [`poll_lookup`], but keeps an earlier address of the class of `local` while the answers have only a worse one.
+fn poll_usable_address(address: &Address, local: SocketAddr) -> Lookup {
+    let mut lookup = poll_lookup(&address.host);
+    lookup.ip = lookup.preferred_ip.filter(|&ip| get_address_class(ip) == get_address_class(local.ip())).or(lookup.ip);
+    lookup
+}
+
 impl Peers {
     /// Waits only for the node's own address; see [`Self::resolve_own_address`].
     pub fn resolve_addresses(
@@ -82,10 +89,16 @@ impl Peers {
         let local = peers.resolve_own_address(&node.address, is_stopping)?;
         addresses[usize::from(node.id)] = local;
         for peer in configuration.get_peers(node.id) {
-            let Some(ip) = poll_lookup(&peer.address.host).ip else { continue };
+            let Some(ip) = poll_usable_address(&peer.address, local).ip else { continue };
             let remote = SocketAddr::new(ip, peer.address.port);
             match check_compatibility(node, local, peer, remote) {
                 Ok(()) => addresses[usize::from(peer.id)] = remote,
+                // The answer for the node's own name can be partial, or that of a host whose network is not up yet.
+                Err(error)
+                    if node.address.parse_ip().is_none() && get_address_class(ip) < get_address_class(local.ip()) =>
+                {
+                    bail!(TransientError(error))
+                }
                 // Otherwise the mistake may be in the peer's DNS record, and the first refresh logs it.
                 Err(error) if peer.address.parse_ip().is_some() || local.ip().is_loopback() => return Err(error),
                 Err(_) => {}
@@ -100,6 +113,9 @@ impl Peers {
     pub fn resolve_own_address(&self, address: &Address, is_stopping: impl Fn() -> bool) -> Result<SocketAddr> {
         while !is_stopping() {
             match poll_lookup(&address.host) {
+                Lookup { preferred_ip: Some(ip), .. } if UdpSocket::bind((ip, 0)).is_ok() => {
+                    return Ok(SocketAddr::new(ip, address.port));
+                }
                 Lookup { ip: Some(ip), result, .. } if result == Some(Ok(())) || UdpSocket::bind((ip, 0)).is_ok() => {
                     return Ok(SocketAddr::new(ip, address.port));
                 }
@@ -146,16 +162,38 @@ impl Peers {
         self.address_file.save_addresses();
     }
 
-    /// A peer keeps its address while its name does not resolve.
+    /// Returns the node whose name resolves to `remote`, if `peer` has that address only from an earlier lookup. Of two links
+    /// with one address, the kernel delivers to only one.
+    fn find_new_owner(&self, peer: &NodeConfiguration, remote: SocketAddr) -> Option<&NodeConfiguration> {
+        let is_owner = |node: &NodeConfiguration| {
+            node.address.port == remote.port()
+                && matches!(poll_lookup(&node.address.host), Lookup { ip: Some(ip), result: Some(Ok(())), .. } if ip == remote.ip())
+        };
+        if peer.id == self.node_id || is_owner(peer) {
+            return None;
+        }
+        self.configuration
+            .get_peers(self.node_id)
+            .chain([self.configuration.get_node(self.node_id)])
+            .find(|node| is_owner(node))
+    }
+
+    /// A peer keeps its address while its name does not resolve, unless another node has it.
     fn connect_peer(&self, peer: &NodeConfiguration, link: &mut LinkState, host: &SystemHost) -> Result<()> {
         let (node, local) = (self.configuration.get_node(self.node_id), self.get_address(self.node_id));
-        let remote = match poll_lookup(&peer.address.host) {
+        let remote = match poll_usable_address(&peer.address, local) {
             Lookup { ip: Some(ip), .. } => SocketAddr::new(ip, peer.address.port),
             Lookup { result: Some(Err(reason)), .. } => bail!(reason),
             Lookup { .. } => return Ok(()),
         };
         if peer.id == self.node_id && remote != local {
             bail!("it runs at {local}, but {} is now {remote}; restart it", peer.address);
+        }
+        if let Some(owner) = self.find_new_owner(peer, remote) {
+            host.get_network().disconnect_peer(peer.id)?;
+            forget_address(&peer.address.host);
+            (link.connected, self.addresses.lock()[usize::from(peer.id)]) = (None, UNRESOLVED_ADDRESS);
+            bail!("{} does not resolve, and its last address {remote} is now that of {}", peer.address, owner.name);
         }
         if peer.id == self.node_id || link.connected == Some(remote) {
             return Ok(());

@@ -8,9 +8,9 @@ use crate::agreement::CarryContext;
 use crate::quorum::filter_repeated;
 use crate::reports::{Reports, StoredReport};
 use crate::{
-    ALARM_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority, QUORUM_DELAY_PERIODS,
-    REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS, RESUMED_STALL_PERIODS,
-    ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
+    ALARM_PERIODS, DEADLOCK_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority,
+    QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
+    RESUMED_STALL_PERIODS, ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -49,6 +49,8 @@ pub struct EpochChange {
     carried_value: Option<(CheckpointId, Value)>,
     /// The periods for which attempts have been allowed.
     attempt_periods: Period,
+    /// The consecutive ones among them in which [`Replica::may_be_deadlocked`] held.
+    deadlock_periods: Period,
     /// The last decided slot that has been checkpointed because the next one stayed open.
     idle_head: Option<CheckpointId>,
     /// The last period whose frames have been offered for retention.
@@ -114,6 +116,29 @@ impl Replica {
         }
         self.note_checkpoint_change(index);
         self.raise_stall_alarm(index, effects);
+        self.resolve_deadlock(index, effects);
+    }
+
+    /// True if one peer is silent, one has restarted, and the third is not behind this replica. No attempt can then leave out a
+    /// commit or a state that this replica cannot verify.
+    fn may_be_deadlocked(&self, index: usize) -> bool {
+        let reports = self.get_reports(index);
+        let open_slot = self.log.heads[index].get_open_slot_id();
+        self.recoveries[index].epoch_change.attempt_periods > 0
+            && !self.has_forgotten_votes(index)
+            && reports.select_peers(|_| true).len() == WEAK_QUORUM_SIZE
+            && reports.select_peers(|report| report.has_restarted).len() == 1
+            && reports.select_peers(|report| !report.has_restarted && report.open_slot >= open_slot).len() == 1
+    }
+
+    /// After a second restart the epoch starts from the newest certificate, which includes every confirmed command.
+    fn resolve_deadlock(&mut self, index: usize, effects: &mut impl Effects) {
+        let may_be_deadlocked = self.may_be_deadlocked(index);
+        let period_count = &mut self.recoveries[index].epoch_change.deadlock_periods;
+        *period_count = if may_be_deadlocked { *period_count + 1 } else { 0 };
+        if *period_count > DEADLOCK_PERIODS {
+            self.restart_loop(index, RestartCause::UnverifiableState, effects);
+        }
     }
 
     fn raise_stall_alarm(&mut self, index: usize, effects: &mut impl Effects) {

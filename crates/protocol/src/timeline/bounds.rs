@@ -142,6 +142,15 @@ impl ReplicaBounds {
             && (is_near || self.select_supporters(candidate).count() >= self.get_weak_quorum())
     }
 
+    /// True if all replicas have answered, and the middle of each one's bounds is at least Δ/8 nearer to `candidate` than to `offset`.
+    pub fn is_better_offset(&self, candidate: Time, offset: Time) -> bool {
+        let middles = self.get_answers().map(|answer| answer.lowest.midpoint(answer.highest));
+        let is_nearer = |middle: &Time| {
+            middle.abs_diff(candidate) + self.timing.delay_bound_ns as u64 / 8 <= middle.abs_diff(offset)
+        };
+        middles.filter(is_nearer).count() == self.replicas.len()
+    }
+
     /// Returns the end of the range that is nearer to `offset`, and passes it by an estimate of the answer's delay.
     pub fn estimate_offset(&self, (lowest, highest): (Time, Time), offset: Time) -> Time {
         let delay = highest.saturating_sub(lowest).min(self.timing.delay_bound_ns) / 2;

@@ -82,7 +82,10 @@ impl Timeline {
         // A tentative shift may be that of a wrong clock.
         let common_shift = bounds.find_common_shift((!self.is_tentative).then_some(self.offset - self.wall_offset));
         Some(match common_shift.and_then(find_wall_offset) {
-            _ if is_tolerated && !self.is_estimate => (self.offset, false),
+            _ if is_tolerated && !self.is_estimate => {
+                let offset = bounds.find_common_shift(None).and_then(find_wall_offset);
+                (offset.filter(|&offset| bounds.is_better_offset(offset, self.offset)).unwrap_or(self.offset), false)
+            }
             Some(offset) => (offset, false),
             None if is_tolerated => (self.offset, true),
             None => {
@@ -166,6 +169,7 @@ impl Timeline {
             _ if single_peer_offset.is_some() => 2,
             (true, true, _) | (true, _, true) | (_, true, true) => 0,
             (false, false, true) if is_alone => 0,
+            (false, false, true) if !is_estimate && self.bounds.is_better_offset(target, self.offset) => 0,
             (true, false, false) | (false, true, false) => 1,
             (false, false, _) => 3,
         };

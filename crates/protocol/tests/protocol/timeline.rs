@@ -296,6 +296,20 @@ fn a_device_node_ignores_a_wall_clock_past_the_time_range() {
 }
 
 #[test]
+fn a_replica_drops_the_clock_error_of_its_start_once_its_clock_is_corrected() {
+    for error in [HOP * 7 / 10, -HOP * 7 / 10] {
+        let mut shard = Shard::start();
+        (shard.delays, shard.wall_errors[1]) = ([HOP * 3 / 4; _], error);
+        shard.restart_node(1, SavedTimeline::default());
+        shard.run_periods(10);
+        assert_eq!(shard.get_errors()[1], Some(error));
+        shard.wall_errors[1] = 0;
+        shard.run_periods(20);
+        assert_eq!(shard.get_common_error(), 0, "error={error}");
+    }
+}
+
+#[test]
 fn a_node_whose_monotonic_clock_has_drifted_returns_to_the_others() {
     for node in 0..NODE_COUNT {
         for drift in [3 * HOP, -3 * HOP, SECOND, -10 * PERIOD] {

@@ -164,17 +164,37 @@ fn a_liar_a_restart_and_a_cut_keep_agreement() {
 
 /// Replica 1 decides slots that replica 2 never sees, and no second replica is left to confirm them.
 #[test]
-fn an_unverifiable_commit_raises_an_alarm_until_a_fourth_replica_is_back() {
+fn an_unverifiable_commit_raises_an_alarm_and_ends_without_the_fourth_replica() {
     let faults = [
         "kind = 'partition', sides = [['replica2'], ['replica0', 'replica1', 'replica3', 'sensors']], at_ms = 20, duration_ms = 20",
         "kind = 'crash', node = 'replica0', at_ms = 39, duration_ms = 800",
         "kind = 'restart', node = 'replica3', at_ms = 39",
     ];
-    let run = simulate_outage(&faults, 839, MissCause::UnverifiableCommit);
+    let run = simulate_outage(&faults, 40, MissCause::Recovery);
     assert_eq!(run.report.alarms.stalled_loops, [0, 1]);
+    assert_eq!(run.report.epoch_change_count, 2, "{run}");
+}
+
+#[test]
+fn three_replicas_resume_after_a_pause_a_crash_and_a_restart() {
+    let faults = [
+        "kind = 'pause', node = 'replica2', at_ms = 20, duration_ms = 200",
+        "kind = 'crash', node = 'replica3', at_ms = 219, duration_ms = 1e6",
+        "kind = 'restart', node = 'replica0', at_ms = 219",
+    ];
+    let run = simulate_outage(&faults, 220, MissCause::Recovery);
+    assert_eq!(run.report.epoch_change_count, 2, "{run}");
+    assert!(run.report.discontinuities.iter().all(|epoch| epoch.lost_periods <= 16), "{run}");
+}
+
+#[test]
+fn a_lasting_stall_raises_an_alarm_every_128_periods() {
+    let faults =
+        [0, 3].map(|replica| format!("kind = 'crash', node = 'replica{replica}', at_ms = 39, duration_ms = 800"));
+    let run = Run::simulate("duration_ms = 900; loop_count = 2; shard_count = 1", &faults);
     let alarms =
         run.get_records(get_replica_node(1)).filter(|(_, record)| matches!(record, Record::Stalled { loop_id: 1, .. }));
-    assert_eq!(Vec::from_iter(alarms.map(|(period, _)| period / 128)), [1, 2, 3], "expected one per 128 periods");
+    assert_eq!(Vec::from_iter(alarms.map(|(period, _)| period / 128)), [1, 2, 3]);
 }
 
 /// Replica 2 misses the votes of one slot. It can validate replica 1's decision only in the loop whose frames it has.
@@ -186,7 +206,7 @@ fn an_unverifiable_commit_stalls_and_names_only_its_own_loop() {
         "kind = 'crash', node = 'replica0', at_ms = 21.5, duration_ms = 800",
         "kind = 'restart', node = 'replica3', at_ms = 21.5",
     ];
-    let run = simulate_outage(&faults, 822, MissCause::UnverifiableCommit);
+    let run = simulate_outage(&faults, 22, MissCause::Recovery);
     assert_eq!(run.report.alarms.stalled_loops, [1], "{run}");
-    assert_eq!(run.get_setpoints(0).range(160..660).count(), 500, "the other loop was affected\n{run}");
+    assert_eq!(run.get_setpoints(0).range(100..280).count(), 180, "the other loop was affected\n{run}");
 }

@@ -40,6 +40,8 @@ pub struct LivenessChecker<'a> {
     has_alarm: bool,
     /// An unverifiable commit has caused the alarm, so the faulty replica is restarted.
     pub is_repair_due: bool,
+    /// A replica has given up its votes, so the loop needs a second stall.
+    pub has_deadlocked: bool,
     /// The repair has ended a stall of this loop.
     is_repaired: bool,
     /// The last period that was judged, if it had an unverifiable commit.
@@ -64,6 +66,7 @@ impl<'a> LivenessChecker<'a> {
             advanced_at: [schedule.started_at; _],
             has_alarm: false,
             is_repair_due: false,
+            has_deadlocked: false,
             is_repaired: false,
             stalled_until: None,
             stalled_count: 0,
@@ -185,7 +188,7 @@ impl<'a> LivenessChecker<'a> {
                 let is_current = |replica: usize| now - self.advanced_at[replica] < 6 * schedule.get_period_ns();
                 self.check_recovery(
                     elapsed,
-                    miss_count_max,
+                    if self.has_deadlocked { RECOVERY_PERIODS_MAX } else { miss_count_max },
                     is_served,
                     are_all_voting && running.iter().all(is_current),
                 )
