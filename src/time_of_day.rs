@@ -85,8 +85,21 @@ impl TimeOfDay {
     }
 
     /// Returns the absolute period of the first miss of `loop_id` in this time, or else its first recorded period in it. The
-    /// time is that of the actuator node's wall clock.
+    /// time is that of the actuator node's wall clock or, if that has no such period, of the timeline.
     pub fn find_period(&self, directory: &Path, registry: &Registry, loop_id: LoopId) -> Result<Period> {
+        match self.search_records(directory, registry, loop_id, false) {
+            Err(error) if error.is::<TimeNotRecorded>() => self.search_records(directory, registry, loop_id, true),
+            result => result,
+        }
+    }
+
+    fn search_records(
+        &self,
+        directory: &Path,
+        registry: &Registry,
+        loop_id: LoopId,
+        is_on_timeline: bool,
+    ) -> Result<Period> {
         let setup = Setup::read_from(directory, registry)?;
         ensure!(setup.manifest.driver == Driver::Run, "a simulation has no time of day: use --period");
         let (timing, shard_id) = (setup.scenario.timing, setup.get_shard(loop_id)?.id);
@@ -108,13 +121,18 @@ impl TimeOfDay {
                         Record::Missed { loop_id: id, first_period, period_count, .. } if id == loop_id => {
                             (first_period..first_period + period_count, true)
                         }
+                        Record::Decision(decision) if is_on_timeline && decision.loop_id == loop_id => {
+                            (decision.period..decision.period + 1, false)
+                        }
                         _ => continue,
                     };
-                    let get_period = |time: Time| timing.get_period(time.saturating_add(block.shift));
+                    let shift = if is_on_timeline { 0 } else { block.shift };
+                    let get_period = |time: Time| timing.get_period(time.saturating_add(shift));
                     let Range { start, end } =
-                        *interval.get_or_insert_with(|| self.get_interval(block.clock.now - block.shift));
+                        *interval.get_or_insert_with(|| self.get_interval(block.clock.now - shift));
                     let period = periods.start.max(get_period(start)).max(checked_periods.start);
-                    is_past |= periods.start > get_period(end - 1);
+                    // Decisions are merged ahead of the misses of earlier periods.
+                    is_past |= periods.start > get_period(end - 1) + 4;
                     if period < periods.end.min(checked_periods.end) && period <= get_period(end - 1) {
                         first_period.get_or_insert(period);
                         first_miss = first_miss.or(is_miss.then_some(period));

@@ -1,7 +1,7 @@
 //! The commands `check` and `export`.
 
 use super::recordings::{DefaultParts, RecordingArguments};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use quorumloop_analysis::export::export_directory;
 use quorumloop_analysis::monitor::check_directory;
@@ -44,12 +44,18 @@ pub fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCod
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
     let CheckArguments { directory, recording } = arguments;
     let (registry, mut status) = (&recording.select_registry(registry)?, ExitCode::SUCCESS);
+    let mut corrupt_segments = Vec::new();
     recording.read_recording(&directory, registry, DefaultParts::All, &mut std::io::stdout(), |directory| {
-        let part_status = print_report(&check_directory(directory, registry)?, None);
+        let report = check_directory(directory, registry)?;
+        let part_status = print_report(&report, None);
+        corrupt_segments.extend(report.damaged_segments.into_iter().filter(|segment| segment.is_corrupt));
         status = if status == ExitCode::SUCCESS { part_status } else { status };
         Ok(())
     })?;
-    Ok(status)
+    match corrupt_segments.first() {
+        Some(segment) if status == ExitCode::SUCCESS => bail!("{}", segment.description),
+        _ => Ok(status),
+    }
 }
 
 pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {

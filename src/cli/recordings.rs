@@ -8,7 +8,7 @@ use clap::Args;
 use quorumloop_analysis::manifest::Setup;
 use quorumloop_controller::{Registration, Registry};
 use quorumloop_engine::LoopName;
-use quorumloop_operations::recording::find_node_recordings;
+use quorumloop_operations::recording::{IncidentFile, find_node_recordings};
 use quorumloop_wire::LoopId;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -62,7 +62,7 @@ impl RecordingArguments {
         Ok(registry)
     }
 
-    /// Calls `merge` for the selected parts of `recordings`, and passes over those without an applied setpoint.
+    /// Calls `merge` for the selected parts of `recordings`, and passes over those without a period.
     /// `notes` gets the name of each part, if there are several.
     pub fn visit_parts(
         &self,
@@ -74,7 +74,7 @@ impl RecordingArguments {
     ) -> Result<()> {
         quorumloop_operations::log::start_log();
         limit_memory(recordings.iter().flatten(), self.memory_limit_mib)?;
-        let parts = split_recordings(recordings, registry)?;
+        let mut parts = split_recordings(recordings, registry)?;
         let (part_count, mut numbers) = (parts.len(), (1..=parts.len()).collect::<Vec<_>>());
         if let Some(number) = self.part {
             ensure!(numbers.contains(&number), "--part is {number}, expected 1 to {part_count}");
@@ -84,7 +84,14 @@ impl RecordingArguments {
         }
         if let Some(time) = &self.time {
             numbers.retain(|number| {
-                parts[number - 1].incident.as_ref().is_none_or(|incident| time.is_within(&incident.interval_s))
+                let Part { incident: Some(IncidentFile { interval_s, .. }), shift_s, .. } = &parts[number - 1] else {
+                    return true;
+                };
+                [0, *shift_s].iter().any(|shift_s| {
+                    time.is_within(
+                        &(interval_s.start.saturating_sub(*shift_s)..interval_s.end.saturating_sub(*shift_s)),
+                    )
+                })
             });
             if numbers.is_empty() {
                 parts
@@ -95,7 +102,11 @@ impl RecordingArguments {
             }
         }
         let (mut has_merged, mut last_error) = (false, None);
-        for number in numbers {
+        // Unless the user selects one, the last part with applied setpoints goes before the last part.
+        let is_default = default_parts == DefaultParts::Last && self.time.is_none() && numbers.len() > 1;
+        let attempts = numbers.iter().filter(|_| is_default).map(|&number| (number, true));
+        for (number, needs_application) in attempts.chain(numbers.iter().map(|&number| (number, false))) {
+            parts[number - 1].needs_application = needs_application;
             if part_count > 1 || parts[number - 1].incident.is_some() {
                 _ = writeln!(notes, "Part {number} of {part_count}: {}", parts[number - 1]);
             }

@@ -2,9 +2,12 @@
 
 use super::part::Part;
 use super::source::Source;
-use quorumloop_operations::recording::IncidentFile;
-use std::collections::BTreeMap;
+use quorumloop_operations::recording::{IncidentFile, Severity};
+use quorumloop_wire::Time;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+
+const GAP_MIN: Time = 600_000_000_000;
 
 type Segments = BTreeMap<usize, Vec<PathBuf>>;
 
@@ -38,8 +41,39 @@ fn join_incidents<'a>(files: impl Iterator<Item = &'a IncidentFile>) -> Vec<Inci
     files
 }
 
-/// Returns one part for the continuous recordings of `part`, and one for each interval that an actuator node has saved.
-/// If there is neither, `part` is returned as it is.
+/// Divides a continuous recording wherever no node has recorded for [`GAP_MIN`] before a start.
+fn split_at_gaps(mut part: Part) -> Vec<Part> {
+    let first_entries: BTreeMap<_, _> = (part.segments.values().flatten())
+        .filter_map(|path| Some((path.clone(), Source::new([path.clone()]).take_entry()?)))
+        .collect();
+    let starts_before = |path: &PathBuf, time| first_entries.get(path).is_none_or(|first| first.time < time);
+    let start_times: BTreeSet<_> =
+        first_entries.values().filter(|first| first.is_creation).map(|first| first.time).collect();
+    let mut parts = Vec::new();
+    for time in start_times {
+        let has_recent_entry = |path: &PathBuf| {
+            let mut source = Source::new([path.clone()]);
+            std::iter::from_fn(|| source.take_entry()).any(|entry| entry.time > time - GAP_MIN)
+        };
+        let mut previous =
+            part.segments.values().filter_map(|paths| paths.iter().rfind(|path| starts_before(path, time)));
+        if previous.clone().next().is_none() || previous.any(has_recent_entry) {
+            continue;
+        }
+        let mut earlier = part.clone();
+        for (side, is_earlier) in [(&mut earlier, true), (&mut part, false)] {
+            side.segments.values_mut().for_each(|paths| paths.retain(|path| starts_before(path, time) == is_earlier));
+            side.segments.retain(|_, paths| !paths.is_empty());
+        }
+        part.start_time = time;
+        parts.push(earlier);
+    }
+    parts.push(part);
+    parts
+}
+
+/// Returns one part for each stretch of continuous recording in `part`, and one for each interval that an actuator node has
+/// saved, or that another node has saved for more than a minor cause. If there is neither, `part` is returned as it is.
 pub fn split_incidents(
     part: Part,
     files: &BTreeMap<PathBuf, IncidentFile>,
@@ -61,7 +95,15 @@ pub fn split_incidents(
         };
         (!segments.is_empty()).then(|| Part { segments, device_segments, start_time, incident, ..part.clone() })
     };
-    let incidents = join_incidents(actuator_files).into_iter().map(Some);
-    let parts: Vec<_> = [None].into_iter().chain(incidents).filter_map(create_part).collect();
+    // Each node has its own second for one request, and those can be consecutive.
+    let lacks_actuator = |file: &&IncidentFile| {
+        let covers_trigger =
+            |saved: &IncidentFile| (saved.interval_s.start..=saved.interval_s.end).contains(&file.trigger_s);
+        file.severity > Severity::Minor && !actuator_files.clone().any(covers_trigger)
+    };
+    let other_files = paths().filter_map(|path| files.get(path)).filter(lacks_actuator);
+    let incidents = join_incidents(actuator_files.clone().chain(other_files)).into_iter().map(Some);
+    let mut parts = create_part(None).map_or(Vec::new(), split_at_gaps);
+    parts.extend(incidents.filter_map(create_part));
     if parts.is_empty() { vec![part] } else { parts }
 }

@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+const SECOND: Time = 1_000_000_000;
 /// The keys that mean the same in a configuration and in a scenario.
 const SCENARIO_KEYS: [&str; 6] =
     ["controller", "period_us", "delay_bound_us", "candidate_limit", "early_votes", "ride_through"];
@@ -52,6 +53,10 @@ struct Merger<'a> {
     start_time: Time,
     first_period: Option<Period>,
     last_actuator_period: Period,
+    last_period: Period,
+    /// The nodes are starting, so the periods before the first application are not checked.
+    is_cold_start: bool,
+    has_application: bool,
 }
 
 impl Merger<'_> {
@@ -66,7 +71,7 @@ impl Merger<'_> {
         Ok(entry.time + shift * self.configuration.cluster.settings.timing.period_ns)
     }
 
-    /// Time 0 comes shortly after the first application, so that it follows every block that is already written.
+    /// Time 0 comes shortly after the first block, or the first application of a cold start, so that it follows every block that is already written.
     fn write_entry(&mut self, entry: Entry) -> Result<()> {
         if let Entry::Block { node, bytes, .. } = entry {
             let mut block = Block::parse(bytes)?;
@@ -76,9 +81,12 @@ impl Merger<'_> {
             }
             if self.configuration.get_node(node).kind == NodeKind::Actuator {
                 self.last_actuator_period = period;
-                if self.first_period.is_none() && block.any(|record| matches!(record, Ok(Record::Applied { .. }))) {
-                    self.writer.push_entry(&Entry::Start { first_period: *self.first_period.insert(period + 4) })?;
-                }
+                self.has_application =
+                    self.has_application || block.any(|record| matches!(record, Ok(Record::Applied { .. })));
+            }
+            self.last_period = period;
+            if self.first_period.is_none() && (self.has_application || !self.is_cold_start) {
+                self.writer.push_entry(&Entry::Start { first_period: *self.first_period.insert(period + 4) })?;
             }
         }
         self.writer.push_entry(&entry)
@@ -110,14 +118,19 @@ impl Merger<'_> {
 }
 
 /// Writes `manifest.json` and `recording.bin`. They cover the time from when every recording has started until the
-/// last record of an actuator node. `Killed` and `Resumed` entries enclose each time for which a node has no records.
+/// last record of an actuator node, or of any node if the actuator nodes end early. `Killed` and `Resumed` entries enclose each time for which a node has no records.
 ///
 /// Files of those names are replaced only once both new ones are complete.
 pub fn merge_part(part: &Part, output_directory: &Path) -> Result<()> {
     let describe_failure = || format!("cannot write in {}", output_directory.display());
     let staging =
         tempfile::Builder::new().prefix(".merge").tempdir_in(output_directory).with_context(describe_failure)?;
-    write_merged_files(part, staging.path())?;
+    match write_merged_files(part, staging.path(), true) {
+        Err(error) if error.is::<NothingApplied>() && !part.needs_application => {
+            write_merged_files(part, staging.path(), false)?
+        }
+        result => result?,
+    }
     let move_file = |name| std::fs::rename(staging.path().join(name), output_directory.join(name));
     let names = [recording::FILE_NAME, manifest::FILE_NAME];
     (names.iter().try_for_each(|name| File::open(staging.path().join(name))?.sync_all()))
@@ -125,7 +138,7 @@ pub fn merge_part(part: &Part, output_directory: &Path) -> Result<()> {
         .with_context(describe_failure)
 }
 
-fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
+fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bool) -> Result<()> {
     let Part { configuration, alternative_keys, segments, device_segments, .. } = part;
     let recordings: &Vec<_> = &segments.values().chain(device_segments.values()).cloned().collect();
     let mut sources: Vec<_> = recordings.iter().cloned().map(Source::new).collect();
@@ -145,7 +158,21 @@ fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
     let part_start_time = if device_segments.is_empty() { 0 } else { part.start_time };
     let start_time = truncated.values().copied().fold(part_start_time, Time::max);
     let writer = RecordingWriter::create(output_directory, u64::MAX >> 20)?;
-    let mut merger = Merger { configuration, writer, start_time, first_period: None, last_actuator_period: 0 };
+    let count_running =
+        |kind| configuration.nodes.iter().filter(|node| node.kind == kind && truncated.contains_key(&node.id)).count();
+    let is_cold_start =
+        skips_cold_start && count_running(NodeKind::Actuator) == 0 && count_running(NodeKind::Replica) < 2;
+    let (first_period, last_actuator_period, last_period, has_application) = Default::default();
+    let mut merger = Merger {
+        configuration,
+        writer,
+        start_time,
+        first_period,
+        last_actuator_period,
+        last_period,
+        is_cold_start,
+        has_application,
+    };
     for node in configuration.nodes.iter().filter(|node| !truncated.contains_key(&node.id)) {
         merger.write_entry(Entry::Process { node: node.id, change: ProcessChange::Killed, at: 0 })?;
     }
@@ -153,8 +180,20 @@ fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
     merger.write_entry(Entry::End(Usage::default()))?;
     merger.writer.flush_chunk()?;
 
-    let period_count = merger.first_period.map_or(0, |first_period| merger.last_actuator_period - first_period);
-    ensure!(period_count > 0, NothingApplied);
+    // The nodes end one incident at slightly different times, and a replica takes seconds longer to stop than an actuator node.
+    let tolerance = if sources.iter().all(|source| source.has_orderly_stop) { 5 * SECOND } else { SECOND };
+    let timing = configuration.cluster.settings.timing;
+    let incident_end =
+        part.incident.as_ref().map_or(Time::MAX, |incident| incident.interval_s.end.saturating_mul(SECOND));
+    let last_period = merger.last_period.min(timing.get_period(incident_end));
+    let has_actuator_ended = last_period > merger.last_actuator_period + 1 + timing.get_period(tolerance);
+    let end_period = if has_actuator_ended { last_period } else { merger.last_actuator_period };
+    let period_count = merger.first_period.map_or(0, |first_period| end_period - first_period);
+    let has_evidence = merger.last_actuator_period > 0 || recordings.len() > 1;
+    ensure!(
+        period_count > 0 && if part.needs_application { merger.has_application } else { has_evidence },
+        NothingApplied
+    );
     let scenario =
         Scenario::parse_recorded(&format_scenario(configuration, period_count)?, &configuration.registration)?;
     let cluster = &configuration.cluster;
@@ -164,6 +203,11 @@ fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
         sites: Some(cluster.get_sites().clone()),
         alternative_keys: alternative_keys.clone(),
         incident: part.describe_incident(),
+        damaged_segments: sources
+            .into_iter()
+            .flat_map(|source| source.damaged_segments)
+            .chain(part.unreadable_segments.clone())
+            .collect(),
     };
     let manifest = Manifest {
         nodes: cluster.public_keys.iter().map(|&key| key.into()).collect(),

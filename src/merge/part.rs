@@ -1,6 +1,6 @@
 //! The segments of a deployment's recordings that can be checked together.
 
-use quorumloop_analysis::manifest::NodeKeys;
+use quorumloop_analysis::manifest::{DamagedSegment, NodeKeys};
 use quorumloop_analysis::utc_time::UtcTime;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::recording::{ControllerFile, IncidentFile};
@@ -25,6 +25,12 @@ pub struct Part {
     pub start_time: Time,
     /// `None` for a continuous recording.
     pub incident: Option<IncidentFile>,
+    /// The times of `incident` minus those of the actuator node's wall clock.
+    pub(crate) shift_s: i64,
+    /// It is merged only if an actuator node applied setpoints in it.
+    pub(crate) needs_application: bool,
+    /// Segments of its time of which nothing can be read.
+    pub(super) unreadable_segments: Vec<DamagedSegment>,
     pub(super) has_replica: bool,
 }
 

@@ -1,6 +1,7 @@
 //! Reads one node's segments as a single stream of entries.
 
 use anyhow::Result;
+use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{RecordingReader, encode_entry};
@@ -27,11 +28,15 @@ impl TimedEntry {
 
 pub struct Source {
     segments: VecDeque<PathBuf>,
-    reader: Option<RecordingReader>,
+    /// The open segment, and its reader.
+    reader: Option<(PathBuf, RecordingReader)>,
+    pub damaged_segments: Vec<DamagedSegment>,
     entries: VecDeque<TimedEntry>,
     /// The node and the time of the last entry, unless that ended the process.
     running: Option<(NodeId, Time)>,
     last_block_at: Time,
+    /// The node recorded its own stop after its last block.
+    pub has_orderly_stop: bool,
     /// The node counts as stopped, so its next block resumes it unless it starts a process.
     is_stopped: bool,
     /// The Unix time of the last block on the node's wall clock.
@@ -44,9 +49,11 @@ impl Source {
         Self {
             segments,
             reader: None,
+            damaged_segments: Vec::new(),
             entries: VecDeque::new(),
             running: None,
             last_block_at: 0,
+            has_orderly_stop: false,
             is_stopped: false,
             last_block_s: 0,
         }
@@ -66,8 +73,10 @@ impl Source {
     pub fn peek_entry(&mut self) -> Option<&TimedEntry> {
         while self.entries.is_empty() && (self.reader.is_some() || !self.segments.is_empty()) {
             // A power loss or a full disk damages the end of a segment. The checker counts the gap as unverified.
+            let is_corrupt = self.reader.is_some();
             if let Err(error) = self.read_chunk() {
                 tracing::warn!("skipping the rest of a segment: {error:#}");
+                self.damaged_segments.push(DamagedSegment { description: format!("{error:#}"), is_corrupt });
             }
         }
         if self.entries.is_empty() {
@@ -76,13 +85,18 @@ impl Source {
         self.entries.front()
     }
 
+    /// The timeline's time minus the node's wall clock, in the last block that was read.
+    pub fn get_shift_s(&self) -> i64 {
+        self.last_block_at / 1_000_000_000 - self.last_block_s
+    }
+
     pub fn take_entry(&mut self) -> Option<TimedEntry> {
         self.peek_entry()?;
         self.entries.pop_front()
     }
 
     fn read_chunk(&mut self) -> Result<()> {
-        let Some(mut reader) = self.reader.take() else {
+        let Some((path, mut reader)) = self.reader.take() else {
             let Some(path) = self.segments.pop_front() else { return Ok(()) };
             let follows_gap = |file: IncidentFile| {
                 let last_s = if file.is_on_timeline() { self.last_block_at / 1_000_000_000 } else { self.last_block_s };
@@ -91,10 +105,20 @@ impl Source {
             if IncidentFile::read_from(&path)?.is_some_and(follows_gap) {
                 self.end_process();
             }
-            self.reader = Some(RecordingReader::open(&path)?);
+            let reader = RecordingReader::open(&path)?;
+            self.reader = Some((path, reader));
             return Ok(());
         };
-        self.reader = reader.read_chunk(|entry| self.push_entry(entry))?.then_some(reader);
+        let read_entry = |entry: Entry| {
+            self.has_orderly_stop = matches!(entry, Entry::Process { change: ProcessChange::Killed, .. });
+            self.push_entry(entry)
+        };
+        if reader.read_chunk(read_entry)? {
+            self.reader = Some((path, reader));
+        } else if reader.is_truncated {
+            let description = format!("{} is truncated", path.display());
+            self.damaged_segments.push(DamagedSegment { description, is_corrupt: false });
+        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use super::incidents::split_incidents;
 use super::part::Part;
 use super::source::Source;
 use anyhow::{Context, Result};
+use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_analysis::recorded_controller::select_recorded_controller;
 use quorumloop_controller::Registry;
 use quorumloop_operations::recording::{ControllerFile, IncidentFile};
@@ -39,10 +40,12 @@ fn read_settings<'a>(
 pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Result<Vec<Part>> {
     let (mut parts, mut cache, mut errors) = (Vec::<Part>::new(), ConfigurationCache::new(), Vec::new());
     let (mut device_segments, mut actuator_segments, mut incident_files) = (Vec::new(), Vec::new(), BTreeMap::new());
+    let mut unreadable_segments = Vec::new();
     for (recording_index, segment) in recordings.iter().enumerate().flat_map(|(i, all)| all.iter().map(move |s| (i, s)))
     {
-        let Some((node, time)) = Source::new([segment.clone()]).peek_entry().map(|first| (first.node, first.time))
-        else {
+        let mut source = Source::new([segment.clone()]);
+        let Some((node, time)) = source.peek_entry().map(|first| (first.node, first.time)) else {
+            unreadable_segments.extend(source.damaged_segments.pop().map(|damage| (segment, damage)));
             continue;
         };
         let incident_file = IncidentFile::read_from(segment)
@@ -67,6 +70,9 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
                 device_segments,
                 start_time,
                 incident: None,
+                shift_s: 0,
+                needs_application: false,
+                unreadable_segments: Vec::new(),
                 has_replica,
             });
             parts.len() - 1
@@ -84,12 +90,20 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         }
     }
     if parts.is_empty() {
+        errors.splice(
+            ..0,
+            unreadable_segments.pop().map(|(segment, damage)| (segment, anyhow::anyhow!(damage.description))),
+        );
         return Err(errors.pop().map_or(
             anyhow::anyhow!("no node has saved a recording: there was no incident, and no `save-recording`"),
             |(_, error)| error,
         ));
     }
-    errors.iter().for_each(|(segment, error)| tracing::warn!("leaving out {}: {error:#}", segment.display()));
+    for (segment, error) in errors {
+        let description = format!("leaving out {}: {error:#}", segment.display());
+        tracing::warn!("{description}");
+        unreadable_segments.push((segment, DamagedSegment { description, is_corrupt: false }));
+    }
 
     // Only replicas compare their controllers.
     for (owner, recording_index, segment) in device_segments {
@@ -106,6 +120,30 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
     }
     let mut parts: Vec<_> =
         parts.into_iter().flat_map(|part| split_incidents(part, &incident_files, &actuator_segments)).collect();
+    // Settings such as `ride_through` can differ within a part, and those of the actuator node decide.
+    for part in &mut parts {
+        if let Some(segment) =
+            part.segments.values().flatten().find(|segment| actuator_segments.contains(segment)).cloned()
+        {
+            let configuration = read_settings(&segment, registry, &mut cache)?.0.clone();
+            let former = std::mem::replace(&mut part.configuration, configuration);
+            part.note_keys(&former);
+            if part.incident.as_ref().is_some_and(IncidentFile::is_on_timeline) {
+                let mut source = Source::new([segment]);
+                while source.take_entry().is_some() {}
+                part.shift_s = source.get_shift_s();
+            }
+        }
+    }
+    for (segment, damage) in unreadable_segments {
+        let file = IncidentFile::read_from(segment).ok().flatten();
+        for part in &mut parts {
+            if file.as_ref().zip(part.incident.as_ref()).is_none_or(|(file, incident)| file.overlaps_incident(incident))
+            {
+                part.unreadable_segments.push(damage.clone());
+            }
+        }
+    }
     parts.sort_by_key(|part| part.start_time);
     Ok(parts)
 }

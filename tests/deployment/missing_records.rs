@@ -1,10 +1,11 @@
 //! What `check`, `replay` and the page say about the times for which a running node has saved nothing.
 
-use super::{NODE_NAMES, Site};
+use super::virtual_hosts::HostFault;
+use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, RecordingWriter};
-use quorumloop_operations::recording::find_node_recordings;
+use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings};
 use quorumloop_wire::Time;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
@@ -104,4 +105,82 @@ fn a_continuous_recording_after_an_incident_is_the_last_part() {
     }
     let text = site.run_command("replay data --loop 0", 0);
     assert!(text.starts_with("Part 2 of 2") && !text.contains("saved at"), "{text}");
+}
+
+#[test]
+fn a_request_during_an_outage_shows_its_misses() {
+    let mut site = Site::new(1);
+    site.edit_configuration("continuous = true", "");
+    NODE_NAMES[..4].iter().for_each(|name| site.start_node(name));
+    NODE_NAMES[..4].iter().for_each(|name| site.wait_for_log(name, "is running"));
+    wait_one_second();
+    assert!(site.run_command("save-recording", 1).contains("4 of 6 nodes"));
+    let text = site.run_command("check data", 0);
+    assert!(text.contains("Deadlines missed"), "{text}");
+    assert!(site.list_outcomes().iter().any(|row| row.1 == "missed"));
+}
+
+#[test]
+fn an_incident_without_the_actuator_node_is_listed_as_unrecorded() {
+    let mut site = Site::new(1);
+    site.edit_configuration("continuous = true", "");
+    site.start_nodes();
+    site.run_command("save-recording", 0);
+    site.stop_node("actuator0", Signal::KILL);
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(site.run_command("save-recording", 1).contains("5 of 6 nodes"));
+    let text = site.run_command("check data", 0);
+    assert!(text.contains("without a record of the actuator"), "{text}");
+}
+
+#[test]
+fn a_truncated_segment_is_incomplete_and_a_corrupt_one_is_an_error() {
+    let site = Site::copy_fixture("release-0.3.0/inverter");
+    let path = site.get_path("data/actuator0/recording/00000000/recording.bin");
+    let mut bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    let text = site.run_command("check data", 0);
+    assert!(text.contains("Incomplete: data/actuator0/recording/00000000 is truncated"), "{text}");
+    bytes[100] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    let text = site.run_command("check data", 2);
+    assert!(text.contains("error: data/actuator0/recording/00000000/recording.bin, chunk 0 is corrupt"), "{text}");
+}
+
+#[test]
+fn a_continuous_recording_is_split_at_a_stop_of_8_days() {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    for day_count in [0, 8_i64] {
+        site.set_host_fault(HostFault::WallOffsetNs, day_count * 86_400_000_000_000);
+        site.change_boot_id();
+        NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+        site.run_command("status --wait-s 60", 0);
+        wait_one_second();
+        site.stop_all_nodes(Signal::TERM);
+        site.edit_configuration("\ncluster_id", "\nride_through = { latch_at_miss = 900 }\n cluster_id");
+    }
+    let text = site.run_command("check data", 0);
+    assert!(text.contains("Part 2 of 2") && text.matches("violations 0").count() == 2, "{text}");
+    // Each part is judged by its own settings.
+    site.run_command("merge data --output-directory merged", 0);
+    assert!(fs::read_to_string(site.get_path("merged/manifest.json")).unwrap().contains("latch_at_miss = 900"));
+}
+
+#[test]
+fn an_alarm_about_loops_from_the_start_on_saves_an_incident() {
+    let mut site = Site::copy_fixture("release-0.3.0/inverter");
+    site.edit_configuration("continuous = true", "");
+    fs::remove_dir_all(site.get_path("data/replica0/recording")).unwrap();
+    site.edit_configuration("period_us = 40000", "period_us = 20000");
+    site.edit_configuration("delay_bound_us = 5000", "delay_bound_us = 2500");
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    wait_until("replica0 saves a major incident", || {
+        let segments = find_node_recordings(&site.get_path("data/replica0")).concat();
+        segments
+            .iter()
+            .flat_map(|segment| IncidentFile::read_from(segment))
+            .flatten()
+            .any(|file| file.severity >= Severity::Major)
+    });
 }

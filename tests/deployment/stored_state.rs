@@ -39,7 +39,7 @@ fn copy_directory(source: &Path, target: &Path) {
 }
 
 impl Site {
-    fn copy_fixture(name: &str) -> Self {
+    pub(crate) fn copy_fixture(name: &str) -> Self {
         let site = Self::create_empty();
         let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data");
         copy_directory(&fixtures.join(name), site.directory.path());

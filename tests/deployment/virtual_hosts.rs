@@ -32,9 +32,8 @@ impl Site {
         file.write_all_at(&value.into().to_ne_bytes(), 8 * fault as u64).unwrap();
     }
 
-    /// Replaces the node's log.
-    pub(crate) fn start_virtual_host(&mut self, name: &'static str) {
-        let mut command = self.create_command(&format!("{} {name}", name.trim_end_matches(char::is_numeric)));
+    pub(crate) fn create_virtual_command(&self, arguments: &str) -> std::process::Command {
+        let mut command = self.create_command(arguments);
         let variables = [
             ("LD_PRELOAD", "libhost_faults.so"),
             ("HOST_FAULTS", "host_faults"),
@@ -42,6 +41,12 @@ impl Site {
             ("QUORUMLOOP_CONFIG", "quorumloop.toml"),
         ];
         command.envs(variables.map(|(variable, file_name)| (variable, self.get_path(file_name))));
+        command
+    }
+
+    /// Replaces the node's log.
+    pub(crate) fn start_virtual_host(&mut self, name: &'static str) {
+        let mut command = self.create_virtual_command(&format!("{} {name}", name.trim_end_matches(char::is_numeric)));
         let log = fs::File::create(self.get_path(&format!("{name}.log"))).unwrap();
         self.processes.insert(name, command.stderr(log).spawn().unwrap());
     }

@@ -1,42 +1,47 @@
-//! Hosts whose wall clock is wrong.
+//! Recordings on hosts whose wall clock is wrong.
 
-use super::Site;
+use super::virtual_hosts::HostFault;
+use super::{NODE_NAMES, Site};
 use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings};
-use std::fs;
-use std::os::unix::fs::FileExt;
-use std::process::Command;
+use std::path::PathBuf;
+use std::time::Duration;
 
-impl Site {
-    /// Sets the error of the wall clock in the processes of [`Self::create_offset_command`], also while they run.
-    pub fn set_wall_clock_offset(&self, offset_s: i64) {
-        let file = fs::File::options().create(true).truncate(false).write(true).open(self.get_path("clock-offsets"));
-        file.unwrap().write_all_at([offset_s, 0].map(i64::to_le_bytes).as_flattened(), 0).unwrap();
-    }
+const SECOND_NS: i64 = 1_000_000_000;
 
-    pub fn create_offset_command(&self, arguments: &str) -> Command {
-        let library_path = self.get_path("libclock_offset.so");
-        if !library_path.exists() {
-            self.compile_library("clock_offset", include_str!("../data/clock_offset.c"));
-        }
-        let mut command = self.create_command(arguments);
-        command.env("LD_PRELOAD", library_path).env("CLOCK_OFFSET_FILE", self.get_path("clock-offsets"));
-        command
-    }
+fn create_site() -> Site {
+    let site = Site::new(1);
+    site.edit_configuration("continuous = true", "");
+    site.prepare_virtual_hosts();
+    site
 }
 
 #[test]
 fn a_request_saves_the_recordings_whatever_the_clock_of_the_operator_shows() {
-    let mut site = Site::new(1);
-    site.edit_configuration("continuous = true", "");
+    let mut site = create_site();
     site.start_nodes();
     for offset_s in [-3600, 3600] {
-        site.set_wall_clock_offset(offset_s);
-        let output = site.create_offset_command("save-recording").output().unwrap();
+        site.set_host_fault(HostFault::WallOffsetNs, offset_s * SECOND_NS);
+        let output = site.create_virtual_command("save-recording").output().unwrap();
         assert!(output.status.success(), "{output:?}");
         let recordings = find_node_recordings(&site.get_path("data"));
-        let is_request = |segment: &std::path::PathBuf| {
+        let is_request = |segment: &PathBuf| {
             IncidentFile::read_from(segment).unwrap().is_some_and(|file| file.severity == Severity::Request)
         };
         assert_eq!(recordings.iter().filter(|segments| segments.iter().any(is_request)).count(), 6);
     }
+}
+
+#[test]
+fn a_clock_that_is_set_back_causes_no_false_violation() {
+    let mut site = create_site();
+    site.start_virtual_host("actuator0");
+    NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
+    site.run_command("status --wait-s 60", 0);
+    for offset_s in [0, -10] {
+        site.set_host_fault(HostFault::WallOffsetNs, offset_s * SECOND_NS);
+        std::thread::sleep(Duration::from_secs(2));
+    }
+    site.run_command("save-recording", 0);
+    let text = site.run_command("check data", 0);
+    assert!(text.contains("Part 1 of 1") && text.contains("6 nodes") && text.contains("violations 0"), "{text}");
 }

@@ -81,6 +81,17 @@ pub struct Deployment {
     /// When and why the flight recorders saved it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub incident: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub damaged_segments: Vec<DamagedSegment>,
+}
+
+/// A segment of which records are missing from a merged recording.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedSegment {
+    /// Names the file and the damage.
+    pub description: String,
+    /// Otherwise it only ends early.
+    pub is_corrupt: bool,
 }
 
 #[derive(Deserialize)]

@@ -7,10 +7,10 @@ use crate::checker::{Checker, Coverage, Statistics};
 use crate::html::{self, Stops, TimeSeries};
 use crate::manifest::Setup;
 use crate::recorder::{Recorder, StopReason};
-use crate::report::{self, Report};
+use crate::report::{self, Report, Violation};
 use anyhow::{Context, Result};
 use quorumloop_controller::Registry;
-use quorumloop_engine::Shard;
+use quorumloop_engine::{Block, Record, Shard};
 use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
@@ -18,7 +18,7 @@ use quorumloop_node::{count_cores, yield_if_idle};
 use quorumloop_wire::{LoopId, NodeId, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -251,20 +251,41 @@ pub fn write_page_of_directory(
 type CheckResult = (Report, Option<TimeSeries>);
 
 /// A deployment has no scenario that names its faulty replica. So if its records contradict each other, they are checked
-/// again without those of each suspect. The promises held if there is exactly one without which no violation remains.
+/// again without those of each suspect. The promises held if there is exactly one without which no violation remains,
+/// and two other replicas have recorded the disputed period.
 fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>) -> Result<CheckResult> {
     let result = check_entries(directory, setup, plotted_loop, None)?;
     let Some(violation) = result.0.violations.first().filter(|_| setup.manifest.deployment.is_some()) else {
         return Ok(result);
     };
-    let mut clean_results = Vec::new();
+    let (witnesses, mut clean_results) = (find_witnesses(directory, violation)?, Vec::new());
     for &suspect in &setup.get_shard(violation.loop_id)?.replicas {
         let (report, time_series) = check_entries(directory, setup, plotted_loop, Some(suspect))?;
-        if report.violation_count == 0 {
+        if report.violation_count == 0 && witnesses.iter().filter(|&&witness| witness != suspect).count() >= 2 {
             clean_results.push((Report { faulty_replica: Some(setup.get_node_name(suspect)), ..report }, time_series));
         }
     }
     Ok(clean_results.pop().filter(|_| clean_results.is_empty()).unwrap_or(result))
+}
+
+/// Returns the replicas that recorded a decision of the loop in the period of `violation`, or in one next to it.
+fn find_witnesses(directory: &Path, violation: &Violation) -> Result<BTreeSet<NodeId>> {
+    let (mut reader, mut disputed_period, mut witnesses) = (RecordingReader::open(directory)?, 0, BTreeSet::new());
+    while reader.read_chunk(|entry| {
+        match entry {
+            Entry::Start { first_period } => disputed_period = first_period + violation.period,
+            Entry::Block { node, bytes, .. } => {
+                let is_disputed = |record| {
+                    matches!(record, Ok(Record::Decision(decision))
+                        if decision.loop_id == violation.loop_id && decision.period.abs_diff(disputed_period) <= 1)
+                };
+                witnesses.extend(Block::parse(bytes)?.any(is_disputed).then_some(node));
+            }
+            _ => {}
+        }
+        Ok(())
+    })? {}
+    Ok(witnesses)
 }
 
 fn check_entries(

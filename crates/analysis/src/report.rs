@@ -69,6 +69,8 @@ pub struct Report {
     /// The replica node of a deployment whose records contradict the others'. The report leaves them out.
     #[serde(default)]
     pub faulty_replica: Option<String>,
+    #[serde(default)]
+    pub damaged_segments: Vec<crate::manifest::DamagedSegment>,
     pub unverified_count: u64,
     pub lost_block_count: u64,
     /// The entries cover the whole scenario.

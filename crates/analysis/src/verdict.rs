@@ -71,6 +71,7 @@ impl Verdict {
         ];
         let mut sentences: Vec<_> =
             findings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect();
+        sentences.extend(report.damaged_segments.iter().map(|segment| format!("Incomplete: {}", segment.description)));
         let is_clean = sentences.is_empty();
         if is_clean {
             sentences.push("No promise was violated, and every deadline was met".into());

@@ -105,14 +105,23 @@ pub struct RecordingReader {
     decompressor: Option<Decompressor>,
     /// The writer stopped here because of its budget.
     pub is_over_budget: bool,
+    /// The file ends within a chunk.
+    pub is_truncated: bool,
 }
 
 impl RecordingReader {
     pub fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE_NAME);
         let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut reader =
-            Self { path, file, buffer: Vec::new(), chunk_index: 0, decompressor: None, is_over_budget: false };
+        let mut reader = Self {
+            path,
+            file,
+            buffer: Vec::new(),
+            chunk_index: 0,
+            decompressor: None,
+            is_over_budget: false,
+            is_truncated: false,
+        };
         let has_magic = reader.fill_buffer(FILE_HEADER_SIZE)? && reader.buffer.starts_with(MAGIC);
         ensure!(has_magic, "{} is not a recording: it does not start with the header", reader.path.display());
         let version = Reader::new(&reader.buffer[MAGIC.len()..]).read_u32()?;
@@ -135,6 +144,7 @@ impl RecordingReader {
     /// Passes the entries of the next chunk to `visit`. Returns false at the end, which may be in a truncated chunk.
     pub fn read_chunk(&mut self, visit: impl FnMut(Entry) -> Result<()>) -> Result<bool> {
         if !self.fill_buffer(CHUNK_HEADER_SIZE)? {
+            self.is_truncated = !self.buffer.is_empty();
             return Ok(false);
         }
         let header = &mut Reader::new(&self.buffer);
@@ -142,6 +152,7 @@ impl RecordingReader {
         let location = format!("{}, chunk {}", self.path.display(), self.chunk_index);
         ensure!(size <= CHUNK_SIZE_MAX, "{location} is corrupt: its size is {size}, expected at most {CHUNK_SIZE_MAX}");
         if !self.fill_buffer(size)? {
+            self.is_truncated = true;
             return Ok(false);
         }
         let is_intact = xxh3_64_with_seed(&self.buffer, self.chunk_index) == checksum;

@@ -251,6 +251,12 @@ impl Statistics {
             violation_count: self.violation_count,
             violations: self.violations,
             faulty_replica: None,
+            damaged_segments: setup
+                .manifest
+                .deployment
+                .iter()
+                .flat_map(|deployment| deployment.damaged_segments.clone())
+                .collect(),
             unverified_count: self.unverified_count,
             lost_block_count: coverage.lost_block_count,
             is_complete: coverage.is_complete(),

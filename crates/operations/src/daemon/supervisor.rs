@@ -8,6 +8,7 @@ use super::peers::Peers;
 use super::reload::Reloader;
 use super::telemetry::Telemetry;
 use crate::observer::Observer;
+use crate::recording::Severity;
 use quorumloop_node::{SystemHost, read_system_clock};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ALARM_INTERVAL: Duration = Duration::from_millis(500);
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-/// Alarms in this time only show that the peers are not connected yet, and are no incident.
+/// Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
 const START_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -65,7 +66,7 @@ pub fn supervise_node(
     signals: &Signals,
 ) {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
-    let (started_at, mut probed_at) = (Instant::now(), Instant::now());
+    let (started_at, mut probed_at, mut is_starting) = (Instant::now(), Instant::now(), true);
     while !signals.is_stopping() {
         if signals.needs_reload.swap(false, Relaxed) {
             reloader.reload_configuration(host, &mut peers, telemetry);
@@ -79,9 +80,12 @@ pub fn supervise_node(
             if let Some(devices) = actuator_devices {
                 devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);
             }
-            let raised =
-                alarm_log.log_changes(&peers.configuration, peers.node_id, &telemetry.observer.create_report());
-            if let Some((severity, subject)) = raised.filter(|_| started_at.elapsed() >= START_DURATION) {
+            let report = telemetry.observer.create_report();
+            let raised = alarm_log.log_changes(&peers.configuration, peers.node_id, &report);
+            let was_starting = std::mem::replace(&mut is_starting, started_at.elapsed() < START_DURATION);
+            let lasting_alarm = report.alarms.iter().find(|alarm| was_starting && !alarm.loops.is_empty());
+            let raised = raised.max(lasting_alarm.map(|alarm| (Severity::Major, format!("alarm: {alarm}"))));
+            if let Some((severity, subject)) = raised.filter(|_| !is_starting) {
                 telemetry.trigger_incident(severity, subject);
             }
             logged_at = Instant::now();

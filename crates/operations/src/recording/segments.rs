@@ -22,6 +22,8 @@ const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const SLACK_SIZE_MAX: u64 = 64 << 20;
 /// Covers the headers of the chunks of one write, and the incident file.
 const WRITE_OVERHEAD_SIZE: u64 = 2048;
+/// A segment spans no longer jump of the time, such as that of a node which starts with a wrong clock.
+const TIME_GAP_MAX_S: i64 = 600;
 const DISK_FULL_MESSAGE: &str = "the disk is full, but for the space that is reserved for checkpoints";
 
 struct Segment {
@@ -171,7 +173,7 @@ impl SegmentWriter {
         let fits_in_batch = |previous: &&mut Second, next: &&mut Second| {
             size += previous.get_size() as u64;
             let fits = previous.number + 1 == next.number
-                && previous.time_s <= next.time_s
+                && (0..=TIME_GAP_MAX_S).contains(&(next.time_s - previous.time_s))
                 && Arc::ptr_eq(&previous.configuration, &next.configuration)
                 && size + next.get_size() as u64 <= size_max;
             size *= u64::from(fits);
@@ -216,7 +218,8 @@ impl SegmentWriter {
             })
         };
         let mut first_file = incident.clone();
-        first_file.interval_s.start = second.time_s;
+        first_file.interval_s =
+            second.time_s..incident.interval_s.end.min(seconds[seconds.len() - 1].time_s + TIME_GAP_MAX_S);
         let write = IncidentWrite { incident, first_file: &first_file, remaining_size };
         let mut segment =
             self.take_segment(measure_seconds(seconds), &second.configuration, Some(write), is_continued)?;

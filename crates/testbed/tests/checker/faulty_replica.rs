@@ -4,18 +4,28 @@ use crate::fixture::{Trace, create_registry, format_scenario};
 use quorumloop_analysis::manifest::Deployment;
 use quorumloop_analysis::monitor::check_directory;
 use quorumloop_analysis::report::Report;
+use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::RecordingWriter;
+use quorumloop_wire::NodeId;
 
 fn check_as_deployment(faults: &[&str]) -> Report {
+    check_without_nodes(faults, &[])
+}
+
+fn check_without_nodes(faults: &[&str], missing_nodes: &[NodeId]) -> Report {
     let (trace, directory) = (Trace::simulate(200, faults), tempfile::tempdir().unwrap());
     let mut manifest = trace.setup.manifest.clone();
-    let (node_names, alternative_keys, sites, incident) = Default::default();
+    let (node_names, alternative_keys, sites, incident, damaged_segments) = Default::default();
     let shards = trace.setup.cluster.shards.clone();
-    manifest.deployment = Some(Deployment { node_names, shards, sites, alternative_keys, incident });
+    manifest.deployment = Some(Deployment { node_names, shards, sites, alternative_keys, incident, damaged_segments });
     (manifest.scenario, manifest.monotonic_offset) = (format_scenario(200, 1, &[]), None);
     manifest.write_to(directory.path()).unwrap();
     let mut writer = RecordingWriter::create(directory.path(), 64).unwrap();
-    trace.get_entries().iter().for_each(|entry| writer.push_entry(entry).unwrap());
+    for &node in missing_nodes {
+        writer.push_entry(&Entry::Process { node, change: ProcessChange::Killed, at: 0 }).unwrap();
+    }
+    let is_missing = |entry: &Entry| matches!(entry, Entry::Block { node, .. } | Entry::Process { node, .. } if missing_nodes.contains(node));
+    trace.get_entries().iter().filter(|entry| !is_missing(entry)).for_each(|entry| writer.push_entry(entry).unwrap());
     writer.flush_chunk().unwrap();
     check_directory(directory.path(), &create_registry()).unwrap()
 }
@@ -41,4 +51,13 @@ fn one_faulty_replica_is_named_and_is_no_violation() {
 fn two_faulty_replicas_remain_violations() {
     let report = check_as_deployment(&[&format_corruption("replica0"), &format_corruption("replica2")]);
     assert!(report.faulty_replica.is_none() && report.violation_count > 0, "{report}");
+}
+
+#[test]
+fn a_replica_is_accused_only_if_two_others_have_recorded_the_disputed_period() {
+    // replica0 is node 2.
+    for (missing_nodes, expected) in [(&[5][..], Some("replica0")), (&[3, 4, 5], None)] {
+        let report = check_without_nodes(&[&format_corruption("replica0")], missing_nodes);
+        assert_eq!((report.faulty_replica.as_deref(), report.violation_count == 0), (expected, expected.is_some()));
+    }
 }
