@@ -50,6 +50,7 @@ mod timeline;
 mod trips;
 #[path = "deployment/virtual_hosts.rs"]
 mod virtual_hosts;
+#[cfg(target_arch = "x86_64")]
 #[path = "deployment/wall_clock.rs"]
 mod wall_clock;
 

@@ -223,14 +223,21 @@ fn a_notice_is_sent_although_a_thread_could_not_start() {
     let mut site = Site::with_flight_recorder(1);
     site.start_actuator_with_failing_calls();
     fs::write(site.get_path("threads-fail"), "").unwrap();
-    // An alarm that only this node has. It must follow the 2 s that an incident of the start may still cover.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 2400");
-    site.send_signal("actuator0", Signal::HUP);
-    let time_s = read_utc_time().as_second();
-    wait_until("a thread start fails", || site.get_path("thread-failed").exists());
+    let mut time_s = 0;
+    // Only the actuator node sees its misses. One that an earlier incident covers sends no notice.
+    wait_until("a thread start fails", || {
+        site.send_signal("actuator0", Signal::STOP);
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        site.send_signal("actuator0", Signal::CONT);
+        time_s = read_utc_time().as_second();
+        site.get_path("thread-failed").exists()
+    });
     fs::remove_file(site.get_path("threads-fail")).unwrap();
-    let has_incident = || site.read_incidents("replica0").iter().any(|file| file.interval_s.contains(&time_s));
+    let has_incident = || {
+        site.read_incidents("replica0")
+            .iter()
+            .any(|file| file.severity == Severity::Major && file.interval_s.contains(&time_s))
+    };
     wait_until("replica0 saves the incident", has_incident);
 }
 
