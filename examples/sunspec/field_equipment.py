@@ -56,6 +56,7 @@ class FieldEquipment:
         self.powers_kw, self.writes = [0.0], list[tuple[str, int]]()
         self.write_delay_s = self.precharge_s = self.quiet_time_s = 0.0
         self.connection_count_max = 2
+        self.idle_timeout_s: float | None = None
         # Maps a written WSet to the stored one.
         self.limit_setpoint: Callable[[int], int] = lambda integer: integer
         # Maps the enabled setpoint to the delivered power, both in kW.
@@ -86,6 +87,11 @@ class FieldEquipment:
 
     def set_integer(self, name: str, integer: int) -> None:
         store_integer(self.registers, self.layout.points[name], integer)
+
+    def implement_power_limit(self) -> None:
+        """704.WMaxLimPct counts 0.01%."""
+        for suffix in ["", "Ena", "Rvrt", "EnaRvrt", "RvrtTms", "_SF"]:
+            self.set_integer(f"704.WMaxLimPct{suffix}", -2 if suffix == "_SF" else 0)
 
     def disconnect_at_panel(self, lag_s: float) -> None:
         """Model 802 shows it `lag_s` after model 701, or before it if that is negative."""
@@ -173,7 +179,8 @@ class FieldEquipment:
         quiet_until = time.monotonic() + self.quiet_time_s
         with suppress(OSError, asyncio.IncompleteReadError):
             while self.clients.index(writer) < self.connection_count_max:
-                transaction, protocol, length, unit = struct.unpack(">HHHB", await reader.readexactly(7))
+                header = await asyncio.wait_for(reader.readexactly(7), self.idle_timeout_s)
+                transaction, protocol, length, unit = struct.unpack(">HHHB", header)
                 request = await reader.readexactly(length - 1)
                 if time.monotonic() >= quiet_until and (
                     response := await self.answer_request(request, hidden_model_ids)

@@ -6,6 +6,7 @@ import itertools
 import os
 import re
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -216,13 +217,18 @@ def equipment_that_stores_more_than_the_setpoint_gets_the_safe_value(loop: Loop)
     loop.wait_for_power(0)
 
 
+def fail_every_second_request(equipment: FieldEquipment, exception: int) -> None:
+    """Counts per connection. With one count, two connections in lockstep would leave every failure to one of them."""
+    results = defaultdict[object, Iterator[int | None]](lambda: itertools.cycle([exception, None]))
+    equipment.find_exception = lambda _name, _integer: next(results[asyncio.current_task()])
+
+
 def transient_errors_leave_the_power_unchanged(loop: Loop) -> None:
     equipment = loop.equipment
     with loop.expect_power():
         for exception in [BUSY, BRIDGE_TIMEOUT]:
             # Every second request fails, and then every write.
-            results = itertools.cycle([exception, None])
-            equipment.find_exception = lambda _name, _integer, results=results: next(results)  # type: ignore[misc]
+            fail_every_second_request(equipment, exception)
             time.sleep(1)
             equipment.find_exception = lambda name, _integer, code=exception: code if name else None  # type: ignore[misc]
             time.sleep(0.4)

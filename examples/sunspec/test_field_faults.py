@@ -44,6 +44,7 @@ from test_field_equipment import (
 Case = Callable[[Loop], None]
 CEASE = 2
 EMERGENCY_STOP, OVER_TEMPERATURE = 1 << 6, 1 << 1
+SHIPPED_SWITCH = '"802.SetOp", values = { 1 = 1, 3 = 2 }'
 LOCKOUT_ALARM = "802.SetOp waits for a new `dispatch`"
 
 
@@ -239,6 +240,15 @@ def a_heartbeat_that_is_no_longer_implemented_has_stopped(loop: Loop) -> None:
     loop.wait_for_power(0)
 
 
+def a_discarded_response_does_not_revive_the_heartbeat(loop: Loop) -> None:
+    loop.equipment.read_overrides = {"802.Hb": 1}
+    with loop.expect_power(0):
+        loop.equipment.read_overrides = {"802.Hb": 2, "802.SoC": 6000}
+        time.sleep(0.25)
+        loop.equipment.read_overrides = {"802.Hb": 1}
+        time.sleep(3)
+
+
 def the_writer_discards_an_implausible_response(loop: Loop) -> None:
     corrupted_tasks = set[object]()
 
@@ -284,6 +294,18 @@ def a_disconnection_during_the_precharge_does_not_lock_out(loop: Loop) -> None:
         loop.wait_for_integer("802.State", DISCONNECTED)
         call_between_requests(set_phase_voltages, loop.equipment, 3984)
         loop.wait_for_integer("802.State", INITIALIZING)
+
+
+def a_disconnection_that_takes_effect_after_its_request_is_undone(loop: Loop) -> None:
+    def delay_switch(_model_id: int, name: str) -> None:
+        loop.equipment.write_delay_s = 2 if name == "802.SetOp" else 0
+
+    loop.equipment.observe_request = delay_switch
+    call_between_requests(set_phase_voltages, loop.equipment, 4500)
+    wait_until(lambda: ("802.SetOp", DISCONNECT) in loop.equipment.writes, loop.describe_state)
+    call_between_requests(set_phase_voltages, loop.equipment, 3984)
+    loop.wait_for_integer("802.State", DISCONNECTED)
+    loop.wait_for_integer("802.SetOp", CONNECT)
 
 
 @contextmanager
@@ -374,6 +396,7 @@ SINGLE_ADDRESS_CASES: dict[str, Case] = {
         only_a_command_enables_a_function_that_was_disabled_locally,
         a_write_with_an_outdated_scale_factor_lasts_two_cycles,
         a_heartbeat_that_is_no_longer_implemented_has_stopped,
+        a_discarded_response_does_not_revive_the_heartbeat,
         the_writer_discards_an_implausible_response,
     ]
 }
@@ -384,6 +407,7 @@ SEPARATE_ADDRESS_CASES: dict[str, Case] = {
         a_command_that_was_pending_at_a_disconnection_does_not_release_it,
         the_contactor_closes_only_at_the_safe_value,
         a_disconnection_during_the_precharge_does_not_lock_out,
+        a_disconnection_that_takes_effect_after_its_request_is_undone,
     ]
 }
 SEPARATE_ADDRESS_CASES |= {f"campaign_{seed}": functools.partial(run_campaign, seed=seed) for seed in range(12)}
@@ -409,8 +433,7 @@ def single_address_results(tmp_path_factory: pytest.TempPathFactory) -> dict[str
     loops = [Loop(deployment, loop_id, FieldEquipment()) for loop_id in range(len(SINGLE_ADDRESS_CASES))]
     with ExitStack() as stack:
         for loop in loops:
-            for suffix in ["", "Ena", "Rvrt", "EnaRvrt", "RvrtTms", "_SF"]:
-                loop.set_integer(f"704.WMaxLimPct{suffix}", -2 if suffix == "_SF" else 0)
+            loop.equipment.implement_power_limit()
             stack.enter_context(serve_equipment(loop.equipment, loop.loop_id))
         return run_cases(deployment, loops, SINGLE_ADDRESS_CASES)
 
@@ -450,14 +473,23 @@ def test_separate_addresses(separate_address_results: dict[str, Future[None]], n
     separate_address_results[name].result()
 
 
-@pytest.fixture
-def loop(tmp_path: Path) -> Iterator[Loop]:
-    """A deployment of its own, for a test that signals the nodes."""
-    deployment = Deployment(tmp_path, PERIOD_MS, 1, "interval_ms = 100\ntimeout_ms = 1500", controller="droop")
-    with serve_equipment(FieldEquipment()) as equipment, deployment.run_nodes():
+@contextmanager
+def run_loop(directory: Path, settings: str, switch: str = SHIPPED_SWITCH) -> Iterator[Loop]:
+    """A deployment of its own at 100 kW, for a test that signals the nodes or needs other settings."""
+    deployment = Deployment(directory, PERIOD_MS, 1, settings, controller="droop")
+    deployment.replace_text(SHIPPED_SWITCH, switch)
+    equipment = FieldEquipment()
+    equipment.set_integer("802.SetInvState", 3)
+    with serve_equipment(equipment), deployment.run_nodes():
         loop = Loop(deployment, 0, equipment)
         loop.dispatch_power(100)
         loop.wait_for_power(100)
+        yield loop
+
+
+@pytest.fixture
+def loop(tmp_path: Path) -> Iterator[Loop]:
+    with run_loop(tmp_path, "interval_ms = 200\ntimeout_ms = 1500") as loop:
         yield loop
 
 
@@ -516,6 +548,53 @@ def test_no_setpoint_from_before_a_pause_is_written(loop: Loop) -> None:
     loop.deployment.processes["actuator0"].send_signal(signal.SIGCONT)
     loop.wait_for_integer("704.WSet", 0)
     assert not any(integer for name, integer in loop.equipment.writes[write_count:] if name == "704.WSet")
+
+
+def test_equipment_that_closes_idle_connections_follows_and_gets_the_safe_value_on_sigterm(loop: Loop) -> None:
+    loop.equipment.idle_timeout_s = 0.1
+    loop.dispatch_power()
+    loop.wait_for_power()
+    signal_before_writes(loop, signal.SIGTERM)
+    assert loop.deployment.processes["actuator0"].wait(TIMEOUT_S) == 0
+    assert dict(loop.equipment.writes)["704.WSet"] == 0
+
+
+def test_the_feedback_ends_while_a_request_waits_for_a_long_timeout(tmp_path: Path) -> None:
+    with run_loop(tmp_path, "timeout_ms = 60000\nrevert_timeout_s = 70") as loop:
+        loop.equipment.model_delays_s = {704: math.inf}
+        loop.wait_for_alarm("the write cycle is over 1s late")
+        loop.wait_for_alarm("stale_input: .*applied_active_power")
+
+
+def test_a_write_cycle_that_outlasts_the_revert_timer_is_refused(loop: Loop) -> None:
+    loop.equipment.connection_count_max, loop.equipment.model_delays_s = 4, {704: 0.7}
+    loop.wait_for_alarm("too long for revert_timeout_s = 3")
+    with loop.expect_power(0):
+        assert "revert_timeout_s = 3 must be at least" in check_slow_equipment(loop)
+
+
+def check_slow_equipment(loop: Loop) -> str:
+    """Reads of the marker, which is in no model, stand in for the writes."""
+    loop.equipment.model_delays_s[0] = loop.equipment.model_delays_s[704]
+    return loop.deployment.run_command("check-sunspec", expected_status=1)
+
+
+def test_only_a_command_starts_an_inverter_that_was_stopped_locally(tmp_path: Path) -> None:
+    with run_loop(tmp_path, "", '"802.SetInvState", values = { 0 = 2, 1 = 3, 2 = 1, 3 = 1 }') as loop:
+        loop.set_integer("802.SetInvState", 1)
+        loop.wait_for_alarm("802.SetInvState waits for a new `dispatch`")
+        time.sleep(4)
+        assert loop.equipment.get_integer("802.SetInvState") == 1
+        for mode, integer in [(1, 3), (0, 2), (CEASE, 1), (1, 3)]:
+            loop.dispatch_power(100, mode)
+            loop.wait_for_integer("802.SetInvState", integer)
+        loop.wait_for_power(100)
+
+
+def test_check_sunspec_finds_a_trip_that_takes_300_s(tmp_path: Path) -> None:
+    with serve_equipment(FieldEquipment()) as equipment:
+        equipment.set_integer("701.Hz", 61_500)
+        assert "tripped: frequency" in create_deployment(tmp_path, 1).run_command("check-sunspec", expected_status=1)
 
 
 def test_replaced_replicas_release_a_lockout(loop: Loop) -> None:

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::io::Write;
 
-/// The simulated time for which the controller runs on the readings. The reference inverter's longest voltage trip
-/// takes 21 s.
-const TRIAL_DURATION_NS: i64 = 30_000_000_000;
+/// The simulated time for which the controller runs on the readings. The reference inverter's longest trip takes
+/// 300 s.
+const TRIAL_DURATION_NS: i64 = 310_000_000_000;
 
 struct Checker<'a> {
     program: &'a Program,
@@ -185,8 +185,8 @@ pub fn check_equipment(
             for loop_index in 0..groups[0].endpoints.len() {
                 checker.check_loop(groups, loop_index, cluster.settings.timing.period_ns, lists_points).await?;
             }
-            for (section_index, result) in measure_polls(std::mem::take(&mut checker.clients)).await {
-                let row = checker.format_row("one poll", result);
+            for (section_index, name, result) in measure_polls(std::mem::take(&mut checker.clients)).await {
+                let row = checker.format_row(name, result);
                 checker.sections[section_index].push_str(&row);
             }
             checker.sections.drain(..).try_for_each(|section| output.write_all(section.as_bytes()))?;

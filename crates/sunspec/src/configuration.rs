@@ -3,7 +3,7 @@
 use crate::channels::ChannelMapping;
 use crate::connection::{Connection, Endpoint};
 use crate::heartbeat::BATTERY_MODEL_IDS;
-use crate::setpoints::SetpointMapping;
+use crate::setpoints::{SetpointMapping, Target};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, UNLIMITED_RANGE};
 use quorumloop_files::toml_file::{check_range, parse_toml};
@@ -60,6 +60,7 @@ pub struct EquipmentGroup {
     pub(crate) poll_duration_max: Duration,
     pub(crate) request_timeout: Duration,
     pub(crate) heartbeat_timeout: Option<Duration>,
+    pub(crate) revert_timeout_s: Option<u32>,
     pub(crate) channels: Vec<ChannelMapping>,
     pub(crate) setpoints: Vec<SetpointMapping>,
     pub(crate) unused_setpoint_indexes: Vec<usize>,
@@ -114,6 +115,7 @@ impl EquipmentGroup {
             poll_duration_max: Duration::MAX,
             request_timeout: Duration::from_millis(timeout_ms.into()),
             heartbeat_timeout: (heartbeat_timeout_s > 0).then(|| Duration::from_secs(heartbeat_timeout_s.into())),
+            revert_timeout_s,
             channels: Vec::new(),
             setpoints: Vec::new(),
             unused_setpoint_indexes: Vec::new(),
@@ -126,6 +128,18 @@ impl EquipmentGroup {
             group
                 .add_setpoint(name, entry, description, revert_timeout_s)
                 .with_context(|| format!("setpoint {name}"))?;
+        }
+        for SetpointMapping { setpoint_index, target } in &group.setpoints {
+            let setpoint = &description.setpoints[*setpoint_index];
+            let opens_on_stop =
+                matches!(target, Target::Switch(switch) if switch.is_opening_setpoint(setpoint.safe_value));
+            ensure!(
+                !opens_on_stop || !description.command_fields.is_empty(),
+                "setpoint {}: its safe value disconnects, so each restart needs a `dispatch`: give the controller a \
+                 command field, or remove {} from values",
+                setpoint.name,
+                setpoint.safe_value
+            );
         }
         ensure!(!table.channels.is_empty() || !table.setpoints.is_empty(), "it has neither channels nor setpoints");
         Ok(group)

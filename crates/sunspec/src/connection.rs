@@ -25,6 +25,7 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), Duration::from_secs(3)];
 /// The delays before each repeat of a request that gets a transient exception, such as "busy".
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
+const CLOSED_CAUSE: &str = "the connection was closed";
 /// The end of the list of models is read once in this many cycles, to find models that appear late.
 const LIST_CHECK_CYCLES: u32 = 25;
 /// The time until the next such read, after one has cost the connection.
@@ -151,6 +152,11 @@ impl Connection {
         self.client.as_ref().map(|_| ()).map_err(|cause| anyhow!("{cause}"))
     }
 
+    /// Some equipment closes idle connections.
+    fn was_closed_by_equipment(&self) -> bool {
+        self.client.as_ref().is_err_and(|cause| cause == CLOSED_CAUSE)
+    }
+
     pub fn set_preemption(&mut self, preemption: Option<Preemption>) {
         self.preemption = preemption;
     }
@@ -268,9 +274,7 @@ impl Connection {
                 return Err(exception).context(format!("Modbus exception {}", u8::from(exception)));
             }
             // For the end of the stream, the library gives an unrelated error number.
-            Some(Err(tokio_modbus::Error::Transport(error))) if error.raw_os_error().is_some() => {
-                "the connection was closed".into()
-            }
+            Some(Err(tokio_modbus::Error::Transport(error))) if error.raw_os_error().is_some() => CLOSED_CAUSE.into(),
             Some(Err(error)) => format!("invalid response: {error}"),
             None => self.describe_timeout(),
         };
@@ -337,7 +341,12 @@ impl Connection {
         self.cycles_until_list_check = self.cycles_until_list_check.saturating_sub(1);
         let is_due = self.cycles_until_list_check == 0 && self.list_check_at <= Instant::now();
         let Some((address, last_header)) = self.list_end.filter(|_| is_due) else { return };
-        if self.read_header(address).await.is_ok_and(|header| header != last_header) {
+        let mut header = self.read_header(address).await;
+        if self.was_closed_by_equipment() {
+            self.restore_connection().await;
+            header = self.read_header(address).await;
+        }
+        if header.is_ok_and(|header| header != last_header) {
             _ = self.scan_models().await;
         }
         if !self.is_connected() {
@@ -417,7 +426,11 @@ impl Connection {
         if !self.models.contains_key(&model_id) {
             let result = async {
                 self.start_access(model_id, Access::Read).await?;
-                let result = self.fetch_model(model_id).await;
+                let mut result = self.fetch_model(model_id).await;
+                if self.was_closed_by_equipment() {
+                    self.restore_connection().await;
+                    result = self.fetch_model(model_id).await;
+                }
                 self.finish_access(model_id, Access::Read);
                 result
             };

@@ -26,6 +26,8 @@ const TOLERANCE: f32 = 0.03;
 const LAG_MAX: Duration = Duration::from_secs(2);
 /// A deviation is reported once it has lasted this long.
 const DEVIATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A cycle may take this share of the revert timeout. The timer can expire between the read and the write of a longer one.
+const CYCLE_SHARE_MAX: f64 = 0.9;
 /// A scale factor is used once every response has had it for this long.
 const SCALE_FACTOR_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -60,8 +62,14 @@ pub struct Function {
     base: f64,
     /// In the setpoint's unit, like `safe_value`.
     limit: f32,
+    declared_safe_value: f32,
+    /// The declared one, or one of a lower magnitude that the controller holds through misses.
     safe_value: f32,
+    /// When the equipment must show `safe_value` as its revert value. `None` from a change until it is written.
+    revert_value_due_at: Option<Instant>,
     revert_timeout_s: Option<u32>,
+    /// When the last cycle came to this function, and how long after the previous one.
+    last_cycle: Option<(Instant, Duration)>,
     /// The value of one count when the function was prepared.
     resolution: f64,
     /// Another resolution that the latest responses have had, and since when.
@@ -116,7 +124,10 @@ impl Function {
             measurement: measurement.map(|name| get_point(701, name)),
             base,
             limit,
+            declared_safe_value: safe_value,
             safe_value,
+            revert_value_due_at: Some(Instant::now()),
+            last_cycle: None,
             revert_timeout_s,
             resolution: f64::NAN,
             new_resolution: None,
@@ -136,6 +147,29 @@ impl Function {
 
     pub fn get_enable_point(&self) -> &'static Point {
         self.get_related_point("Ena")
+    }
+
+    /// Keeps a trip such as a power limit of 0, which the declared safe value would end. `find_held_value` gives what the
+    /// controller holds in a miss.
+    pub fn update_safe_value(&mut self, find_held_value: impl FnOnce() -> f32) {
+        let declared = self.declared_safe_value;
+        let value =
+            (declared != 0.0).then(find_held_value).filter(|held| held.abs() < declared.abs()).unwrap_or(declared);
+        if std::mem::replace(&mut self.safe_value, value) != value {
+            self.revert_value_due_at = None;
+        }
+    }
+
+    async fn update_revert_value(&mut self, connection: &mut Connection, model: &[u16]) -> Result<()> {
+        if self.revert_value_due_at.is_none() && self.revert_timeout_s.is_some() {
+            connection.write_integer(self.get_revert_point(), self.scale_setpoint(self.safe_value, model)?).await?;
+            self.revert_value_due_at = Some(Instant::now() + LAG_MAX);
+        }
+        Ok(())
+    }
+
+    fn get_revert_point(&self) -> &'static Point {
+        get_point(704, &format!("{}Rvrt", self.point.name))
     }
 
     pub fn is_near_safe_value(&self, value: f32) -> bool {
@@ -171,11 +205,11 @@ impl Function {
     /// The function stays enabled after it reverts, because equipment without a setpoint may choose its own power.
     fn list_revert_settings(&self, model: &[u16]) -> Result<Vec<(&'static Point, i128)>> {
         let Some(timeout_s) = self.revert_timeout_s else { return Ok(Vec::new()) };
-        Ok(vec![
-            (get_point(704, &format!("{}Rvrt", self.point.name)), self.scale_setpoint(self.safe_value, model)?),
-            (self.get_related_point("EnaRvrt"), ENABLED),
-            (self.get_related_point("RvrtTms"), timeout_s.into()),
-        ])
+        let is_due = self.revert_value_due_at.is_some_and(|due_at| due_at <= Instant::now());
+        let value = is_due.then_some((self.get_revert_point(), self.scale_setpoint(self.safe_value, model)?));
+        let timer =
+            [(self.get_related_point("EnaRvrt"), ENABLED), (self.get_related_point("RvrtTms"), timeout_s.into())];
+        Ok(value.into_iter().chain(timer).collect())
     }
 
     fn list_activation_settings(&self) -> Vec<(&'static Point, i128)> {
@@ -221,6 +255,15 @@ impl Function {
     }
 
     fn check_timer(&self, model: &[u16]) -> Result<()> {
+        if let Some((timeout_s, (_, duration))) = self.revert_timeout_s.zip(self.last_cycle) {
+            let duration_s = duration.as_secs_f64();
+            ensure!(
+                duration_s < CYCLE_SHARE_MAX * f64::from(timeout_s),
+                OutputLost(format!(
+                    "a write cycle took {duration_s:.1} s, too long for revert_timeout_s = {timeout_s}"
+                ))
+            );
+        }
         let point = self.get_related_point("RvrtRem");
         let is_running = self.revert_timeout_s.is_none() || point.decode_integer(model) != Some(0);
         ensure!(is_running, Unconfirmed(format!("the revert timer does not run: {point} is 0")));
@@ -238,7 +281,7 @@ impl Function {
         let resolution = self.check_resolution(model)?;
         let (_, since) = previous.filter(|(value, _)| *value == resolution).unwrap_or((resolution, Instant::now()));
         // A starting node holds the safe value for longer than the timeout, and 0 needs no scale factor.
-        let is_unneeded = self.resolution.is_nan() && self.safe_value == 0.0;
+        let is_unneeded = self.resolution.is_nan() && self.declared_safe_value == 0.0;
         if resolution != self.resolution && !is_unneeded && since.elapsed() < SCALE_FACTOR_TIMEOUT {
             self.new_resolution = Some((resolution, since));
             bail!(Unconfirmed(format!("the scale factor of {} is new", self.point)));
@@ -273,6 +316,7 @@ impl Function {
     /// it is written all the same, since it needs no scale factor.
     async fn read_controls(&mut self, connection: &mut Connection, value: f32) -> Result<Vec<u16>> {
         self.record_setpoint(value);
+        self.last_cycle = Some((Instant::now(), self.last_cycle.map_or(Duration::ZERO, |(time, _)| time.elapsed())));
         let result = connection.read_model(704).await.map(<[u16]>::to_vec);
         if result.is_err() && value == 0.0 && self.safe_value == 0.0 && !self.is_disabled_locally() {
             _ = connection.write_integer(self.point, 0).await;
@@ -302,7 +346,7 @@ impl Function {
             connection.write_integer(self.get_related_point("EnaRvrt"), ENABLED).await?;
         }
         confirmation?;
-        let mut result = Ok(());
+        let mut result = self.update_revert_value(connection, model).await;
         for setting in self.list_revert_settings(model)? {
             result =
                 result.and(update_setting(connection, model, setting).await.context("cannot set the revert timer"));
@@ -381,6 +425,7 @@ impl Function {
             Err(error) => return Err(error),
         }
         preparation?;
+        self.update_revert_value(connection, model).await?;
         self.restart_timer(connection, model).await
     }
 

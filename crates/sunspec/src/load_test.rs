@@ -25,6 +25,7 @@ pub struct Client {
     interval: Duration,
     /// `None` for the actuator node.
     poll_duration_max: Option<Duration>,
+    revert_timeout_s: Option<u32>,
     heartbeat: Heartbeat,
 }
 
@@ -44,6 +45,7 @@ pub fn list_clients(
         write_count,
         interval: group.interval,
         poll_duration_max,
+        revert_timeout_s: group.revert_timeout_s.filter(|_| write_count > 0),
         heartbeat: Heartbeat::new(group.heartbeat_timeout),
     };
     let mut clients = Vec::new();
@@ -59,7 +61,8 @@ pub fn list_clients(
     if has_writer {
         let written_ids = group.setpoints.iter().map(|mapping| mapping.get_exclusive_point().model_id);
         let functions = group.setpoints.iter().filter(|mapping| matches!(mapping.target, Target::Function(_)));
-        clients.push(create_client(written_ids.chain([701, 802]).collect(), functions.count(), None));
+        // A function's value is written, and then its enable flag.
+        clients.push(create_client(written_ids.chain([701, 802]).collect(), 2 * functions.count(), None));
     }
     clients
 }
@@ -101,13 +104,29 @@ fn check_poll_duration(duration: Duration, duration_max: Duration) -> Result<Str
     Ok(text)
 }
 
-/// Returns the section index and the result of each sensor node's client.
-pub async fn measure_polls(clients: Vec<Client>) -> Vec<(usize, Result<String>)> {
+/// The revert timer counts whole seconds, so it can expire 1 s early.
+fn check_write_duration(duration: Duration, revert_timeout_s: u32) -> Result<String> {
+    let (duration_ms, timeout_min_s) = (duration.as_millis(), 1 + duration.as_millis().div_ceil(1000));
+    ensure!(
+        timeout_min_s <= revert_timeout_s.into(),
+        "{duration_ms} ms, so revert_timeout_s = {revert_timeout_s} must be at least {timeout_min_s}"
+    );
+    Ok(format!("{duration_ms} ms"))
+}
+
+/// Returns the section index, the name and the result of each cycle that has a time limit.
+pub async fn measure_polls(clients: Vec<Client>) -> Vec<(usize, &'static str, Result<String>)> {
     let tasks = clients.into_iter().map(|mut client| async move {
-        let (result, duration_max) = (client.measure_cycles().await, client.poll_duration_max?);
-        Some((client.section_index, result.and_then(|duration| check_poll_duration(duration, duration_max))))
+        let (result, index) = (client.measure_cycles().await, client.section_index);
+        if let Some(duration_max) = client.poll_duration_max {
+            return Some((index, "one poll", result.and_then(|duration| check_poll_duration(duration, duration_max))));
+        }
+        let timeout_s = client.revert_timeout_s?;
+        Some((index, "one write cycle", result.and_then(|duration| check_write_duration(duration, timeout_s))))
     });
-    JoinSet::from_iter(tasks).join_all().await.into_iter().flatten().collect()
+    let mut rows: Vec<_> = JoinSet::from_iter(tasks).join_all().await.into_iter().flatten().collect();
+    rows.sort_by_key(|&(_, name, _)| name);
+    rows
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@
 
 use crate::actuator::{GatewayActuator, Setpoints};
 use crate::commands::{AppliedPeriod, CommandMonitor, Lockout};
-use crate::function::Unconfirmed;
+use crate::function::{Function, Unconfirmed};
 use crate::position::{Position, PositionTracker, SwitchRequest};
 use crate::setpoints::{SetpointMapping, Target};
 use crate::switch::Switch;
@@ -52,6 +52,8 @@ pub struct TableStatus {
     function_lockout: Option<Lockout>,
     is_success: bool,
     failure_timer: Timer,
+    /// For its next successful cycle.
+    success_deadline: Option<Instant>,
 }
 
 pub struct LoopState {
@@ -124,6 +126,24 @@ impl LoopState {
         let is_opening = self.has_switch(&setpoints.values, Switch::is_opening_setpoint);
         self.opening_requested_at = is_opening.then(|| self.opening_requested_at.unwrap_or_else(Instant::now));
         setpoints
+    }
+
+    /// Returns what the controller would hold if the next period were missed.
+    fn compute_held_setpoints(&mut self) -> Vec<f32> {
+        let mut values = self.read_setpoints().values;
+        self.program.write_safe_setpoints(&mut values);
+        values
+    }
+
+    /// Calls [`Function::update_safe_value`] on a writer's `function` and on this state's copy.
+    pub fn update_safe_value(&mut self, setpoint_index: usize, function: &mut Function) {
+        let mut held_value = None;
+        function.update_safe_value(|| *held_value.insert(self.compute_held_setpoints()[setpoint_index]));
+        for mapping in self.mappings.iter_mut().filter(|mapping| mapping.setpoint_index == setpoint_index) {
+            if let (Target::Function(copy), Some(value)) = (&mut mapping.target, held_value) {
+                copy.update_safe_value(|| value);
+            }
+        }
     }
 
     fn find_applied_period(&self, setpoints: &Setpoints) -> Option<AppliedPeriod> {
@@ -242,10 +262,23 @@ impl LoopState {
         self.mappings.iter().all(is_safe) && (self.is_confirmed.load(Relaxed) || !needs_command)
     }
 
-    /// Takes the result of a table's cycle.
-    pub fn update_state(&mut self, table_index: usize, is_success: bool) {
+    /// Ends the feedback if the table's next successful cycle is overdue, even if a request still waits for its timeout.
+    pub fn check_progress(&mut self, table_index: usize) -> Result<()> {
+        if self.tables[table_index].success_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
+            self.interrupt_feedback();
+            // A failed cycle has reported its own cause.
+            ensure!(!self.tables[table_index].is_success, "the write cycle is over {FAILURE_TIMEOUT:?} late");
+        }
+        Ok(())
+    }
+
+    /// Takes the result of a table's cycle. The next one should end within `cycle_duration_max`.
+    pub fn update_state(&mut self, table_index: usize, is_success: bool, cycle_duration_max: Duration) {
         let table = &mut self.tables[table_index];
         table.is_success = is_success;
+        if is_success {
+            table.success_deadline = Some(Instant::now() + cycle_duration_max + FAILURE_TIMEOUT);
+        }
         table.failure_timer.update_condition(!is_success);
         let has_failed = self.tables.iter().any(|table| table.failure_timer.has_lasted(FAILURE_TIMEOUT));
         let is_ready = self.tables.iter().all(|table| table.is_success) && self.has_interruption_passed();

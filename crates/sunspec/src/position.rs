@@ -8,8 +8,9 @@ use crate::points::Point;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-/// The points that show a disconnection, whether or not they are mapped.
-pub const INDICATORS: [(u16, &str); 4] = [(802, "SetOp"), (802, "State"), (703, "ES"), (701, "ConnSt")];
+/// The points that show a disconnection. `802.SetInvState` counts only if the gateway stops the inverter with it.
+pub const INDICATORS: [(u16, &str); 5] =
+    [(802, "SetInvState"), (802, "SetOp"), (802, "State"), (703, "ES"), (701, "ConnSt")];
 /// The time in which the indicators follow an opening write.
 pub const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// It includes the precharge.
@@ -29,7 +30,7 @@ impl Contact {
             // Connected, standby and state of charge protection.
             ("State", 3..=5) => Self::Closed,
             ("State", 2) => Self::Precharging,
-            ("State", _) | ("SetOp", 2) | ("ES" | "ConnSt", 0) => Self::Open,
+            ("State", _) | ("SetOp", 2) | ("SetInvState", 1) | ("ES" | "ConnSt", 0) => Self::Open,
             _ => Self::Closed,
         })
     }
@@ -90,7 +91,7 @@ impl PositionTracker {
 
     /// Locks out if the indicator `point` has opened, and no write of the gateway explains that.
     pub fn record_contact(&mut self, table_index: usize, point: &'static Point, contact: Contact, now: Instant) {
-        let (key, is_switch) = ((table_index, &*point.name), ["SetOp", "ES"].contains(&&*point.name));
+        let (key, is_switch) = ((table_index, &*point.name), ["SetOp", "SetInvState", "ES"].contains(&&*point.name));
         let (previous, read_at) = self.contacts.insert(key, (contact, now)).unwrap_or((Contact::Closed, now));
         if is_switch && contact > previous {
             self.opening_writes.clear();

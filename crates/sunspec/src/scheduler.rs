@@ -16,9 +16,18 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 /// The rest of the running cycle and a whole one.
 const STOP_REQUEST_COUNT: u32 = 24;
 
+const WATCHDOG_INTERVAL: Duration = Duration::from_millis(100);
+
+/// It is called in each [`WATCHDOG_INTERVAL`] of a running cycle, and its error raises the alarm.
+pub type Watchdog = Box<dyn Fn() -> Result<()> + Send + Sync>;
+
 /// What a node does with one piece of equipment in each interval.
 pub trait Cycle: Send + 'static {
     fn run_cycle(&mut self, connection: &mut Connection) -> impl Future<Output = Result<()>> + Send;
+
+    fn create_watchdog(&self) -> Option<Watchdog> {
+        None
+    }
 
     fn create_preemption(&self) -> Option<Preemption> {
         None
@@ -27,6 +36,21 @@ pub trait Cycle: Send + 'static {
     /// Leaves the equipment safe when the node stops. Only a writer has anything to do.
     fn finish_cycles(&mut self, _connection: &mut Connection) -> impl Future<Output = Result<()>> + Send {
         async { Ok(()) }
+    }
+}
+
+async fn await_with_watchdog<F: Future>(
+    future: F,
+    watchdog: Option<&Watchdog>,
+    report_error: impl Fn(anyhow::Error),
+) -> F::Output {
+    let Some(check_progress) = watchdog else { return future.await };
+    let mut future = std::pin::pin!(future);
+    loop {
+        match timeout(WATCHDOG_INTERVAL, &mut future).await {
+            Ok(output) => return output,
+            Err(_) => check_progress().unwrap_or_else(&report_error),
+        }
     }
 }
 
@@ -50,11 +74,13 @@ impl Scheduler {
         connection.set_preemption(cycle.create_preemption());
         self.runtime.spawn(async move {
             let (mut start_at, mut is_stopping) = (Instant::now(), false);
+            let (watchdog, endpoint) = (cycle.create_watchdog(), connection.endpoint.to_string());
+            let report_error = |error: anyhow::Error| reporter.report_error(error.context(endpoint.clone()));
             while !is_stopping {
                 let was_connected = connection.is_connected();
-                match cycle.run_cycle(&mut connection).await {
+                match await_with_watchdog(cycle.run_cycle(&mut connection), watchdog.as_ref(), report_error).await {
                     Ok(()) => reporter.report_success(),
-                    Err(error) => reporter.report_error(error.context(connection.endpoint.to_string())),
+                    Err(error) => report_error(error),
                 }
                 // Repeating a cycle that has lost the connection keeps the readings within their age limits.
                 let is_repeated = was_connected && !connection.is_connected();

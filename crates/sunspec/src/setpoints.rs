@@ -24,7 +24,7 @@ struct SetpointTable {
 
 #[derive(Clone)]
 pub enum Target {
-    Function(Function),
+    Function(Box<Function>),
     Switch(Switch),
 }
 
@@ -63,7 +63,7 @@ impl SetpointMapping {
         let is_valid = limit.is_finite() && limit > 0.0 && limit >= safe_value.abs();
         ensure!(is_valid, "limit is {limit}, expected a positive number that includes the safe value {safe_value}");
         let function = Function::new(point, base, limit, *safe_value, revert_timeout_s);
-        Ok(Self { setpoint_index, target: Target::Function(function) })
+        Ok(Self { setpoint_index, target: Target::Function(Box::new(function)) })
     }
 
     /// A point that no other setpoint may write.

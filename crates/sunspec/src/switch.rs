@@ -14,11 +14,13 @@ struct Operations {
     open: u16,
 }
 
-const SWITCHES: [(&str, &[u16], Option<Operations>); 3] = [
-    ("703.ES", &[0, 1], Some(Operations { close: 1, open: 0 })),
-    ("802.SetOp", &[1, 2], Some(Operations { close: 1, open: 2 })),
-    ("802.SetInvState", &[1, 2, 3], None),
+const SWITCHES: [(&str, &[u16], Operations); 3] = [
+    ("703.ES", &[0, 1], Operations { close: 1, open: 0 }),
+    ("802.SetOp", &[1, 2], Operations { close: 1, open: 2 }),
+    ("802.SetInvState", &[1, 2, 3], Operations { close: 3, open: 1 }),
 ];
+/// `802.SetInvState` has it between stopped and started.
+const INVERTER_STANDBY: u16 = 2;
 const FAULT_STATE: i128 = 99;
 
 #[derive(Clone)]
@@ -26,7 +28,7 @@ pub struct Switch {
     pub point: &'static Point,
     /// By setpoint value. Other setpoint values write nothing.
     values: BTreeMap<i32, u16>,
-    /// `None` for a point that only informs the equipment.
+    /// `None` for a `802.SetInvState` that never stops the inverter.
     operations: Option<Operations>,
     /// Runs while the switch stays closed against the setpoint.
     opening_timer: Timer,
@@ -48,6 +50,8 @@ impl Switch {
         let key_count = values.len();
         let values: BTreeMap<_, _> = values.into_iter().map(convert_value).collect::<Result<_>>()?;
         ensure!(values.len() == key_count, "two keys of values are the same integer");
+        let is_informative = point.name == "SetInvState" && values.values().all(|&value| value != operations.open);
+        let operations = (!is_informative).then_some(operations);
         Ok(Self { point, values, operations, opening_timer: Timer::default() })
     }
 
@@ -60,15 +64,20 @@ impl Switch {
     }
 
     pub fn is_closing_setpoint(&self, setpoint: f32) -> bool {
-        self.operations.is_some_and(|operations| self.find_integer(setpoint) == Some(operations.close))
+        self.operations
+            .is_some_and(|operations| self.find_integer(setpoint).is_some_and(|value| value != operations.open))
     }
 
     pub fn can_disconnect(&self) -> bool {
         self.operations.is_some()
     }
 
+    fn is_standby(&self, integer: u16) -> bool {
+        self.point.name == "SetInvState" && integer == INVERTER_STANDBY
+    }
+
     fn find_state_point(&self) -> Option<&'static Point> {
-        (self.point.model_id == 802).then(|| get_point(802, "State"))
+        (self.point.name == "SetOp").then(|| get_point(802, "State"))
     }
 
     /// Returns the value to write whenever the switch may be closed against `setpoint`: also after the equipment has
@@ -78,7 +87,9 @@ impl Switch {
         let is_needed = self.is_opening_setpoint(setpoint)
             && model.is_none_or(|model| {
                 let contact = self.find_state_point().and_then(|point| Contact::decode_point(point, model));
-                self.point.decode_integer(model).is_none_or(|integer| integer == close.into())
+                self.point
+                    .decode_integer(model)
+                    .is_none_or(|integer| integer == close.into() || self.is_standby(integer as u16))
                     || contact == Some(Contact::Closed)
             });
         self.opening_timer.update_condition(is_needed && model.is_some());
@@ -86,12 +97,17 @@ impl Switch {
     }
 
     /// Returns the value to write, if `setpoint` closes the switch or only informs the equipment.
-    pub fn find_other_integer(&self, model: &[u16], setpoint: f32, may_close: bool) -> Option<u16> {
+    pub fn find_other_integer(&self, model: &[u16], setpoint: f32, position: Position, may_close: bool) -> Option<u16> {
         let (requested, actual) = (self.find_integer(setpoint)?, self.point.decode_integer(model)?);
         let state = self.find_state_point().and_then(|point| point.decode_integer(model));
         let is_needed = match self.operations {
             None => actual != requested.into(),
-            Some(Operations { close, .. }) => requested == close && may_close && state != Some(FAULT_STATE),
+            Some(Operations { open, .. }) if requested == open => false,
+            Some(Operations { close, .. }) if self.is_standby(requested) && actual == close.into() => true,
+            Some(Operations { close, .. }) if self.is_standby(actual as u16) && position == Position::Closed => {
+                requested == close
+            }
+            Some(_) => may_close && state != Some(FAULT_STATE),
         };
         is_needed.then_some(requested)
     }

@@ -10,7 +10,7 @@ use crate::loop_state::{LocalControl, LoopState};
 use crate::points::get_point;
 use crate::position::{Contact, INDICATORS};
 use crate::response_filter::ResponseFilter;
-use crate::scheduler::Cycle;
+use crate::scheduler::{Cycle, Watchdog};
 use crate::setpoints::{SetpointMapping, Target};
 use crate::switch::Switch;
 use anyhow::{Result, bail, ensure};
@@ -56,7 +56,7 @@ impl Writer {
         let (mut functions, mut switches) = (Vec::new(), Vec::new());
         for SetpointMapping { setpoint_index, target } in group.setpoints.iter().cloned() {
             match target {
-                Target::Function(function) => functions.push((setpoint_index, function)),
+                Target::Function(function) => functions.push((setpoint_index, *function)),
                 Target::Switch(switch) => switches.push((setpoint_index, switch)),
             }
         }
@@ -92,6 +92,11 @@ impl Writer {
         let can_disconnect = state.can_disconnect();
         for (_, name) in INDICATORS.into_iter().filter(|&(id, _)| id == model_id && can_disconnect) {
             let point = get_point(model_id, name);
+            if name == "SetInvState"
+                && !self.switches.iter().any(|(_, switch)| switch.point == point && switch.can_disconnect())
+            {
+                continue;
+            }
             if let Some(contact) = Contact::decode_point(point, &model) {
                 state.tracker.record_contact(self.table_index, point, contact, Instant::now());
             } else if state.tracker.has_indicator(self.table_index, point) {
@@ -143,7 +148,14 @@ impl Writer {
                     let may_close = setpoints.applied_period.is_some()
                         && state.is_ready_to_close()
                         && state.tracker.may_close(table_index, point);
-                    model.and_then(|model| switch.find_other_integer(model, setpoints.values[*index], may_close))
+                    model.and_then(|model| {
+                        switch.find_other_integer(
+                            model,
+                            setpoints.values[*index],
+                            state.tracker.get_position(),
+                            may_close,
+                        )
+                    })
                 }
             };
             let Some(integer) = integer else { continue };
@@ -181,6 +193,7 @@ impl Writer {
                     // Model 704 is slow, and the next cycle begins at once with the switch.
                     return result;
                 }
+                state.update_safe_value(*index, function);
                 state.tables[self.table_index].has_safe_values &= !state.is_following();
                 state.is_following().then(|| state.read_setpoints().values[*index])
             };
@@ -212,9 +225,14 @@ impl Writer {
 
     /// Returns the results as [`Self::read_equipment`] does, the first with that of the writes.
     async fn update_equipment(&mut self, connection: &mut Connection) -> (Result<()>, Result<()>) {
+        let started_at = Instant::now();
         let (result, grid_result) = self.read_equipment(connection).await;
         let result = result.and(self.write_setpoints(connection).await);
-        self.state.lock().update_state(self.table_index, result.is_ok());
+        self.state.lock().update_state(
+            self.table_index,
+            result.is_ok(),
+            self.group.interval + 2 * started_at.elapsed(),
+        );
         (result, grid_result)
     }
 
@@ -236,6 +254,11 @@ impl Cycle for Writer {
             (Err(error), _) if error.is::<Unconfirmed>() && self.started_at.elapsed() < PREPARATION_TIMEOUT => Ok(()),
             (error, _) => error,
         }
+    }
+
+    fn create_watchdog(&self) -> Option<Watchdog> {
+        let (state, table_index) = (self.state.clone(), self.table_index);
+        Some(Box::new(move || state.lock().check_progress(table_index)))
     }
 
     fn create_preemption(&self) -> Option<Preemption> {

@@ -1,0 +1,45 @@
+"""The gateway with a controller whose safe value is not 0: a power limit, with a trip that is held through misses."""
+
+import subprocess
+import time
+from pathlib import Path
+
+from deployment import EXAMPLE_DIRECTORY, FIRST_PORT, HOST, ROOT_DIRECTORY, Deployment, wait_until
+from field_equipment import BUSY, FieldEquipment
+from test_field_equipment import PERIOD_MS, Loop, serve_equipment
+
+
+def create_curtailment_deployment(directory: Path, contactor: str, command_field_count: int) -> Deployment:
+    deployment = Deployment(directory, PERIOD_MS, loop_count=1)
+    options = ["-O2", "-shared", "-fPIC", f"-I{ROOT_DIRECTORY}/include", f"-DFIELD_COUNT={command_field_count}"]
+    subprocess.run(["cc", *options, EXAMPLE_DIRECTORY / "test_curtailment.c", "-o", directory / "law.so"], check=True)
+    deployment.replace_text('controller = "inverter"', 'controller = "curtailment"\ncontroller_library = "law.so"')
+    table = f"""[[site.sunspec]]
+addresses = ["{HOST}:{FIRST_PORT}"]
+channels = {{ power = "701.W" }}
+setpoints = {{ power_limit = {{ point = "704.WMaxLimPct", limit = 100 }}, contactor = {contactor} }}
+"""
+    deployment.path.write_text(deployment.path.read_text().rpartition("[[site.sunspec]]")[0] + table)
+    return deployment
+
+
+def test_neither_an_error_nor_the_revert_timer_ends_a_held_trip(tmp_path: Path) -> None:
+    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
+    equipment.implement_power_limit()
+    with serve_equipment(equipment), deployment.run_nodes():
+        loop = Loop(deployment, 0, equipment)
+        loop.wait_for_integer("704.WMaxLimPctRvrt", 10_000)
+        deployment.run_command("dispatch", "--all", "percent=0")
+        loop.wait_for_integer("704.WMaxLimPct", 0)
+        write_count, equipment.model_exceptions = len(equipment.writes), {704: BUSY}
+        time.sleep(2)
+        equipment.model_exceptions = {}
+        time.sleep(4)
+        wait_until(lambda: not deployment.list_alarms(0), loop.describe_state)
+        assert ("704.WMaxLimPct", 10_000) not in equipment.writes[write_count:]
+        assert equipment.get_integer("704.WMaxLimPctRvrt") == 0
+
+
+def test_a_mapping_that_locks_out_at_each_restart_needs_a_command_field(tmp_path: Path) -> None:
+    deployment = create_curtailment_deployment(tmp_path, '{ point = "802.SetOp", values = { 0 = 2, 1 = 1 } }', 0)
+    assert "give the controller a command field" in deployment.run_command("check-sunspec", expected_status=2)
