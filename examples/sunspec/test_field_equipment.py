@@ -90,8 +90,7 @@ class Loop(NamedTuple):
         yield
         wait_until(lambda: 0 in self.equipment.powers_kw[first_index:], self.describe_state)
         self.wait_for_power()
-        steps_kw = [after - before for before, after in itertools.pairwise(self.equipment.powers_kw[first_index:])]
-        assert 0 < max(steps_kw) <= RAMP_STEP_MAX_KW
+        assert 0 < self.equipment.compute_step_max_kw(first_index) <= RAMP_STEP_MAX_KW
 
     def count_connect_writes(self) -> int:
         return self.equipment.writes.count(("802.SetOp", CONNECT))

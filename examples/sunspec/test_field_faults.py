@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import itertools
 import json
 import math
 import random
@@ -173,8 +172,7 @@ def expect_ramp_after_saturation(loop: Loop) -> None:
     first_index = len(loop.equipment.powers_kw) - 1
     loop.equipment.find_exception, loop.equipment.limit_setpoint = lambda _name, _integer: None, lambda integer: integer
     loop.wait_for_power()
-    powers_kw = loop.equipment.powers_kw[first_index:]
-    assert max(after - before for before, after in itertools.pairwise(powers_kw)) <= RAMP_STEP_MAX_KW
+    assert loop.equipment.compute_step_max_kw(first_index) <= RAMP_STEP_MAX_KW
 
 
 def refuse_setpoints(loop: Loop, integer_max: int) -> None:
