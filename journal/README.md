@@ -114,3 +114,138 @@ describes the code at the time of writing, and later entries replace some of the
 - [durability](durability.md): checks that a new epoch keeps confirmed commands, and the fault in rule L that they led to.
 - [fuzzing](fuzzing.md): which decoders the fuzz targets reach, and the test of the portable code.
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.
+
+## Bugs
+
+Each of these files records one bug: who found it, how it showed, its cause, the fix, its test and its cost.
+
+### Commands
+
+- [command-1](command-1-outdated-sequence.md): An outdated sequence number ended a trip
+- [command-2](command-2-large-sequences.md): Sequence numbers above the time in microseconds were never refused
+- [command-3](command-3-held-back-commands.md): One command held back all later ones for 256 periods
+- [command-4](command-4-late-repetitions.md): A repetition ended a newer trip, and a late trip was not repeated
+- [command-5](command-5-replayed-refusals.md): A refused request could be put in force later
+- [command-6](command-6-unsigned-requests.md): Seven addresses without a key blocked all commands
+- [command-7](command-7-equal-activations.md): A correction for the same period lost at random
+- [command-8](command-8-outdated-configuration.md): `--all` reached only the loops of an outdated configuration
+- [command-9](command-9-false-late-answer.md): One false "late" gave a wrong report or a second execution
+- [command-10](command-10-replaced-library.md): A replaced library file blocked every command
+- [command-11](command-11-ended-trip-returns.md): An ended trip came back
+- [command-12](command-12-pending-sequence-lost.md): A pending command with `--sequence` was lost in a rolling restart
+- [command-13](command-13-status-shows-none.md): `status` showed no command while a trip was stored
+- [command-14](command-14-full-output-and-busy-replicas.md): `dispatch` panicked on a full output, and `status` gave up on busy replicas
+- [command-15](command-15-outage-drops-command.md): An outage at the activation discarded an accepted trip
+- [command-16](command-16-restart-before-activation.md): Replicas that restarted just before the activation never got the command
+- [command-17](command-17-longest-delay.md): `--delay-ms 60000` was refused with some periods
+- [command-18](command-18-lost-responses.md): Lost responses made a command take effect twice
+
+### Agreement, the timeline and links
+
+- [protocol-1](protocol-1-interface-hash.md): Device nodes and replicas with different configurations accepted each other
+- [protocol-2](protocol-2-tentative-clock-answers.md): An established replica followed tentative clock answers
+- [protocol-3](protocol-3-fresh-clock-answers.md): The clock answers of successive liars added up
+- [protocol-4](protocol-4-replayed-requests.md): A replayed request took the turn of a real one
+- [protocol-6](protocol-6-stall-after-pause.md): A pause, a crash and a restart stalled a loop until an operator acted
+- [protocol-7](protocol-7-unconfirmed-actuator.md): Three replicas never confirmed an actuator node whose clock was slightly behind
+- [protocol-8](protocol-8-stall-after-outage.md): Three correct replicas stalled for as long as the outage had lasted
+- [protocol-9](protocol-9-reused-address.md): A dead peer's address, reused by a live node, made that node unheard
+- [protocol-10](protocol-10-own-address.md): A loopback or partial answer for a node's own name kept it down or cut off
+- [protocol-11](protocol-11-unconnected-link.md): A link without an address accepted datagrams from any host
+- [protocol-12](protocol-12-empty-vote-batches.md): Vote batches without statements displaced the actuator node's records
+- [protocol-15](protocol-15-device-clock-past-range.md): A device node that started with its clock past 2116 never recovered
+- [protocol-16](protocol-16-two-frames.md): A restarted sensor node sent two frames for a period
+- [protocol-17](protocol-17-python-actuator.md): The Python actuator node sent feedback after a crash, and SIGHUP ended it with the valve open
+
+### The inverter and ride-through
+
+- [trip-1](trip-1-sum-of-flags.md): A failed model hid the flags of another
+- [trip-2](trip-2-slow-model.md): A slow battery model turned off the voltage trips
+- [trip-3](trip-3-dead-grid.md): A dead grid tripped 1 s late
+- [trip-4](trip-4-invalid-phase.md): One phase without a reading turned off the voltage trips
+- [trip-5](trip-5-unobserved-excursion.md): An excursion that began during an outage tripped late or never
+- [trip-6](trip-6-initial-state-replaces-trip.md): An initial state replaced the trip that the actuator node held
+- [trip-7](trip-7-restored-stop-marker.md): A restored `stopped_loops` ruled out a later trip
+- [trip-8](trip-8-latch-passes-power.md): The latch let full power pass beside a kept setpoint
+- [trip-9](trip-9-windup-behind-limit.md): The dispatch wound up behind a battery limit
+- [trip-10](trip-10-ride-through-step.md): With ride-through, the power returned in a step
+- [trip-11](trip-11-reconnection-50hz.md): At 50 Hz the site jumped to 1,690 kW on reconnection
+- [trip-12](trip-12-slow-battery-source.md): A battery source below 10 Hz pulsed the power
+- [trip-13](trip-13-false-trip.md): One step without feedback tripped the site for 300 s
+- [trip-14](trip-14-single-miss-dip.md): A single miss dipped the power by 68 %, or ended a falling ramp
+- [trip-15](trip-15-latch-blocks-trip.md): With `mode` in `ramped_setpoints`, the latch refused a trip
+- [trip-16](trip-16-cleared-trip-returns.md): A cleared trip returned after a crash of the replicas
+- [trip-17](trip-17-cleared-trip-in-standby.md): In standby, a cleared trip returned
+- [trip-18](trip-18-reset-during-trip.md): A latch reset was ignored during a trip
+- [trip-19](trip-19-fractional-mode.md): `mode=0.5` ran the site
+- [trip-20](trip-20-stale-readings.md): The site acted on readings older than 100 ms
+- [trip-21](trip-21-stepwise-safe-setpoints.md): Ride-through stopped a stepwise `write_safe_setpoints`
+- [trip-22](trip-22-windup-behind-clamp.md): A command above `limit` turned the droop off
+- [trip-23](trip-23-refused-change-trips.md): A refused or undone change tripped the site
+
+### The SunSpec gateway
+
+- [gateway-1](gateway-1-lagging-models.md): A disconnection at the panel was undone if the models lagged
+- [gateway-2](gateway-2-earlier-command.md): A command from before a lockout released it
+- [gateway-3](gateway-3-state-per-loop.md): Local control and the switch's position belonged to a table
+- [gateway-4](gateway-4-unknown-control.md): An absent or unreadable model counted as remote control
+- [gateway-5](gateway-5-model-timeout.md): One model's timeout blocked trips and safe values
+- [gateway-6](gateway-6-repeated-model.md): A second battery in one unit was ignored
+- [gateway-7](gateway-7-zeroed-scale-factor.md): A response of zeros multiplied a safe value
+- [gateway-8](gateway-8-negative-power-limit.md): A negative power limit gave 100%
+- [gateway-9](gateway-9-refused-setpoints.md): Refused setpoints ended in a step
+- [gateway-10](gateway-10-reloaded-keys.md): The lockout trusted revoked keys
+- [gateway-11](gateway-11-panel-actions-and-scale-factor.md): A changed scale factor, a disabled function, and a disconnection during a trip
+- [gateway-12](gateway-12-frozen-heartbeat.md): Frozen battery readings stayed valid
+- [gateway-13](gateway-13-sigterm-on-slow-equipment.md): SIGTERM left slow equipment at full power
+- [gateway-14](gateway-14-stale-setpoint.md): A setpoint from before a pause was written
+- [gateway-15](gateway-15-implausible-responses.md): Implausible responses were not discarded whole
+- [gateway-16](gateway-16-trip-during-precharge.md): A trip during the precharge locked out
+- [gateway-17](gateway-17-check-sunspec.md): `check-sunspec` passed equipment on which the nodes cannot run
+
+### Users' controllers
+
+- [step-1](step-1-warm-up-period.md): The warm-up used a period of 2 ms
+- [step-2](step-2-loop-numbers.md): Trial steps decided whether a controller uses `loop_id`
+- [step-3](step-3-handled-allocation-failure.md): A leak reached the results of other loops
+- [step-4](step-4-cached-query-failure.md): A failed query was cached for good
+- [step-5](step-5-partial-fingerprint.md): A trial run that was cut short gave a fingerprint
+- [step-6](step-6-small-overrun.md): A write just past the state reached other loops
+- [step-7](step-7-repeated-abort.md): Timeouts on two replicas stalled a loop for good
+- [step-8](step-8-implausible-trial-readings.md): The trial run passed implausible readings
+- [step-9](step-9-trial-delays-rejoin.md): Every start and command waited for the trial run
+- [step-10](step-10-alarm-for-discarded-candidate.md): A discarded candidate raised `step_failed`
+- [step-11](step-11-check-in-new-process.md): `check-controller` passed a pointer in the state and a global that is written once
+- [step-12](step-12-short-condition.md): A short condition raised no alarm
+- [step-13](step-13-blocking-query.md): A blocking `write_safe_setpoints` made other loops miss
+- [step-14](step-14-many-blocked-steps.md): Dozens of blocked steps timed out one after the other
+- [step-15](step-15-loader-rules.md): The loader refused exact functions and accepted host-dependent code
+- [step-16](step-16-check-beyond-the-step.md): `check-controller` ignored what happens outside a step
+
+### Recordings, status and alerts
+
+- [evidence-1](evidence-1-request-clock.md): `save-recording` confirmed without saving
+- [evidence-2](evidence-2-failed-sync.md): A recording was confirmed after a failed `fdatasync`
+- [evidence-3](evidence-3-raised-budget.md): Raising the budget destroyed the waiting trip
+- [evidence-4](evidence-4-deletion-in-vain.md): A request deleted incidents and then failed
+- [evidence-5](evidence-5-incident-age.md): A wrong date or a read error let a minor incident delete a trip
+- [evidence-6](evidence-6-healthy-with-misses.md): `status` said Healthy while most deadlines were missed
+- [evidence-7](evidence-7-silenced-alerts.md): One replica's metrics silenced the alerts of all nodes
+- [evidence-8](evidence-8-incident-extent.md): `check` said that every deadline was met about an outage
+- [evidence-9](evidence-9-segment-times.md): A wrong wall clock gave false violations, or hid a trip
+- [evidence-10](evidence-10-safe-to-stop.md): `--safe-to-stop` approved a stop that took the site to standby
+- [evidence-11](evidence-11-accusation.md): `check` accused a correct replica
+- [evidence-13](evidence-13-misread-traces.md): Six kinds of trace were misread
+- [evidence-14](evidence-14-long-recordings.md): A continuous recording that spans 7 days was unreadable
+- [evidence-15](evidence-15-notices-thread.md): One failed thread start ended the notices
+- [evidence-16](evidence-16-preflight-loss.md): `preflight` passed at 50% loss
+- [evidence-18](evidence-18-alarm-at-start.md): A trip after a power loss saved no incident
+- [evidence-19](evidence-19-changed-settings.md): `check` judged an incident by outdated settings
+
+### Deadlines
+
+- [deadline-8](deadline-8-clock-error-of-the-start.md): A replica kept the clock error of its start
+
+### Tests and costs
+
+- [intermittent-tests](intermittent-tests.md): Tests that failed now and then
