@@ -93,11 +93,20 @@ impl RecordingArguments {
                     )
                 })
             });
-            if numbers.is_empty() {
+            let intervals_s =
+                numbers.iter().filter_map(|number| Some(&parts[number - 1].incident.as_ref()?.interval_s));
+            let is_ambiguous = intervals_s.clone().map(|interval_s| interval_s.end).min()
+                < intervals_s.map(|interval_s| interval_s.start).max();
+            if numbers.is_empty() || is_ambiguous && default_parts == DefaultParts::Last {
                 parts
                     .iter()
                     .zip(1..)
                     .for_each(|(part, number)| _ = writeln!(notes, "Part {number} of {part_count}: {part}"));
+                numbers.sort();
+                ensure!(
+                    numbers.is_empty(),
+                    "the parts {numbers:?} all have this time: add seconds to --time, or give --part"
+                );
                 bail!(TimeNotRecorded(time.clone()));
             }
         }
@@ -140,8 +149,11 @@ impl RecordingArguments {
             }
             read_directory(directory)
         };
-        let is_merged = directory.join(quorumloop_files::recording::FILE_NAME).exists();
-        let recordings = if is_merged { Vec::new() } else { find_node_recordings(directory) };
+        // Incidents may have been copied beside the result of `merge` since it was written.
+        let is_scenario = directory.join(quorumloop_files::recording::FILE_NAME).exists()
+            && (find_node_recordings(directory).is_empty()
+                || Setup::read_from(directory, registry)?.manifest.deployment.is_none());
+        let recordings = if is_scenario { Vec::new() } else { find_node_recordings(directory) };
         if recordings.is_empty() {
             ensure!(self.part.is_none_or(|number| number == 1), "{} has only one part", directory.display());
             limit_memory([directory.to_owned()].iter(), self.memory_limit_mib)?;

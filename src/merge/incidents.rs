@@ -7,6 +7,8 @@ use quorumloop_wire::Time;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+/// The cause of a part names further trips until it has this length.
+const CAUSES_LENGTH_MAX: usize = 1000;
 const GAP_MIN: Time = 600_000_000_000;
 
 type Segments = BTreeMap<usize, Vec<PathBuf>>;
@@ -34,7 +36,14 @@ fn join_incidents<'a>(files: impl Iterator<Item = &'a IncidentFile>) -> Vec<Inci
         let is_joined = later.interval_s.start <= joined.interval_s.end;
         if is_joined {
             joined.interval_s.end = joined.interval_s.end.max(later.interval_s.end);
+            let other = if later.trigger_s < joined.trigger_s { joined.clone() } else { later.clone() };
             joined.join_cause(later);
+            if other.severity == Severity::Trip
+                && !joined.cause.contains(&other.cause)
+                && joined.cause.len() < CAUSES_LENGTH_MAX
+            {
+                joined.cause += &format!("; {}", other.cause);
+            }
         }
         is_joined
     });
@@ -106,4 +115,18 @@ pub fn split_incidents(
     let mut parts = create_part(None).map_or(Vec::new(), split_at_gaps);
     parts.extend(incidents.filter_map(create_part));
     if parts.is_empty() { vec![part] } else { parts }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorumloop_operations::recording::Trigger;
+
+    #[test]
+    fn overlapping_trips_are_each_named_once() {
+        let files = [("first", 10), ("first", 10), ("second", 14), ("second", 14)].map(|(cause, time_s)| {
+            IncidentFile::new(Trigger { severity: Severity::Trip, cause: cause.into(), time_s }, time_s - 5..time_s + 3)
+        });
+        assert_eq!(Vec::from_iter(join_incidents(files.iter()).into_iter().map(|file| file.cause)), ["first; second"]);
+    }
 }

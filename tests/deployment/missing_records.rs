@@ -184,3 +184,25 @@ fn an_alarm_about_loops_from_the_start_on_saves_an_incident() {
             .any(|file| file.severity >= Severity::Major)
     });
 }
+
+#[test]
+fn incidents_beside_a_merged_recording_are_read() {
+    let site = Site::copy_fixture("release-0.3.0/inverter");
+    site.run_command("merge data --output-directory data", 0);
+    assert!(site.run_command("check data", 0).contains("Part 1 of 1"));
+}
+
+#[test]
+fn a_time_that_two_incidents_have_is_refused() {
+    let site = Site::copy_fixture("release-0.3.0/inverter");
+    let [first, second] = [0, 1].map(|number| site.get_path(&format!("data/actuator0/recording/{number:08}")));
+    fs::create_dir(&second).unwrap();
+    fs::read_dir(first)
+        .unwrap()
+        .flatten()
+        .for_each(|file| _ = fs::copy(file.path(), second.join(file.file_name())).unwrap());
+    let mut file = IncidentFile::read_from(&second).unwrap().unwrap();
+    file.interval_s = file.interval_s.end + 2..file.interval_s.end + 9;
+    fs::write(second.join("incident.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+    assert!(site.run_command("replay data --loop 0 --time 10:01", 2).contains("the parts [1, 2] all have this time"));
+}

@@ -15,7 +15,7 @@ use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use quorumloop_node::{count_cores, yield_if_idle};
-use quorumloop_wire::{LoopId, NodeId, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::collections::{BTreeSet, VecDeque};
@@ -28,6 +28,10 @@ pub use crate::html::FILE_NAME as PAGE_FILE_NAME;
 const BATCH_SIZE: usize = 512 << 10;
 /// Pulled entries end a chunk at this size, so that its columns stay in the cache.
 const PULLED_CHUNK_SIZE: usize = 1 << 20;
+/// Two faults are successive only if this many periods lie between their first violations.
+const FAULT_GAP_PERIODS: Period = 8;
+/// Each costs five passes over the recording.
+const SUCCESSIVE_FAULT_COUNT_MAX: usize = 8;
 
 pub use crate::checker::Progress;
 
@@ -250,22 +254,40 @@ pub fn write_page_of_directory(
 
 type CheckResult = (Report, Option<TimeSeries>);
 
+/// From this period on, counted from time 0, the records of this replica are left out instead of the previous one's.
+type Exclusion = (Period, NodeId);
+
+fn find_first_violation(report: &Report) -> Option<&Violation> {
+    report.violations.iter().min_by_key(|violation| violation.period)
+}
+
 /// A deployment has no scenario that names its faulty replica. So if its records contradict each other, they are checked
-/// again without those of each suspect. The promises held if there is exactly one without which no violation remains,
-/// and two other replicas have recorded the disputed period.
+/// again without those of each suspect. A replica was faulty if two others have recorded the disputed period, and it is the
+/// only one without which that violation is gone. The promises held if no violation remains after successive faults.
 fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>) -> Result<CheckResult> {
-    let result = check_entries(directory, setup, plotted_loop, None)?;
-    let Some(violation) = result.0.violations.first().filter(|_| setup.manifest.deployment.is_some()) else {
-        return Ok(result);
-    };
-    let (witnesses, mut clean_results) = (find_witnesses(directory, violation)?, Vec::new());
-    for &suspect in &setup.get_shard(violation.loop_id)?.replicas {
-        let (report, time_series) = check_entries(directory, setup, plotted_loop, Some(suspect))?;
-        if report.violation_count == 0 && witnesses.iter().filter(|&&witness| witness != suspect).count() >= 2 {
-            clean_results.push((Report { faulty_replica: Some(setup.get_node_name(suspect)), ..report }, time_series));
+    let result = check_entries(directory, setup, plotted_loop, &[])?;
+    let mut next_violation = find_first_violation(&result.0).filter(|_| setup.manifest.deployment.is_some()).cloned();
+    let mut exclusions = Vec::<Exclusion>::new();
+    while let Some(violation) = next_violation.filter(|_| exclusions.len() < SUCCESSIVE_FAULT_COUNT_MAX) {
+        let (witnesses, mut explanations) = (find_witnesses(directory, &violation)?, Vec::new());
+        let start = if exclusions.is_empty() { Period::MIN } else { violation.period - FAULT_GAP_PERIODS / 2 };
+        for &suspect in &setup.get_shard(violation.loop_id)?.replicas {
+            let exclusions = [&exclusions[..], &[(start, suspect)]].concat();
+            let result = check_entries(directory, setup, plotted_loop, &exclusions)?;
+            if find_first_violation(&result.0).is_none_or(|next| next.period >= violation.period + FAULT_GAP_PERIODS)
+                && witnesses.iter().filter(|&&witness| witness != suspect).count() >= 2
+            {
+                explanations.push((exclusions, result));
+            }
+        }
+        let Ok([(extended, (report, time_series))]) = <[_; 1]>::try_from(explanations) else { break };
+        (exclusions, next_violation) = (extended, find_first_violation(&report).cloned());
+        if report.violation_count == 0 {
+            let names = Vec::from_iter(exclusions.iter().map(|&(_, node)| setup.get_node_name(node)));
+            return Ok((Report { faulty_replica: Some(names.join(" and then ")), ..report }, time_series));
         }
     }
-    Ok(clean_results.pop().filter(|_| clean_results.is_empty()).unwrap_or(result))
+    Ok(result)
 }
 
 /// Returns the replicas that recorded a decision of the loop in the period of `violation`, or in one next to it.
@@ -292,16 +314,35 @@ fn check_entries(
     directory: &Path,
     setup: &Setup,
     plotted_loop: Option<LoopId>,
-    ignored_node: Option<NodeId>,
+    exclusions: &[Exclusion],
 ) -> Result<CheckResult> {
     let mut reader = RecordingReader::open(directory)?;
     let mut monitor = Monitor::without_output(setup, plotted_loop, count_cores())?;
+    let mut ignored_node = exclusions.first().map(|&(_, node)| node);
     if let Some(node) = ignored_node {
         monitor.push_entry(Entry::Process { node, change: ProcessChange::Killed, at: 0 })?;
     }
-    while reader.read_chunk(|entry| match entry {
-        Entry::Block { node, .. } | Entry::Process { node, .. } if Some(node) == ignored_node => Ok(()),
-        _ => monitor.push_entry(entry),
+    let (mut exclusions, mut returning_nodes) = (exclusions.iter().skip(1).peekable(), BTreeSet::new());
+    while reader.read_chunk(|entry| {
+        if let Entry::Block { node, bytes, .. } = entry
+            && Some(node) != ignored_node
+        {
+            let (at, periods) =
+                (Block::parse(bytes).context("malformed block header")?.clock.now, &monitor.coverage.scheduled_periods);
+            let has_started = |&&(start, _): &&Exclusion| {
+                !periods.is_empty() && setup.scenario.timing.get_period(at) >= periods.start + start
+            };
+            if let Some(&(_, next)) = exclusions.next_if(has_started) {
+                returning_nodes.extend(ignored_node.replace(next));
+                monitor.push_entry(Entry::Process { node: next, change: ProcessChange::Killed, at })?;
+            } else if returning_nodes.remove(&node) {
+                monitor.push_entry(Entry::Process { node, change: ProcessChange::Resumed, at })?;
+            }
+        }
+        match entry {
+            Entry::Block { node, .. } | Entry::Process { node, .. } if Some(node) == ignored_node => Ok(()),
+            _ => monitor.push_entry(entry),
+        }
     })? {}
     let (report, time_series) = monitor.finish_checks()?;
     Ok((Report { is_recording_over_budget: reader.is_over_budget, ..report }, time_series))

@@ -32,10 +32,10 @@ pub struct CsvFile<'a> {
     writer: csv::Writer<File>,
 }
 
-/// Formats `column_count` cells, which are empty if `bytes` is. Parsing a finite one as `f32` gives the same bits.
+/// Formats `column_count` cells, which are empty if `bytes` is. Parsing any but NaN as `f32` gives the same bits.
 fn format_floats(bytes: Option<&Vec<u8>>, column_count: usize) -> impl Iterator<Item = String> {
     let values = decode_floats(bytes.map_or(&[], Vec::as_slice));
-    let cells = values.map(|value| if value.is_finite() { format!("{value:?}") } else { "NaN".into() });
+    let cells = values.map(|value| format!("{value:?}"));
     cells.chain(std::iter::repeat(String::new())).take(column_count)
 }
 
@@ -118,5 +118,14 @@ impl<'a> CsvFile<'a> {
 
     pub fn finish_file(mut self) -> Result<()> {
         self.writer.flush().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn infinity_keeps_its_sign() {
+        let bytes = [f32::INFINITY, f32::NEG_INFINITY, f32::NAN].map(f32::to_le_bytes).concat();
+        assert_eq!(Vec::from_iter(super::format_floats(Some(&bytes), 3)), ["inf", "-inf", "NaN"]);
     }
 }

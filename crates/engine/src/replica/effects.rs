@@ -8,6 +8,9 @@ use quorumloop_wire::{
     Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats, hash_frame, truncate_digest,
 };
 
+/// At long periods the stride is shorter, so that the seconds before an incident's trigger hold a state.
+const RECORDED_CHECKPOINT_INTERVAL_MAX: i64 = 20_000_000_000;
+
 pub struct VisitEffects<'a> {
     pub outbox: &'a mut Outbox,
     block: &'a mut BlockWriter,
@@ -39,9 +42,10 @@ impl<'a> VisitEffects<'a> {
     /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.
     pub fn record_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) {
         let checkpoint = Certificate::parse_checkpoint(certificate).ok();
-        let get_phase = |checkpoint: Checkpoint| {
-            (checkpoint.period / CHECKPOINT_PERIODS + i64::from(checkpoint.loop_id)) % RECORDED_CHECKPOINT_STRIDE
-        };
+        let checkpoint_interval = self.cluster.settings.timing.get_tick(CHECKPOINT_PERIODS);
+        let stride = (RECORDED_CHECKPOINT_INTERVAL_MAX / checkpoint_interval).clamp(1, RECORDED_CHECKPOINT_STRIDE);
+        let get_phase =
+            |checkpoint: Checkpoint| (checkpoint.period / CHECKPOINT_PERIODS + i64::from(checkpoint.loop_id)) % stride;
         if checkpoint.is_some_and(|checkpoint| get_phase(checkpoint) == 0)
             && self.cluster.is_current_certificate(loop_id, certificate)
         {

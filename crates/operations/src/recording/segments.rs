@@ -24,6 +24,8 @@ const SLACK_SIZE_MAX: u64 = 64 << 20;
 const WRITE_OVERHEAD_SIZE: u64 = 2048;
 /// A segment spans no longer jump of the time, such as that of a node which starts with a wrong clock.
 const TIME_GAP_MAX_S: i64 = 600;
+/// In the data directory.
+const LAST_NUMBER_FILE_NAME: &str = "last_segment";
 const DISK_FULL_MESSAGE: &str = "the disk is full, but for the space that is reserved for checkpoints";
 
 struct Segment {
@@ -310,7 +312,14 @@ impl SegmentWriter {
         self.segment.take_if(is_complete).iter_mut().try_for_each(Segment::sync_file)?;
         if self.segment.is_none() {
             let size = size + measure_metadata(configuration)?;
-            let number = self.make_room(size, configuration, write)?.map_or(0, |number| number.saturating_add(1));
+            // The operator may have moved all segments out, and a number that is used again would overwrite its copy.
+            let number_path = self.data_directory.join(LAST_NUMBER_FILE_NAME);
+            let saved_number = fs::read_to_string(&number_path).ok().and_then(|text| text.parse().ok());
+            let number = self
+                .make_room(size, configuration, write)?
+                .max(saved_number)
+                .map_or(0, |number| number.saturating_add(1));
+            _ = fs::write(number_path, number.to_string());
             return self.create_segment(number, configuration, write.map(|write| write.first_file));
         }
         if self.get_excess_size(size) > 0 || self.measure_missing_space(size, configuration)? > 0 {

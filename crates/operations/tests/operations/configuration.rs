@@ -211,3 +211,18 @@ fn a_replacement_edits_the_target_of_a_symbolic_link_and_keeps_its_mode() {
     assert!(old.path.is_symlink() && fs::read_to_string(target_path).unwrap() != old.text);
     assert_eq!(target_path.metadata().unwrap().permissions().mode() & 0o777, 0o664);
 }
+
+#[test]
+fn no_value_of_a_key_causes_a_panic() {
+    let (_directory, configuration) = initialize_directory(&create_blueprint(4, 1, 2));
+    let values = "0 -1 1e300 1e-300 nan inf 4294967296 9223372036854775807 '' 'é' ':' '[::]:65535' [] [0] {} true";
+    let assignments = configuration.text.lines().filter_map(|line| Some((line, line.split_once(" = ")?.0)));
+    let mut refusal_count = 0;
+    for (line, key) in assignments {
+        for value in values.split(' ') {
+            let text = configuration.text.replacen(line, &format!("{} = {value}", key.trim_start_matches("# ")), 1);
+            refusal_count += usize::from(configuration.parse_revision(&text).is_err());
+        }
+    }
+    assert!(refusal_count > 300, "refusal_count = {refusal_count}");
+}

@@ -290,6 +290,16 @@ fn the_start_and_the_end_of_a_trip_request_a_save() {
 }
 
 #[test]
+fn no_number_is_used_again_after_all_segments_were_moved_out() {
+    let mut node = Node::new("");
+    node.record_incident(Severity::Major, 1000);
+    let moved = find_node_recordings(node.directory.path()).concat();
+    moved.iter().for_each(|segment| std::fs::remove_dir_all(segment).unwrap());
+    node.record_incident(Severity::Major, 2000);
+    assert!(node.has_incident(2000) && !moved.iter().any(|segment| segment.exists()));
+}
+
+#[test]
 fn only_changes_after_the_start_are_triggers() {
     let mut detector = TriggerDetector::new(&create_configuration("").unwrap().1);
     // A positive number is a count of misses, and any other the negated mode of an application.

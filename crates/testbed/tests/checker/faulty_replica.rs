@@ -61,3 +61,12 @@ fn a_replica_is_accused_only_if_two_others_have_recorded_the_disputed_period() {
         assert_eq!((report.faulty_replica.as_deref(), report.violation_count == 0), (expected, expected.is_some()));
     }
 }
+
+#[test]
+fn successive_faulty_replicas_are_named_and_overlapping_ones_remain_violations() {
+    let second = format_corruption("replica2").replace("at_ms = 20", "at_ms = 150");
+    let report = check_as_deployment(&[&format!("{}, duration_ms = 10", format_corruption("replica0")), &second]);
+    assert_eq!((report.faulty_replica.as_deref(), report.violation_count), (Some("replica0 and then replica2"), 0));
+    let report = check_as_deployment(&[&format_corruption("replica0"), &second]);
+    assert!(report.faulty_replica.is_none() && report.violation_count > 0, "{report}");
+}

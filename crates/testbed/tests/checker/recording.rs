@@ -142,3 +142,13 @@ fn malformed_entries_never_cause_a_panic() {
     }
     assert!(error_count > 20, "only {error_count} edits were rejected");
 }
+
+#[test]
+fn a_state_is_recorded_every_20_s_at_a_long_period() {
+    let trace = Trace::simulate_text(&(format_scenario(100_000, 1, &[]) + "period_us = 100000\n"));
+    let mut state_count = 0;
+    trace.edit_records(|origin, record| {
+        state_count += usize::from(origin.node == 2 && matches!(record, quorumloop_engine::Record::Certified { .. }));
+    });
+    assert!(state_count >= 5, "state_count = {state_count}");
+}

@@ -1,0 +1,12 @@
+# `check` named only the first of overlapping trips
+
+An independent test of the operator's tools tripped two sites 4 s apart. The output named only the first.
+
+**Cause.** Joined incidents kept one cause.
+
+**Fix.** A part names each distinct trip that a segment names, up to 1,000 characters. A node still stores one cause per
+segment, so two trips of one site within 3 s show only in `replay`.
+
+**Test.** `overlapping_trips_are_each_named_once`.
+
+**Cost.** None.
