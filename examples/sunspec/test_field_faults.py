@@ -240,6 +240,7 @@ def a_heartbeat_that_is_no_longer_implemented_has_stopped(loop: Loop) -> None:
 
 def a_discarded_response_does_not_revive_the_heartbeat(loop: Loop) -> None:
     loop.equipment.read_overrides = {"802.Hb": 1}
+    loop.wait_for_alarm("802.Hb has not changed")
     with loop.expect_power(0):
         loop.equipment.read_overrides = {"802.Hb": 2, "802.SoC": 6000}
         time.sleep(0.25)
