@@ -1,5 +1,6 @@
 //! What all nodes must agree on: the controller, the timing, the keys and the placement.
 
+use crate::challenges::Challenges;
 use crate::simulation_guard::DeviceKind;
 use crate::{CommandMailbox, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
 use quorumloop_controller::{Program, Retention, RideThrough};
@@ -211,6 +212,8 @@ pub struct Node {
     pub is_stopping: Arc<AtomicBool>,
     /// By shard id. Only the entries of this node's shards change.
     pub timelines: Arc<[Arc<PublishedTimeline>]>,
+    /// By shard id.
+    pub challenges: Arc<[Challenges]>,
     pub device_kind: DeviceKind,
 }
 
@@ -229,11 +232,15 @@ impl Node {
         let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
         let timelines = cluster.shards.iter().map(|_| Arc::default()).collect();
+        // The nonces disclose most of their seed, but nobody else can sign it.
+        let process_secret = keyring.sign_bytes(&[&b"quorumloop challenge"[..], &nonce_seed.to_le_bytes()].concat());
+        let challenges = cluster.shards.iter().map(|shard| Challenges::new(&process_secret, shard.id)).collect();
         let (device_kind, is_stopping) = (DeviceKind::default(), Arc::default());
         Ok(Self {
             cluster,
             keyring,
             timelines,
+            challenges,
             worker_count,
             nonce_seed,
             device_kind,

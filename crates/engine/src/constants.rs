@@ -27,6 +27,8 @@ pub const VISIT_DATAGRAM_COUNT: usize = 32;
 pub const DEFERRAL_COUNT_MAX: u32 = 64;
 /// Reads that empty a full socket buffer.
 pub const DISCARD_READ_COUNT_MAX: usize = 4096;
+/// Periods for which a challenge is valid. A peer renews it with each clock request, and asks again if one is lost.
+pub const CHALLENGE_LIFETIME_PERIODS: Period = 40;
 /// Different clock requests of one link that one visit answers. A correct node sends at most 2 per period.
 pub const CLOCK_ANSWER_COUNT_MAX: usize = 4;
 /// Sending an answer takes about as long as receiving this many datagrams, which it costs of a device's share.

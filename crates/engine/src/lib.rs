@@ -3,6 +3,7 @@
 mod actuator;
 mod budget;
 mod certificates;
+mod challenges;
 mod cluster;
 mod commands;
 mod constants;

@@ -8,7 +8,8 @@ use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
 use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
 use quorumloop_wire::{
-    DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, REPLICA_COUNT, SignedBatch, Time, open_datagram,
+    ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, REPLICA_COUNT, SignedBatch, Time,
+    open_datagram,
 };
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -53,6 +54,8 @@ pub struct Inbox {
     pub unfinished_links: LinkSet,
     /// Links with a datagram whose sender follows the timeline, and not its wall clock.
     pub shifted_links: LinkSet,
+    /// Links whose peer must be asked for a new challenge.
+    pub renewal_links: LinkSet,
     pub has_clock_messages: bool,
     /// The worker has nothing else to do, so it also reads one link that is over its share.
     pub is_idle: bool,
@@ -74,6 +77,7 @@ impl Inbox {
             polled_at: 0,
             unfinished_links: 0,
             shifted_links: 0,
+            renewal_links: 0,
             has_clock_messages: false,
             is_idle: false,
             has_skipped_input: false,
@@ -86,7 +90,7 @@ impl Inbox {
         (self.used_size, self.unfinished_links) = (0, 0);
         self.read_counts.fill(0);
         self.caused_at.fill(Time::MAX);
-        (self.shifted_links, self.has_clock_messages) = (0, false);
+        (self.shifted_links, self.renewal_links, self.has_clock_messages) = (0, 0, false);
         self.datagrams.clear();
     }
 
@@ -168,7 +172,9 @@ impl Inbox {
     pub fn write_datagrams(&self, writer: &mut EntryWriter) {
         let datagrams = || self.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints);
         writer.write_words([datagrams().count() as u64, self.has_clock_messages.into()]);
-        [self.unfinished_links, self.shifted_links].iter().for_each(|links| writer.write_bytes(&links.to_le_bytes()));
+        [self.unfinished_links, self.shifted_links, self.renewal_links]
+            .iter()
+            .for_each(|links| writer.write_bytes(&links.to_le_bytes()));
         for Datagram { link_index, kind, timeline_id, payload, .. } in datagrams() {
             writer.write_words([link_index as u64, kind as u64, timeline_id.into(), payload.len() as u64]);
             writer.write_bytes(payload);
@@ -179,7 +185,7 @@ impl Inbox {
         self.clear();
         let [datagram_count, has_clock_messages] = reader.read_words();
         self.has_clock_messages = has_clock_messages != 0;
-        for links in [&mut self.unfinished_links, &mut self.shifted_links] {
+        for links in [&mut self.unfinished_links, &mut self.shifted_links, &mut self.renewal_links] {
             let mut bytes = [0; _];
             reader.read_bytes(&mut bytes);
             *links = LinkSet::from_le_bytes(bytes);
@@ -336,7 +342,9 @@ impl Inbox {
         self.used_size = end;
         self.read_counts[link_index] += reception.get_datagram_count();
         for offset in (start..end).step_by(segment_size) {
-            if let Err(reason) = self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size)) {
+            if let Err(reason) =
+                self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size), started_at)
+            {
                 lane.count_drops(link, reason, 1);
             }
         }
@@ -352,6 +360,7 @@ impl Inbox {
         lane: &Lane<State>,
         link_index: usize,
         range: Range<usize>,
+        now: Time,
     ) -> Result<(), DropReason> {
         let link = &lane.links[link_index];
         let key = node.keyring.get_incoming_key(link.peer);
@@ -360,15 +369,37 @@ impl Inbox {
         if link.interface_hash.is_some_and(|hash| hash != header.fingerprint.get_interface_hash()) {
             return Err(DropReason::InterfaceDiffers);
         }
-        if matches!(kind, Kind::Messages | Kind::Checkpoints) {
-            compare_fingerprints(header.fingerprint, node.cluster.fingerprint)?;
-        }
         if (header.sender, header.shard) != (link.peer, lane.shard.id)
             || self.read_counts[link_index] > VISIT_PAYLOAD_COUNT_MAX
         {
             return Err(DropReason::Malformed);
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
+        if let (Role::Replica(replica), None) = (link.role, link.interface_hash) {
+            let challenges = &node.challenges[usize::from(lane.shard.id)];
+            let period = node.cluster.settings.timing.get_period(now);
+            if kind == Kind::Clock {
+                // Replicas with different settings share the timeline, and nothing else.
+                match (
+                    compare_fingerprints(header.fingerprint, node.cluster.fingerprint),
+                    ClockMessage::parse(payload)?,
+                ) {
+                    (Err(reason), _) => lane.count_drops(link, reason, 1),
+                    (Ok(()), message) if message.is_request() => {}
+                    (Ok(()), message) => challenges.store_answer(replica, message.token, header.caused_at, period),
+                }
+            }
+            let is_valid =
+                kind == Kind::Clock || challenges.check_challenge(replica, header.fingerprint.get_challenge(), period);
+            // A peer without a valid challenge may have restarted, and then has a new one too.
+            if !is_valid || challenges.is_renewal_overdue(replica, period) {
+                self.renewal_links |= 1 << link_index;
+                self.has_clock_messages = true;
+            }
+            if !is_valid {
+                return Err(DropReason::OutOfRange);
+            }
+        }
         self.push_entry(link_index, (kind, header.fingerprint.controller), start..start + payload.len());
         self.shifted_links |= LinkSet::from(header.is_shifted) << link_index;
         self.has_clock_messages |= kind == Kind::Clock;
@@ -458,11 +489,27 @@ impl Sender {
     ) {
         let (sender, shard) = (node.get_id(), lane.shard.id);
         let overflow_count = buffer.take_overflow_count();
+        let clock_payload = buffer.get_payloads().next().filter(|(kind, _)| *kind == Kind::Clock);
+        let clock_message = clock_payload.and_then(|(_, payload)| ClockMessage::parse(payload).ok());
         for (_, link) in select_links(lane, links) {
             let is_to_replica = matches!(link.role, Role::Replica(_));
             let is_shifted = is_to_replica && !lane.shard.replicas.contains(&sender) && lane.timeline.is_confirmed();
-            let fingerprint =
-                link.interface_hash.map_or(node.cluster.fingerprint, |hash| lane.timeline.get_fingerprint(hash));
+            let challenges = &node.challenges[usize::from(shard)];
+            let (fingerprint, caused_at) = match (link.interface_hash, link.role, clock_message) {
+                (None, Role::Replica(replica), Some(message)) => {
+                    if message.is_request() {
+                        challenges.note_request(replica, message.token);
+                    }
+                    let period = node.cluster.settings.timing.get_period(host.read_clock().monotonic);
+                    (node.cluster.fingerprint, challenges.create_challenge(period))
+                }
+                (None, Role::Replica(replica), None) => {
+                    (Fingerprint::from_challenge(challenges.get_peer_challenge(replica)), caused_at)
+                }
+                (hash, ..) => {
+                    (lane.timeline.get_fingerprint(hash.expect("a device node's link has a hash")), caused_at)
+                }
+            };
             let header = Header { sender, shard, fingerprint, caused_at, is_shifted };
             let datagrams = buffer.seal_datagrams(&header, node.keyring.get_outgoing_key(link.peer), &mut self.nonces);
             host.send_datagrams(lane.shard.id, link.peer, datagrams);

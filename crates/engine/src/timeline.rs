@@ -151,6 +151,9 @@ impl LaneTimeline {
         outbox: &mut ClockOutbox,
         get_used_periods: &dyn Fn() -> UsedPeriods,
     ) {
+        for (_, replica, _) in lane.get_replica_links().filter(|(index, ..)| inbox.renewal_links >> index & 1 == 1) {
+            self.timeline.schedule_request(replica, wall);
+        }
         let mut answer_counts = [0; LinkSet::BITS as usize];
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Clock) {
             let (link, answer_count) = (&lane.links[datagram.link_index], &mut answer_counts[datagram.link_index]);

@@ -113,11 +113,17 @@ impl Injector {
         caused_at: Time,
     ) -> Route<'a> {
         let cluster = &self.node.cluster;
-        let fingerprint =
-            match cluster.find_interface_hash(&cluster.shards[usize::from(shard)], [self.node.get_id(), peer]) {
-                Some(hash) => self.node.timelines[usize::from(shard)].get_fingerprint(hash),
-                None => self.node.cluster.fingerprint,
-            };
+        let fingerprint = match cluster
+            .find_interface_hash(&cluster.shards[usize::from(shard)], [self.node.get_id(), peer])
+        {
+            Some(hash) => self.node.timelines[usize::from(shard)].get_fingerprint(hash),
+            None => {
+                let replica = cluster.shards[usize::from(shard)].replicas.iter().position(|&id| id == peer);
+                quorumloop_wire::Fingerprint::from_challenge(
+                    replica.map_or(0, |replica| self.node.challenges[usize::from(shard)].get_peer_challenge(replica)),
+                )
+            }
+        };
         self.get_route(
             active,
             peer,

@@ -71,6 +71,17 @@ impl Fingerprint {
         Self { controller: timeline_id, timing: interface_hash as u16, placement: (interface_hash >> 16) as u16 }
     }
 
+    /// Messages and checkpoints hold their recipient's challenge, which a replica takes only from a peer with its fingerprint.
+    #[inline]
+    pub fn from_challenge(challenge: i64) -> Self {
+        Self::create_for_device(challenge as u32, (challenge >> 32) as u32)
+    }
+
+    #[inline]
+    pub fn get_challenge(self) -> i64 {
+        i64::from(self.controller) | i64::from(self.get_interface_hash()) << 32
+    }
+
     #[inline]
     pub fn get_interface_hash(self) -> u32 {
         u32::from(self.timing) | u32::from(self.placement) << 16
@@ -83,7 +94,7 @@ pub struct Header {
     pub shard: ShardId,
     pub fingerprint: Fingerprint,
     /// When the input or timer that led to this datagram was handled or due, on the sender's shared clock. It serves
-    /// only to measure hops.
+    /// only to measure hops. A clock message between replicas has the sender's challenge here.
     pub caused_at: Time,
     /// The sender is a device node whose periods are those of the timeline. Set only in datagrams to a replica node.
     pub is_shifted: bool,

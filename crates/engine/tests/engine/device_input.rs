@@ -27,8 +27,9 @@ fn create_node(cluster: &Arc<Cluster>, node_id: NodeId) -> Node {
 
 fn seal_buffer(mut buffer: DatagramBuffer, sender: &Node, recipient: NodeId) -> Vec<u8> {
     let interface_hash = sender.cluster.find_interface_hash(&sender.cluster.shards[0], [sender.get_id(), recipient]);
-    let fingerprint =
-        interface_hash.map_or(sender.cluster.fingerprint, |hash| Fingerprint::create_for_device(TIMELINE_ID, hash));
+    let challenge = create_node(&sender.cluster, recipient).challenges[0].create_challenge(FIRST_PERIOD);
+    let fingerprint = interface_hash
+        .map_or(Fingerprint::from_challenge(challenge), |hash| Fingerprint::create_for_device(TIMELINE_ID, hash));
     let header = Header { sender: sender.get_id(), shard: 0, fingerprint, ..Header::default() };
     buffer.seal_datagrams(&header, sender.keyring.get_outgoing_key(recipient), &mut NonceSequence::new(7)).to_vec()
 }
@@ -286,6 +287,20 @@ fn sign_checkpoint_batches(sender: &Node, periods: std::ops::Range<Period>) -> V
         batch.sign_batch(Kind::Checkpoints, &sender.keyring, &mut buffer);
     }
     seal_buffer(buffer, sender, 0)
+}
+
+#[test]
+fn a_replica_drops_a_delayed_datagram_that_is_dated_for_its_arrival() {
+    let cluster = create_cluster(1);
+    let verification_counts = [30, 45, 300].map(|delay_periods| {
+        let ((mut worker, mut host), period) = (start_replica(&cluster), FIRST_PERIOD + delay_periods);
+        let datagram = sign_checkpoint_batches(&create_node(&cluster, 3), period..period + 1);
+        (FIRST_PERIOD..period).for_each(|period| host.poll_until_idle(&mut *worker, TIMING.get_tick(period)));
+        host.push_datagrams(3, &datagram);
+        host.poll_until_idle(&mut *worker, TIMING.get_tick(period));
+        host.verification_count
+    });
+    assert_eq!(verification_counts, [1, 0, 0]);
 }
 
 /// A quantum of 20 us ends within the first verification.

@@ -131,6 +131,11 @@ impl Timeline {
         is_due.then(|| self.create_answer(&ClockMessage::default(), wall))
     }
 
+    /// Asks `replica` again soon.
+    pub fn schedule_request(&mut self, replica: usize, wall: Clock) {
+        self.bounds.schedule_request(replica, wall.monotonic);
+    }
+
     /// The monotonic time from which [`Self::take_request`] returns one.
     #[inline]
     pub fn get_request_time(&self) -> Time {

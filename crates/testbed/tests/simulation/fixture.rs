@@ -227,7 +227,14 @@ impl Run {
     pub fn get_hop_times(&self, sender: NodeId) -> impl Iterator<Item = Time> {
         let origin = self.first_period * PERIOD_NS;
         let datagrams = self.get_datagrams(sender).filter(|&(_, _, kind, _)| kind != Kind::Feedback);
-        datagrams.map(move |(delivery, header, ..)| origin + delivery.arrived_at - header.caused_at)
+        datagrams.map(move |(delivery, header, kind, payload)| {
+            let caused_at = if kind == Kind::Clock {
+                quorumloop_wire::ClockMessage::parse(payload).unwrap().time
+            } else {
+                header.caused_at
+            };
+            origin + delivery.arrived_at - caused_at
+        })
     }
 }
 

@@ -1,0 +1,17 @@
+# A delayed lie and a later liar got a forged reading applied
+
+An independent test of the data path showed it on real processes. One replica sent a false `DECIDED` for a slot 300 periods ahead, and was
+restarted. The network delivered it when a second replica sent the same, and the forged reading was applied.
+
+**Cause.** A message was dated by its arrival, and nothing bounded its time in the network. A date from the sender cannot, because a liar writes it.
+
+**Fix.** Each clock answer between replicas carries a challenge: the period on the sender's monotonic clock, with a keyed hash. Messages and
+checkpoints must return one of the recipient's last 40 periods. The clock token could not serve, since later tokens follow from an earlier one. The challenge
+takes the fingerprint's place in the header, and is taken only from an answer with the right fingerprint. At first it was renewed only
+every 16 periods. The campaign (`outage` 30) showed one expire 11 periods after a pause had ended, so a replica now repeats an unanswered request once it hears the peer.
+
+**Tests.** `device_input::a_replica_drops_a_delayed_datagram_that_is_dated_for_its_arrival`, and those in `challenges.rs`.
+
+**Cost.** A division and a comparison per datagram, and one hash per clock message. After a start, or a pause or partition of over 24 periods, a link
+needs one exchange of clock messages before it carries votes. A link whose round trip exceeds 24 periods loses datagrams. Two liars
+within the lifetime of the first one's messages still count as simultaneous.
