@@ -146,9 +146,11 @@ fn malformed_entries_never_cause_a_panic() {
 #[test]
 fn a_state_is_recorded_every_20_s_at_a_long_period() {
     let trace = Trace::simulate_text(&(format_scenario(100_000, 1, &[]) + "period_us = 100000\n"));
-    let mut state_count = 0;
+    let mut times_s = Vec::new();
     trace.edit_records(|origin, record| {
-        state_count += usize::from(origin.node == 2 && matches!(record, quorumloop_engine::Record::Certified { .. }));
+        let is_state = matches!(record, quorumloop_engine::Record::Certified { .. });
+        times_s.extend(is_state.then_some(origin.clock.now / 1_000_000_000));
     });
-    assert!(state_count >= 5, "state_count = {state_count}");
+    let gap_max_s = times_s.array_windows().map(|[earlier, later]| later - earlier).max().unwrap();
+    assert!(gap_max_s <= 20, "gap_max_s = {gap_max_s}");
 }
