@@ -45,3 +45,22 @@ fn a_clock_that_is_set_back_causes_no_false_violation() {
     let text = site.run_command("check data", 0);
     assert!(text.contains("Part 1 of 1") && text.contains("6 nodes") && text.contains("violations 0"), "{text}");
 }
+
+#[test]
+fn an_actuator_node_that_starts_with_a_wrong_clock_saves_only_true_periods() {
+    for offset_s in [-60, 3600] {
+        let mut site = create_site();
+        let started_at_s = quorumloop_node::read_system_clock().now / SECOND_NS;
+        site.set_host_fault(HostFault::WallOffsetNs, offset_s * SECOND_NS);
+        site.start_virtual_host("actuator0");
+        site.wait_for_log("actuator0", "is running");
+        NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
+        site.run_command("status --safe-to-stop replica0 --wait-s 60", 0);
+        std::thread::sleep(Duration::from_millis(500));
+        site.run_command("save-recording", 0);
+        let segments = find_node_recordings(&site.get_path("data/actuator0")).concat();
+        let file = IncidentFile::read_from(&segments[0]).unwrap().unwrap();
+        assert!(file.interval_s.start >= started_at_s, "{file:?}");
+        assert!(site.run_command("replay data --loop 0", 0).contains("0 differ"));
+    }
+}

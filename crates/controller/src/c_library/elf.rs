@@ -11,6 +11,7 @@ use object::{NativeEndian, U16, U64};
 use super::instructions::check_instructions;
 use super::pinned_math::{find_pinned_function, is_exact_function};
 
+const NOP_OPCODE: u8 = 0x90;
 pub const ENTRY_NAME: &[u8] = b"quorumloop_get_controller";
 const ENDIAN: NativeEndian = NativeEndian;
 /// The C and C++ run-time libraries. Any other dependency would be neither hashed, sealed nor bound to the pinned math.
@@ -45,8 +46,24 @@ pub fn check_code_sections(image: &[u8]) -> Result<(), String> {
     let sections = FileHeader64::parse(image).and_then(|header| header.sections(ENDIAN, image));
     let sections: Sections = sections.map_err(describe_format_error)?;
     let is_decodable = |flags| cfg!(target_arch = "x86_64") && flags & u64::from(elf::SHF_EXECINSTR) != 0;
-    (sections.iter().filter(|section| is_decodable(section.sh_flags(ENDIAN))))
-        .try_for_each(|section| check_instructions(section.data(ENDIAN, image).map_err(describe_format_error)?))
+    // `-static-libstdc++` links these functions, which execute `cpuid`, whether or not the library calls them.
+    let mut ignored_ranges = Vec::new();
+    for symbols in [elf::SHT_SYMTAB, elf::SHT_DYNSYM].into_iter().flat_map(|kind| sections.symbols(ENDIAN, image, kind))
+    {
+        let is_ignored = |symbol: &&Sym64<NativeEndian>| {
+            symbols.symbol_name(ENDIAN, symbol).is_ok_and(|name| name.starts_with(b"_ZNSt13random_device"))
+        };
+        let get_range = |symbol: &Sym64<NativeEndian>| (symbol.st_value(ENDIAN), symbol.st_size(ENDIAN) as usize);
+        ignored_ranges.extend(symbols.iter().filter(is_ignored).map(get_range));
+    }
+    sections.iter().filter(|section| is_decodable(section.sh_flags(ENDIAN))).try_for_each(|section| {
+        let mut code = section.data(ENDIAN, image).map_err(describe_format_error)?.to_vec();
+        for &(address, size) in &ignored_ranges {
+            let offset = address.wrapping_sub(section.sh_addr(ENDIAN)) as usize;
+            code.iter_mut().skip(offset).take(size).for_each(|byte| *byte = NOP_OPCODE);
+        }
+        check_instructions(&code)
+    })
 }
 
 /// Returns the addresses of the library's writable sections, given the address at which `quorumloop_get_controller`

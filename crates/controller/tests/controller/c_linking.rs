@@ -104,6 +104,13 @@ fn instructions_that_depend_on_the_processor_are_refused_in_a_stripped_library()
 
 #[cfg(target_arch = "x86_64")]
 #[test]
+fn the_random_device_of_a_static_cpp_runtime_is_no_reason_for_a_refusal() {
+    let function = r#"void _ZNSt13random_device7_M_initEv(void) { __asm__("cpuid" ::: "eax", "ebx", "ecx", "edx"); }"#;
+    assert!(load_source(&create_source(function, "")).is_ok());
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
 fn a_rounding_mode_ends_with_the_step_that_set_it() {
     let statements = "volatile float one = 1; *(volatile float *)setpoints = one / 3;
         _MM_SET_ROUNDING_MODE(_MM_ROUND_DOWN); return;";

@@ -12,13 +12,15 @@ pub(super) struct HeldConditions {
     /// Of the last state.
     mask: u64,
     published_mask: u64,
+    /// When a condition last started again while it was still published, or 0.
+    pub recurred_at: Time,
     /// By condition.
     held_until: [Time; CONDITION_COUNT_MAX],
 }
 
 impl HeldConditions {
     pub fn new() -> Self {
-        Self { mask: 0, published_mask: 0, held_until: [0; _] }
+        Self { mask: 0, published_mask: 0, recurred_at: 0, held_until: [0; _] }
     }
 
     /// Takes the `mask` of the state at `time`, and returns the one to publish.
@@ -26,6 +28,9 @@ impl HeldConditions {
         let previous_mask = std::mem::replace(&mut self.mask, mask);
         if mask == previous_mask && mask == self.published_mask {
             return mask;
+        }
+        if mask & !previous_mask & self.published_mask != 0 {
+            self.recurred_at = time;
         }
         self.published_mask |= mask;
         for (index, held_until) in self.held_until.iter_mut().enumerate() {
@@ -46,6 +51,15 @@ impl HeldConditions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_second_start_of_a_published_condition_is_a_recurrence() {
+        let mut conditions = HeldConditions::new();
+        for (time, mask, expected) in [(1, 0b01, 0), (2, 0b10, 0), (3, 0b11, 3), (4, 0b11, 3)] {
+            conditions.update_mask(mask, time, false);
+            assert_eq!(conditions.recurred_at, expected, "{time}");
+        }
+    }
 
     #[test]
     fn a_condition_is_published_for_30_seconds_from_its_start_or_for_1_second_if_a_command_ends_it() {

@@ -74,6 +74,8 @@ pub(super) struct ShardMailbox {
     pub has_any_change: AtomicBool,
     /// By loop: the controller's conditions in the newest certified state.
     pub condition_masks: Box<[AtomicU64]>,
+    /// By loop: when a condition last started again without a change of its mask.
+    pub condition_recurrence_times: Box<[AtomicU64]>,
 }
 
 impl ShardMailbox {
@@ -83,6 +85,7 @@ impl ShardMailbox {
             statuses: shard.loops.clone().map(|_| Mutex::default()).collect(),
             has_change: shard.loops.clone().map(|_| false.into()).collect(),
             has_any_change: false.into(),
+            condition_recurrence_times: shard.loops.clone().map(|_| 0.into()).collect(),
             condition_masks: shard.loops.clone().map(|_| 0.into()).collect(),
         }
     }
@@ -117,6 +120,12 @@ impl CommandMailbox {
     /// Returns `None` if the node has no replica of the loop.
     pub fn read_status(&self, loop_id: LoopId) -> Option<CommandStatus> {
         self.find_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
+    }
+
+    /// Returns each loop on which a condition has started again while it was still published, with the last such time.
+    pub fn read_condition_recurrences(&self) -> impl Iterator<Item = (LoopId, u64)> {
+        let times = self.shards.iter().flat_map(|shard| shard.loops.clone().zip(&shard.condition_recurrence_times));
+        times.map(|(loop_id, time)| (loop_id, time.load(SeqCst))).filter(|&(_, time)| time != 0)
     }
 
     /// Returns each loop with the mask of the controller's conditions in its newest certified state.

@@ -153,6 +153,7 @@ impl CommandOffers {
             (self.cluster.program.get_conditions().read_mask(state), self.cluster.settings.timing.get_tick(period));
         self.mailbox.condition_masks[index]
             .store(self.loops[index].conditions.update_mask(mask, time, has_new_command), Relaxed);
+        self.mailbox.condition_recurrence_times[index].store(self.loops[index].conditions.recurred_at as u64, Relaxed);
         if has_new_command {
             let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return false };
             status.certified = self.cluster.program.get_command_history(state);

@@ -14,6 +14,7 @@ pub struct AlarmLog {
     /// The details of each active alarm, by its subject.
     alarms: BTreeMap<String, String>,
     initial_state_loops: Vec<LoopId>,
+    recurrence_times: BTreeMap<LoopId, u64>,
 }
 
 fn list_alarms(configuration: &Configuration, node_id: NodeId, report: &NodeReport) -> BTreeMap<String, String> {
@@ -59,6 +60,15 @@ fn list_alarms(configuration: &Configuration, node_id: NodeId, report: &NodeRepo
 }
 
 impl AlarmLog {
+    /// Logs and returns the conditions that have started again while their alarm was still raised.
+    pub fn log_recurrences(&mut self, times: impl Iterator<Item = (LoopId, u64)>) -> Option<(Severity, String)> {
+        let new_times = times.filter(|&(loop_id, time)| self.recurrence_times.insert(loop_id, time) != Some(time));
+        let loops = Some(Vec::from_iter(new_times.map(|(loop_id, _)| loop_id))).filter(|loops| !loops.is_empty())?;
+        let subject = format!("a controller condition has started again on {}", format_loops(&loops));
+        tracing::warn!("{subject}");
+        Some((Severity::Major, format!("alarm: {subject}")))
+    }
+
     /// `report` must be the node's own. Returns the most severe of the new alarms.
     pub fn log_changes(
         &mut self,

@@ -82,6 +82,8 @@ pub fn supervise_node(
             }
             let report = telemetry.observer.create_report();
             let raised = alarm_log.log_changes(&peers.configuration, peers.node_id, &report);
+            let raised =
+                raised.max(alarm_log.log_recurrences(host.get_node().command_mailbox.read_condition_recurrences()));
             let was_starting = std::mem::replace(&mut is_starting, started_at.elapsed() < START_DURATION);
             let lasting_alarm = report.alarms.iter().find(|alarm| was_starting && !alarm.loops.is_empty());
             let raised = raised.max(lasting_alarm.map(|alarm| (Severity::Major, format!("alarm: {alarm}"))));

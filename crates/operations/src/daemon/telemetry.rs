@@ -20,6 +20,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
+/// Records from before a larger correction of the starting time are not saved.
+const START_ERROR_MAX: Time = 500_000_000;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 /// Drains that may wait for the disk, which is about 5 seconds. Further ones are missing from the recording.
 const QUEUE_CAPACITY: usize = 512;
@@ -47,6 +49,10 @@ impl SharedObserver {
 struct Drain {
     host: SystemHost,
     clock: RecordingClock,
+    /// The monotonic time of the process's creation.
+    created_at: Time,
+    /// The offset of `clock`, until the replicas have confirmed the time. A continuous recording cannot start again.
+    tentative_offset: Option<Time>,
     observer: SharedObserver,
     recorder: Option<SyncSender<RecorderInput>>,
     /// By lane: blocks that are missing from the recording since its last entry.
@@ -73,8 +79,8 @@ impl TripSaves {
 }
 
 impl Drain {
-    fn record_change(&self, change: ProcessChange, at: Time) {
-        let mut bytes = Vec::new();
+    fn record_change(&self, change: ProcessChange, monotonic: Time) {
+        let (mut bytes, at) = (Vec::new(), monotonic + self.clock.read_offset());
         encode_entry(&Entry::Process { node: self.host.get_node().get_id(), change, at }, &mut bytes);
         self.recorder
             .iter()
@@ -106,8 +112,22 @@ impl Drain {
         }
     }
 
+    /// Starts the recording again, and returns true, if the time of the start has turned out to be wrong.
+    fn restart_after_correction(&mut self) -> bool {
+        let Some(previous_offset) = self.tentative_offset else { return false };
+        let (is_confirmed, offset) = (self.clock.read_confirmed_time_s().is_some(), self.clock.read_offset());
+        self.tentative_offset = (!is_confirmed).then_some(offset);
+        let is_restarted = (offset - previous_offset).abs() > START_ERROR_MAX
+            && self.recorder.as_ref().is_some_and(|recorder| recorder.try_send(RecorderInput::TimeCorrection).is_ok());
+        if is_restarted {
+            self.record_change(ProcessChange::Created, self.created_at);
+        }
+        is_restarted
+    }
+
     fn drain_rings(&mut self) {
-        let blocks = self.read_blocks();
+        let is_restarted = self.restart_after_correction();
+        let mut blocks = self.read_blocks();
         blocks.iter().flat_map(|(.., bytes)| Block::parse(bytes)).for_each(|block| self.detector.observe_block(block));
         self.save_trips();
         let (node, time_s) = (self.host.get_node(), self.clock.read_time_s());
@@ -124,6 +144,14 @@ impl Drain {
         self.unsent_trigger = triggers.max_by_key(|trigger| trigger.severity).filter(|trigger| {
             recorder.try_send(RecorderInput::Trigger { trigger: trigger.clone(), is_from_peer: false }).is_err()
         });
+        if is_restarted {
+            let get_error = |shard: ShardId, block: Block| {
+                block.clock.get_offset() - node.timelines[usize::from(shard)].get_offset()
+            };
+            blocks.retain(|(_, shard, bytes)| {
+                Block::parse(bytes).is_ok_and(|block| get_error(*shard, block).abs() <= START_ERROR_MAX)
+            });
+        }
         let mut entries = Vec::with_capacity(blocks.iter().map(|(.., bytes)| bytes.len() + 16).sum());
         for (shard, &block_count) in node.get_shards().zip(&self.lost_counts).filter(|(_, count)| **count > 0) {
             encode_entry(&Entry::Lost { node: node.get_id(), shard: shard.id, block_count }, &mut entries);
@@ -188,6 +216,8 @@ impl Telemetry {
         let mut drain = Drain {
             host: host.clone(),
             clock: clock.clone(),
+            created_at: created_at - read_system_clock().get_offset(),
+            tentative_offset: (!configuration.flight_recorder.continuous).then(|| read_system_clock().get_offset()),
             observer: observer.clone(),
             recorder: recorder.clone(),
             lost_counts: vec![0; node.get_shards().count()],
@@ -208,13 +238,13 @@ impl Telemetry {
         }
         let is_stopping = telemetry.is_stopping.clone();
         telemetry.threads.push(Builder::new().name("observer".into()).spawn(move || {
-            drain.record_change(ProcessChange::Created, created_at);
+            drain.record_change(ProcessChange::Created, drain.created_at);
             while !is_stopping.load(Relaxed) {
                 drain.drain_rings();
                 std::thread::sleep(DRAIN_INTERVAL);
             }
             drain.drain_rings();
-            drain.record_change(ProcessChange::Killed, read_system_clock().now);
+            drain.record_change(ProcessChange::Killed, read_system_clock().monotonic);
         })?);
         Ok(telemetry)
     }

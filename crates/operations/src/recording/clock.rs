@@ -15,10 +15,13 @@ impl RecordingClock {
         self.0.timelines[usize::from(shard.id)].get_offset()
     }
 
-    /// A node without shards has only its wall clock.
+    /// Its time minus the monotonic clock. A node without shards has only its wall clock.
+    pub fn read_offset(&self) -> Time {
+        self.0.get_shards().next().map_or_else(|| read_system_clock().get_offset(), |shard| self.get_offset(shard))
+    }
+
     pub fn read_time_s(&self) -> i64 {
-        let clock = read_system_clock();
-        self.0.get_shards().next().map_or(clock.now, |shard| clock.monotonic + self.get_offset(shard)) / SECOND_NS
+        (read_system_clock().monotonic + self.read_offset()) / SECOND_NS
     }
 
     /// Returns `None` until the replicas have confirmed the time.

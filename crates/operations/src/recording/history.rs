@@ -135,6 +135,15 @@ impl History {
         seconds
     }
 
+    /// Drops all seconds, and the incidents whose intervals refer to their times.
+    pub fn discard_seconds(&mut self) {
+        self.close_second();
+        self.seconds.clear();
+        self.incidents.clear();
+        // The next second continues no segment.
+        self.next_number += 1;
+    }
+
     /// The earliest time in memory.
     pub fn find_start_s(&self) -> Option<i64> {
         self.seconds.iter().chain(&self.open_second).map(|second| second.time_s).min()

@@ -29,6 +29,8 @@ const MINOR_BUDGET_SHARE: f64 = 0.25;
 pub enum RecorderInput {
     /// Encoded entries, possibly none, and the time on the timeline at which they were drained.
     Entries(Vec<u8>, i64),
+    /// The replicas have corrected the time with which the node started, so the entries so far have wrong periods.
+    TimeCorrection,
     /// A reload has changed the configuration.
     Configuration(Arc<Configuration>),
     Trigger {
@@ -102,6 +104,7 @@ impl Recorder {
                     self.save_pending_seconds();
                 }
             }
+            RecorderInput::TimeCorrection => self.history.discard_seconds(),
             RecorderInput::Configuration(configuration) => {
                 self.history.close_second();
                 self.writer.budget_mib = configuration.recording_budget_mib;
