@@ -15,6 +15,8 @@ pub const TIMING: Timing = Timing::new(2_000_000, 250_000);
 ///
 /// A `slot` argument names the slot that follows period `EPOCH + slot - 1`, whatever its index in the log.
 pub const EPOCH: Period = 1024;
+/// A step on these readings counts as 1,000, so that its state differs from that of any other.
+pub const COMMAND_READINGS: &[u8; 4] = b"cmnd";
 pub const PROOF: [u8; 66] = [1; _];
 
 pub fn create_settings() -> Settings {
@@ -221,8 +223,9 @@ impl Node {
             if !self.replica.claim_step(index, &mut job) {
                 continue;
             }
+            let increment = if job.get_arguments().0.frames[0] == COMMAND_READINGS { 1000 } else { 1 };
             let state = job.get_arguments().1;
-            state.copy_from_slice(&(i64::from_le_bytes(state[..].try_into().unwrap()) + 1).to_le_bytes());
+            state.copy_from_slice(&(i64::from_le_bytes(state[..].try_into().unwrap()) + increment).to_le_bytes());
             self.step_count += 1;
             self.replica.complete_step(&mut job);
             self.replica.apply_rules(&mut self.recorder);
