@@ -10,8 +10,11 @@ checkpoints must return one of the recipient's last 40 periods. The clock token 
 takes the fingerprint's place in the header, and is taken only from an answer with the right fingerprint. At first it was renewed only
 every 16 periods. The campaign (`outage` 30) showed one expire 11 periods after a pause had ended, so a replica now repeats an unanswered request once it hears the peer.
 
-**Tests.** `device_input::a_replica_drops_a_delayed_datagram_that_is_dated_for_its_arrival`, and those in `challenges.rs`.
+The campaign had kept two accomplices 36 periods apart. Without that allowance, 19 of 400 seeds of `moving-fault` failed, because an offered certificate
+vouched for 8 periods and the fault may move after 4. It now vouches for 3, and none fails.
+
+**Tests.** Seeds 10 and 17 in `every_family_passes_its_first_seeds`, `device_input::a_replica_drops_a_delayed_datagram_that_is_dated_for_its_arrival`, and those in `challenges.rs`.
 
 **Cost.** A division and a comparison per datagram, and one hash per clock message. After a start, or a pause or partition of over 24 periods, a link
-needs one exchange of clock messages before it carries votes. A link whose round trip exceeds 24 periods loses datagrams. Two liars
-within the lifetime of the first one's messages still count as simultaneous.
+needs one exchange of clock messages before it carries votes. A link whose round trip exceeds 24 periods loses datagrams. A lie that
+the network delays by under 40 periods, or that waits in a stalled slot, can still combine with a second liar's.

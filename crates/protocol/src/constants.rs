@@ -64,8 +64,8 @@ pub const TRANSFER_COUNT_MAX: usize = 16;
 /// Loops are answered together while their certificates and readings have at most this many bytes. One loop can have more,
 /// so a lower limit would not shorten the longest reply.
 pub const REPLY_SIZE_MAX: usize = 16 << 10;
-/// Periods within which 2 peers must offer a certificate. Their replies to one `FETCH` are at most a slow hop apart.
-pub const OFFER_PERIODS: Period = 8;
+/// Periods within which 2 peers must offer a certificate. Safety depends on this being below the 4 after which the fault may move.
+pub const OFFER_PERIODS: Period = 3;
 /// After a larger backward step of the clock, the ballots that a replica has promised would block a slot for too long.
 pub const CLOCK_REGRESSION_PERIODS_MAX: Period = 16;
 /// Periods after which a peer's stored votes and signatures are dropped, because it may have been repaired since.

@@ -1,6 +1,6 @@
 //! The quick set of the swarm. `quorumloop-verification trace SCENARIO SEED` replays a failure.
 
-use quorumloop_verification::swarm::{Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
+use quorumloop_verification::swarm::{Ending, Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 
@@ -52,4 +52,14 @@ fn a_seed_determines_its_schedule() {
     let scenario = get_scenario("restart-byzantine-long");
     assert_eq!(run_schedule(&scenario, 1, false), run_schedule(&scenario, 1, false));
     assert_ne!(run_schedule(&scenario, 1, false), run_schedule(&scenario, 2, false));
+}
+
+#[test]
+#[should_panic(expected = "stalled until the liar was restarted")]
+fn known_issue_a_restart_beside_a_liar_can_stall_a_loop() {
+    let scenario = get_scenario("leader-restart-byzantine");
+    for seed in 0..1500 {
+        let ending = run_schedule(&scenario, seed, false).unwrap().ending;
+        assert_eq!(ending, Ending::Completed, "seed={seed} stalled until the liar was restarted");
+    }
 }

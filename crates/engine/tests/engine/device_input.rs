@@ -45,6 +45,8 @@ struct QueueHost {
     message_count: usize,
     /// They answer the clock requests of an actuator node.
     replicas: Vec<Node>,
+    /// After this many clock readings a period passes at once, and the counter is reset.
+    stall: Option<(usize, Arc<Mutex<usize>>)>,
 }
 
 impl QueueHost {
@@ -65,7 +67,12 @@ impl QueueHost {
 
 impl Host for QueueHost {
     fn read_clock(&mut self) -> Clock {
-        Clock { now: self.now, monotonic: self.now }
+        let clock = Clock { now: self.now, monotonic: self.now };
+        self.stall.iter_mut().for_each(|(reading_count, _)| *reading_count -= 1);
+        if let Some((_, counter)) = self.stall.take_if(|(reading_count, _)| *reading_count == 0) {
+            (self.now, *counter.lock().unwrap()) = (self.now + TIMING.period_ns, 0);
+        }
+        clock
     }
 
     fn poll_links(&mut self, _: ShardId) -> LinkSet {
@@ -167,6 +174,32 @@ impl ActuatorDevice for ApplicationCounter {
     }
 
     fn signal_miss(&mut self, _: Period, _: &[f32]) {}
+}
+
+/// No program can read a clock and call a device in one indivisible step.
+#[test]
+#[should_panic(expected = "applied after the deadline")]
+fn known_issue_a_stall_after_the_last_clock_reading_delays_an_application() {
+    let cluster = create_cluster(1);
+    let (replicas, setpoints) =
+        ([0, 1, 2].map(|id| create_node(&cluster, id)), cluster.program.get_default_setpoints());
+    for reading_count in 1..200 {
+        let (host, applied_count) = (&mut QueueHost::new(&cluster, ACTUATOR), Arc::new(Mutex::new(0)));
+        host.replicas = replicas.to_vec();
+        let create_device = |_| Box::new(ApplicationCounter(applied_count.clone())) as _;
+        let mut worker =
+            create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device).remove(0);
+        host.poll_until_idle(&mut *worker, host.now);
+        for replica in &replicas[..2] {
+            let (mut batch, mut buffer) = (BatchBuilder::default(), DatagramBuffer::new(1));
+            batch.add_statement(|bytes| OutputStatement::encode(0, 1, FIRST_PERIOD, None, &setpoints, bytes));
+            batch.sign_batch(Kind::Outputs, &replica.keyring, &mut buffer);
+            host.push_datagrams(replica.get_id(), &seal_buffer(buffer, replica, ACTUATOR));
+        }
+        host.stall = Some((reading_count, applied_count.clone()));
+        host.poll_until_idle(&mut *worker, TIMING.get_tick(FIRST_PERIOD));
+        assert!(host.stall.is_some() || *applied_count.lock().unwrap() == 0, "applied after the deadline");
+    }
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use super::{Generator, HANDOVER_PERIODS, PERIOD_US};
 use crate::campaign::faults::*;
 use crate::random::Random;
-use quorumloop_protocol::EVIDENCE_PERIODS;
 use quorumloop_wire::{Period, REPLICA_COUNT};
 
 /// A simulated replica reads this many variants with their readings in Δ/4. A liar that sends one peer more in a period is a
@@ -27,7 +26,7 @@ impl Generator {
     /// Each turn belongs to another replica than the one before. The last needs every other replica and a checkpoint.
     pub(super) fn add_moving_fault(&mut self) {
         let mut replica = self.random.draw_index(REPLICA_COUNT);
-        let (turn_count, mut evidence_until) = (self.random.draw_number(3..=6), 0);
+        let turn_count = self.random.draw_number(3..=6);
         for turn in 0..turn_count {
             replica = (replica + 1 + self.random.draw_index(REPLICA_COUNT - 1)) % REPLICA_COUNT;
             let (node, start) = (&format_replica(replica), self.end_period + self.random.draw_item(&[0, 0, 0, 10]));
@@ -37,13 +36,7 @@ impl Generator {
                 _ => (draw_later_lie, LIE_HANDOVER_PERIODS),
             };
             let keys = draw_keys(&mut self.random, node);
-            // Two replicas that offer one false certificate within `EVIDENCE_PERIODS` are two simultaneous liars.
-            let is_accomplice = keys.contains("'accomplice'");
-            let start = if is_accomplice { start.max(evidence_until) } else { start };
             self.add_fault(start..start + 1, |_| keys);
-            if is_accomplice {
-                evidence_until = self.end_period + EVIDENCE_PERIODS + 4;
-            }
             if self.random.draw_chance(30) {
                 let (keys, at_us) = (draw_restart(&mut self.random, node), self.end_period * PERIOD_US);
                 self.faults.push(format!("{keys}, at_ms = {}", (self.lead_periods * PERIOD_US + at_us) / 1000));
