@@ -15,15 +15,15 @@ use super::sensors::Sensors;
 use crate::Violation;
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, REPORT_LIFETIME_PERIODS, Replica, RestartCause};
+use quorumloop_protocol::{Action, Actuator, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, Replica, RestartCause};
 use quorumloop_wire::{Body, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time};
 
 pub struct ControlLoop<'a> {
     pub schedule: &'a Schedule<'a>,
     /// The replicas that have had a reason to stop voting.
     pub disrupted: ReplicaSet,
-    /// As of the last period that was judged.
-    may_deadlock: bool,
+    /// The last period in which a replica had a reason to give up its votes. It learns of a change from the next report.
+    deadlock_period: Option<Period>,
     pub actuator: Actuator,
     pub actuator_due_at: Time,
     pub sensors: Sensors<'a>,
@@ -44,7 +44,7 @@ impl<'a> ControlLoop<'a> {
         Self {
             schedule,
             disrupted: ReplicaSet::EMPTY,
-            may_deadlock: false,
+            deadlock_period: None,
             actuator: Actuator::new(&schedule.settings, read_true_clock(schedule, ACTUATOR, now - HOP)),
             actuator_due_at: now,
             sensors: Sensors::new(schedule, random.fork_generator()),
@@ -89,7 +89,10 @@ impl<'a> ControlLoop<'a> {
         // While the faults last, a replica that is cut off looks like one that is down.
         let may_be_cut_off =
             now < self.schedule.faults_end_at + REPORT_LIFETIME_PERIODS * self.schedule.get_period_ns();
-        self.may_deadlock = has_unverifiable_commit || may_be_cut_off && self.schedule.scenario.allows_new_epoch();
+        let may_deadlock = has_unverifiable_commit || may_be_cut_off && self.schedule.scenario.allows_new_epoch();
+        self.deadlock_period = may_deadlock
+            .then_some(period)
+            .or(self.deadlock_period.filter(|&last| period - last <= REPORT_INTERVAL_PERIODS));
         let may_stall = has_unverifiable_commit && self.schedule.find_byzantine_replica().is_some();
         let health = (processes.iter().flatten().all(is_healthy), may_stall);
         self.ending = self.liveness.check_period(now, period, running, health, &self.safety)?;
@@ -111,7 +114,7 @@ impl<'a> ControlLoop<'a> {
             NodeFault::FailedSteps => cause == RestartCause::StepFailed,
             _ => cause == RestartCause::ClockSteppedBack,
         } && self.disrupted.contains(replica);
-        let is_expected = is_expected || cause == RestartCause::UnverifiableState && self.may_deadlock;
+        let is_expected = is_expected || cause == RestartCause::UnverifiableState && self.deadlock_period.is_some();
         self.liveness.has_deadlocked |= cause == RestartCause::UnverifiableState;
         check_property!(is_expected, "no needless restart", "replica={replica}, cause={cause:?}");
         self.safety.record_restart(replica);
