@@ -92,3 +92,14 @@ fn an_import_directory_that_cannot_be_listed_is_refused() {
     std::os::unix::fs::symlink("unmounted", deployment.get_data_directory("replica1").join("import")).unwrap();
     ["replica0", "replica1"].into_iter().for_each(|name| _ = deployment.expect_refusal(name, "cannot import"));
 }
+
+#[test]
+#[should_panic(expected = "the import lacks the last command")]
+fn known_issue_a_single_import_lacks_a_command_from_a_later_run() {
+    let deployment = move_loop(|deployment| {
+        ["replica5", "replica6", "replica7"].into_iter().for_each(|name| deployment.write_file(name, PERIOD + 999, 2.0))
+    });
+    deployment.import_file("replica4", "replica0");
+    let is_refused = deployment.start_replica("replica0").is_err();
+    assert!(is_refused || deployment.list_commands("replica0")[2] == "site0/2 6", "the import lacks the last command");
+}

@@ -229,3 +229,15 @@ fn a_restart_on_a_timeline_behind_the_saved_period_applies_nothing_until_2_s_aft
         assert_eq!((device.applied, device.missed), (vec![expected], Vec::from_iter(START + 1..expected)));
     }
 }
+
+#[test]
+#[should_panic(expected = "periods were applied twice")]
+fn known_issue_a_new_timeline_within_the_unsaved_periods_repeats_them() {
+    let [earlier, later] = [0, START].map(|saved_period| {
+        let mut device = Device::start_at(START, 0);
+        device.actuator = device.actuator.with_saved_period(saved_period);
+        device.deliver_quorums(START + 2..=START + 9, 4);
+        device.applied
+    });
+    assert!(later.iter().all(|period| !earlier.contains(period)), "periods were applied twice");
+}
