@@ -180,7 +180,10 @@ pub(crate) fn save_certificates(
             due_at = Instant::now() + interval.min(started_at.elapsed()).saturating_sub(SAVE_INTERVAL / 2);
             (has_unsaved_changes, request.checkpoints) = (false, Some(bytes));
         }
-        if has_alarm || (periods != saved_periods && (is_urgent || collected_at >= periods_due_at)) {
+        if has_alarm
+            || (periods != saved_periods
+                && (is_urgent || request.checkpoints.is_some() || collected_at >= periods_due_at))
+        {
             periods_due_at = collected_at + PERIOD_SAVE_INTERVAL - SAVE_INTERVAL / 8;
             saved_periods.clone_from(&periods);
             request.periods = Some(periods);
