@@ -31,7 +31,7 @@ pub fn create_example_group() -> (Configuration, EquipmentGroup) {
         sites: vec![["127.0.0.1"; 2].map(String::from)],
     };
     let configuration = create_deployment(directory.path(), &parameters, &registry).unwrap();
-    let text = configuration.text.clone() + include_str!("../../../examples/sunspec/inverter.toml");
+    let text = configuration.text.clone() + include_str!("inverter.toml");
     let group = list_equipment(&configuration.parse_revision(&text).unwrap()).unwrap().remove(0);
     (configuration, group)
 }
