@@ -111,6 +111,8 @@ pub const UNANSWERED_REQUEST_COUNT_MAX: i64 = 8;
 /// How much older than the last decision the newest period on a working disk can be, beside [`CHECKPOINT_PERIODS`].
 /// Safety depends on this after all replicas' hosts have booted with clocks that are behind.
 pub const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
+/// The longest time from a boot to the start of a node, with the minute for which it waits for the clock.
+pub const BOOT_DURATION_MAX: Time = 120_000_000_000;
 /// The year 2079. A replica ignores a later wall clock, which would leave too little room below the largest time.
 pub const START_TIME_MAX: Time = 3 << 60;
 /// The year 2113. A later time in an answer is false, and following it could leave no room below the largest time.

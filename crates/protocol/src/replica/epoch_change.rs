@@ -116,7 +116,7 @@ impl Replica {
         }
         self.note_checkpoint_change(index);
         self.raise_stall_alarm(index, effects);
-        self.resolve_deadlock(index, effects);
+        self.resolve_deadlock(index, proposal, effects);
     }
 
     /// True if one peer is silent, one has restarted, and the third is not behind this replica. No attempt can then leave out a
@@ -132,8 +132,13 @@ impl Replica {
     }
 
     /// After a second restart the epoch starts from the newest certificate, which includes every confirmed command.
-    fn resolve_deadlock(&mut self, index: usize, effects: &mut impl Effects) {
-        let may_be_deadlocked = self.may_be_deadlocked(index);
+    fn resolve_deadlock(&mut self, index: usize, proposal: Option<EpochProposal>, effects: &mut impl Effects) {
+        let has_same_state = |report: &StoredReport| {
+            !report.has_restarted
+                && report.proposal.zip(proposal).is_some_and(|(other, own)| other.state_digest == own.state_digest)
+        };
+        let may_be_deadlocked =
+            self.may_be_deadlocked(index) && self.get_reports(index).select_peers(has_same_state).is_empty();
         let period_count = &mut self.recoveries[index].epoch_change.deadlock_periods;
         *period_count = if may_be_deadlocked { *period_count + 1 } else { 0 };
         if *period_count > DEADLOCK_PERIODS {

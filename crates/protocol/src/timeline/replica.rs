@@ -1,7 +1,7 @@
 //! How the replicas agree on their timeline. Only 2 peers together, or a certified period, move an established one.
 
 use super::Timeline;
-use crate::{CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock};
+use crate::{BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock};
 use quorumloop_wire::{Period, Time};
 
 /// What a replica's disk holds of the timeline.
@@ -32,7 +32,7 @@ pub struct ReplicaState {
     is_new_timeline: bool,
     /// The monotonic time since which the offset has been in doubt.
     doubted_since: Option<Time>,
-    /// The wall clock was behind a used period, so the offset says nothing about the length of the outage.
+    /// The wall clock was behind a used period at the boot, so the offset says nothing about the length of the outage.
     is_clock_behind: bool,
     /// See [`Timeline::find_single_peer_offset`].
     has_followed_single_peer: bool,
@@ -50,8 +50,10 @@ impl Timeline {
             }
             None if saved.period == 0 => {}
             None => {
-                self.replica.is_clock_behind = self.timing.get_period(wall.monotonic + self.offset) + 1 < saved.period;
                 self.replica.unused_time = self.get_unused_time(saved.period);
+                // A host without a running hardware clock continues from the time of its shutdown.
+                let boot_time = wall.monotonic + self.offset - wall.monotonic.min(BOOT_DURATION_MAX);
+                self.replica.is_clock_behind = boot_time < self.replica.unused_time;
                 self.offset = self.skip_periods(self.replica.unused_time, wall.monotonic);
             }
         }
@@ -150,8 +152,12 @@ impl Timeline {
         }
         // Tentative peers may share a clock error, which would end timed commands. Only a certificate proves their time.
         let is_certified = timing.get_period(now + self.offset) + 1 < used.logged.max(used.offered.unwrap_or(0));
-        let needs_established_peers =
-            !self.is_tentative && !is_certified && target - self.offset > self.get_boot_lead_max();
+        let has_established_peer = self.bounds.get_answers().any(|answer| {
+            !answer.is_tentative && answer.lowest.abs_diff(self.offset) <= self.get_boot_lead_max() as u64
+        });
+        let needs_established_peers = (!self.is_tentative || has_established_peer)
+            && !is_certified
+            && target - self.offset > self.get_boot_lead_max();
         if target != self.offset
             && !is_behind_log(peer_offset)
             && !self.bounds.check_move(self.offset, target, needs_established_peers, now)
@@ -167,6 +173,14 @@ impl Timeline {
             && self.bounds.select_supporters(self.offset).next().is_none();
         let request_count = match (target > self.offset, self.is_tentative, self.is_established_offset(target)) {
             _ if single_peer_offset.is_some() => 2,
+            // The answer of an established peer may still be on its way.
+            (true, true, false)
+                if target - self.offset > self.get_boot_lead_max()
+                    && !is_certified
+                    && self.bounds.get_answers().count() < self.bounds.get_quorum() =>
+            {
+                1
+            }
             (true, true, _) | (true, _, true) | (_, true, true) => 0,
             (false, false, true) if is_alone => 0,
             (false, false, true) if !is_estimate && self.bounds.is_better_offset(target, self.offset) => 0,

@@ -310,6 +310,36 @@ fn a_replica_drops_the_clock_error_of_its_start_once_its_clock_is_corrected() {
 }
 
 #[test]
+fn a_replica_that_boots_with_a_correct_clock_stays_with_the_established_one() {
+    let mut shard = Shard::start();
+    let saved = shard.save_timeline(0);
+    shard.now += 5 * SECOND;
+    shard.wall_errors[..2].fill(HOUR);
+    (0..3).for_each(|replica| shard.restart_node(replica, saved));
+    shard.run_periods(150);
+    let errors = shard.get_errors();
+    assert!(errors.iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{errors:?}");
+}
+
+#[test]
+fn two_replicas_whose_clocks_stood_still_in_an_outage_follow_the_third() {
+    for is_third_restarted in [false, true] {
+        let mut shard = Shard::start();
+        let (saved, offset) = (shard.save_timeline(0), Some(shard.read_wall_clock(0).get_offset()));
+        shard.now += 600 * SECOND;
+        shard.timelines[3] = None;
+        shard.wall_errors[1..3].fill(-570 * SECOND);
+        if is_third_restarted {
+            shard.restart_node(0, SavedTimeline { offset, ..saved });
+        }
+        (1..3).for_each(|replica| shard.restart_node(replica, saved));
+        shard.run_periods(100);
+        let errors = shard.get_errors();
+        assert!(errors[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{errors:?}");
+    }
+}
+
+#[test]
 fn a_node_whose_monotonic_clock_has_drifted_returns_to_the_others() {
     for node in 0..NODE_COUNT {
         for drift in [3 * HOP, -3 * HOP, SECOND, -10 * PERIOD] {

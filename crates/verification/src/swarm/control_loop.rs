@@ -15,7 +15,7 @@ use super::sensors::Sensors;
 use crate::Violation;
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, Replica, RestartCause};
+use quorumloop_protocol::{Action, Actuator, REPORT_LIFETIME_PERIODS, Replica, RestartCause};
 use quorumloop_wire::{Body, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time};
 
 pub struct ControlLoop<'a> {
@@ -92,7 +92,7 @@ impl<'a> ControlLoop<'a> {
         let may_deadlock = has_unverifiable_commit || may_be_cut_off && self.schedule.scenario.allows_new_epoch();
         self.deadlock_period = may_deadlock
             .then_some(period)
-            .or(self.deadlock_period.filter(|&last| period - last <= REPORT_INTERVAL_PERIODS));
+            .or(self.deadlock_period.filter(|&last| period - last <= REPORT_LIFETIME_PERIODS));
         let may_stall = has_unverifiable_commit && self.schedule.find_byzantine_replica().is_some();
         let health = (processes.iter().flatten().all(is_healthy), may_stall);
         self.ending = self.liveness.check_period(now, period, running, health, &self.safety)?;
