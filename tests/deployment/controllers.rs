@@ -50,3 +50,17 @@ fn a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run() {
     site.wait_for_log("replica0", "not in its parameter hash");
     assert_eq!(site.processes.remove("replica0").unwrap().wait().unwrap().code(), Some(2));
 }
+
+#[test]
+fn a_stop_is_unsafe_until_the_other_replicas_have_confirmed_their_fingerprints() {
+    let mut site = start_site("if (input->period_ns == 2000000 && access(\"slow\", F_OK) == 0) sleep(1);");
+    fs::write(site.get_path("slow"), "").unwrap();
+    site.stop_node("replica0", Signal::TERM);
+    site.start_node("replica0");
+    site.run_command("status --wait-s 60", 0);
+    wait_until("the trial run is the reason against the stop", || {
+        site.run_command("status --safe-to-stop replica1", 1).contains("the trial run of replica0 has not confirmed")
+    });
+    fs::remove_file(site.get_path("slow")).unwrap();
+    site.run_command("status --safe-to-stop replica1 --wait-s 60", 0);
+}

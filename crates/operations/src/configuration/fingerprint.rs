@@ -1,17 +1,19 @@
 //! Loads a configuration with its controller's fingerprint, so that no rejoin or command waits for a long trial run.
 //!
 //! The trial run starts on a thread. If it takes long, the fingerprint comes from 2 running replicas of the same build,
-//! of which at least one is correct. The run then goes on in idle time, to confirm it.
+//! of which at least one is correct. The run then goes on in idle time, to confirm it. Until then, the node
+//! passes it to no other, and `status --safe-to-stop` does not count on the node.
 
 use super::{Configuration, RootTable, read_text};
 use crate::management::{Handlers, Request, send_request};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Program, Registration, Registry, TrialError};
 use quorumloop_wire::{NodeId, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::Duration;
@@ -20,6 +22,14 @@ use std::time::Duration;
 const TRIAL_WAIT_PERIODS: i64 = 5;
 const TRIAL_WAIT_MAX: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The fingerprints that this process took from replicas, and that its trial runs have not confirmed.
+static UNCONFIRMED_FINGERPRINT_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns whether this process uses a fingerprint that its own trial run has not confirmed. A mismatch ends it.
+pub(crate) fn has_unconfirmed_fingerprint() -> bool {
+    UNCONFIRMED_FINGERPRINT_COUNT.load(Relaxed) > 0
+}
 
 #[derive(Serialize, Deserialize)]
 struct BuildRequest;
@@ -87,6 +97,7 @@ impl Configuration {
 impl Handlers {
     pub(crate) fn add_fingerprint_handler(&mut self, program: Program) {
         self.add_handler(move |BuildRequest| {
+            ensure!(!has_unconfirmed_fingerprint(), "the trial run has not confirmed the fingerprint");
             Ok(Build { hash: program.compute_build_hash()?, fingerprint: program.get_fingerprint() })
         });
     }
@@ -140,6 +151,7 @@ fn determine_fingerprint(
             builds.clone().find(|build| builds.clone().filter(|other| other == build).count() >= WEAK_QUORUM_SIZE)
         });
         if let Some(&Build { fingerprint, .. }) = agreed {
+            UNCONFIRMED_FINGERPRINT_COUNT.fetch_add(1, Relaxed);
             program.lower_trial_priority();
             thread::Builder::new().spawn(move || confirm_fingerprint(&events, fingerprint))?;
             return Ok(fingerprint);
@@ -150,9 +162,11 @@ fn determine_fingerprint(
 /// Ends the process if its trial run gives another fingerprint than `expected`.
 fn confirm_fingerprint(events: &Receiver<Event>, expected: u64) {
     for event in events {
-        if let Event::TrialEnded(Ok(fingerprint)) = event
-            && fingerprint != expected
-        {
+        if let Event::TrialEnded(Ok(fingerprint)) = event {
+            if fingerprint == expected {
+                UNCONFIRMED_FINGERPRINT_COUNT.fetch_sub(1, Relaxed);
+                return;
+            }
             eprintln!(
                 "error: the controller's fingerprint is {fingerprint:016x}, but {expected:016x} on replicas with the same \
                  file. Its results depend on a value that is not in its parameter hash."

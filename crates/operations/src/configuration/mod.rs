@@ -1,7 +1,7 @@
 //! A validated configuration: the nodes, the sites, and the cluster that every node derives from them alone.
 
 mod file;
-mod fingerprint;
+pub(crate) mod fingerprint;
 pub(crate) mod layout;
 mod nodes;
 mod placement;

@@ -24,6 +24,7 @@ pub use loop_numbers::RenumberedLoops;
 pub(crate) use scheduling::plan_workers;
 
 use crate::alarm::AlarmKind;
+use crate::configuration::fingerprint::has_unconfirmed_fingerprint;
 use crate::configuration::settings::SettingsFile;
 use crate::dispatch::list_commands_in_force;
 use crate::keys::{get_key_path, read_key_file};
@@ -321,7 +322,11 @@ impl Daemon {
         let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
-            Ok(NodeReport { commands: list_commands_in_force(&engine_node), ..observer.create_report() })
+            Ok(NodeReport {
+                commands: list_commands_in_force(&engine_node),
+                has_unconfirmed_fingerprint: has_unconfirmed_fingerprint(),
+                ..observer.create_report()
+            })
         });
         telemetry.notices.add_handlers(&mut handlers);
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;

@@ -51,9 +51,12 @@ impl Stop<'_> {
                 "{name} is not reliably on time: it was late in {late_percent} % of the recent periods"
             ));
         }
+        let report = self.reports.0[usize::from(node_id)]?;
+        if report.has_unconfirmed_fingerprint {
+            return Some(format!("the trial run of {name} has not confirmed its controller's fingerprint"));
+        }
         // The text of an unknown alarm would be the faulty node's own.
-        let alarms =
-            self.reports.0[usize::from(node_id)]?.alarms.iter().filter(|alarm| alarm.get_scope() == Scope::Node);
+        let alarms = report.alarms.iter().filter(|alarm| alarm.get_scope() == Scope::Node);
         let mut names =
             alarms.map(|alarm| alarm.find_kind().map_or("of a later version", |kind| kind.get_definition().name));
         names.next().map(|alarm| format!("{name} has the alarm {alarm}"))
