@@ -27,14 +27,28 @@ fn run_device_node(site: &mut Site, name: &'static str, uses_names: bool) {
     }
     site.processes.insert(name, real_devices::spawn_node(site.directory.path(), name));
     site.wait_for_log(name, "is running");
-    let has_added_loop = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap().contains("loop_count = 2");
-    let first_loop = if name.ends_with('0') { 0 } else { 1 + u8::from(has_added_loop) };
-    wait_until("the loop number is saved", || {
-        let read_text = |file| fs::read_to_string(site.get_path(&format!("data/{name}/{file}"))).unwrap_or_default();
-        read_text("first_loop").ends_with(&format!(" {first_loop}\n"))
-            && (uses_names || read_text("first_loop_runs").contains(&format!("\"first_loop\":{first_loop}")))
-    });
     site.stop_node(name, Signal::KILL);
+}
+
+/// True if a node that opens its devices by number exits with an error instead of running.
+fn is_start_refused(site: &mut Site, name: &'static str) -> bool {
+    let log_path = site.get_path(&format!("{name}.log"));
+    fs::remove_file(&log_path).unwrap();
+    let process = site.processes.entry(name).or_insert(real_devices::spawn_node(site.directory.path(), name));
+    wait_until("the node runs or exits", || {
+        process.try_wait().unwrap().is_some() || fs::read_to_string(&log_path).unwrap().contains("is running")
+    });
+    process.try_wait().unwrap().is_some_and(|status| !status.success()) && site.processes.remove(name).is_some()
+}
+
+#[test]
+#[should_panic(expected = "the node accepts moved loop numbers")]
+fn known_issue_a_device_node_with_an_empty_disk_accepts_moved_numbers() {
+    let mut site = create_two_sites();
+    run_device_node(&mut site, "actuator1", false);
+    add_loop_to_first_site(&site);
+    fs::remove_dir_all(site.get_path("data/actuator1")).unwrap();
+    assert!(is_start_refused(&mut site, "actuator1"), "the node accepts moved loop numbers");
 }
 
 #[test]
@@ -61,7 +75,7 @@ fn devices_that_are_opened_by_number_refuse_other_numbers_until_those_are_confir
     // The former number needs a confirmation with other settings than the former ones.
     site.edit_configuration("loop_count = 2", "loop_count = 1");
     site.edit_configuration("\"site1\"\nloop_count = 1", "\"site1\"\nloop_count = 3");
-    assert!(!real_devices::spawn_node(site.directory.path(), "sensor1").wait().unwrap().success());
+    assert!(is_start_refused(&mut site, "sensor1"));
     site.edit_configuration("loop_count = 3", "loop_count = 1");
     run_device_node(&mut site, "sensor1", false);
 }

@@ -128,6 +128,7 @@ fn a_node_starts_reloads_and_stops_beside_a_hung_disk() {
     site.set_host_fault(HostFault::SyncDelayMs, 3_600_000);
     site.start_virtual_host("actuator0");
     site.wait_for_log("actuator0", "the disk is too slow");
+    assert!(site.get_path("data/actuator0/first_loop").exists());
     site.reload_nodes();
     site.wait_for_log("actuator0", "reloaded");
     assert_eq!(terminate_node(&mut site, "actuator0"), Some(0));
@@ -170,4 +171,21 @@ fn a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline() {
     site.start_virtual_host("actuator0");
     site.wait_for_log("actuator0", "is running");
     wait_until("an application", || has_applied(&site));
+}
+
+/// Timed commands expire by the timeline, so they run longer by its lag.
+#[test]
+#[should_panic(expected = "the timeline lags behind the elapsed time")]
+fn known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s() {
+    let mut site = create_site();
+    site.stop_all_nodes(Signal::KILL);
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    site.set_host_fault(HostFault::WallOffsetNs, -3_600_000_000_000_i64);
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_log("replica0", "is running");
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    let metrics = site.scrape_metrics(1);
+    let sample = metrics.lines().find(|line| line.starts_with("quorumloop_timeline_shift_seconds")).unwrap();
+    let lag_s = 3600.0 - sample.rsplit(' ').next().unwrap().parse::<f64>().unwrap();
+    assert!(lag_s < 1.0, "the timeline lags behind the elapsed time by {lag_s} s");
 }

@@ -3,19 +3,16 @@
 use crate::recording::list_version_1_layouts;
 use crate::{Configuration, NodeConfiguration};
 use quorumloop_engine::hash_state;
-use quorumloop_node::{write_atomically, write_with_timeout};
+use quorumloop_node::sync_parent_directory;
 use quorumloop_wire::LoopId;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 const FILE_NAME: &str = "first_loop";
 /// Names the format and its version. The number of the site's first loop follows.
 const FILE_HEADER: &str = "quorumloop-first-loop-1 ";
 /// Holds the last [`Run`] with each number, as JSON.
 const RUNS_FILE_NAME: &str = "first_loop_runs";
-/// How long a start waits for the disk.
-const WRITE_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// A site's loops have other numbers than in its device node's last run. A restart does not end this error.
 #[derive(Debug, thiserror::Error)]
@@ -104,12 +101,24 @@ impl LoopNumbers {
             runs.push(run);
             files.push((runs_path, serde_json::to_string(&runs).expect("a run has only integers")));
         }
-        _ = write_with_timeout(WRITE_TIMEOUT, move || {
-            files.iter().try_for_each(|(path, text)| {
-                write_atomically(path, text.as_bytes())
-                    .inspect_err(|error| tracing::warn!("cannot write {}: {error}", path.display()))
-            })
-        });
+        for (path, text) in files {
+            if let Err(error) = write_before_sync(&path, &text) {
+                tracing::warn!("cannot write {}: {error}", path.display());
+            }
+        }
         Ok(())
     }
+}
+
+/// The next process sees `text` even if this one is killed at once, and no start waits for `fsync`.
+fn write_before_sync(path: &Path, text: &str) -> std::io::Result<()> {
+    std::fs::write(path.with_extension("new"), text)?;
+    std::fs::rename(path.with_extension("new"), path)?;
+    let (file, path) = (std::fs::File::open(path)?, path.to_owned());
+    std::thread::Builder::new().name("loop-numbers".into()).spawn(move || {
+        if let Err(error) = file.sync_all().and_then(|()| sync_parent_directory(&path)) {
+            tracing::warn!("cannot sync {}: {error}", path.display());
+        }
+    })?;
+    Ok(())
 }
