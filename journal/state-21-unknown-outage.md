@@ -10,6 +10,6 @@ same.
 manual promises that the outage counts as 2 s. A running device node knows the time, but must not be able to move the
 timeline.
 
-**Test.** An expected failure in `tests/known_issues`.
+**Test.** `known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s`.
 
 **Cost.** None.
