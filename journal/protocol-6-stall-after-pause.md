@@ -5,7 +5,7 @@ Independent tests of the data path and of the core found it with signals alone. 
 **Cause.** The paused replica lacks the frames of the slots that it missed, so it cannot verify the state of the only peer that remembers
 them. With three replicas, no attempt can leave out either.
 
-**Fix.** After 56 periods of attempts beside one silent and one restarted replica, a replica that is not ahead restarts its loop. That is the
+**Fix.** After 56 periods of attempts beside one silent and one restarted replica, a replica that lacks the third's commits restarts its loop. That is the
 model's existing `Restart` action, so no safety rule changes. The epoch starts from the newest certificate, which has every confirmed command. The
 swarm now excuses a stall only beside a liar. A first version did not count attempts in which the replica signed a `RESET`. It stalled when the
 lagging and the restarted replica signed an old state for ever. Keeping the backlog's frames would cover only pauses of 16 slots.

@@ -89,10 +89,10 @@ impl Recovery {
         self.stall_alarm_at >= period - RECOVERY_PERIODS_MAX
     }
 
-    /// True if the loop may rightly stall: one replica has forgotten its votes, another is faulty, and a third
+    /// True if the loop may rightly stall: one replica has forgotten its votes, another lies, and a third
     /// disturbance may have left a commit that the remaining two cannot verify.
     pub fn may_have_unverifiable_commit(&self, condition: Condition) -> bool {
-        let has_other_fault = |replica| !condition.get_impaired().remove_replica(replica).is_empty();
+        let has_other_fault = |replica| !condition.liars.remove_replica(replica).is_empty();
         let first_period = self.applied_at.saturating_sub(ASYNCHRONY_PERIODS);
         let impaired_count = self.impaired_at.iter().filter(|&&period| period > first_period).count();
         self.fenced.iter().any(has_other_fault) && (impaired_count > 2 || self.disturbed_at > first_period)

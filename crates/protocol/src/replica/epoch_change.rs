@@ -119,16 +119,22 @@ impl Replica {
         self.resolve_deadlock(index, proposal, effects);
     }
 
-    /// True if one peer is silent, one has restarted, and the third is not behind this replica. No attempt can then leave out a
+    /// True if one peer is silent, one has restarted, and the third has a later slot or another commit. No attempt can then leave out a
     /// commit or a state that this replica cannot verify.
     fn may_be_deadlocked(&self, index: usize) -> bool {
         let reports = self.get_reports(index);
         let open_slot = self.log.heads[index].get_open_slot_id();
+        let own_commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index));
+        let is_ahead = |report: &StoredReport| {
+            let commit = report.decode_history().and_then(|history| history.commit);
+            report.open_slot > open_slot
+                || report.open_slot == open_slot && commit.is_some_and(|(_, value)| Some(value) != own_commit)
+        };
         self.recoveries[index].epoch_change.attempt_periods > 0
             && !self.has_forgotten_votes(index)
             && reports.select_peers(|_| true).len() == WEAK_QUORUM_SIZE
             && reports.select_peers(|report| report.has_restarted).len() == 1
-            && reports.select_peers(|report| !report.has_restarted && report.open_slot >= open_slot).len() == 1
+            && reports.select_peers(|report| !report.has_restarted && is_ahead(report)).len() == 1
     }
 
     /// After a second restart the epoch starts from the newest certificate, which includes every confirmed command.

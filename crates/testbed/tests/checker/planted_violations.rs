@@ -324,6 +324,11 @@ fn promise_5_allows_a_stall_beside_a_liar_and_a_restart_only_with_inconsistent_s
     let consistent = trace.edit_manifest(|manifest| manifest.scenario = format_scenario(700, 1, &faults));
     consistent.expect_violations(&[RecoveryTime, RejoinTime]);
     let faults = [faults[0], faults[1], "at_ms = 16, duration_ms = 4, kind = 'divergent_sensor'"];
+    let crash_faults = ["at_ms = 0, duration_ms = 1e6, kind = 'crash', node = 'replica0'", faults[1], faults[2]];
+    let crashed = Trace::simulate(700, &[PARTITION, crash_faults[0], faults[1]]);
+    crashed
+        .edit_manifest(|manifest| manifest.scenario = format_scenario(700, 1, &crash_faults))
+        .expect_violations(&[RecoveryTime, RejoinTime]);
     let trace = trace.edit_manifest(|manifest| manifest.scenario = format_scenario(700, 1, &faults));
     assert_eq!(trace.expect_clean().alarms.stalled_loops, [0]);
     trace.remove_records(|_, record| matches!(record, Record::Stalled { .. })).expect_violations(&[StallAlarm]);

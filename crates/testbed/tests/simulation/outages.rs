@@ -170,7 +170,8 @@ fn an_unverifiable_commit_raises_an_alarm_and_ends_without_the_fourth_replica() 
         "kind = 'crash', node = 'replica0', at_ms = 39, duration_ms = 800",
         "kind = 'restart', node = 'replica3', at_ms = 39",
     ];
-    let run = simulate_outage(&faults, 40, MissCause::Recovery);
+    let run = Run::simulate("duration_ms = 1378; loop_count = 2; shard_count = 1", &faults)
+        .expect_misses(MissCause::Recovery, 10..270);
     assert_eq!(run.report.alarms.stalled_loops, [0, 1]);
     assert_eq!(run.report.epoch_change_count, 2, "{run}");
 }
@@ -206,7 +207,8 @@ fn an_unverifiable_commit_stalls_and_names_only_its_own_loop() {
         "kind = 'crash', node = 'replica0', at_ms = 21.5, duration_ms = 800",
         "kind = 'restart', node = 'replica3', at_ms = 21.5",
     ];
-    let run = simulate_outage(&faults, 22, MissCause::Recovery);
+    let run = Run::simulate("duration_ms = 1362; loop_count = 2; shard_count = 1", &faults)
+        .expect_misses(MissCause::Recovery, 10..261);
     assert_eq!(run.report.alarms.stalled_loops, [1], "{run}");
-    assert_eq!(run.get_setpoints(0).range(100..280).count(), 180, "the other loop was affected\n{run}");
+    assert_eq!(run.get_setpoints(0).range(100..660).count(), 560, "the other loop was affected\n{run}");
 }

@@ -29,6 +29,8 @@ pub struct EpochChecker<'a> {
     votes: [Votes; REPLICA_COUNT],
     /// The replicas that have forgotten their votes at some time.
     restarted: ReplicaSet,
+    /// Without those that only a liar has made restart, which excuses no lost slot.
+    pub faulty_restarts: ReplicaSet,
 }
 
 impl<'a> EpochChecker<'a> {
@@ -40,6 +42,7 @@ impl<'a> EpochChecker<'a> {
             ends: BTreeMap::new(),
             votes: Default::default(),
             restarted: ReplicaSet::EMPTY,
+            faulty_restarts: ReplicaSet::EMPTY,
         }
     }
 
@@ -51,6 +54,7 @@ impl<'a> EpochChecker<'a> {
 
     pub fn record_restart(&mut self, replica: usize) {
         (self.votes[replica], self.restarted) = (Votes::default(), self.restarted.add_replica(replica));
+        self.faulty_restarts = self.faulty_restarts.add_replica(replica);
     }
 
     pub fn record_message(&mut self, sender: usize, message: &Message) {
@@ -96,7 +100,8 @@ impl<'a> EpochChecker<'a> {
     /// While at most one replica has lied or restarted, each epoch starts from the last slot that any earlier one has
     /// executed, or from the slot after it.
     fn check_origins(&self) -> Result<(), Violation> {
-        let faulty = self.schedule.find_byzantine_replica().into_iter().fold(self.restarted, ReplicaSet::add_replica);
+        let faulty =
+            self.schedule.find_byzantine_replica().into_iter().fold(self.faulty_restarts, ReplicaSet::add_replica);
         for (epoch, state_hash) in self.origins.iter().filter(|_| faulty.len() <= 1) {
             let Some((_, &(end, end_hash))) = self.ends.range(..epoch).next_back() else { continue };
             let origin = self.states[state_hash];
