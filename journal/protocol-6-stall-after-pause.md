@@ -14,3 +14,4 @@ lagging and the restarted replica signed an old state for ever. Keeping the back
 
 **Cost.** About 200 missed periods, and the steps after the newest certificate, usually at most 16; the controller gets `is_state_lost`. A liar can
 cause that loss by claiming a restart while one replica is cut off and another lags, because no replica can tell that from the real sequence.
+A lasting link failure can have the same effect: the swarm still reports a needless restart in `restart-many-links` 248 and 463, and in `restart-byzantine-long` 245.

@@ -63,3 +63,10 @@ fn known_issue_a_restart_beside_a_liar_can_stall_a_loop() {
         assert_eq!(ending, Ending::Completed, "seed={seed} stalled until the liar was restarted");
     }
 }
+
+/// A replica cannot tell a peer behind a failed link from one that is down.
+#[test]
+#[should_panic(expected = "no needless restart")]
+fn known_issue_a_replica_gives_up_its_votes_beside_a_lasting_link_failure() {
+    run_schedule(&get_scenario("restart-many-links"), 248, false).unwrap();
+}
