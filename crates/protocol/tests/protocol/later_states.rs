@@ -33,7 +33,15 @@ fn create_restarted_peer() -> Peer {
 /// From `first_period` on, replicas 1 and 2 report as `peers` and do not vote, and the source sends "true". Returns the
 /// state of the first `RESET` that the replica signs.
 fn find_signed_state(node: &mut Node, peers: [Peer; 2], first_period: Period) -> Option<i64> {
-    let reset = (first_period..=LAST_PERIOD).find_map(|period| {
+    find_state_signed_in(node, peers, first_period..=LAST_PERIOD)
+}
+
+fn find_state_signed_in(
+    node: &mut Node,
+    peers: [Peer; 2],
+    mut periods: std::ops::RangeInclusive<Period>,
+) -> Option<i64> {
+    let reset = periods.find_map(|period| {
         node.set_time(period, 2);
         node.receive_frame(period, b"true");
         for (sender, peer) in (1..).zip(&peers) {
@@ -157,4 +165,14 @@ fn a_report_names_the_slots_and_the_commit_that_a_certificate_has_replaced() {
         reports.find(|tags| !tags.is_empty()),
         Some(create_values(1..=3).iter().map(ValueTag::from_value).collect())
     );
+}
+
+/// Replica 3 is silent, replica 2 has restarted, and replica 1 claims a lead that it does not have.
+#[test]
+#[should_panic(expected = "more than the last step was lost")]
+fn known_issue_a_liar_can_make_a_replica_give_up_its_uncertified_steps() {
+    let (mut node, liar) = (Node::start_voting(0), Peer { values: Vec::new(), ..create_leader() });
+    node.run_slots(1..=5);
+    find_state_signed_in(&mut node, [liar, create_restarted_peer()], EPOCH + 6..=EPOCH + 160);
+    assert!(node.replica.get_head(0).0.slot >= 4, "more than the last step was lost");
 }

@@ -339,6 +339,20 @@ fn two_replicas_whose_clocks_stood_still_in_an_outage_follow_the_third() {
     }
 }
 
+/// They cannot tell the liar from the only replica that knows the length of the outage.
+#[test]
+#[should_panic(expected = "the liar moved the timeline")]
+fn known_issue_two_replicas_that_boot_with_clocks_behind_follow_a_liar() {
+    let mut shard = Shard::start();
+    let saved = shard.save_timeline(0);
+    shard.now += 5 * SECOND;
+    (shard.timelines[2], shard.lie) = (None, HOUR);
+    shard.wall_errors[..2].fill(-HOUR);
+    (0..2).for_each(|replica| shard.restart_node(replica, saved));
+    shard.run_periods(100);
+    assert!(shard.get_errors()[0].is_none_or(|error| error <= HOP), "the liar moved the timeline");
+}
+
 #[test]
 fn a_node_whose_monotonic_clock_has_drifted_returns_to_the_others() {
     for node in 0..NODE_COUNT {
