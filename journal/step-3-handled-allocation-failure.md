@@ -7,7 +7,7 @@ An independent test of users' controllers found it. A step that returned early o
 **Fix.** A process that holds over 512 MiB is retired between batches, 64 MiB before allocations fail. If a step meets a limit on
 memory, threads or descriptors anyway, `errno` shows it. The step then counts as crashed, and is repeated in an unused process.
 Repeating every panic there was rejected: it costs a fork per period. A step that leaks 64 MiB within 5 ms and also overwrites `errno`
-can still get one batch of wrong results on a replica.
+can still get wrong results. With single allocations of over 64 MiB they can last, since the process can stay below 512 MiB.
 
 Nothing repaired a loop whose replicas all had different states. A replica now restarts the loop after two checkpoints in a row
 that no peer has signed and 2 have contradicted. A new epoch then starts from the newest certificate.

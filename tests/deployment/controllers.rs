@@ -1,6 +1,6 @@
 //! What a node executes of a C controller before its first real step.
 
-use super::{Site, wait_until};
+use super::{Site, run_with_timeout, wait_until};
 use rustix::process::Signal;
 use std::fs;
 
@@ -63,4 +63,27 @@ fn a_stop_is_unsafe_until_the_other_replicas_have_confirmed_their_fingerprints()
     });
     fs::remove_file(site.get_path("slow")).unwrap();
     site.run_command("status --safe-to-stop replica1 --wait-s 60", 0);
+}
+
+#[test]
+#[should_panic(expected = "replica0 votes with a changed controller")]
+fn known_issue_a_parameter_outside_the_hash_lets_a_replica_vote_until_its_trial_run_ends() {
+    let mut site =
+        start_site("if (input->period_ns == 2000000 && access(\"changed\", F_OK) == 0) { sleep(1); return; }");
+    fs::write(site.get_path("changed"), "").unwrap();
+    site.stop_node("replica0", Signal::TERM);
+    site.start_node("replica0");
+    let output = run_with_timeout(&mut site.create_command("status --wait-s 60"));
+    assert!(!output.status.success(), "replica0 votes with a changed controller: {output:?}");
+}
+
+#[test]
+#[should_panic(expected = "the library file blocked the command")]
+fn known_issue_a_replacement_library_that_does_not_load_blocks_a_command() {
+    let site = start_site("");
+    site.run_command("dispatch --loop 0 target_bar=4", 0);
+    fs::write(site.get_path("libnew.so"), "truncated").unwrap();
+    fs::rename(site.get_path("libnew.so"), site.get_path("libpressure.so")).unwrap();
+    let output = run_with_timeout(&mut site.create_command("dispatch --loop 0 target_bar=5"));
+    assert_ne!(output.status.code(), Some(2), "the library file blocked the command: {output:?}");
 }

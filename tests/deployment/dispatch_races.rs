@@ -56,3 +56,24 @@ fn a_command_whose_first_responses_are_delayed_is_confirmed_and_sent_only_once()
     );
     assert_eq!(fs::read_to_string(site.get_path("replica0.log")).unwrap().matches("accepted a").count(), 1);
 }
+
+#[test]
+#[should_panic(expected = "the outdated sequence took effect")]
+fn known_issue_restarted_replicas_execute_an_outdated_sequence_before_the_pending_one() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let mut client = site.create_command(&format_dispatch("--all --sequence 10 --delay-ms 60000", 0)).spawn().unwrap();
+    let replicas = ["replica0", "replica1", "replica2", "replica3"];
+    replicas.iter().for_each(|name| site.wait_for_log(name, "sequence 10,"));
+    // A running client resubmits its command to a restarted replica within a second.
+    client.kill().unwrap();
+    client.wait().unwrap();
+    for name in &replicas[..3] {
+        site.stop_node(name, rustix::process::Signal::TERM);
+        site.start_node(name);
+        site.run_command("status --wait-s 60", 0);
+    }
+    let output =
+        crate::run_with_timeout(&mut site.create_command(&format_dispatch("--all --sequence 9 --delay-ms 2000", 100)));
+    assert!(!output.status.success(), "the outdated sequence took effect: {output:?}");
+}

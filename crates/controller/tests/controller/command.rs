@@ -251,3 +251,13 @@ fn a_loop_returns_neither_to_an_ended_latching_command_nor_to_one_before_it() {
         assert_eq!(outputs[2..], [LATCHING_POWER, 2.0, -1.0], "is_fallback={is_fallback}");
     }
 }
+
+#[test]
+#[should_panic(expected = "an outage of 30000 periods discarded the command")]
+fn known_issue_an_outage_of_30000_periods_at_the_activation_discards_a_command() {
+    let (activation_period, command) = create_issued_step(0..10, None, LATCHING_POWER);
+    for period_count in [29_999, 30_000] {
+        let outputs = execute_steps([(activation_period + period_count, command.clone())]);
+        assert_eq!(outputs, [LATCHING_POWER], "an outage of {period_count} periods discarded the command");
+    }
+}

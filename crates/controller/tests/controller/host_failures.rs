@@ -6,7 +6,7 @@ use quorumloop_controller::*;
 
 use crate::c_library::load_source;
 use crate::c_linking::create_source;
-use crate::isolation::{LONG_LIMITS, PERIOD, create_program, execute_batch};
+use crate::isolation::{LONG_LIMITS, PERIOD, create_program, execute_batch, measure_time};
 
 #[test]
 fn a_leaking_step_that_handles_a_failed_allocation_keeps_its_results() {
@@ -91,4 +91,35 @@ fn a_blocked_step_times_out_after_few_slices_if_they_are_far_apart() {
     }
     // The slices alone would reach the limit of 200 ms after 1,000.
     assert!(step.result == Err(StepError::Timeout) && slice_count < 500, "{slice_count}");
+}
+
+#[test]
+#[should_panic(expected = "a leak changed the setpoints")]
+fn known_issue_a_leaking_step_that_overwrites_errno_gives_wrong_results() {
+    let statements = "if (input->period != 7) return;
+        void *volatile memory = malloc(100 << 20); setpoints[0] = memory != NULL; errno = 0; return;";
+    let program = load_source(&create_source("#include <errno.h>\n#include <stdlib.h>", statements)).unwrap().program;
+    let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0; 40]);
+    let setpoints = Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap().1[0]));
+    assert_eq!(setpoints, [1.0; 40], "a leak changed the setpoints");
+}
+
+/// Load only lengthens the batch, so the expected failure does not depend on it.
+#[test]
+#[should_panic(expected = "the delays of 48 blocked steps add up")]
+fn known_issue_each_blocked_step_delays_its_batch_by_a_time_slice() {
+    let program = create_program(|_, input, _| {
+        if input.period == PERIOD {
+            std::thread::sleep(Duration::MAX);
+        }
+    });
+    let mut buffers = vec![(vec![0; program.get_state_size()], program.get_default_setpoints()); 48];
+    let mut steps = Vec::from_iter(buffers.iter_mut().zip(0..).map(|((state, setpoints), loop_id)| {
+        let context = StepContext { loop_id, period: PERIOD, ..StepContext::default() };
+        Step::new(context, Default::default(), state, setpoints)
+    }));
+    let (runner, limits) = (StepRunner::new(&program).unwrap(), StepLimits { time_slice: 5_000_000, ..LONG_LIMITS });
+    let duration = measure_time(|| runner.execute_steps(&limits, &mut steps));
+    let slice_count = duration.as_nanos() as i64 / limits.time_slice;
+    assert!(slice_count < 24, "the delays of 48 blocked steps add up to {slice_count} time slices");
 }
