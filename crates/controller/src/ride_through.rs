@@ -67,7 +67,8 @@ impl RideThrough {
         Ok(Self { hold_until_miss, ramp_until_miss, latch_at_miss, ramped_setpoints: bits.sum() })
     }
 
-    fn is_ramped(&self, setpoint_index: usize) -> bool {
+    /// Returns whether the setpoint ramps to its safe value.
+    pub fn is_ramped(&self, setpoint_index: usize) -> bool {
         self.ramped_setpoints >> setpoint_index & 1 == 1
     }
 }

@@ -19,6 +19,23 @@ pub struct Actuation {
     refusable_votes: Vec<(Vote, Vec<f32>)>,
 }
 
+/// True if the latch of 0.3.0 may have admitted `setpoints` from another version of the controller: one that is not ramped
+/// differs from its declared safe value, and is kept through a miss. What a changed controller keeps is unknown.
+#[cold]
+fn may_be_earlier_trip(setpoints: &[u8], context: &Context) -> bool {
+    let (program, values) = (&context.cluster.program, Vec::from_iter(decode_floats(setpoints)));
+    let (declared, mut kept) = (program.get_default_setpoints(), values.clone());
+    if context.controller_match == ControllerMatch::Same || values.len() != declared.len() {
+        return false;
+    }
+    if context.controller_match != ControllerMatch::Changed {
+        program.write_safe_setpoints(&mut kept);
+    }
+    (0..values.len())
+        .filter(|&index| context.cluster.ride_through.is_some_and(|policy| !policy.is_ramped(index)))
+        .any(|index| values[index] == kept[index] && values[index] != declared[index])
+}
+
 impl Actuation {
     pub fn new(cluster: &Cluster) -> Self {
         let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
@@ -117,14 +134,13 @@ impl Actuation {
         }
         self.applied_period = self.applied_period.max(period);
         if !self.held.apply_setpoints(decode_floats(setpoints)) {
-            if context.controller_match == ControllerMatch::Same {
+            if !(self.held.is_latched() && may_be_earlier_trip(setpoints, context)) {
                 // The record of the miss that came with the reset may be lost.
                 let detail = format_args!("applied while the actuator was latched, or in place of a held trip");
                 context.report_absence(Check::SafeDefault, period, detail);
                 self.held.reset_latch();
                 self.held.apply_setpoints(decode_floats(setpoints));
             } else {
-                // What passes the latch depends on the controller's safe setpoints.
                 context.count_unverified();
             }
         }

@@ -1,6 +1,7 @@
 //! Checks one loop's operator commands: that a confirmed one is never lost, and that a scenario lists each one.
 
 use super::findings::Context;
+use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use quorumloop_controller::Command;
 use quorumloop_scenario::{Disk, Fault, FaultKind, Scenario};
@@ -36,11 +37,14 @@ impl CommandDurability {
     pub fn check_installation(&mut self, certificate: &Certificate, replicas: &[NodeId], context: &mut Context) {
         let epoch = certificate.checkpoint.id.epoch;
         let Some(SavedCommand { effect_period, sequence }) = self.confirmed else { return };
-        let Some(state) = context.controller_match.import_state(context.cluster, context.loop_id, certificate.state)
-        else {
+        let state = context.controller_match.import_state(context.cluster, context.loop_id, certificate.state);
+        // The program that replaces a changed controller lacks only the controller's own state, which comes first.
+        let offset = certificate.state.len().checked_sub(context.cluster.program.get_state_size());
+        let offset = offset.filter(|&offset| offset == 0 || context.controller_match == ControllerMatch::Changed);
+        let Some(state) = state.as_deref().or(offset.map(|offset| &certificate.state[offset..])) else {
             return context.count_unverified();
         };
-        let newest = context.cluster.program.find_accepted_command(&state);
+        let newest = context.cluster.program.find_accepted_command(state);
         if epoch < effect_period || newest.is_some_and(|newest| newest.effect_period >= effect_period) {
             return;
         }

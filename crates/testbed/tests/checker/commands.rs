@@ -157,6 +157,13 @@ fn a_lost_command_is_not_delivered_again_and_is_a_violation_if_the_disks_were_in
     assert_eq!(list_applied_modes(&trace, 27).last(), Some(&RUN));
     let edited = trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replacen("'old'", "'intact'", 3));
     assert_eq!(edited.expect_violations(&[Check::CommandLost]).violation_count, 1);
+    for version in 0..=trace.setup.cluster.program.get_description().version {
+        let of_other_controller = edited.edit_manifest(|manifest| {
+            manifest.controller_fingerprint[0] ^= 1;
+            manifest.controller.as_mut().unwrap().version = version;
+        });
+        assert_eq!(of_other_controller.create_report().violation_count, 1, "version {version}");
+    }
 }
 
 #[test]

@@ -91,3 +91,17 @@ fn the_checker_rejects_a_wrong_held_value_in_each_phase() {
         trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("[ride_through]", ""));
     without_policy.expect_violations(&[Check::SafeDefault]);
 }
+
+#[test]
+fn power_under_the_latch_is_a_violation_for_an_earlier_controller_version_too() {
+    for (mode, expected) in [(1, &[Check::SafeDefault][..]), (3, &[])] {
+        let command = format!("command = [{{ at_ms = 200, values = [500, 0, {mode}] }}]");
+        let trace = simulate_outage(400, 10, &format!("latch_resets_ms = [300]\n{command}\n{SHORT_POLICY}"));
+        let without_reset = trace.edit_manifest(|manifest| {
+            manifest.scenario = manifest.scenario.replace("[300]", "[]");
+            manifest.controller_fingerprint[0] ^= 1;
+            manifest.controller.as_mut().unwrap().version -= 1;
+        });
+        without_reset.expect_violations(expected);
+    }
+}
