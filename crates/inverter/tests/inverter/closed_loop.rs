@@ -69,7 +69,7 @@ fn control_resumes_without_a_step_after_missed_periods() {
         site.run_period().unwrap();
         // The reading of the delivered power has 2 kW of noise.
         assert_near(get_power_kw(&site), site.readings[channel::ACTIVE_POWER], f64::from(STEP_MAX_KW) + 2.0);
-        for _ in 0..PERIODS_PER_S {
+        for _ in 1..PERIODS_PER_S {
             let previous_kw = get_power_kw(&site);
             site.run_period().unwrap();
             assert_near(get_power_kw(&site), previous_kw, STEP_MAX_KW.into());

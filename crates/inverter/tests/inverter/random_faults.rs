@@ -158,11 +158,6 @@ fn run_episode(
     duration_s: f64,
 ) -> Result<(), String> {
     let initial_readings = site.readings.clone();
-    let is_missed = match disturbance {
-        Disturbance::SkippedPeriods | Disturbance::LostState | Disturbance::LostVotes => true,
-        Disturbance::Channel(index, _) => channel::FEEDBACK.contains(&index) && duration_s < 2.0 * BRIEF_MISS_S,
-        _ => false,
-    };
     for _ in 0..count_periods(site, duration_s).max(1) {
         site.sample_plant();
         match disturbance {
@@ -193,6 +188,13 @@ fn run_episode(
             }
         }
         site.sample_plant();
+        let is_missed = match disturbance {
+            Disturbance::SkippedPeriods | Disturbance::LostState | Disturbance::LostVotes => true,
+            Disturbance::Channel(index, _) if channel::FEEDBACK.contains(&index) && duration_s < 2.0 * BRIEF_MISS_S => {
+                index == channel::FEEDBACK.start + setpoint::MODE || get_mode(site) != Mode::Run
+            }
+            _ => false,
+        };
         checker.check_delivery(
             site,
             [channel::ACTIVE_POWER, channel::REACTIVE_POWER].map(|index| site.readings[index].into()),
