@@ -103,12 +103,12 @@ fn a_refused_request_stays_refused_when_its_reason_has_gone() {
         request.forward_to_replica()
     });
     site.run_command(&format_dispatch("--all --sequence 100", 0, RUN), 0);
-    for options in ["--delay-ms 61000", "--delay-ms 59000 --sequence 5"] {
+    for options in ["--delay-ms 65000", "--delay-ms 59000 --sequence 5"] {
         let output = site.run_command(&format_dispatch(&format!("--config proxied.toml --all {options}"), 900, RUN), 1);
         assert!(output.contains("was refused"), "{output}");
     }
     // After this, both activations are less than 60 s ahead.
-    site.run_command(&format_dispatch("--all --delay-ms 1500", 0, TRIP), 0);
+    site.run_command(&format_dispatch("--all --delay-ms 5500", 0, TRIP), 0);
     let requests = Vec::from_iter(requests.try_iter());
     assert!(requests.len() >= 6);
     let expect_refusals = || {

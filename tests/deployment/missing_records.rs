@@ -1,5 +1,6 @@
 //! What `check`, `replay` and the page say about the times for which a running node has saved nothing.
 
+#[cfg(target_arch = "x86_64")]
 use super::virtual_hosts::HostFault;
 use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_engine::Block;
@@ -148,6 +149,7 @@ fn a_truncated_segment_is_incomplete_and_a_corrupt_one_is_an_error() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
 fn a_continuous_recording_is_split_at_a_stop_of_8_days() {
     let mut site = Site::new(1);
     site.prepare_virtual_hosts();

@@ -17,9 +17,9 @@ fn create_site() -> Site {
 
 #[test]
 fn a_request_saves_the_recordings_whatever_the_clock_of_the_operator_shows() {
-    let mut site = create_site();
-    site.start_nodes();
     for offset_s in [-3600, 3600] {
+        let mut site = create_site();
+        site.start_nodes();
         site.set_host_fault(HostFault::WallOffsetNs, offset_s * SECOND_NS);
         let output = site.create_virtual_command("save-recording").output().unwrap();
         assert!(output.status.success(), "{output:?}");
