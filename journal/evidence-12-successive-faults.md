@@ -6,9 +6,10 @@ deadline was missed, and `check` reported 187 violations.
 **Cause.** `check` could leave out only one replica, for the whole recording.
 
 **Fix.** It takes the first violation, finds the one replica without which that is gone, and repeats this for the next. At any
-time only one replica is left out, so overlapping faults remain violations. **Still open:** different replicas that are faulty
-in different shards at once.
+time only one replica is left out, so overlapping faults remain violations. Each shard has its own sequence of
+faulty replicas, and all shards share the passes. **Still open:** on real processes, a step that waits for a busy worker counts as
+`slow_step`, because no record has the step's own duration (`known_issue_a_step_that_waits_for_a_worker_counts_as_slow_on_a_real_machine`).
 
-**Test.** `successive_faulty_replicas_are_named_and_overlapping_ones_remain_violations`.
+**Test.** `successive_faulty_replicas_are_named_and_overlapping_ones_remain_violations`, `each_shard_may_have_its_own_faulty_replica`.
 
-**Cost.** Five passes over the recording per fault, for at most 8 faults.
+**Cost.** Five passes over the recording per fault, for at most 8 faults, and one more for the report.

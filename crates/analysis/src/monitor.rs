@@ -15,10 +15,11 @@ use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use quorumloop_node::{count_cores, yield_if_idle};
-use quorumloop_wire::{LoopId, NodeId, Period, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -126,15 +127,28 @@ impl Monitor {
     }
 
     pub fn push_entry(&mut self, entry: Entry) -> Result<()> {
+        self.note_entry(entry)?;
+        self.send_to_shards(entry, self.get_shard_indexes(entry))
+    }
+
+    fn note_entry(&mut self, entry: Entry) -> Result<()> {
         self.coverage.note_entry(&entry)?;
         self.stops.iter_mut().for_each(|stops| stops.note_entry(&entry));
         if let Some(Output { recorder, .. }) = &mut self.output {
             recorder.push_entry(&entry)?;
         }
-        let shards = match entry {
-            Entry::Block { shard, .. } | Entry::Lost { shard, .. } => &mut self.shards[shard.into()..=shard.into()],
-            _ => &mut self.shards,
-        };
+        Ok(())
+    }
+
+    fn get_shard_indexes(&self, entry: Entry) -> Range<usize> {
+        match entry {
+            Entry::Block { shard, .. } | Entry::Lost { shard, .. } => shard.into()..usize::from(shard) + 1,
+            _ => 0..self.shards.len(),
+        }
+    }
+
+    fn send_to_shards(&mut self, entry: Entry, shard_indexes: Range<usize>) -> Result<()> {
+        let shards = &mut self.shards[shard_indexes];
         if self.pool.is_none() {
             return shards.iter_mut().try_for_each(|shard| shard.checker.check_entry(entry));
         }
@@ -195,7 +209,7 @@ impl Monitor {
     /// Completes the checks, and writes `report.json` and `report.html` if there is an output directory.
     pub fn finish_report(mut self) -> Result<Report> {
         let (setup, output) = (self.setup.clone(), self.output.take());
-        let (mut report, time_series) = self.finish_checks()?;
+        let CheckResult { mut report, time_series, .. } = self.finish_checks()?;
         if let Some((Output { directory, recorder }, mut time_series)) = output.zip(time_series) {
             let stop_reason = recorder.finish_recording()?;
             report.is_recording_over_budget = stop_reason == Some(StopReason::OverBudget);
@@ -206,7 +220,7 @@ impl Monitor {
         Ok(report)
     }
 
-    fn finish_checks(mut self) -> Result<(Report, Option<TimeSeries>)> {
+    fn finish_checks(mut self) -> Result<CheckResult> {
         self.check_batches()?;
         self.shards.iter().for_each(|shard| self.coverage.merge_blocks(&shard.coverage));
         let finish_shard = |shard: ShardMonitor| shard.checker.finish_checks(&self.coverage);
@@ -214,10 +228,11 @@ impl Monitor {
             Some(pool) => pool.install(|| self.shards.into_par_iter().map(finish_shard).collect()),
             None => self.shards.into_iter().map(finish_shard).collect(),
         };
+        let first_violations = parts.iter().map(|part| part.violations.iter().min().cloned()).collect();
         let mut statistics =
             parts.into_iter().reduce(Statistics::merge_statistics).expect("there is at least one shard");
         let time_series = statistics.time_series.take().map(|series| series.with_stops(self.stops.unwrap_or_default()));
-        Ok((statistics.create_report(&self.setup, &self.coverage), time_series))
+        Ok(CheckResult { report: statistics.create_report(&self.setup, &self.coverage), time_series, first_violations })
     }
 }
 
@@ -234,7 +249,7 @@ fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
 
 /// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.
 pub fn check_directory(directory: &Path, registry: &Registry) -> Result<Report> {
-    Ok(read_recording(directory, &Setup::read_from(directory, registry)?, None)?.0)
+    Ok(read_recording(directory, &Setup::read_from(directory, registry)?, None)?.report)
 }
 
 /// Checks the recording in `directory`, and writes its page to `page_path`, with the signals of `loop_id`.
@@ -247,103 +262,136 @@ pub fn write_page_of_directory(
     let setup = &Setup::read_from(directory, registry)?;
     let loop_id = loop_id.unwrap_or(html::get_default_loop(setup));
     setup.get_shard(loop_id)?;
-    let (report, time_series) = read_recording(directory, setup, Some(loop_id))?;
+    let CheckResult { report, time_series, .. } = read_recording(directory, setup, Some(loop_id))?;
     html::write_page(setup, &report, &mut time_series.expect("a loop is plotted"), page_path)?;
     Ok(report)
 }
 
-type CheckResult = (Report, Option<TimeSeries>);
-
-/// From this period on, counted from time 0, the records of this replica are left out instead of the previous one's.
-type Exclusion = (Period, NodeId);
-
-fn find_first_violation(report: &Report) -> Option<&Violation> {
-    report.violations.iter().min_by_key(|violation| violation.period)
+struct CheckResult {
+    report: Report,
+    time_series: Option<TimeSeries>,
+    /// By shard id, with absolute periods.
+    first_violations: Vec<Option<Violation>>,
 }
 
-/// A deployment has no scenario that names its faulty replica. So if its records contradict each other, they are checked
+/// From this absolute period on, a shard is checked without the records of this replica instead of the previous one's.
+type Exclusion = (Period, NodeId);
+
+/// A deployment has no scenario that names its faulty replicas. So if a shard's records contradict each other, they are checked
 /// again without those of each suspect. A replica was faulty if two others have recorded the disputed period, and it is the
 /// only one without which that violation is gone. The promises held if no violation remains after successive faults.
 fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>) -> Result<CheckResult> {
-    let result = check_entries(directory, setup, plotted_loop, &[])?;
-    let mut next_violation = find_first_violation(&result.0).filter(|_| setup.manifest.deployment.is_some()).cloned();
-    let mut exclusions = Vec::<Exclusion>::new();
-    while let Some(violation) = next_violation.filter(|_| exclusions.len() < SUCCESSIVE_FAULT_COUNT_MAX) {
-        let (witnesses, mut explanations) = (find_witnesses(directory, &violation)?, Vec::new());
-        let start = if exclusions.is_empty() { Period::MIN } else { violation.period - FAULT_GAP_PERIODS / 2 };
-        for &suspect in &setup.get_shard(violation.loop_id)?.replicas {
-            let exclusions = [&exclusions[..], &[(start, suspect)]].concat();
-            let result = check_entries(directory, setup, plotted_loop, &exclusions)?;
-            if find_first_violation(&result.0).is_none_or(|next| next.period >= violation.period + FAULT_GAP_PERIODS)
-                && witnesses.iter().filter(|&&witness| witness != suspect).count() >= 2
-            {
-                explanations.push((exclusions, result));
+    let shards = &setup.cluster.shards;
+    let mut exclusions = vec![Vec::<Exclusion>::new(); shards.len()];
+    let result = check_entries(directory, setup, plotted_loop, &exclusions)?;
+    if result.report.violation_count == 0 || setup.manifest.deployment.is_none() {
+        return Ok(result);
+    }
+    let mut violations = result.first_violations.clone();
+    for _ in 0..SUCCESSIVE_FAULT_COUNT_MAX {
+        let witnesses = find_witnesses(directory, &violations)?;
+        let mut explanations = vec![Vec::new(); shards.len()];
+        for replica in 0..REPLICA_COUNT {
+            let suspects = Vec::from_iter(violations.iter().enumerate().filter_map(|(index, violation)| {
+                Some((index, violation.as_ref()?.period, *shards[index].replicas.get(replica)?))
+            }));
+            let mut extended = exclusions.clone();
+            for &(index, period, suspect) in &suspects {
+                extended[index].push((period - FAULT_GAP_PERIODS / 2, suspect));
+            }
+            let remaining = check_entries(directory, setup, None, &extended)?.first_violations;
+            for (index, period, suspect) in suspects {
+                if remaining[index].as_ref().is_none_or(|next| next.period >= period + FAULT_GAP_PERIODS)
+                    && witnesses[index].iter().filter(|&&witness| witness != suspect).count() >= 2
+                {
+                    explanations[index].push((extended[index].clone(), remaining[index].clone()));
+                }
             }
         }
-        let Ok([(extended, (report, time_series))]) = <[_; 1]>::try_from(explanations) else { break };
-        (exclusions, next_violation) = (extended, find_first_violation(&report).cloned());
-        if report.violation_count == 0 {
-            let names = Vec::from_iter(exclusions.iter().map(|&(_, node)| setup.get_node_name(node)));
-            return Ok((Report { faulty_replica: Some(names.join(" and then ")), ..report }, time_series));
+        for (index, explanations) in explanations.into_iter().enumerate() {
+            match <[_; 1]>::try_from(explanations) {
+                Ok([explanation]) => (exclusions[index], violations[index]) = explanation,
+                Err(_) if violations[index].is_some() => return Ok(result),
+                Err(_) => {}
+            }
+        }
+        if violations.iter().all(Option::is_none) {
+            let mut result = check_entries(directory, setup, plotted_loop, &exclusions)?;
+            result.report.faulty_replica = Some(format_faulty_replicas(setup, &exclusions));
+            return Ok(result);
         }
     }
     Ok(result)
 }
 
-/// Returns the replicas that recorded a decision of the loop in the period of `violation`, or in one next to it.
-fn find_witnesses(directory: &Path, violation: &Violation) -> Result<BTreeSet<NodeId>> {
-    let (mut reader, mut disputed_period, mut witnesses) = (RecordingReader::open(directory)?, 0, BTreeSet::new());
+fn format_faulty_replicas(setup: &Setup, exclusions: &[Vec<Exclusion>]) -> String {
+    let sequences = exclusions
+        .iter()
+        .filter(|sequence| !sequence.is_empty())
+        .map(|sequence| Vec::from_iter(sequence.iter().map(|&(_, node)| setup.get_node_name(node))).join(" and then "));
+    Vec::from_iter(BTreeSet::from_iter(sequences)).join(", and in other shards ")
+}
+
+/// Returns, by shard id, the replicas that recorded a decision of the violation's loop in its period, or in one next to it.
+fn find_witnesses(directory: &Path, violations: &[Option<Violation>]) -> Result<Vec<BTreeSet<NodeId>>> {
+    let (mut reader, mut witnesses) = (RecordingReader::open(directory)?, vec![BTreeSet::new(); violations.len()]);
     while reader.read_chunk(|entry| {
-        match entry {
-            Entry::Start { first_period } => disputed_period = first_period + violation.period,
-            Entry::Block { node, bytes, .. } => {
-                let is_disputed = |record| {
-                    matches!(record, Ok(Record::Decision(decision))
-                        if decision.loop_id == violation.loop_id && decision.period.abs_diff(disputed_period) <= 1)
-                };
-                witnesses.extend(Block::parse(bytes)?.any(is_disputed).then_some(node));
-            }
-            _ => {}
+        if let Entry::Block { node, shard, bytes } = entry
+            && let Some(Some(violation)) = violations.get(usize::from(shard))
+        {
+            let is_disputed = |record| {
+                matches!(record, Ok(Record::Decision(decision))
+                    if decision.loop_id == violation.loop_id && decision.period.abs_diff(violation.period) <= 1)
+            };
+            witnesses[usize::from(shard)].extend(Block::parse(bytes)?.any(is_disputed).then_some(node));
         }
         Ok(())
     })? {}
     Ok(witnesses)
 }
 
+/// `exclusions` is indexed by shard id. The first of each shard applies from the start of the recording.
 fn check_entries(
     directory: &Path,
     setup: &Setup,
     plotted_loop: Option<LoopId>,
-    exclusions: &[Exclusion],
+    exclusions: &[Vec<Exclusion>],
 ) -> Result<CheckResult> {
     let mut reader = RecordingReader::open(directory)?;
     let mut monitor = Monitor::without_output(setup, plotted_loop, count_cores())?;
-    let mut ignored_node = exclusions.first().map(|&(_, node)| node);
-    if let Some(node) = ignored_node {
-        monitor.push_entry(Entry::Process { node, change: ProcessChange::Killed, at: 0 })?;
+    for (index, exclusions) in exclusions.iter().enumerate() {
+        if let Some(&(_, node)) = exclusions.first() {
+            monitor.send_to_shards(Entry::Process { node, change: ProcessChange::Killed, at: 0 }, index..index + 1)?;
+        }
     }
-    let (mut exclusions, mut returning_nodes) = (exclusions.iter().skip(1).peekable(), BTreeSet::new());
+    let (mut exclusions, mut returning_nodes) = (Vec::from_iter(exclusions.iter().map(Vec::as_slice)), BTreeSet::new());
     while reader.read_chunk(|entry| {
-        if let Entry::Block { node, bytes, .. } = entry
-            && Some(node) != ignored_node
-        {
-            let (at, periods) =
-                (Block::parse(bytes).context("malformed block header")?.clock.now, &monitor.coverage.scheduled_periods);
-            let has_started = |&&(start, _): &&Exclusion| {
-                !periods.is_empty() && setup.scenario.timing.get_period(at) >= periods.start + start
-            };
-            if let Some(&(_, next)) = exclusions.next_if(has_started) {
-                returning_nodes.extend(ignored_node.replace(next));
-                monitor.push_entry(Entry::Process { node: next, change: ProcessChange::Killed, at })?;
-            } else if returning_nodes.remove(&node) {
-                monitor.push_entry(Entry::Process { node, change: ProcessChange::Resumed, at })?;
+        monitor.note_entry(entry)?;
+        for index in monitor.get_shard_indexes(entry) {
+            let mut send_entry = |entry| monitor.send_to_shards(entry, index..index + 1);
+            if let Entry::Block { node, bytes, .. } = entry
+                && let [(_, ignored_node), later_exclusions @ ..] = exclusions[index]
+                && node != *ignored_node
+            {
+                let at = Block::parse(bytes).context("malformed block header")?.clock.now;
+                let period = setup.scenario.timing.get_period(at);
+                if let Some(&(_, next)) = later_exclusions.first().filter(|(start, _)| period >= *start) {
+                    returning_nodes.insert((index, *ignored_node));
+                    exclusions[index] = later_exclusions;
+                    send_entry(Entry::Process { node: next, change: ProcessChange::Killed, at })?;
+                } else if returning_nodes.remove(&(index, node)) {
+                    send_entry(Entry::Process { node, change: ProcessChange::Resumed, at })?;
+                }
+            }
+            let ignored_node = exclusions[index].first().map(|&(_, node)| node);
+            match entry {
+                Entry::Block { node, .. } | Entry::Process { node, .. } if Some(node) == ignored_node => {}
+                _ => send_entry(entry)?,
             }
         }
-        match entry {
-            Entry::Block { node, .. } | Entry::Process { node, .. } if Some(node) == ignored_node => Ok(()),
-            _ => monitor.push_entry(entry),
-        }
+        Ok(())
     })? {}
-    let (report, time_series) = monitor.finish_checks()?;
-    Ok((Report { is_recording_over_budget: reader.is_over_budget, ..report }, time_series))
+    let mut result = monitor.finish_checks()?;
+    result.report.is_recording_over_budget = reader.is_over_budget;
+    Ok(result)
 }

@@ -13,12 +13,16 @@ fn check_as_deployment(faults: &[&str]) -> Report {
 }
 
 fn check_without_nodes(faults: &[&str], missing_nodes: &[NodeId]) -> Report {
-    let (trace, directory) = (Trace::simulate(200, faults), tempfile::tempdir().unwrap());
+    check_trace(&Trace::simulate(200, faults), missing_nodes)
+}
+
+fn check_trace(trace: &Trace, missing_nodes: &[NodeId]) -> Report {
+    let (loop_count, directory) = (trace.setup.cluster.get_loop_count(), tempfile::tempdir().unwrap());
     let mut manifest = trace.setup.manifest.clone();
     let (node_names, alternative_keys, sites, incident, damaged_segments) = Default::default();
     let shards = trace.setup.cluster.shards.clone();
     manifest.deployment = Some(Deployment { node_names, shards, sites, alternative_keys, incident, damaged_segments });
-    (manifest.scenario, manifest.monotonic_offset) = (format_scenario(200, 1, &[]), None);
+    (manifest.scenario, manifest.monotonic_offset) = (format_scenario(200, loop_count, &[]), None);
     manifest.write_to(directory.path()).unwrap();
     let mut writer = RecordingWriter::create(directory.path(), 64).unwrap();
     for &node in missing_nodes {
@@ -69,4 +73,15 @@ fn successive_faulty_replicas_are_named_and_overlapping_ones_remain_violations()
     assert_eq!((report.faulty_replica.as_deref(), report.violation_count), (Some("replica0 and then replica2"), 0));
     let report = check_as_deployment(&[&format_corruption("replica0"), &second]);
     assert!(report.faulty_replica.is_none() && report.violation_count > 0, "{report}");
+}
+
+#[test]
+fn each_shard_may_have_its_own_faulty_replica() {
+    for (second, expected) in [("replica2", "replica0, and in other shards replica2"), ("replica0", "replica0")] {
+        let faults = [(0, "replica0"), (1, second)]
+            .map(|(loop_id, name)| format!("{}, loops = [{loop_id}]", format_corruption(name)));
+        let trace = Trace::simulate_text(&(format_scenario(200, 2, &[&faults[0], &faults[1]]) + "shard_size = 1"));
+        let report = check_trace(&trace, &[]);
+        assert_eq!((report.faulty_replica.as_deref(), report.violation_count), (Some(expected), 0));
+    }
 }
