@@ -377,6 +377,28 @@ mod tests {
     }
 
     #[test]
+    fn a_mutated_copy_is_refused_without_its_checksum_and_never_causes_a_panic() {
+        let (original, mut accepted_count) = (create_periods(3, HOUR).encode(&CLUSTER_ID, 1, 42), 0);
+        for seed in 0..5000 {
+            let (mut generator, mut bytes) = (fastrand::Rng::with_seed(seed), original.clone());
+            for _ in 0..generator.u8(1..4) {
+                let word = [0, 1, 2, -1, i64::MIN, i64::MAX, generator.i64(..)][generator.usize(..7)];
+                bytes[4 * generator.usize(2..50)..][..8].copy_from_slice(&word.to_le_bytes());
+            }
+            bytes.truncate(if generator.bool() { BLOCK_SIZE } else { generator.usize(8..220) });
+            let decode = |bytes: &[u8]| SavedPeriods::decode(bytes, &CLUSTER_ID, 42 + seed % 2, &[]).ok().flatten();
+            assert!(bytes == original || decode(&bytes).is_none(), "seed {seed}");
+            let checksum = xxh3_64(&bytes[8..]);
+            bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+            if let Some((_, periods)) = decode(&bytes) {
+                periods.0.iter().for_each(|entry| _ = entry.select_shift(HOUR));
+                accepted_count += 1;
+            }
+        }
+        assert!((500..4500).contains(&accepted_count), "accepted_count is {accepted_count}");
+    }
+
+    #[test]
     fn a_torn_write_leaves_the_previous_periods() {
         let directory = tempfile::tempdir().unwrap();
         let (path, torn_path) = (&SavedPeriods::get_path(directory.path()), &directory.path().join("torn"));

@@ -56,7 +56,7 @@ impl Handlers {
         self.0.insert(R::NAME, Box::new(handler));
     }
 
-    fn answer_request(&self, request: &[u8]) -> Result<Value> {
+    pub(crate) fn answer_request(&self, request: &[u8]) -> Result<Value> {
         let Envelope { name, arguments, .. } = serde_json::from_slice(request)?;
         self.0.get(&*name).with_context(|| format!("this node does not answer the request {name:?}"))?(arguments)
     }

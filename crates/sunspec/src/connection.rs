@@ -464,3 +464,54 @@ impl Connection {
         result.await.map(|_| ()).with_context(|| format!("cannot write {point}"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::response_filter::ResponseFilter;
+    use crate::test_support::{create_example_group, create_model};
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    /// Serves `registers` from address 40000 on one connection, and changes a byte in a quarter of the responses.
+    fn serve_mutated_responses(listener: TcpListener, registers: &[u16], seed: u64) -> std::io::Result<()> {
+        let (mut stream, mut generator, mut request) = (listener.accept()?.0, fastrand::Rng::with_seed(seed), [0; 12]);
+        drop(listener);
+        loop {
+            stream.read_exact(&mut request)?;
+            let offset = u16::from_be_bytes([request[8], request[9]]).wrapping_sub(BASE_ADDRESSES[0]);
+            let values = registers.iter().chain(std::iter::repeat(&END_MODEL_ID)).skip(offset.into());
+            let size = 2 * request[11];
+            let mut response = [&request[..5], &[size + 3], &request[6..8], &[size]].concat();
+            response.extend(values.flat_map(|value| value.to_be_bytes()).take(size.into()));
+            if generator.u8(..4) == 0 {
+                let index = generator.usize(..response.len());
+                response[index] = generator.u8(..);
+            }
+            stream.write_all(&response)?;
+        }
+    }
+
+    #[test]
+    fn mutated_responses_give_a_whole_model_or_an_error() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let mut filter = ResponseFilter::new(create_example_group().1.into());
+        let mut accepted_count = 0;
+        for (seed, model_id) in (0..300).zip([701, 802].into_iter().cycle()) {
+            let (listener, model) = (TcpListener::bind("127.0.0.1:0").unwrap(), create_model(model_id, &[]));
+            let address = Address::try_from(listener.local_addr().unwrap().to_string()).unwrap();
+            let registers = [&MARKER, &[model_id, model.len() as u16 - 2], &model[2..]].concat();
+            std::thread::spawn(move || serve_mutated_responses(listener, &registers, seed));
+            let mut connection = Connection::new(Endpoint { address, unit_id: 1 }, Duration::from_millis(100));
+            let response = runtime.block_on(async {
+                connection.start_cycle().await?;
+                connection.read_model(model_id).await
+            });
+            if let Ok(registers) = filter.filter_response(model_id, response) {
+                assert_eq!((registers[0], registers.len()), (model_id, model.len()), "seed {seed}");
+                accepted_count += 1;
+            }
+        }
+        assert!((1..300).contains(&accepted_count), "accepted_count is {accepted_count}");
+    }
+}

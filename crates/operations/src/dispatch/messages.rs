@@ -192,3 +192,37 @@ pub(super) enum Progress {
     /// The certified state on the disk holds it.
     Saved(Period),
 }
+
+#[cfg(test)]
+mod parser_tests {
+    use super::*;
+    use crate::management::Handlers;
+
+    #[test]
+    fn a_mutated_submission_reaches_its_handler_only_as_valid_json() {
+        const HANDLER_ERROR: &str = "the handler was called";
+        let mut handlers = Handlers::default();
+        handlers.add_handler(|SubmitRequest(commands)| {
+            commands.iter().for_each(|command| _ = Command::decode(&command.frame));
+            anyhow::bail!(HANDLER_ERROR)
+        });
+        let (nesting, mut call_count) = ("[".repeat(10_000), 0);
+        let tokens =
+            ["", "00", "ff", "-", "1e999", "18446744073709551616", "null", "\"", "\\ud800", "é", "}", &nesting];
+        for seed in 0..5000 {
+            let mut generator = fastrand::Rng::with_seed(seed);
+            let frame = (0..generator.usize(..100)).map(|_| generator.u8(..)).collect();
+            let arguments = [SignedCommand { frame, ..SignedCommand::default() }];
+            let envelope =
+                serde_json::json!({ "name": SubmitRequest::NAME, "nonce": "00".repeat(16), "arguments": arguments });
+            let mut bytes = envelope.to_string().into_bytes();
+            let index = generator.usize(..bytes.len() - 2);
+            bytes.splice(index..index + generator.usize(..3), generator.choice(tokens).unwrap().bytes());
+            if handlers.answer_request(&bytes).unwrap_err().to_string() == HANDLER_ERROR {
+                assert!(serde_json::from_slice::<serde_json::Value>(&bytes).is_ok(), "seed {seed}");
+                call_count += 1;
+            }
+        }
+        assert!((100..2500).contains(&call_count), "call_count is {call_count}");
+    }
+}
