@@ -5,9 +5,10 @@ and with 3 days it visited every period of the gap.
 
 **Cause.** All continuous segments formed one part.
 
-**Fix.** The recording is split before each start that follows 10 minutes without any record. **Still open:** a stretch of over
-7 days without such a stop is refused, and a simulation's manifest that claims days makes `check` visit each period.
+**Fix.** The recording is split before each start that follows 10 minutes without any record. A recorded scenario without faults
+may last 10 years. After 32,768 periods without an entry, the checker counts the rest of the gap as unrecorded in one step.
 
-**Test.** `a_continuous_recording_is_split_at_a_stop_of_8_days`.
+**Test.** `a_continuous_recording_is_split_at_a_stop_of_8_days`, `a_long_time_without_entries_counts_as_unrecorded`.
 
-**Cost.** The segments before each start are read twice.
+**Cost.** The segments before each start are read twice. If a scenario stops every node for over 32,768 periods, the later ones
+count as unrecorded instead of missed.

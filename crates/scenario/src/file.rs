@@ -21,6 +21,8 @@ const DEVICE_COUNT_MAX: usize = 500;
 const DEVICE_WEIGHT: usize = 4;
 /// One sensor node with this many loops also needs the time that the default sensor delay leaves to the step.
 const SATURATING_LOOP_COUNT: usize = 1000;
+/// 10 years.
+const RECORDED_DURATION_MS_MAX: f64 = 3653.0 * 24.0 * 3600e3;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{origin}: {reason}")]
@@ -183,11 +185,15 @@ impl Scenario {
             Access::Files(registry) => table.select_controller(&directory, registry)?,
             Access::Recorded(registration) => registration.clone(),
         };
+        // Repeated and random faults take memory in proportion to the duration. A deployment's recording has none.
+        let is_long_allowed =
+            matches!(access, Access::Recorded(_)) && table.fault.is_empty() && table.random_faults.is_none();
+        let duration_ms_max = if is_long_allowed { RECORDED_DURATION_MS_MAX } else { DURATION_MS_MAX };
         let mut scenario = Self {
             text: text.into(),
             directory,
             seed: table.seed,
-            duration: convert_time("duration_ms", table.duration_ms, table.period_us / 1e3..=DURATION_MS_MAX)?,
+            duration: convert_time("duration_ms", table.duration_ms, table.period_us / 1e3..=duration_ms_max)?,
             loop_count: check_range("loop_count", table.loop_count, 1..=LOOP_COUNT_MAX)?,
             timing,
             controller: registration.program.get_description().name.clone(),

@@ -175,7 +175,7 @@ impl Liveness {
             let is_unrecorded =
                 loop_period.is_missed && setup.manifest.deployment.is_some() && !facts.signalled.contains(shard_index);
             if is_unrecorded {
-                context.statistics.count_unrecorded_period(period);
+                context.statistics.count_unrecorded_periods(period..period + 1, 1);
             }
             let is_missed = loop_period.is_missed && !is_unrecorded;
             if !is_missed {

@@ -13,6 +13,7 @@ use quorumloop_engine::DropReason;
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// Counts so far. Periods without an actuator record, and violations of deadlines, are counted only later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -133,10 +134,10 @@ impl Statistics {
         Self { time_series, ..Self::default() }
     }
 
-    /// `period` is absolute.
-    pub fn count_unrecorded_period(&mut self, period: Period) {
-        self.unrecorded_count += 1;
-        self.time_series.iter_mut().for_each(|time_series| time_series.count_unrecorded_period(period));
+    /// `periods` are absolute.
+    pub fn count_unrecorded_periods(&mut self, periods: Range<Period>, loop_count: u64) {
+        self.unrecorded_count += (periods.end - periods.start) as u64 * loop_count;
+        self.time_series.iter_mut().for_each(|series| series.count_unrecorded_periods(periods.clone(), loop_count));
     }
 
     pub fn count_missed_period(&mut self, period: Period, scenario: &Scenario, loop_count: u64) {

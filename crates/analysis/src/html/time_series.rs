@@ -161,8 +161,15 @@ impl TimeSeries {
         }
     }
 
-    pub fn count_unrecorded_period(&mut self, absolute_period: Period) {
-        self.update_bucket(absolute_period, |bucket| bucket.unrecorded_count += 1);
+    pub fn count_unrecorded_periods(&mut self, absolute_periods: Range<Period>, loop_count: u64) {
+        let (mut start, first_period) = (absolute_periods.start, self.periods.start);
+        while start < absolute_periods.end {
+            // A bucket only widens, so these periods stay in one.
+            let bucket_end = first_period + ((((start - first_period) >> self.width_log2) + 1) << self.width_log2);
+            let end = bucket_end.min(absolute_periods.end);
+            self.update_bucket(start, |bucket| bucket.unrecorded_count += (end - start) as u64 * loop_count);
+            start = end;
+        }
     }
 
     /// `sample` is of the plotted loop, and has its true period.

@@ -2,6 +2,7 @@
 
 use crate::fixture::{PERIOD_NS, Trace, format_scenario};
 use quorumloop_analysis::manifest::Driver;
+use quorumloop_analysis::monitor::Monitor;
 use quorumloop_analysis::report::{Check, MissCause, MissedPeriod, Report, Stage};
 use quorumloop_engine::{Clock, DropReason, Record};
 use quorumloop_files::entry::Entry;
@@ -193,6 +194,30 @@ fn a_stall_that_lasts_until_the_end_explains_misses_only_on_a_real_machine() {
     trace.expect_violations(&[Check::UnexplainedMiss]);
     let report = trace.edit_manifest(|manifest| manifest.driver = Driver::Run).expect_clean();
     assert_eq!(get_causes(&report), [MissCause::NodeStall]);
+}
+
+#[test]
+#[should_panic(expected = "each step takes 600 of its 1200 us")]
+fn known_issue_a_step_that_waits_for_a_worker_counts_as_slow_on_a_real_machine() {
+    let trace =
+        Trace::simulate_text(&(format_scenario(40, 16, &[]) + "worker_count = 1\nload = [{ extra_step_us = 600 }]"));
+    let report = trace.edit_manifest(|manifest| manifest.driver = Driver::Run).create_report();
+    assert!(!get_causes(&report).contains(&MissCause::SlowStep), "each step takes 600 of its 1200 us: {report}");
+}
+
+#[test]
+fn a_long_time_without_entries_counts_as_unrecorded() {
+    let trace = Trace::simulate(100, &[]);
+    for day_count in [7_u64, 400] {
+        let duration = format!("duration_ms = {}", day_count * 86_400_000);
+        let edited = trace
+            .edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("duration_ms = 100", &duration));
+        let mut monitor = Monitor::new(&edited.setup, None, 0).unwrap();
+        edited.get_entries().into_iter().for_each(|entry| monitor.push_entry(entry).unwrap());
+        let report = monitor.finish_report().unwrap();
+        assert_eq!(report.applied_count + report.missed_count + report.unrecorded_count, day_count * 43_200_000);
+        assert!(report.missed_count < 40_000 && report.violation_count > 0, "{report}");
+    }
 }
 
 #[test]

@@ -34,6 +34,8 @@ use std::ops::Range;
 
 /// Deadlines are checked this many periods late. Evidence of a stall is recorded only when the stall ends.
 const LAG_PERIODS: Period = 4096;
+/// After this many periods without an entry from any node, the rest of the gap counts as unrecorded in one step.
+const CHECKED_GAP_PERIODS_MAX: Period = 8 * LAG_PERIODS;
 
 struct LoopState {
     actuator_role: RoleIndex,
@@ -283,10 +285,22 @@ impl ShardChecker {
         if period - previous_period > LAG_PERIODS / 2 && previous_period > 0 {
             self.suspended_periods = previous_period..period;
         }
-        self.check_periods(period - LAG_PERIODS, statistics);
+        self.close_periods(previous_period, period - LAG_PERIODS, statistics);
         if period - self.generation_started_at >= LAG_PERIODS {
             self.generation_started_at = period;
             self.reporter.findings.start_generation();
+        }
+    }
+
+    /// Checks or skips all periods before `end_period`. None after `last_entry_period` has an entry.
+    fn close_periods(&mut self, last_entry_period: Period, end_period: Period, statistics: &mut Statistics) {
+        let gap_start = last_entry_period.max(self.reporter.periods.start);
+        self.check_periods(end_period.min(gap_start + CHECKED_GAP_PERIODS_MAX), statistics);
+        let open_periods = &mut self.timeline.open_periods;
+        let skipped_periods = open_periods.start..open_periods.end.min(end_period);
+        if !skipped_periods.is_empty() {
+            open_periods.start = skipped_periods.end;
+            statistics.count_unrecorded_periods(skipped_periods, self.shard.loops.len() as u64);
         }
     }
 
@@ -327,7 +341,7 @@ impl ShardChecker {
         self.verify_queued_votes(statistics);
         (0..self.shard.replicas.len())
             .for_each(|replica| self.check_pending_votes(replica, Time::MAX, true, statistics));
-        self.check_periods(coverage.get_checked_periods().end, statistics);
+        self.close_periods(self.timeline.current_period, coverage.get_checked_periods().end, statistics);
         for (state, loop_id) in self.loops.iter_mut().zip(self.shard.loops.clone()) {
             let context = &mut self.reporter.open_context(loop_id, statistics);
             state.history.finish_checks(context);
