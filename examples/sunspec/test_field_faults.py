@@ -203,6 +203,33 @@ def equipment_that_clamped_the_setpoint_ramps_afterwards(loop: Loop) -> None:
     expect_ramp_after_saturation(loop)
 
 
+def expect_ramp_after_clamp_and_dip(loop: Loop, lifting_power_kw: int) -> None:
+    """Removes a clamp of 150 kW once the power is `lifting_power_kw`, during or after a dip to 0."""
+    equipment, lifting_indexes = loop.equipment, list[int]()
+
+    def end_dip_and_clamp(_model_id: int, _name: str) -> None:
+        if equipment.powers_kw[-1] == 0:
+            equipment.read_overrides = {}
+        if not equipment.read_overrides and equipment.powers_kw[-1] == lifting_power_kw:
+            equipment.limit_setpoint = lambda integer: integer
+            lifting_indexes.append(len(equipment.powers_kw) - 1)
+
+    equipment.limit_setpoint = lambda integer: min(integer, 15_000)
+    loop.wait_for_alarm("does not follow: 704.WSet is 150")
+    overrides = {"read_overrides": {"701.Hz": -1}, "observe_request": end_dip_and_clamp}
+    call_between_requests(vars(equipment).update, overrides)
+    loop.wait_for_power()
+    assert equipment.compute_step_max_kw(lifting_indexes[0]) <= RAMP_STEP_MAX_KW
+
+
+def a_clamp_that_ends_during_a_dip_causes_no_step(loop: Loop) -> None:
+    expect_ramp_after_clamp_and_dip(loop, 0)
+
+
+def a_clamp_that_ends_after_a_dip_causes_no_step(loop: Loop) -> None:
+    expect_ramp_after_clamp_and_dip(loop, 150)
+
+
 def only_a_command_enables_a_function_that_was_disabled_locally(loop: Loop) -> None:
     def disable_before_read(model_id: int, name: str) -> None:
         if (model_id, name) == (704, ""):
@@ -392,6 +419,8 @@ SINGLE_ADDRESS_CASES: dict[str, Case] = {
         equipment_that_refused_all_power_ramps_afterwards,
         equipment_that_refused_an_increase_ramps_afterwards,
         equipment_that_clamped_the_setpoint_ramps_afterwards,
+        a_clamp_that_ends_during_a_dip_causes_no_step,
+        a_clamp_that_ends_after_a_dip_causes_no_step,
         only_a_command_enables_a_function_that_was_disabled_locally,
         a_write_with_an_outdated_scale_factor_lasts_two_cycles,
         a_heartbeat_that_is_no_longer_implemented_has_stopped,

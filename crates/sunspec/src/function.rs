@@ -51,6 +51,22 @@ enum Activation {
     DisabledLocally,
 }
 
+/// A value beyond which the equipment has refused or ignored the setpoint.
+#[derive(Clone)]
+struct Saturation {
+    value: f32,
+    /// Of that setpoint, relative to the safe value.
+    sign: f32,
+    /// Runs while `value` does not limit the writes.
+    inactive_timer: Timer,
+}
+
+impl Saturation {
+    fn new(value: f32, sign: f32) -> Self {
+        Self { value, sign, inactive_timer: Timer::default() }
+    }
+}
+
 /// It is written in every cycle, which restarts its revert timer. The next cycle's read of the model is the read-back.
 #[derive(Clone)]
 pub struct Function {
@@ -75,8 +91,8 @@ pub struct Function {
     /// Another resolution that the latest responses have had, and since when.
     new_resolution: Option<(f64, Instant)>,
     activation: Activation,
-    /// The value beyond which the equipment refuses or ignores the setpoint, while it does.
-    saturation: Option<f32>,
+    /// It is kept until the read-back exceeds it.
+    saturation: Option<Saturation>,
     /// Of the last cycle that followed the setpoint.
     previous_read_back: f32,
     /// Of the last write that the equipment accepted.
@@ -334,7 +350,9 @@ impl Function {
     /// Writes the safe value and the settings. It succeeds once the equipment shows the settings, and returns whether it
     /// shows the safe value too.
     pub async fn prepare_function(&mut self, connection: &mut Connection) -> Result<bool> {
-        self.saturation = None;
+        if let Some(saturation) = &mut self.saturation {
+            saturation.inactive_timer.update_condition(true);
+        }
         let model = &self.read_controls(connection, self.safe_value).await?;
         let confirmation = self.confirm_resolution(model);
         if confirmation.is_ok() || self.safe_value == 0.0 {
@@ -385,19 +403,34 @@ impl Function {
 
     /// Returns the value to write for `setpoint`. While the equipment stays at a lower value, that is only one tolerance
     /// more. Once the equipment accepts it, this fails: the whole setpoint would be a step.
+    ///
+    /// A saturation still applies after a dip of the setpoint that is shorter than [`LAG_MAX`]. After a longer one, it
+    /// applies again as soon as the read-back equals it.
     fn limit_increase(&mut self, setpoint: f32, read_back: f32) -> Result<f32> {
         let (setpoint, tolerance) = (self.clamp_setpoint(setpoint), TOLERANCE * self.limit);
         let is_constant = std::mem::replace(&mut self.previous_read_back, read_back) == read_back;
         let ignored_from = (is_constant && !self.is_within_history(read_back, None)).then_some(read_back);
         let sign = (setpoint - self.safe_value).signum();
-        let is_exceeded = |value: &f32| !self.is_near_safe_value(setpoint) && sign * (setpoint - value) > tolerance;
-        self.saturation = self.saturation.or(ignored_from).filter(is_exceeded);
-        let Some(saturation) = self.saturation else { return Ok(setpoint) };
-        ensure!(
-            sign * (read_back - saturation) <= tolerance / 2.0,
-            OutputLost(format!("{} was held at {saturation:.0} for a setpoint of {setpoint:.0}", self.point))
-        );
-        Ok(saturation + sign * tolerance)
+        let is_idle = self.is_near_safe_value(setpoint);
+        let is_limiting = |saturation: &Saturation| {
+            let is_current = !saturation.inactive_timer.has_lasted(LAG_MAX) || read_back == saturation.value;
+            is_current && !is_idle && saturation.sign == sign && sign * (setpoint - saturation.value) > tolerance
+        };
+        if !self.saturation.as_ref().is_some_and(is_limiting) {
+            let detected = ignored_from.map(|value| Saturation::new(value, sign)).filter(is_limiting);
+            self.saturation = detected.or(self.saturation.take());
+        }
+        let Some(saturation) = &mut self.saturation else { return Ok(setpoint) };
+        let (value, is_active) = (saturation.value, is_limiting(saturation));
+        saturation.inactive_timer.update_condition(!is_active);
+        if saturation.sign * (read_back - value) > tolerance / 2.0 {
+            self.saturation = None;
+            ensure!(
+                !is_active,
+                OutputLost(format!("{} was held at {value:.0} for a setpoint of {setpoint:.0}", self.point))
+            );
+        }
+        Ok(if is_active { value + sign * tolerance } else { setpoint })
     }
 
     /// Writes `value`, clamped to `limit`. Equipment that refuses it as too large keeps the last value that it accepted.
@@ -420,7 +453,7 @@ impl Function {
                 let has_no_output =
                     self.is_near_safe_value(accepted) && (value - accepted).abs() > TOLERANCE * self.limit;
                 ensure!(!has_no_output, OutputLost(format!("{error:#}")));
-                self.saturation = Some(accepted);
+                self.saturation = Some(Saturation::new(accepted, (value - self.safe_value).signum()));
             }
             Err(error) => return Err(error),
         }

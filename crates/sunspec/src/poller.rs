@@ -5,7 +5,7 @@ use crate::connection::{Connection, RETRY_INTERVAL};
 use crate::heartbeat::{BATTERY_MODEL_IDS, Heartbeat, HeartbeatPending};
 use crate::response_filter::ResponseFilter;
 use crate::scheduler::Cycle;
-use crate::sensor::{GatewaySensor, Reading};
+use crate::sensor::{GatewaySensor, Reading, extend_age_limit};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +45,7 @@ struct ChannelOutput {
     /// Of the last reading that had all its terms.
     complete_terms: Option<Vec<f64>>,
     published_value: f32,
-    /// When all its models had last been read anew.
+    /// The start of the oldest read in the last reading whose models had all been read anew.
     refreshed_at: Option<Instant>,
 }
 
@@ -87,9 +87,11 @@ impl PollState {
             let reading = match complete_terms.filter(|_| now - oldest_poll <= output.age_limit) {
                 Some(terms) => {
                     let value = output.complete_terms.insert(terms).iter().sum::<f64>() as f32;
-                    // One model's responses must not keep a sum recent while another's are overdue.
-                    let is_refreshed = Some(oldest_poll) >= output.refreshed_at;
-                    output.refreshed_at = is_refreshed.then_some(now).or(output.refreshed_at);
+                    // One model's responses must not keep a sum recent while another's are overdue. A cycle reads
+                    // the highest model id last, so the sum has its least age after that response.
+                    let is_refreshed =
+                        mapping.list_model_ids().max() == model_id && Some(oldest_poll) > output.refreshed_at;
+                    output.refreshed_at = is_refreshed.then_some(oldest_poll).or(output.refreshed_at);
                     (is_refreshed || value != output.published_value).then_some((value, oldest_poll))
                 }
                 None => mapping.complete_sum(&terms, output.complete_terms.as_deref()).map(|value| (value, now)),
@@ -178,7 +180,7 @@ impl Poller {
             let age_limit = age_limits[mapping.channel_index]?;
             Some(ChannelOutput {
                 mapping_index,
-                age_limit,
+                age_limit: extend_age_limit(age_limit, sensor.period),
                 readings: sensor.add_inlet(mapping.channel_index, age_limit),
                 complete_terms: None,
                 published_value: f32::NAN,
@@ -328,5 +330,18 @@ mod tests {
         }
         fixture.record_read(802, Some(&[("802.Evt1", 2)]));
         assert_eq!(fixture.read_channels()[BATTERY_ALARMS], Some(1.0));
+    }
+
+    #[test]
+    fn a_sum_is_published_at_the_end_of_each_cycle_also_after_a_failed_read() {
+        let mut fixture = Fixture::new(&create_group(), |_| true);
+        for failed_id in [None, Some(701), None, None, Some(802), None, None] {
+            fixture.record_read(701, (failed_id != Some(701)).then_some(&[]));
+            assert_eq!(fixture.read_channels()[SWITCH_STATUS], None);
+            fixture.record_read(802, (failed_id != Some(802)).then_some(&[]));
+            assert_eq!(fixture.read_channels()[SWITCH_STATUS], failed_id.is_none().then_some(3.0));
+        }
+        fixture.record_read(802, Some(&[]));
+        assert_eq!(fixture.read_channels()[SWITCH_STATUS], None);
     }
 }
