@@ -230,6 +230,16 @@ def a_clamp_that_ends_after_a_dip_causes_no_step(loop: Loop) -> None:
     expect_ramp_after_clamp_and_dip(loop, 150)
 
 
+def a_lowered_clamp_ends_without_a_step(loop: Loop) -> None:
+    for limit_kw in [400, 100]:
+        loop.equipment.limit_setpoint = functools.partial(min, limit_kw * SETPOINT_COUNTS_PER_KW)
+        loop.wait_for_alarm(f"does not follow: 704.WSet is {limit_kw}")
+    first_index = len(loop.equipment.powers_kw) - 1
+    loop.equipment.limit_setpoint = functools.partial(min, 400 * SETPOINT_COUNTS_PER_KW)
+    loop.wait_for_power(400)
+    assert loop.equipment.compute_step_max_kw(first_index) <= RAMP_STEP_MAX_KW
+
+
 def only_a_command_enables_a_function_that_was_disabled_locally(loop: Loop) -> None:
     def disable_before_read(model_id: int, name: str) -> None:
         if (model_id, name) == (704, ""):
@@ -421,6 +431,7 @@ SINGLE_ADDRESS_CASES: dict[str, Case] = {
         equipment_that_clamped_the_setpoint_ramps_afterwards,
         a_clamp_that_ends_during_a_dip_causes_no_step,
         a_clamp_that_ends_after_a_dip_causes_no_step,
+        a_lowered_clamp_ends_without_a_step,
         only_a_command_enables_a_function_that_was_disabled_locally,
         a_write_with_an_outdated_scale_factor_lasts_two_cycles,
         a_heartbeat_that_is_no_longer_implemented_has_stopped,
@@ -616,6 +627,18 @@ def test_only_a_command_starts_an_inverter_that_was_stopped_locally(tmp_path: Pa
         for mode, integer in [(1, 3), (0, 2), (CEASE, 1), (1, 3)]:
             loop.dispatch_power(100, mode)
             loop.wait_for_integer("802.SetInvState", integer)
+        loop.wait_for_power(100)
+
+
+def test_a_restarted_node_without_a_revert_timer_does_not_enable_a_disabled_function(tmp_path: Path) -> None:
+    with run_loop(tmp_path, "revert_timeout_s = 0") as loop:
+        loop.set_integer("704.WSetEna", 0)
+        loop.wait_for_alarm("704.WSetEna waits for a new `dispatch`")
+        restart_node(loop.deployment, "actuator0")
+        time.sleep(3)
+        assert loop.equipment.get_integer("704.WSetEna") == 0
+        loop.wait_for_alarm("704.WSetEna waits for a new `dispatch`")
+        loop.dispatch_power(100)
         loop.wait_for_power(100)
 
 

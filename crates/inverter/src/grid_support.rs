@@ -179,8 +179,13 @@ impl GridSupport {
         let tolerance_pu = if allowed_pu == command.active_pu { 0.0 } else { TRACKING_ERROR_MAX_PU };
         let is_short_of_command = |delivery: Delivery| {
             let (Delivery { setpoints, latest_output, .. }, dispatch) = (delivery, self.dispatch.power);
-            (setpoints.active_pu != latest_output.active_pu && dispatch.active_pu != command.active_pu)
-                || (setpoints.reactive_pu != latest_output.reactive_pu && dispatch.reactive_pu != command.reactive_pu)
+            // The tracker's correction can reach a limit that equals the command before the dispatch does.
+            let is_short = |get_component: fn(Power) -> f64| {
+                let [applied, output, dispatch, command] =
+                    [setpoints, latest_output, dispatch, command].map(get_component);
+                applied != output && dispatch != command && applied != command
+            };
+            is_short(|power| power.active_pu) || is_short(|power| power.reactive_pu)
         };
         let deferral_cause = if is_frozen && (allowed_pu - self.dispatch.power.active_pu).abs() > tolerance_pu {
             Cause::DROOP

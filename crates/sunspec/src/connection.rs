@@ -23,6 +23,9 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The delays of the first request on successive connections without a response. Some equipment ignores a request that
 /// comes too soon after the connection.
 const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), Duration::from_secs(3)];
+/// After a response, this many new connections that the equipment closes do not advance [`QUIET_TIMES`]. It may have
+/// reached its connection limit, and a quiet time would delay the use of the next free connection.
+const REFUSAL_COUNT_MAX: u32 = 8;
 /// The delays before each repeat of a request that gets a transient exception, such as "busy".
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
 const CLOSED_CAUSE: &str = "the connection was closed";
@@ -95,6 +98,8 @@ pub struct Connection {
     may_restore: bool,
     /// The connections since the last response.
     silent_connection_count: usize,
+    /// Of [`REFUSAL_COUNT_MAX`].
+    remaining_refusal_count: u32,
     /// Where [`MARKER`] was last found.
     marker_address: u16,
     /// By model id: the address of the model's id. Each read of a model confirms it.
@@ -130,6 +135,7 @@ impl Connection {
             connect_at: now,
             may_restore: false,
             silent_connection_count: 0,
+            remaining_refusal_count: 0,
             marker_address: BASE_ADDRESSES[0],
             model_addresses: HashMap::new(),
             instance_counts: HashMap::new(),
@@ -267,7 +273,7 @@ impl Connection {
         let result = await_unless_preempted(timeout(self.request_timeout, client.call(request)), preemption).await;
         let cause = match result.and_then(Result::ok) {
             Some(Ok(Ok(response))) => {
-                self.silent_connection_count = 0;
+                (self.silent_connection_count, self.remaining_refusal_count) = (0, REFUSAL_COUNT_MAX);
                 return Ok(response);
             }
             Some(Ok(Err(exception))) => {
@@ -279,6 +285,10 @@ impl Connection {
             None => self.describe_timeout(),
         };
         (self.client, self.may_restore) = (Err(cause.clone()), self.silent_connection_count == 0);
+        if self.was_closed_by_equipment() && self.silent_connection_count > 0 && self.remaining_refusal_count > 0 {
+            self.silent_connection_count -= 1;
+            self.remaining_refusal_count -= 1;
+        }
         bail!(cause)
     }
 

@@ -91,7 +91,7 @@ pub struct Function {
     /// Another resolution that the latest responses have had, and since when.
     new_resolution: Option<(f64, Instant)>,
     activation: Activation,
-    /// It is kept until the read-back exceeds it.
+    /// It follows a falling read-back, and is kept until the read-back exceeds it.
     saturation: Option<Saturation>,
     /// Of the last cycle that followed the setpoint.
     previous_read_back: f32,
@@ -147,7 +147,7 @@ impl Function {
             revert_timeout_s,
             resolution: f64::NAN,
             new_resolution: None,
-            activation: if revert_timeout_s.is_some() { Activation::Enabled } else { Activation::Pending },
+            activation: Activation::Enabled,
             saturation: None,
             previous_read_back: f32::NAN,
             accepted_integer: 0,
@@ -408,8 +408,8 @@ impl Function {
     /// applies again as soon as the read-back equals it.
     fn limit_increase(&mut self, setpoint: f32, read_back: f32) -> Result<f32> {
         let (setpoint, tolerance) = (self.clamp_setpoint(setpoint), TOLERANCE * self.limit);
-        let is_constant = std::mem::replace(&mut self.previous_read_back, read_back) == read_back;
-        let ignored_from = (is_constant && !self.is_within_history(read_back, None)).then_some(read_back);
+        let change = read_back - std::mem::replace(&mut self.previous_read_back, read_back);
+        let ignored_from = (change == 0.0 && !self.is_within_history(read_back, None)).then_some(read_back);
         let sign = (setpoint - self.safe_value).signum();
         let is_idle = self.is_near_safe_value(setpoint);
         let is_limiting = |saturation: &Saturation| {
@@ -421,7 +421,12 @@ impl Function {
             self.saturation = detected.or(self.saturation.take());
         }
         let Some(saturation) = &mut self.saturation else { return Ok(setpoint) };
-        let (value, is_active) = (saturation.value, is_limiting(saturation));
+        let (was_active, is_active) = (!saturation.inactive_timer.has_lasted(Duration::ZERO), is_limiting(saturation));
+        let has_fallen = was_active && sign * change < 0.0 || ignored_from.is_some();
+        if is_active && has_fallen && sign * (read_back - saturation.value) < 0.0 {
+            saturation.value = read_back;
+        }
+        let value = saturation.value;
         saturation.inactive_timer.update_condition(!is_active);
         if saturation.sign * (read_back - value) > tolerance / 2.0 {
             self.saturation = None;

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use triple_buffer::Input;
 
-/// The second connection is released this often, in case the actuator node waits for it.
+/// The second connection is released this often and after each timeout, in case the actuator node waits for it.
 const SECOND_CONNECTION_LIFETIME: Duration = Duration::from_secs(2);
 /// The time until the next attempt, after the equipment has refused or closed the second connection.
 const SECOND_CONNECTION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -149,7 +149,7 @@ async fn poll_slow_models(
             }
         }
         let opened_at = Instant::now();
-        while opened_at.elapsed() < SECOND_CONNECTION_LIFETIME {
+        while connection.is_connected() && opened_at.elapsed() < SECOND_CONNECTION_LIFETIME {
             connection.clear_backoffs();
             connection.start_cycle().await?;
             if poll_models(state, &mut connection, &model_ids).await.is_empty() {

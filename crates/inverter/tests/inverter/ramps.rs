@@ -73,6 +73,22 @@ fn the_dispatch_stops_at_the_limit_to_which_the_actuator_clamps_it() {
 }
 
 #[test]
+fn a_command_that_equals_the_limit_of_the_actuator_is_not_deferred() {
+    for (command_kvar, expected) in [(600.0, false), (601.0, true)] {
+        let site = &mut create_deployed_loop("droop");
+        (site.context.period_ns, site.command) = (LONG_PERIOD_NS, Some(vec![0.0, command_kvar, Mode::Run.to_value()]));
+        for _ in 0..count_periods(site, 8.0) {
+            site.sample_plant();
+            site.readings[channel::REACTIVE_POWER] *= 0.95;
+            site.applied = site.execute_step().unwrap();
+            site.applied[setpoint::REACTIVE_POWER] = math::min(site.applied[setpoint::REACTIVE_POWER], 600.0);
+            site.finish_period();
+        }
+        assert_eq!(describe_conditions(site).starts_with("command deferred"), expected, "{command_kvar} kvar");
+    }
+}
+
+#[test]
 fn reactive_power_ramps_when_the_heatsink_limit_ends() {
     let mut site = create_deployed_loop("droop");
     site.command = Some(vec![0.0, 1200.0, Mode::Run.to_value()]);
