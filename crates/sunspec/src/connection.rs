@@ -33,6 +33,8 @@ const CLOSED_CAUSE: &str = "the connection was closed";
 const LIST_CHECK_CYCLES: u32 = 25;
 /// The time until the next such read, after one has cost the connection.
 const LIST_CHECK_BACKOFF: Duration = Duration::from_secs(60);
+/// That read then waits this much longer than a reconnection took, so that the other models' readings stay recent.
+const LIST_CHECK_MARGIN: Duration = Duration::from_millis(10);
 /// Once the reads or the writes of a model have cost this many connections in a row, each further loss suspends them for
 /// as many request timeouts.
 const BACKOFF_LOSS_COUNT: u32 = 2;
@@ -113,6 +115,7 @@ pub struct Connection {
     list_end: Option<(u16, Option<[u16; 2]>)>,
     cycles_until_list_check: u32,
     list_check_at: Instant,
+    list_check_timeout: Duration,
     /// By model id: the result of reading it, until the next cycle.
     models: HashMap<u16, Result<Vec<u16>, String>>,
     backoffs: HashMap<(u16, Access), Backoff>,
@@ -144,6 +147,7 @@ impl Connection {
             list_end: None,
             cycles_until_list_check: 0,
             list_check_at: now,
+            list_check_timeout: Duration::MAX,
             models: HashMap::new(),
             backoffs: HashMap::new(),
             is_retrying_loss: false,
@@ -351,7 +355,10 @@ impl Connection {
         self.cycles_until_list_check = self.cycles_until_list_check.saturating_sub(1);
         let is_due = self.cycles_until_list_check == 0 && self.list_check_at <= Instant::now();
         let Some((address, last_header)) = self.list_end.filter(|_| is_due) else { return };
-        let mut header = self.read_header(address).await;
+        let mut header = timeout(self.list_check_timeout, self.read_header(address)).await.unwrap_or_else(|error| {
+            (self.client, self.may_restore) = (Err("no response at the end of the list of models".into()), true);
+            Err(error.into())
+        });
         if self.was_closed_by_equipment() {
             self.restore_connection().await;
             header = self.read_header(address).await;
@@ -359,9 +366,12 @@ impl Connection {
         if header.is_ok_and(|header| header != last_header) {
             _ = self.scan_models().await;
         }
+        self.list_check_timeout = Duration::MAX;
         if !self.is_connected() {
+            let lost_at = Instant::now();
             self.restore_connection().await;
             if self.is_connected() {
+                self.list_check_timeout = lost_at.elapsed() + LIST_CHECK_MARGIN;
                 self.list_check_at = Instant::now() + LIST_CHECK_BACKOFF;
             }
         }
