@@ -213,3 +213,14 @@ fn a_run_under_another_site_name_causes_a_trip_only_if_it_ends_in_one() {
         NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
     }
 }
+
+#[test]
+#[should_panic(expected = "the trip was forgotten")]
+fn known_issue_a_trip_outlasts_empty_replica_disks_and_a_crash_of_the_device_nodes() {
+    let mut site = Site::start_at_power();
+    site.trip_by_alarm();
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.start_devices();
+    assert_eq!(site.restart_replicas(), ["3"; 25], "the trip was forgotten");
+}

@@ -262,3 +262,18 @@ fn a_stored_trip_ends_if_the_feedback_shows_that_lost_steps_have_cleared_it() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the cleared trip has returned")]
+fn known_issue_a_stored_trip_ends_if_lost_steps_have_cleared_it_in_standby() {
+    let mut site = create_tripped_loop("inverter");
+    set_command(&mut site, 0.0, Mode::Standby);
+    run_seconds(&mut site, 260.0, |_| {});
+    let checkpoint = site.state.clone();
+    run_seconds(&mut site, 43.0, |_| {});
+    assert_eq!(get_mode(&site), Mode::Standby);
+    let actuator = &mut create_actuator(&site, false);
+    (site.state, site.context.is_state_lost) = (checkpoint, true);
+    run_actuator_period(&mut site, actuator, false, |_| {});
+    assert_ne!(get_mode(&site), Mode::Trip, "the cleared trip has returned");
+}
