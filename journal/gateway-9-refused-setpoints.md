@@ -14,3 +14,9 @@ refusal was rejected: it gives the sawtooth that `equipment_that_refuses_an_incr
 
 **Cost.** The power dips to the safe value when such a limit lifts. While it holds, the feedback still shows the agreed
 setpoint, and the deviation alarm is raised.
+
+**After a dip.** A short dip of the setpoint erased the known clamp, which takes 2 s to detect again, so the power rose by
+360 kW at once. The clamp now still applies after a dip of under 2 s, and after a longer one as soon as the read-back equals
+it. The tests are `a_clamp_that_ends_during_a_dip_causes_no_step` and `a_clamp_that_ends_after_a_dip_causes_no_step`.
+
+**Open.** A new clamp that lasts under 2 s looks like a lagging read-back, and ends in a step (`short_clamp_ends_in_a_step.py`).

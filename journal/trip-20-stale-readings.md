@@ -7,10 +7,11 @@ of 2 s.
 
 **Cause.** Each age limit was at least 2 periods, and a stale reading could expire a timer.
 
-**Fix.** The age limit has no minimum in periods. A timer runs on while its reading is stale, but trips only when a recent reading confirms
-the excursion.
+**Fix.** A timer runs on while its reading is stale, but trips only when a recent reading confirms the excursion.
 
-**Test.** `the_age_limit_holds_at_a_period_that_is_longer` and `a_sag_before_a_sensor_outage_trips_only_if_the_next_reading_still_shows_it`.
+**Undone.** Removing the minimum of 2 periods caused [a worse bug](gateway-27-dips-at-long-periods.md), so that part stays open.
 
-**Cost.** At a period above 100 ms, one lost frame causes standby and restarts the reconnection delay. An excursion that ends unobserved
-gives standby, and no trip.
+**Test.** `a_sag_before_a_sensor_outage_trips_only_if_the_next_reading_still_shows_it`, and the expected failure
+`known_issue_the_age_limit_holds_at_a_period_that_is_longer`.
+
+**Cost.** An excursion that ends unobserved gives standby, and no trip.

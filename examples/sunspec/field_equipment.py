@@ -55,7 +55,6 @@ class FieldEquipment:
         self.layout = create_layout()
         self.clients = list[asyncio.StreamWriter]()
         self.powers_kw, self.writes = [0.0], list[tuple[str, int]]()
-        self.power_times_s = [time.monotonic()]
         self.write_delay_s = self.precharge_s = self.quiet_time_s = 0.0
         self.connection_count_max = 2
         self.idle_timeout_s: float | None = None
@@ -119,24 +118,11 @@ class FieldEquipment:
         power_kw = self.compute_power_kw(self.get_integer("704.WSet") / SETPOINT_COUNTS_PER_KW if is_active else 0)
         self.set_integer("701.W", round(power_kw * self.meter_gain * METER_COUNTS_PER_KW))
         self.set_integer("802.Hb", int(now) % 60000)
-        self.power_times_s.append(now)
         self.powers_kw.append(power_kw)
 
     def compute_step_max_kw(self, first_index: int) -> float:
-        """Returns the largest rise of `powers_kw` from `first_index` on.
-
-        A stall of this server makes the readings stale, and the controller resumes its ramp if that ends within 1 s. So
-        after the first minimum, a rise from 0 counts from the power of up to 1 s before.
-        """
-        samples = list(zip(self.power_times_s[first_index:], self.powers_kw[first_index:], strict=False))
-        minimum_time_s, _ = min(samples, key=lambda sample: sample[1])
-        step_max_kw = resumable_kw = resume_deadline_s = 0.0
-        for (_, before_kw), (time_s, after_kw) in itertools.pairwise(samples):
-            if before_kw and not after_kw and time_s > minimum_time_s:
-                resumable_kw, resume_deadline_s = before_kw, time_s + 1
-            is_resuming = not before_kw and time_s <= resume_deadline_s
-            step_max_kw = max(step_max_kw, after_kw - (resumable_kw if is_resuming else before_kw))
-        return step_max_kw
+        """Returns the largest rise of `powers_kw` from `first_index` on."""
+        return max(after_kw - before_kw for before_kw, after_kw in itertools.pairwise(self.powers_kw[first_index:]))
 
     def apply_write(self, name: str, integer: int) -> None:
         self.set_integer(name, self.limit_setpoint(integer) if name == "704.WSet" else integer)
@@ -145,7 +131,7 @@ class FieldEquipment:
             self.set_integer("701.ConnSt", 1)
             self.precharged_at = time.monotonic() + self.precharge_s
         # Only the enable flag restarts the revert timer.
-        if name in ["704.WSetEna", "704.VarSetEna"]:
+        if name in ["704.WSetEna", "704.VarSetEna"] and self.get_integer(name.replace("Ena", "RvrtTms")):
             prefix = name.removesuffix("Ena")
             self.revert_deadlines[prefix] = time.monotonic() + self.get_integer(f"{prefix}RvrtTms")
 

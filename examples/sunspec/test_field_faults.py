@@ -321,6 +321,8 @@ def the_contactor_closes_only_at_the_safe_value(loop: Loop) -> None:
         loop.wait_for_alarm(LOCKOUT_ALARM)
         time.sleep(1)
         loop.dispatch_power()
+    writes = loop.equipment.writes
+    assert dict(writes[: writes.index(("802.SetOp", CONNECT))])["704.WSet"] == 0
 
 
 def a_disconnection_during_the_precharge_does_not_lock_out(loop: Loop) -> None:
@@ -640,6 +642,26 @@ def test_a_restarted_node_without_a_revert_timer_does_not_enable_a_disabled_func
         loop.wait_for_alarm("704.WSetEna waits for a new `dispatch`")
         loop.dispatch_power(100)
         loop.wait_for_power(100)
+
+
+def test_refused_connections_cause_no_quiet_time(loop: Loop) -> None:
+    """After a quiet time, the first request would come later than `idle_timeout_s`, and cost another connection."""
+    equipment, accepted_clients = loop.equipment, list[asyncio.StreamWriter]()
+
+    class RefusingClients(list[asyncio.StreamWriter]):
+        def append(self, client: asyncio.StreamWriter) -> None:
+            super().append(client)
+            accepted_clients.append(client)
+            equipment.connection_count_max = 0 if len(accepted_clients) <= 2 else 2
+
+    loop.deployment.processes["sensor0"].kill()
+    wait_until(lambda: len(equipment.clients) == 1, loop.describe_state)
+    equipment.clients, equipment.idle_timeout_s = RefusingClients(equipment.clients), 2.5
+    call_between_requests(equipment.close_connections)
+    wait_until(lambda: len(accepted_clients) >= 3, loop.describe_state)
+    write_count = len(equipment.writes)
+    wait_until(lambda: len(equipment.writes) > write_count, loop.describe_state)
+    assert len(accepted_clients) == 3
 
 
 def test_check_sunspec_finds_a_trip_that_takes_300_s(tmp_path: Path) -> None:

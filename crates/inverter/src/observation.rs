@@ -6,6 +6,9 @@ use std::ops::Range;
 use crate::settings::Settings;
 use crate::site::channel;
 
+/// A channel may always be this many periods old, so that one lost frame is tolerated at any period length.
+const AGE_LIMIT_MIN: u32 = 2;
+
 /// The time from the previous step to this one.
 #[derive(Clone, Copy)]
 pub(crate) struct Interval {
@@ -52,7 +55,7 @@ pub(crate) fn is_age_recent(age: u16, input: &Input, age_max_ms: u32) -> bool {
 }
 
 fn is_age_within(age: u32, input: &Input, age_max_ms: u32) -> bool {
-    i64::from(age).saturating_mul(input.period_ns) <= i64::from(age_max_ms) * 1_000_000
+    age <= AGE_LIMIT_MIN || i64::from(age).saturating_mul(input.period_ns) <= i64::from(age_max_ms) * 1_000_000
 }
 
 /// Returns a channel's last valid reading, however stale, unless it has had none since the state was lost.

@@ -3,7 +3,6 @@
 use crate::channels::ChannelMapping;
 use crate::connection::{Connection, Endpoint};
 use crate::heartbeat::BATTERY_MODEL_IDS;
-use crate::sensor::extend_age_limit;
 use crate::setpoints::{SetpointMapping, Target};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, UNLIMITED_RANGE};
@@ -67,10 +66,11 @@ pub struct EquipmentGroup {
     pub(crate) unused_setpoint_indexes: Vec<usize>,
 }
 
-fn get_age_limit(configuration: &Configuration, channel_index: usize) -> Duration {
+/// The age beyond which the controller takes a channel as stale.
+pub(crate) fn get_age_limit(configuration: &Configuration, channel_index: usize) -> Duration {
     let cluster = &configuration.cluster;
-    let period = Duration::from_nanos(cluster.settings.timing.period_ns as u64);
-    extend_age_limit(Duration::from_millis(cluster.program.get_age_limit_ms(channel_index).into()), period)
+    let two_periods = Duration::from_nanos(2 * cluster.settings.timing.period_ns as u64);
+    Duration::from_millis(cluster.program.get_age_limit_ms(channel_index).into()).max(two_periods)
 }
 
 fn find_index<'a>(name: &str, names: impl Iterator<Item = &'a str>) -> Result<usize> {

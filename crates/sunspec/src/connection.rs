@@ -534,4 +534,33 @@ mod tests {
         }
         assert!((1..300).contains(&accepted_count), "accepted_count is {accepted_count}");
     }
+
+    /// Answers only reads of the marker.
+    fn serve_marker(listener: TcpListener) {
+        for mut stream in listener.incoming().flatten() {
+            let mut request = [0; 12];
+            while stream.read_exact(&mut request).is_ok() {
+                if request[8..10] == BASE_ADDRESSES[0].to_be_bytes() {
+                    _ = stream.write_all(&[&request[..4], &[0, 7, 1, 3, 4], b"SunS"].concat());
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn only_the_first_unanswered_list_check_waits_for_the_request_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = Address { host: "127.0.0.1".into(), port: listener.local_addr().unwrap().port() };
+        std::thread::spawn(move || serve_marker(listener));
+        let mut connection = Connection::new(Endpoint { address, unit_id: 1 }, Duration::ZERO);
+        connection.list_end = Some((BASE_ADDRESSES[0] + 2, None));
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            for timeout_s in [3, 3600, 3600] {
+                connection.request_timeout = Duration::from_secs(timeout_s);
+                (connection.list_check_at, connection.cycles_until_list_check) = (Instant::now(), 0);
+                timeout(Duration::from_secs(30), connection.start_cycle()).await.unwrap().unwrap();
+                assert!(connection.is_connected());
+            }
+        });
+    }
 }

@@ -2,7 +2,7 @@
 
 use crate::actuator::GatewayActuator;
 use crate::commands::CommandMonitor;
-use crate::configuration::{EquipmentGroup, check_resolved_writers, list_equipment};
+use crate::configuration::{EquipmentGroup, check_resolved_writers, get_age_limit, list_equipment};
 use crate::loop_state::LoopState;
 use crate::poller::Poller;
 use crate::scheduler::Scheduler;
@@ -18,7 +18,7 @@ use std::time::Duration;
 pub struct Gateway {
     groups: Vec<Arc<EquipmentGroup>>,
     period: Duration,
-    /// The controller's, by channel index. `None` for a channel that the node does not supply.
+    /// By channel index. `None` for a channel that the node does not supply.
     age_limits: Arc<[Option<Duration>]>,
 }
 
@@ -30,8 +30,7 @@ impl Gateway {
         let mut age_limits = vec![None; description.channels.len()];
         let sources = configuration.sites.iter().flat_map(|site| description.sources.iter().zip(&site.sources));
         for &index in sources.filter(|(_, id)| **id == node_id).flat_map(|(source, _)| &source.channel_indexes) {
-            age_limits[index] =
-                Some(Duration::from_millis(configuration.cluster.program.get_age_limit_ms(index).into()));
+            age_limits[index] = Some(get_age_limit(configuration, index));
         }
         let is_used = |group: &EquipmentGroup| {
             let has_channels = group.channels.iter().any(|mapping| age_limits[mapping.channel_index].is_some());

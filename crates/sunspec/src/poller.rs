@@ -5,7 +5,7 @@ use crate::connection::{Connection, RETRY_INTERVAL};
 use crate::heartbeat::{BATTERY_MODEL_IDS, Heartbeat, HeartbeatPending};
 use crate::response_filter::ResponseFilter;
 use crate::scheduler::Cycle;
-use crate::sensor::{GatewaySensor, Reading, extend_age_limit};
+use crate::sensor::{GatewaySensor, Reading};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -180,7 +180,7 @@ impl Poller {
             let age_limit = age_limits[mapping.channel_index]?;
             Some(ChannelOutput {
                 mapping_index,
-                age_limit: extend_age_limit(age_limit, sensor.period),
+                age_limit,
                 readings: sensor.add_inlet(mapping.channel_index, age_limit),
                 complete_terms: None,
                 published_value: f32::NAN,

@@ -1,8 +1,7 @@
 //! Passes the readings of each [`Poller`](crate::poller::Poller) to the engine.
 //!
 //! In the periods between two polls the channels are invalid. The controller then keeps their last values and counts
-//! their age, so it sees the time since the last poll. It counts whole periods, so it keeps no value if its age limit is
-//! shorter than one. The gateway then repeats each reading until that is 2 periods old.
+//! their age, so it sees the time since the last poll.
 
 use quorumloop_engine::SensorDevice;
 use std::time::{Duration, Instant};
@@ -12,11 +11,6 @@ use triple_buffer::{Input, Output, triple_buffer};
 /// underestimates its age by as much, so the repeats also end after a quarter of the channel's age limit.
 const REPEAT_COUNT_MAX: u32 = 2;
 
-/// Returns the age beyond which a polled reading is stale. It is at least 2 periods, so that `interval_ms` may be 1 period.
-pub fn extend_age_limit(controller_age_limit: Duration, period: Duration) -> Duration {
-    controller_age_limit.max(2 * period)
-}
-
 #[derive(Clone, Copy)]
 pub struct Reading {
     pub value: f32,
@@ -25,7 +19,6 @@ pub struct Reading {
 
 struct Inlet {
     channel_index: usize,
-    /// The controller's.
     age_limit: Duration,
     readings: Output<Option<Reading>>,
     /// The periods since the reading was first passed on.
@@ -33,7 +26,7 @@ struct Inlet {
 }
 
 pub struct GatewaySensor {
-    pub period: Duration,
+    period: Duration,
     /// One per channel.
     inlets: Vec<Inlet>,
 }
@@ -56,11 +49,9 @@ impl SensorDevice for GatewaySensor {
         let now = Instant::now();
         for Inlet { channel_index, age_limit, readings, repeat_count } in &mut self.inlets {
             *repeat_count = if readings.update() { 0 } else { repeat_count.saturating_add(1) };
-            let extended_limit = extend_age_limit(*age_limit, self.period);
             if *repeat_count <= REPEAT_COUNT_MAX
                 && let Some(Reading { value, polled_at }) = *readings.output_buffer()
-                && now - polled_at <= extended_limit
-                && (*age_limit < self.period || 4 * *repeat_count * self.period <= extended_limit)
+                && *age_limit >= (4 * *repeat_count * self.period).max(now - polled_at)
             {
                 channels[*channel_index] = value;
             }
@@ -76,10 +67,9 @@ mod tests {
     #[test]
     fn a_reading_is_valid_in_at_most_three_periods_and_never_beyond_its_age_limit() {
         let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(100)), [0.0; 5]);
-        for (channel_index, (age_limit_s, age_s)) in [(3600, 0), (400, 0), (200, 0), (200, 201)].into_iter().enumerate()
-        {
-            let (age_limit, polled_at) =
-                (Duration::from_secs(age_limit_s), Instant::now() - Duration::from_secs(age_s));
+        let polled_at = Instant::now() - Duration::from_millis(2);
+        let age_limits = [3600.0, 400.0, 200.0, 0.001].map(Duration::from_secs_f64).into_iter().enumerate();
+        for (channel_index, age_limit) in age_limits {
             sensor.add_inlet(channel_index, age_limit).write(Some(Reading { value: 5.0, polled_at }));
         }
         for valid_count in [3, 2, 1, 0, 0] {
@@ -89,19 +79,6 @@ mod tests {
                 valid.iter().all(|&value| value == 5.0) && invalid.iter().all(|value| value.is_nan()),
                 "{channels:?}"
             );
-        }
-    }
-
-    #[test]
-    fn a_reading_is_repeated_until_it_is_two_periods_old_if_the_age_limit_is_below_one_period() {
-        for (age_limit_s, age_s, expected) in
-            [(50, 0, [true, true]), (100, 0, [true, false]), (50, 201, [false, false])]
-        {
-            let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(100)), [0.0]);
-            let polled_at = Instant::now() - Duration::from_secs(age_s);
-            sensor.add_inlet(0, Duration::from_secs(age_limit_s)).write(Some(Reading { value: 5.0, polled_at }));
-            let validities = [0, 1].map(|period| sensor.read_channels(period, &[], &mut channels) && channels == [5.0]);
-            assert_eq!(validities, expected, "age_limit_s = {age_limit_s}, age_s = {age_s}");
         }
     }
 }
