@@ -67,9 +67,9 @@ pub struct SystemHost {
     worker_index: usize,
     /// The last reading of both clocks, whose offset holds until the shared clock steps.
     clock: Clock,
-    /// By lane: the links that had a datagram at this worker's last poll.
-    polled_links: Vec<LinkSet>,
-    /// The worker's last poll was idle, but left the datagrams of those links unread.
+    /// By lane: the worker has served it in its current turn, as its usual worker or after a takeover.
+    pub(crate) polled_lanes: Vec<bool>,
+    /// The worker's last poll was idle, but skipped a lane that another worker was using.
     pub(crate) is_throttled: bool,
     /// The worker has polled a lane since the last [`Self::spin_if_spare`].
     has_polled: bool,
@@ -90,7 +90,7 @@ impl SystemHost {
         let runner_count = if node.get_shards().any(is_replicated) { node.worker_count } else { 0 };
         let step_runners =
             (0..runner_count).map(|_| StepRunner::new(&node.cluster.program)).collect::<io::Result<_>>()?;
-        let polled_links = vec![0; node.get_shards().count()];
+        let polled_lanes = vec![false; node.get_shards().count()];
         let resources = Arc::new(Resources {
             node: node.clone(),
             network,
@@ -105,7 +105,7 @@ impl SystemHost {
             resources,
             worker_index: 0,
             clock: read_system_clock(),
-            polled_links,
+            polled_lanes,
             is_throttled: false,
             has_polled: false,
             last_wake_count: 0,
@@ -164,18 +164,20 @@ impl SystemHost {
         &self.resources.sleepers[self.worker_index]
     }
 
-    /// Passes the descriptors of this worker's input to `watch`. Those of the throttled links of `current`, which is this
-    /// host after its last poll, would end a sleep at once. Only they are left out: a flooding peer must not delay the
-    /// datagrams of the others.
+    /// Passes the descriptors of this worker's input to `watch`. `current` is this host after its last poll. If it is
+    /// throttled, links with unread datagrams would end a sleep at once, and could keep the lane's holder from a shared
+    /// core. Only they are left out: a flooding peer must not delay the datagrams of the others.
     fn watch_input<'a>(&'a self, current: &Self, mut watch: impl FnMut(BorrowedFd<'a>)) {
         let Resources { node, network, sleepers, .. } = &*self.resources;
-        for (lane_index, lane) in network.get_lane_descriptors().enumerate() {
+        for (lane_index, (lane, shard)) in network.get_lane_descriptors().zip(node.get_shards()).enumerate() {
             let usual_worker = node.get_usual_worker(lane_index);
             match (current.is_throttled, usual_worker == self.worker_index) {
                 (true, true) => {
-                    network.get_link_descriptors(lane_index, !current.polled_links[lane_index]).for_each(&mut watch)
+                    network.get_link_descriptors(lane_index, !network.poll_links(shard.id)).for_each(&mut watch)
                 }
                 (false, true) => watch(lane),
+                // The lease has expired, so the usual worker may have stalled in its sleep.
+                (false, false) if current.polled_lanes[lane_index] => watch(lane),
                 // A worker that is awake may be busy, so its lanes are watched too.
                 (false, false) if !sleepers[usual_worker].is_sleeping.load(SeqCst) => watch(lane),
                 (_, false) => {}
@@ -232,9 +234,8 @@ impl Host for SystemHost {
     #[inline]
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         let network = &self.resources.network;
-        let links = network.poll_links(shard);
-        (self.polled_links[network.get_lane_index(shard)], self.has_polled) = (links, true);
-        links
+        (self.polled_lanes[network.get_lane_index(shard)], self.has_polled) = (true, true);
+        network.poll_links(shard)
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {

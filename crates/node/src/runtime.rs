@@ -23,6 +23,8 @@ const WAKE_MARGIN: Time = 150_000;
 const TURN_POLL_COUNT: usize = 4;
 /// Bounds the time to notice a stop request, or a step that has timed out.
 const SLEEP_DURATION_MAX: Time = 50_000_000;
+/// The shortest sleep after a skipped lane, whose holder may need this core. A slow poll would otherwise leave none.
+const THROTTLED_SLEEP_DURATION_MIN: Time = 20_000;
 const FIFO_PRIORITY: i32 = 10;
 
 /// What a worker does when it has no work. `journal/polling.md` has the measurements.
@@ -216,6 +218,7 @@ fn run_workers(
     while !is_stopping.load(Relaxed) {
         let (mut wake_at, mut is_busy) = (Time::MAX, false);
         for (worker, host) in workers.iter_mut().zip(&mut hosts) {
+            host.polled_lanes.fill(false);
             match (0..TURN_POLL_COUNT).map(|_| worker.poll(host)).find(|poll| *poll != Poll::Busy) {
                 Some(Poll::Idle { wake_at: due_at, is_throttled }) => {
                     (wake_at, host.is_throttled) = (wake_at.min(due_at), is_throttled)
@@ -257,6 +260,9 @@ fn run_workers(
             } else {
                 duration.min(timing.period_ns - phase - WAKE_MARGIN)
             };
+        }
+        if duty_limit.is_some() && hosts.iter().any(|host| host.is_throttled) {
+            duration = duration.max(THROTTLED_SLEEP_DURATION_MIN);
         }
         if duration > 0 {
             sleep(duration, &hosts);

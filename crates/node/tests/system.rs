@@ -26,6 +26,10 @@ fn run_command(command: &str) {
 }
 
 fn create_node(node_id: NodeId) -> Node {
+    create_node_with_workers(node_id, 1)
+}
+
+fn create_node_with_workers(node_id: NodeId, worker_count: usize) -> Node {
     let mut registry = Registry::default();
     quorumloop_inverter::register_controllers(&mut registry);
     let program = registry.get("droop").unwrap().program.clone();
@@ -33,7 +37,7 @@ fn create_node(node_id: NodeId) -> Node {
     let keys = [0, 1, 2, 3, 4, 5].map(|byte| SecretKey([byte; 32]));
     let (timing, public_keys) = (Timing::new(2_000_000, 200_000), keys.iter().map(SecretKey::derive_public_key));
     let cluster = Cluster::new([1; 16], program, timing, ExecutionMode::Eager, 8, shards, public_keys.collect());
-    Node::new(Arc::new(cluster.unwrap()), node_id, &keys[usize::from(node_id)], 1, 0).unwrap()
+    Node::new(Arc::new(cluster.unwrap()), node_id, &keys[usize::from(node_id)], worker_count, 0).unwrap()
 }
 
 /// Two network namespaces on a veth pair: one with the sender's address, and one with both peers'.
@@ -193,10 +197,7 @@ fn a_busy_worker_leaves_an_inherited_real_time_policy_that_would_be_throttled() 
 
 #[test]
 fn a_link_without_an_address_receives_nothing() {
-    // A loopback address of its own keeps the port free of other tests.
-    let [_, high, middle, low] = (std::process::id() | 1 << 23).to_be_bytes();
-    let (local, mut addresses) =
-        (SocketAddr::from(([127, high, middle, low], 7000)), [SocketAddr::from(([0; 4], 1)); 6]);
+    let (local, mut addresses) = (get_loopback_address(7000), [SocketAddr::from(([0; 4], 1)); 6]);
     addresses[usize::from(SENDER)] = local;
     let network = Network::open(&create_node(SENDER), &addresses).unwrap();
     let [stranger, peer] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
@@ -218,4 +219,69 @@ fn a_link_without_an_address_receives_nothing() {
     (1..6).for_each(|node_id| network.move_peer(node_id, peer.local_addr().unwrap()).unwrap());
     send_bytes(&peer, b"peer");
     assert_eq!(receive_sizes(), [4]);
+}
+
+struct ClosureWorker<F>(F);
+
+impl<F: FnMut(&mut dyn Host) -> Poll + Send> Worker for ClosureWorker<F> {
+    fn poll(&mut self, host: &mut dyn Host) -> Poll {
+        self.0(host)
+    }
+}
+
+/// Returns the runtime, and a peer's socket that is connected to the node's only lane.
+fn start_sleeping_workers(port: u16, workers: Vec<Box<dyn Worker>>) -> (Runtime, std::net::UdpSocket) {
+    let (node, peer) =
+        (create_node_with_workers(SENDER, workers.len()), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let mut addresses = [1, 2, 3, 4, 5, 6].map(|offset| get_loopback_address(port + offset));
+    addresses[usize::from(HEALTHY_PEER)] = peer.local_addr().unwrap();
+    peer.connect(addresses[usize::from(SENDER)]).unwrap();
+    let rings = RecordRings::create(&node.cluster, SENDER).unwrap();
+    let host = SystemHost::new(&node, Network::open(&node, &addresses).unwrap(), rings).unwrap();
+    let scheduling = Scheduling { polling: Polling::Sleep, cores: Vec::new(), is_real_time: false };
+    (Runtime::start_workers(&host, workers, &scheduling).unwrap(), peer)
+}
+
+/// A loopback address per process keeps `port` free of other test runs.
+fn get_loopback_address(port: u16) -> SocketAddr {
+    let [_, high, middle, low] = (std::process::id() | 1 << 23).to_be_bytes();
+    SocketAddr::from(([127, high, middle, low], port))
+}
+
+#[test]
+fn unread_input_of_a_locked_lane_does_not_end_a_sleep() {
+    let (sender, polls) = channel();
+    let worker = ClosureWorker(move |_: &mut dyn Host| {
+        _ = sender.send(Instant::now());
+        Poll::Idle { wake_at: i64::MAX, is_throttled: true }
+    });
+    let (_runtime, peer) = start_sleeping_workers(7010, vec![Box::new(worker)]);
+    peer.send(b"vote").unwrap();
+    let sent_at = Instant::now();
+    // Each full sleep lasts 50 ms, and load only makes it longer.
+    let duration = polls.iter().filter(|&time| time > sent_at).nth(20).unwrap() - sent_at;
+    assert!(duration > Duration::from_millis(200), "20 polls took {duration:?}");
+}
+
+#[test]
+fn input_of_a_lane_that_was_taken_over_ends_a_sleep() {
+    let (sender, receptions) = channel();
+    let substitute = ClosureWorker(move |host: &mut dyn Host| {
+        if host.poll_links(0) != 0 && host.receive_datagrams(0, HEALTHY_PEER, &mut [0; RECEIVE_SIZE_MAX]).is_some() {
+            // The usual worker, which reads nothing, falls asleep meanwhile.
+            std::thread::sleep(Duration::from_millis(1));
+            _ = sender.send(());
+        }
+        Poll::Idle { wake_at: i64::MAX, is_throttled: false }
+    });
+    let (_runtime, peer) = start_sleeping_workers(7020, vec![Box::new(IdleWorker(None)), Box::new(substitute)]);
+    let (started_at, mut prompt_count) = (Instant::now(), 0);
+    // The timer of 50 ms cannot end 20 consecutive sleeps this soon.
+    while prompt_count < 20 {
+        assert!(started_at.elapsed() < TIMEOUT, "only the timer wakes the worker");
+        let sent_at = Instant::now();
+        peer.send(b"vote").unwrap();
+        receptions.recv_timeout(TIMEOUT).unwrap();
+        prompt_count = if sent_at.elapsed() < Duration::from_millis(40) { prompt_count + 1 } else { 0 };
+    }
 }
