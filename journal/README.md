@@ -119,6 +119,41 @@ describes the code at the time of writing, and later entries replace some of the
 
 Each of these files records one bug: who found it, how it showed, its cause, the fix, its test and its cost.
 
+### Stored state
+
+- [state-1](state-1-reloaded-keys.md): Keys that a reload replaced never reached the checkpoint file
+- [state-2](state-2-timeline-by-name.md): A change of shards, period or hosts lost the timeline
+- [state-3](state-3-stalled-saved-time.md): A second power loss reused periods and later undid a trip
+- [state-4](state-4-import-order.md): An import lost to an older state
+- [state-5](state-5-remaining-replica.md): A replica that kept a moved loop overrode the import
+- [state-6](state-6-retired-hosts.md): An import from retired hosts was deleted unused
+- [state-7](state-7-undeleted-import.md): An import that could not be deleted was applied at every start
+- [state-8](state-8-carry-over-nothing.md): `"nothing"` discarded states from after the change
+- [state-9](state-9-backup-first.md): The former state was overwritten without a backup
+- [state-10](state-10-clock-correction.md): The shift for a wrong clock was added to a right one
+- [state-11](state-11-key-retirement.md): Replaced keys stayed valid on a timeline behind the clock
+- [state-12](state-12-reload-validation.md): A reload took keys from an invalid or foreign file
+- [state-13](state-13-hung-disk-reload.md): A reload beside a hung disk blocked the main thread
+- [state-14](state-14-second-trip.md): A second trip was saved up to 96 periods late
+- [state-15](state-15-only-copy.md): A large shard discarded the only copy of its state
+- [state-16](state-16-lost-state-alarm.md): Lost state was reported as Healthy
+- [state-17](state-17-unreadable-file.md): An I/O error or a read-only disk kept a replica down
+- [state-18](state-18-start-without-fsync.md): A slow `fsync` delayed or blocked a start
+- [state-19](state-19-transient-read-error.md): A transient read error ended a node for good
+- [state-20](state-20-long-periods.md): At long periods a restart lost seconds of state
+- [state-21](state-21-unknown-outage.md): A timed command runs too long after a reboot with clocks behind (open)
+- [state-22](state-22-actuator-periods.md): A restarted actuator node applied period numbers again
+- [state-23](state-23-undone-renumbering.md): A device node refused the undo of a renumbering (partly open)
+- [state-24](state-24-carry-over-commands.md): `"commands"` kept the controller's state
+- [state-25](state-25-superseded-command.md): A superseded command blocked a narrower range
+- [state-26](state-26-last-write.md): A failed write on SIGTERM was silent
+- [state-27](state-27-failed-replace.md): A failed `replace` left a mismatched key
+- [state-28](state-28-site-names.md): Site names were not validated
+- [state-29](state-29-unlisted-import.md): An import directory that could not be listed was ignored
+- [state-30](state-30-empty-disks-after-change.md): Replicas with empty disks cannot use a state from before a change (partly open)
+- [state-31](state-31-discarded-state.md): A removed loop got a superseded command back
+- [state-32](state-32-replace-link.md): `replace` detached a symbolic link and reset the mode
+
 ### Commands
 
 - [command-1](command-1-outdated-sequence.md): An outdated sequence number ended a trip
@@ -146,6 +181,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [protocol-2](protocol-2-tentative-clock-answers.md): An established replica followed tentative clock answers
 - [protocol-3](protocol-3-fresh-clock-answers.md): The clock answers of successive liars added up
 - [protocol-4](protocol-4-replayed-requests.md): A replayed request took the turn of a real one
+- [protocol-5](protocol-5-delayed-lie.md): A delayed lie and a later liar got a forged reading applied
 - [protocol-6](protocol-6-stall-after-pause.md): A pause, a crash and a restart stalled a loop until an operator acted
 - [protocol-7](protocol-7-unconfirmed-actuator.md): Three replicas never confirmed an actuator node whose clock was slightly behind
 - [protocol-8](protocol-8-stall-after-outage.md): Three correct replicas stalled for as long as the outage had lasted
@@ -153,9 +189,13 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [protocol-10](protocol-10-own-address.md): A loopback or partial answer for a node's own name kept it down or cut off
 - [protocol-11](protocol-11-unconnected-link.md): A link without an address accepted datagrams from any host
 - [protocol-12](protocol-12-empty-vote-batches.md): Vote batches without statements displaced the actuator node's records
+- [protocol-13](protocol-13-unexplained-states.md): A marked state and a lost command that had not been tested as a whole
+- [protocol-14](protocol-14-late-application.md): An actuator worker that stalls before the device call applies late
 - [protocol-15](protocol-15-device-clock-past-range.md): A device node that started with its clock past 2116 never recovered
 - [protocol-16](protocol-16-two-frames.md): A restarted sensor node sent two frames for a period
 - [protocol-17](protocol-17-python-actuator.md): The Python actuator node sent feedback after a crash, and SIGHUP ended it with the valve open
+- [protocol-18](protocol-18-correct-clock-follows-wrong-pair.md): A replica that booted with a correct clock followed two with wrong ones
+- [protocol-19](protocol-19-clocks-that-stood-still.md): Clocks that continued from their shutdown time stalled three replicas, or revived a command
 
 ### The inverter and ride-through
 
@@ -182,6 +222,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-21](trip-21-stepwise-safe-setpoints.md): Ride-through stopped a stepwise `write_safe_setpoints`
 - [trip-22](trip-22-windup-behind-clamp.md): A command above `limit` turned the droop off
 - [trip-23](trip-23-refused-change-trips.md): A refused or undone change tripped the site
+- [trip-24](trip-24-command-at-limit.md): A command equal to `limit` was reported as deferred
 
 ### The SunSpec gateway
 
@@ -202,6 +243,20 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-15](gateway-15-implausible-responses.md): Implausible responses were not discarded whole
 - [gateway-16](gateway-16-trip-during-precharge.md): A trip during the precharge locked out
 - [gateway-17](gateway-17-check-sunspec.md): `check-sunspec` passed equipment on which the nodes cannot run
+- [gateway-18](gateway-18-held-trip.md): The gateway replaced a held trip with the declared safe value
+- [gateway-19](gateway-19-late-write-cycle.md): The feedback stayed valid while a write cycle waited
+- [gateway-20](gateway-20-slow-write-cycle.md): The revert timer expired in every write cycle
+- [gateway-21](gateway-21-idle-connection.md): SIGTERM on a closed connection wrote no safe value
+- [gateway-22](gateway-22-revived-heartbeat.md): A discarded response revived a frozen heartbeat
+- [gateway-23](gateway-23-lagging-switch.md): A lagging switch locked out on the gateway's own disconnection
+- [gateway-24](gateway-24-inverter-state.md): `802.SetInvState` had no lockout
+- [gateway-25](gateway-25-no-command-fields.md): No command could release the lockout of a controller without command fields
+- [gateway-26](gateway-26-slow-trips.md): `check-sunspec` missed trips that take over 30 s
+- [gateway-27](gateway-27-dips-at-long-periods.md): The power dipped to 0 on a loaded host
+- [gateway-28](gateway-28-lowered-clamp.md): A clamp that was lowered twice ended in a step
+- [gateway-29](gateway-29-disabled-function-after-restart.md): A restart enabled a function that was disabled at the panel
+- [gateway-30](gateway-30-refused-connections.md): A silent battery delayed a trip by seconds on equipment with 2 connections
+- [gateway-31](gateway-31-unanswered-list-check.md): The check of the list of models stopped the power once a minute
 
 ### Users' controllers
 
@@ -221,6 +276,9 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [step-14](step-14-many-blocked-steps.md): Dozens of blocked steps timed out one after the other
 - [step-15](step-15-loader-rules.md): The loader refused exact functions and accepted host-dependent code
 - [step-16](step-16-check-beyond-the-step.md): `check-controller` ignored what happens outside a step
+- [step-17](step-17-recurring-condition.md): A condition that returned within 30 s was not logged
+- [step-18](step-18-static-cpp-runtime.md): The loader refused a library with a static C++ runtime
+- [step-19](step-19-unconfirmed-fingerprint.md): A guarded rolling restart stopped three replicas
 
 ### Recordings, status and alerts
 
@@ -235,17 +293,25 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [evidence-9](evidence-9-segment-times.md): A wrong wall clock gave false violations, or hid a trip
 - [evidence-10](evidence-10-safe-to-stop.md): `--safe-to-stop` approved a stop that took the site to standby
 - [evidence-11](evidence-11-accusation.md): `check` accused a correct replica
+- [evidence-12](evidence-12-successive-faults.md): `check` reported successive faulty replicas as violations
 - [evidence-13](evidence-13-misread-traces.md): Six kinds of trace were misread
 - [evidence-14](evidence-14-long-recordings.md): A continuous recording that spans 7 days was unreadable
 - [evidence-15](evidence-15-notices-thread.md): One failed thread start ended the notices
 - [evidence-16](evidence-16-preflight-loss.md): `preflight` passed at 50% loss
+- [evidence-17](evidence-17-small-faults.md): Four small faults of the recording tools
 - [evidence-18](evidence-18-alarm-at-start.md): A trip after a power loss saved no incident
 - [evidence-19](evidence-19-changed-settings.md): `check` judged an incident by outdated settings
+- [evidence-20](evidence-20-second-trip.md): `check` named only the first of overlapping trips
+- [evidence-21](evidence-21-state-in-incident.md): At long periods an incident held no state
+- [evidence-22](evidence-22-start-with-wrong-clock.md): A start with a wrong clock gave false violations
 
 ### Deadlines
 
+- [deadline-1](deadline-1-worker-livelock.md): Two real-time workers on one core livelocked
+- [deadline-2](deadline-2-stalled-sleeper.md): A worker that stalled in its sleep cost most deadlines
 - [deadline-8](deadline-8-clock-error-of-the-start.md): A replica kept the clock error of its start
 
 ### Tests and costs
 
+- [changed-tests](changed-tests.md): Review of the tests that the bug fixes changed
 - [intermittent-tests](intermittent-tests.md): Tests that failed now and then

@@ -160,7 +160,8 @@ impl HeldSetpoints {
     }
 
     /// The latch must not block a trip: a value that differs from the declared safe one, and that the controller keeps
-    /// through a miss. A setpoint with a unit is a quantity, and no trip, if the value half-way to the declared one is kept too.
+    /// through a miss. A setpoint with a unit is a quantity, and no trip, if the value half-way to the declared one is kept too,
+    /// unless it is 0, such as a power limit.
     #[cold]
     fn hold_agreed_trips(&mut self) {
         let Self { program, values, agreed, safe, .. } = self;
@@ -175,7 +176,7 @@ impl HeldSetpoints {
             if value != *safe_value
                 && value != values[index]
                 && is_kept(index, value)
-                && (unit.is_empty() || !is_kept(index, value.midpoint(*safe_value)))
+                && (unit.is_empty() || value == 0.0 || !is_kept(index, value.midpoint(*safe_value)))
             {
                 values[index] = value;
             }
