@@ -141,3 +141,33 @@ fn invalid_settings_are_named() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+/// Its first setpoint is a limit with the safe value 100. It keeps one of up to 50 through a miss.
+struct Limiter;
+
+impl Controller for Limiter {
+    type State = ();
+
+    fn get_description(&self) -> Description {
+        let mut description = Follower.get_description();
+        (description.setpoints[0].unit, description.setpoints[0].safe_value) = ("%".into(), 100.0);
+        description
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) {}
+
+    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        (held[0], held[1]) = (if held[0] <= 50.0 { held[0] } else { declared[0] }, declared[1]);
+    }
+}
+
+#[test]
+fn the_latch_admits_a_trip_to_a_limit_of_zero() {
+    let mut held = HeldSetpoints::new(&Program::new(Limiter).unwrap(), create_policy(Default::default()).ok());
+    assert!(held.apply_setpoints([100.0, 1.0].into_iter()));
+    held.note_misses(i64::MAX);
+    held.apply_setpoints([0.0, 1.0].into_iter());
+    assert_eq!((held.is_latched(), held.get_values()), (true, &[0.0, 0.0][..]));
+}
