@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-The project's own runs beside other load showed four.
+The project's own runs beside other load showed five.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -8,5 +8,6 @@ The project's own runs beside other load showed four.
 | `test_a_rust_device_gets_its_settings_and_reports_errors` | It ran `status` once for each queued output. When that took longer than the period of 50 ms, it never reached the outputs after the change. Adding 0.8 s to each `status` reproduced a timeout | It runs `status` only for the newest output, and now also checks the valve in its first wait |
 | The deployment test of changed loop numbers | A node that should have refused to start ran for ever, and `run_command` had no timeout | Each command is killed after 180 s, which fails the test |
 | `two_runs_share_a_machine` | Sleeping workers without real-time priority | None: [launcher-priority](launcher-priority.md) had removed the cause |
+| Two tests in `isolation.rs` timed out | Inferred: they forked while an expected failure printed its backtrace, and the child inherited the held locks | Expected failures in that binary fail without the panic hook |
 
 None of these changes the product.

@@ -258,6 +258,9 @@ fn known_issue_an_outage_of_30000_periods_at_the_activation_discards_a_command()
     let (activation_period, command) = create_issued_step(0..10, None, LATCHING_POWER);
     for period_count in [29_999, 30_000] {
         let outputs = execute_steps([(activation_period + period_count, command.clone())]);
-        assert_eq!(outputs, [LATCHING_POWER], "an outage of {period_count} periods discarded the command");
+        crate::assert_promise(
+            outputs == [LATCHING_POWER],
+            &format!("an outage of {period_count} periods discarded the command"),
+        );
     }
 }

@@ -101,7 +101,7 @@ fn known_issue_a_leaking_step_that_overwrites_errno_gives_wrong_results() {
     let program = load_source(&create_source("#include <errno.h>\n#include <stdlib.h>", statements)).unwrap().program;
     let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0; 40]);
     let setpoints = Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap().1[0]));
-    assert_eq!(setpoints, [1.0; 40], "a leak changed the setpoints");
+    crate::assert_promise(setpoints == [1.0; 40], "a leak changed the setpoints");
 }
 
 /// Load only lengthens the batch, so the expected failure does not depend on it.
@@ -121,5 +121,8 @@ fn known_issue_each_blocked_step_delays_its_batch_by_a_time_slice() {
     let (runner, limits) = (StepRunner::new(&program).unwrap(), StepLimits { time_slice: 5_000_000, ..LONG_LIMITS });
     let duration = measure_time(|| runner.execute_steps(&limits, &mut steps));
     let slice_count = duration.as_nanos() as i64 / limits.time_slice;
-    assert!(slice_count < 24, "the delays of 48 blocked steps add up to {slice_count} time slices");
+    crate::assert_promise(
+        slice_count < 24,
+        &format!("the delays of 48 blocked steps add up to {slice_count} time slices"),
+    );
 }

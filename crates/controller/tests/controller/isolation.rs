@@ -301,6 +301,6 @@ fn known_issue_an_out_of_bounds_write_into_a_shared_table_reaches_another_loop()
     let program = load_source(&crate::c_linking::create_source("", statements)).unwrap().program;
     let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0, 1].repeat(20));
     for outcome in outcomes.into_iter().skip(1).step_by(2) {
-        assert_eq!(outcome.unwrap().1, [1.0], "loop 0 changed the setpoints of loop 1");
+        crate::assert_promise(outcome.unwrap().1 == [1.0], "loop 0 changed the setpoints of loop 1");
     }
 }

@@ -12,3 +12,10 @@ mod optional_items;
 mod program;
 mod ride_through;
 mod trial;
+
+/// Fails without the panic hook. A process that another test forks while the hook prints a backtrace inherits its locks.
+fn assert_promise(holds: bool, message: &str) {
+    if !holds {
+        std::panic::resume_unwind(Box::new(message.to_owned()));
+    }
+}
