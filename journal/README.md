@@ -223,6 +223,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-22](trip-22-windup-behind-clamp.md): A command above `limit` turned the droop off
 - [trip-23](trip-23-refused-change-trips.md): A refused or undone change tripped the site
 - [trip-24](trip-24-command-at-limit.md): A command equal to `limit` was reported as deferred
+- [trip-25](trip-25-latched-zero-limit.md): The latch blocked a trip to a limit of 0%
 
 ### The SunSpec gateway
 
@@ -314,4 +315,5 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 ### Tests and costs
 
 - [changed-tests](changed-tests.md): Review of the tests that the bug fixes changed
+- [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost the main job
 - [intermittent-tests](intermittent-tests.md): Tests that failed now and then
