@@ -12,3 +12,7 @@ power. The dispatch does not rise while the actuator holds less than the output.
 **Test.** `the_power_ramps_from_the_held_value_after_a_long_ride_through`.
 
 **Cost.** None. Held values that equal the outputs bit for bit still count as delivery, since the controller cannot tell them apart.
+
+**Open.** In those periods the equipment has exactly the controller's output, so every reading and the feedback equal those of an
+application. The 1 s therefore starts at `hold_until_miss`. Telling them apart needs a flag in the feedback of every device node, and a channel
+for it. The expected failure is `known_issue_misses_with_unchanged_held_setpoints_count_towards_an_interruption`.

@@ -11,3 +11,7 @@
 **Test.** `dynamic_containment_keeps_the_enter_service_ramp`.
 
 **Cost.** Less frequency response for 300 s after a reconnection.
+
+**Open at 60 Hz.** The ramp and the comparison exclude each other. After a reconnection at 59.6 Hz with a command of 250 kW, OpenDER 2.2.0
+gives 548 kW after 10 s, this controller 300 kW, and the ramp allows 84 kW (`known_issue_the_droop_keeps_the_enter_service_ramp`).
+In `opender_enter_service.csv` too, the power at 59.9 Hz exceeds the ramp by more than the tolerance.

@@ -11,7 +11,9 @@ the breaker is closed. Replicas also save 48 periods after a trip ends.
 
 **Rejected.** Only the save: at a period of 100 ms it leaves 4.8 s.
 
-**Test.** `a_stored_trip_ends_if_the_feedback_shows_that_lost_steps_have_cleared_it`.
+**In standby.** A trip that clears under a standby command leaves the breaker open, which counted as a new trip. Under such a command, the
+feedback alone now ends the stored trip, and the site reconnects with its ramp when it is commanded to run.
 
-**Cost.** One more write per trip. A trip that clears in standby, with the breaker open, still returns after a crash within those 48
-periods.
+**Tests.** `a_stored_trip_ends_if_the_feedback_shows_that_lost_steps_have_cleared_it`, `a_stored_trip_ends_if_lost_steps_have_cleared_it_in_standby`.
+
+**Cost.** One more write per trip.

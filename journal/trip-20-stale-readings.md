@@ -15,3 +15,6 @@ of 2 s.
 `known_issue_the_age_limit_holds_at_a_period_that_is_longer`.
 
 **Cost.** An excursion that ends unobserved gives standby, and no trip.
+
+**Open.** Two documented behaviours exclude each other. The SunSpec page says to raise the period for equipment whose poll takes over 50 ms,
+and that helps only because the age limit grows with it. With a fixed 100 ms, equipment whose poll takes longer has no valid reading at all.

@@ -5,9 +5,17 @@ the device at 100%.
 
 **Cause.** The fix of trip-8 takes a kept value for a quantity if the value half-way to the safe one is kept too.
 
-**Fix.** A kept 0 always passes, since it cannot carry power. A nonzero limit in such a range is still blocked; removing that
-needs controllers to declare their trips.
+The same rule passed a kept power without a unit, which 0.3.0 blocked if it was ramped, and let a limit rise from 0 to 40%.
 
-**Test.** `the_latch_admits_a_trip_to_a_limit_of_zero`.
+**Fix.** A controller can declare its trips with `get_trip_range`. Without that, a ramped or fractional value is a quantity like one with a
+unit. A lowered limit is a trip if it is 0, is not ramped, or its kept range ends before the safe value. No lowered limit rises under the latch.
 
-**Cost.** None.
+**Open.** A contactor and a trip flag that are both always kept have the same declaration in 0.3.0: no unit, the safe value 0, and a
+`write_safe_setpoints` that leaves them alone. No rule can block one and pass the other. The latch passes both, as 0.3.0 did, but no power
+(`known_issue_an_undeclared_contactor_that_is_kept_does_not_close_under_the_latch`). Likewise a ramped limit that is always kept equals a held
+cooling, so only its 0 passes.
+
+**Tests.** `the_latch_admits_a_trip_to_a_limit_of_zero`, `the_latch_lowers_a_kept_limit_and_never_raises_it`,
+`the_latch_refuses_a_kept_quantity_with_or_without_a_unit`, `a_declared_trip_range_replaces_the_inference`.
+
+**Cost.** Under the latch, up to one more call of `write_safe_setpoints` per undeclared setpoint, and fewer for declared ones.

@@ -16,5 +16,12 @@ trip outlasts SIGTERM with `carry_over = "nothing"` or empty disks.
 `an_initial_state_under_a_carried_command_trips_if_the_actuator_has_forgotten_what_it_held`, and on processes
 `a_trip_outlasts_empty_replica_disks_and_an_orderly_restart_of_the_device_nodes`.
 
-**Cost.** A tripped loop without feedback after lost state signals misses, which do not count towards the latch. If the actuator node
-crashes and all replicas also lose state and commands, the loop still looks like a new one.
+**Cost.** A tripped loop without feedback after lost state signals misses, which do not count towards the latch.
+
+**After a crash.** If the actuator node crashed and all replicas lost their disks, the loop still looked like a new one. A thread of that node
+now writes the held trips to `stopped_loops` when one starts or ends (`a_trip_outlasts_empty_replica_disks_and_a_crash_of_the_device_nodes`).
+This costs one atomic store per setpoint and period, and two small writes per trip. The write follows within 0.1 s and one `fsync`, since a
+trip cannot wait for the disk. A crash in that time loses the new trip's record, or restores a trip that has just cleared.
+
+**A former name.** The file keeps the trip of a loop that has left the configuration. That is intended: no step has seen it, and the
+configuration may be restored. Other equipment that later gets the same name starts tripped.

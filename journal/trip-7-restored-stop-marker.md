@@ -15,3 +15,9 @@ deletes it, which also invalidates hard links.
 
 **Cost.** After a restore or a move to another file system, a loop that has had a command waits 300 s. A file of version 1 is trusted, or
 each upgrade would trip. A file system snapshot keeps the identity, so nothing on the host can detect its rollback.
+
+**Undone.** Distrusting a file of version 1 that was created after its modification time. A directory of 0.3.0 that is copied for the upgrade
+then trips every loop (`commands_trips_and_an_expiry_survive_an_upgrade` failed), and it has the same bytes and times as a restored one.
+
+**Open.** After a rollback of all hosts, every node's disk equals that after an orderly stop, which must not trip. Only the open breaker
+differs, and the controller trips on it. The expected failure is `known_issue_a_file_from_a_file_system_snapshot_lists_no_loop`.

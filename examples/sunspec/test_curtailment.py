@@ -4,7 +4,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from deployment import EXAMPLE_DIRECTORY, FIRST_PORT, HOST, ROOT_DIRECTORY, Deployment, wait_until
+from deployment import EXAMPLE_DIRECTORY, FIRST_PORT, HOST, ROOT_DIRECTORY, TIMEOUT_S, Deployment, wait_until
 from field_equipment import BUSY, FieldEquipment
 from test_field_equipment import PERIOD_MS, Loop, serve_equipment
 
@@ -38,6 +38,23 @@ def test_neither_an_error_nor_the_revert_timer_ends_a_held_trip(tmp_path: Path) 
         wait_until(lambda: not deployment.list_alarms(0), loop.describe_state)
         assert ("704.WMaxLimPct", 10_000) not in equipment.writes[write_count:]
         assert equipment.get_integer("704.WMaxLimPctRvrt") == 0
+
+
+def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path) -> None:
+    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
+    equipment.implement_power_limit()
+    with serve_equipment(equipment), deployment.run_nodes():
+        loop = Loop(deployment, 0, equipment)
+        loop.wait_for_integer("704.WMaxLimPct", 10_000)
+        deployment.run_command("dispatch", "--all", "percent=0")
+        loop.wait_for_integer("704.WMaxLimPct", 0)
+        for process in deployment.processes.values():
+            process.terminate()
+        deployment.processes["actuator0"].wait(TIMEOUT_S)
+        write_count = len(equipment.writes)
+        deployment.start_node("actuator0")
+        wait_until(lambda: "704.WMaxLimPct" in dict(equipment.writes[write_count:]), lambda: equipment.writes[-5:])
+        assert ("704.WMaxLimPct", 10_000) not in equipment.writes[write_count:]
 
 
 def test_a_mapping_that_locks_out_at_each_restart_needs_a_command_field(tmp_path: Path) -> None:

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
+const MARKER_FILE: &str = "data/actuator0/stopped_loops";
 const PROVISIONAL_OUTPUT: &str = "0 0 0 99";
 
 impl Site {
@@ -85,6 +86,9 @@ fn a_trip_is_reported_and_outlasts_a_crash_of_all_nodes_before_any_has_saved_it(
     // The second restart of the devices is orderly, and must not hide the first.
     for signal in [Signal::KILL, Signal::TERM] {
         NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, signal));
+        if signal == Signal::KILL {
+            _ = fs::remove_file(site.get_path(MARKER_FILE));
+        }
         site.start_devices();
     }
     assert_eq!(site.restart_replicas(), ["3"; 25]);
@@ -141,7 +145,7 @@ fn the_power_returns_if_the_replicas_start_before_the_device_nodes() {
 #[test]
 fn a_restored_copy_of_stopped_loops_rules_out_no_trip() {
     let mut site = Site::start_at_power();
-    let marker_path = site.get_path("data/actuator0/stopped_loops");
+    let marker_path = site.get_path(MARKER_FILE);
     NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
     let (files, marker) = (site.read_checkpoint_files(), fs::read(&marker_path).unwrap());
     site.start_devices();
@@ -215,10 +219,12 @@ fn a_run_under_another_site_name_causes_a_trip_only_if_it_ends_in_one() {
 }
 
 #[test]
-#[should_panic(expected = "the trip was forgotten")]
-fn known_issue_a_trip_outlasts_empty_replica_disks_and_a_crash_of_the_device_nodes() {
+fn a_trip_outlasts_empty_replica_disks_and_a_crash_of_the_device_nodes() {
     let mut site = Site::start_at_power();
     site.trip_by_alarm();
+    wait_until("the saved trip", || {
+        fs::read_to_string(site.get_path(MARKER_FILE)).is_ok_and(|text| text.contains("site0/0"))
+    });
     NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::KILL));
     REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
     site.start_devices();

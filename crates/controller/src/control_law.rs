@@ -35,6 +35,8 @@ pub struct ControlLaw {
     merge_plan: MergePlan,
     pub safe_values: Vec<f32>,
     pub provisional_setpoints: Option<Vec<f32>>,
+    /// By setpoint.
+    pub trip_ranges: Vec<Option<RangeInclusive<f32>>>,
     pub integer_field_indexes: Vec<usize>,
     /// By channel: whether it is used, and its age limit. A running node so calls no controller code for them.
     pub channel_uses: Vec<(bool, u32)>,
@@ -60,6 +62,7 @@ impl ControlLaw {
             merge_plan: MergePlan::new(&description, &plausible_ranges),
             safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
             provisional_setpoints: controller.get_provisional_setpoints(),
+            trip_ranges: (0..description.setpoints.len()).map(|index| controller.get_trip_range(index)).collect(),
             integer_field_indexes: (0..description.command_fields.len())
                 .filter(|&index| controller.is_integer_field(index))
                 .collect(),

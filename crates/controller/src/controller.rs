@@ -82,6 +82,13 @@ pub trait Controller: Send + Sync + 'static {
         held.copy_from_slice(declared);
     }
 
+    /// Returns the values of a setpoint that are trips, or [`EMPTY_RANGE`](crate::EMPTY_RANGE). A trip that
+    /// `write_safe_setpoints` keeps passes the ride-through latch, and outlasts a crash of the actuator node. With `None`,
+    /// trips are inferred from `write_safe_setpoints`, and are saved only on SIGTERM.
+    fn get_trip_range(&self, _setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        None
+    }
+
     /// Returns the setpoints that `step` gives after lost state until it has feedback, and at no other time. They must be
     /// safe, and differ from the declared safe values. An actuator node that holds a trip refuses them. One that holds none
     /// applies them but reports the declared safe values, so the feedback shows them only if the node does not know.

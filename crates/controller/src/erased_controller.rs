@@ -30,6 +30,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn uses_loop_id(&self) -> bool;
     /// Returns a hash of the library or the executable.
     fn hash_code_file(&self) -> io::Result<u64>;
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>>;
     fn is_integer_field(&self, _field_index: usize) -> bool {
         false
     }
@@ -88,6 +89,10 @@ impl<C: Controller> ErasedController for NativeController<C> {
             return Ok(hash);
         }
         hash_executable().map(|hash| *HASH.get_or_init(|| hash))
+    }
+
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        self.0.get_trip_range(setpoint_index)
     }
 
     fn is_integer_field(&self, field_index: usize) -> bool {

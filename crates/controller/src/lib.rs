@@ -29,6 +29,7 @@ mod registry;
 mod ride_through;
 mod step;
 mod trial;
+mod trips;
 
 pub use c_library::LibraryError;
 pub use closed_loop::ClosedLoop;
@@ -48,3 +49,4 @@ pub use program::{Program, TrialError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
 pub use step::{Step, StepContext, StepError, StepLimits, Suspension};
+pub use trips::EMPTY_RANGE;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::channel_merge::clear_zero_sign;
-use crate::{Description, Program, Setpoint};
+use crate::{Description, Program};
 
 /// The `[ride_through]` table of a scenario or a configuration. Each count is of consecutive misses.
 ///
@@ -109,8 +109,10 @@ impl HeldSetpoints {
 
     /// Starts with the `setpoints` that an earlier process held, as far as the controller keeps them through a miss.
     pub fn restore_setpoints(&mut self, setpoints: &[f32]) {
-        self.values.copy_from_slice(setpoints);
-        self.program.write_safe_setpoints(&mut self.values);
+        if self.values != setpoints {
+            self.values.copy_from_slice(setpoints);
+            self.program.write_safe_setpoints(&mut self.values);
+        }
     }
 
     /// Returns whether the controller's provisional setpoints are in force.
@@ -159,26 +161,15 @@ impl HeldSetpoints {
         self.safe != self.program.law.safe_values
     }
 
-    /// The latch must not block a trip: a value that differs from the declared safe one, and that the controller keeps
-    /// through a miss. A setpoint with a unit is a quantity, and no trip, if the value half-way to the declared one is kept too,
-    /// unless it is 0, such as a power limit.
+    /// The latch must not block a trip, nor raise a limit that a trip has lowered.
     #[cold]
     fn hold_agreed_trips(&mut self) {
-        let Self { program, values, agreed, safe, .. } = self;
-        let mut is_kept = |index: usize, value: f32| {
-            safe.copy_from_slice(agreed);
-            safe[index] = value;
-            program.write_safe_setpoints(safe);
-            safe[index] == value
-        };
-        for (index, Setpoint { unit, safe_value, .. }) in program.get_description().setpoints.iter().enumerate() {
-            let value = agreed[index];
-            if value != *safe_value
-                && value != values[index]
-                && is_kept(index, value)
-                && (unit.is_empty() || value == 0.0 || !is_kept(index, value.midpoint(*safe_value)))
-            {
-                values[index] = value;
+        let Self { program, policy, values, agreed, safe, .. } = self;
+        for (index, held) in values.iter_mut().enumerate() {
+            let (value, is_ramped) = (agreed[index], policy.is_some_and(|policy| policy.is_ramped(index)));
+            let is_raised_limit = held.abs() < value.abs() && value.abs() < program.law.safe_values[index].abs();
+            if value != *held && !is_raised_limit && program.is_trip(agreed, index, is_ramped, safe) {
+                *held = value;
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use quorumloop_controller::{Condition, Controller, Description, Input, StoredState, math};
+use quorumloop_controller::{Condition, Controller, Description, EMPTY_RANGE, Input, StoredState, math};
 
 use crate::conditions::list_conditions;
 use crate::conversion;
@@ -128,6 +128,10 @@ impl Controller for InverterController {
         if is_tripped {
             held[setpoint::MODE] = Mode::Trip.to_value();
         }
+    }
+
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        Some(if setpoint_index == setpoint::MODE { Mode::Trip.to_value()..=Mode::Trip.to_value() } else { EMPTY_RANGE })
     }
 
     fn get_parameter_hash(&self) -> u64 {

@@ -116,7 +116,7 @@ impl Protection {
             self.enter_service_timer = Timer::default();
         }
         if self.is_awaiting_feedback() || self.phase == Phase::SYNCHRONIZING {
-            self.infer_phase(input, &readings);
+            self.infer_phase(input, &readings, requested_mode);
         }
         let is_trip_requested = requested_mode == Some(Mode::Trip);
         let new_cause = self.find_trip_cause(settings, input, interval, &readings);
@@ -192,10 +192,14 @@ impl Protection {
     /// If a lost step has tripped the site, the actuator still holds that mode, so only its feedback rules out a trip. A
     /// closed breaker does not, because equipment can close it when it restarts.
     #[cold]
-    fn infer_phase(&mut self, input: &Input, readings: &Readings) {
+    fn infer_phase(&mut self, input: &Input, readings: &Readings, requested_mode: Option<Mode>) {
+        // Under such a command, a trip clears without closing the breaker.
+        let is_stopped = matches!(requested_mode, Some(Mode::Standby | Mode::Cease));
         if let Some(evidence) = find_trip_evidence(input) {
             match (evidence, std::mem::replace(&mut self.feedback_wait, FeedbackWait::NONE)) {
-                (TripEvidence::RuledOut, _) if self.phase == Phase::TRIPPED => self.phase = Phase::SYNCHRONIZING,
+                (TripEvidence::RuledOut, _) if self.phase == Phase::TRIPPED => {
+                    self.phase = if is_stopped { Phase::RECONNECTING } else { Phase::SYNCHRONIZING };
+                }
                 _ if self.phase == Phase::TRIPPED => {}
                 (TripEvidence::Held, _) => self.start_trip(Cause::UNRECORDED),
                 (TripEvidence::Forgotten, FeedbackWait::WITH_LOST_STEPS) => self.start_trip(Cause::LOST_STATE),
@@ -203,7 +207,7 @@ impl Protection {
             }
         }
         match (self.phase, readings.is_connected()) {
-            (Phase::TRIPPED, Some(false)) => self.feedback_wait = FeedbackWait::NONE,
+            (Phase::TRIPPED, Some(false)) if !is_stopped => self.feedback_wait = FeedbackWait::NONE,
             (Phase::SYNCHRONIZING, Some(false)) => self.start_trip(Cause::OPEN_SWITCH),
             (Phase::SYNCHRONIZING, _) if readings.are_recent => self.phase = Phase::IN_SERVICE,
             _ => {}

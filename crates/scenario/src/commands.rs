@@ -23,7 +23,8 @@ pub struct CommandTable {
 }
 
 impl Scenario {
-    pub(crate) fn convert_command(&self, table: CommandTable) -> Checked<ScheduledCommand> {
+    /// A scenario that `is_recorded` may have a fraction in an integer field, which version 0.3.0 accepted.
+    pub(crate) fn convert_command(&self, table: CommandTable, is_recorded: bool) -> Checked<ScheduledCommand> {
         let fields = &self.registration.program.get_description().command_fields;
         if fields.is_empty() {
             return Err(format!("controller {:?} declares no command fields", self.controller));
@@ -46,7 +47,12 @@ impl Scenario {
             fallback: table.fallback.map(|values| convert_values("fallback", values)).transpose()?,
             issue: Some(CommandIssue { has_explicit_sequence: table.sequence.is_some(), ..CommandIssue::default() }),
         };
-        command.validate(fields).map_err(|error| error.to_string())?;
+        let validation = if is_recorded {
+            command.validate(fields)
+        } else {
+            command.validate_submission(&self.registration.program)
+        };
+        validation.map_err(|error| error.to_string())?;
         command.remove_latch_expiry(&self.registration.program);
         if command.sequence == 0 {
             return Err("sequence = 0 is out of range: expected at least 1".into());

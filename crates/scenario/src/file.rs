@@ -234,7 +234,9 @@ impl Scenario {
         scenario.ride_through = ride_through.transpose().map_err(|error| error.to_string())?;
         let convert_reset = |at_ms| convert_time("latch_resets_ms", at_ms, 0.0..=table.duration_ms);
         scenario.latch_resets = table.latch_resets_ms.into_iter().map(convert_reset).collect::<Checked<_>>()?;
-        scenario.commands = convert_tables("command", table.command, |command| scenario.convert_command(command))?;
+        let is_recorded = matches!(access, Access::Recorded(_));
+        scenario.commands =
+            convert_tables("command", table.command, |command| scenario.convert_command(command, is_recorded))?;
         scenario.commands.sort_by_key(ScheduledCommand::get_start);
         scenario.events.sort_by_key(|event| event.at);
         scenario.faults = convert_tables("fault", table.fault, |fault| scenario.convert_fault(fault))?.concat();

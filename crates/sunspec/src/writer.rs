@@ -218,6 +218,9 @@ impl Writer {
 
     async fn write_setpoints(&mut self, connection: &mut Connection) -> Result<()> {
         self.state.lock().check_control()?;
+        // The first setpoints may have a trip that the node's previous process held.
+        let has_setpoints = self.state.lock().read_setpoints().received_at.is_some();
+        ensure!(has_setpoints, Unconfirmed("the node has no setpoints yet, so nothing is written".into()));
         let opened = self.write_switches(connection, true).await;
         let written = self.write_functions(connection).await;
         opened.and(written).and(self.write_switches(connection, false).await)

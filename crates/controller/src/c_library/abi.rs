@@ -83,6 +83,7 @@ pub type WriteSafeSetpoints = unsafe extern "C" fn(*mut f32);
 /// The functions that a library may export besides `quorumloop_get_controller`.
 pub struct OptionalFunctions {
     pub get_plausible_range: Option<unsafe extern "C" fn(u32, *mut f32, *mut f32)>,
+    pub get_trip_range: Option<unsafe extern "C" fn(u32, *mut f32, *mut f32)>,
     pub is_channel_used: Option<unsafe extern "C" fn(u32) -> bool>,
     pub get_age_limit_ms: Option<unsafe extern "C" fn(u32) -> u32>,
     pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
@@ -107,6 +108,7 @@ impl OptionalFunctions {
         unsafe {
             Self {
                 get_plausible_range: library.get(b"quorumloop_get_plausible_range").ok().map(|symbol| *symbol),
+                get_trip_range: library.get(b"quorumloop_get_trip_range").ok().map(|symbol| *symbol),
                 is_channel_used: library.get(b"quorumloop_is_channel_used").ok().map(|symbol| *symbol),
                 get_age_limit_ms: library.get(b"quorumloop_get_age_limit_ms").ok().map(|symbol| *symbol),
                 is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),

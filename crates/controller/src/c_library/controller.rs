@@ -12,7 +12,7 @@ use super::guarded_buffer::call_with_guarded_copies;
 use crate::controller::{DEFAULT_AGE_LIMIT_MS, DEFAULT_TRIAL_STEP_COUNT};
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::erased_controller::{ErasedController, TrialSettings, are_finite};
-use crate::{Condition, Input, StoredState, UNLIMITED_RANGE, math};
+use crate::{Condition, EMPTY_RANGE, Input, StoredState, UNLIMITED_RANGE, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
@@ -87,6 +87,13 @@ impl ErasedController for LibraryController {
             unsafe { get_plausible_range(channel_index as u32, &mut minimum, &mut maximum) };
         }
         minimum..=maximum
+    }
+
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        let (get_trip_range, (mut minimum, mut maximum)) = (self.optional.get_trip_range?, EMPTY_RANGE.into_inner());
+        // SAFETY: the index is that of a declared setpoint, and both pointers are valid during the call.
+        unsafe { get_trip_range(setpoint_index as u32, &mut minimum, &mut maximum) };
+        Some(minimum..=maximum)
     }
 
     fn is_channel_used(&self, channel_index: usize) -> bool {

@@ -2,6 +2,7 @@
 
 use crate::command::Follower;
 use quorumloop_controller::*;
+use std::ops::RangeInclusive;
 
 fn create_policy(settings: RideThroughSettings) -> Result<RideThrough, RideThroughError> {
     RideThrough::new(&settings, &Follower.get_description())
@@ -68,8 +69,9 @@ fn the_latch_admits_only_a_trip_and_keeps_it_until_a_reset() {
     assert!(held.apply_setpoints([10.0, 1.0].into_iter()));
 }
 
-/// Keeps the mode through a miss, and lowers the power by at most the field's value.
-struct Keeper(f32);
+/// Keeps the mode through a miss, and lowers the power by at most the first field's value. The second field says whether it
+/// declares mode 2 as a trip.
+struct Keeper(f32, bool);
 
 impl Controller for Keeper {
     type State = ();
@@ -82,6 +84,10 @@ impl Controller for Keeper {
 
     fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
 
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        (self.1 && setpoint_index == 1).then_some(2.0..=2.0)
+    }
+
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
         held[0] = math::max(held[0] - self.0, declared[0]);
     }
@@ -89,7 +95,8 @@ impl Controller for Keeper {
 
 #[test]
 fn safe_setpoints_that_fall_in_steps_reach_their_end_under_a_policy() {
-    let mut held = HeldSetpoints::new(&Program::new(Keeper(2.0)).unwrap(), create_policy(Default::default()).ok());
+    let mut held =
+        HeldSetpoints::new(&Program::new(Keeper(2.0, false)).unwrap(), create_policy(Default::default()).ok());
     assert!(held.apply_setpoints([100.0, 1.0].into_iter()));
     (0..75).for_each(|_| held.note_misses(1));
     assert_eq!(held.get_values(), [0.0, 1.0]);
@@ -97,10 +104,11 @@ fn safe_setpoints_that_fall_in_steps_reach_their_end_under_a_policy() {
 
 #[test]
 fn a_trip_passes_the_latch_without_the_power_whatever_is_kept_or_ramped() {
-    let programs =
-        [(Program::new(Follower), 0.0), (Program::new(Keeper(100.0)), 0.0), (Program::new(Keeper(0.0)), 5.0)];
-    for (program, expected_power) in programs.map(|(program, power)| (program.unwrap(), power)) {
-        for names in [&[][..], &["power"], &["power", "mode"]] {
+    for names in [&[][..], &["power"], &["power", "mode"]] {
+        // A ramped setpoint that is kept at any value is a quantity, unless the controller declares its trips.
+        let create_keeper = |step| Program::new(Keeper(step, names.contains(&"mode")));
+        let programs = [(Program::new(Follower), 0.0), (create_keeper(100.0), 0.0), (create_keeper(0.0), 5.0)];
+        for (program, expected_power) in programs.map(|(program, power)| (program.unwrap(), power)) {
             let ramped_setpoints = Some(names.iter().map(ToString::to_string).collect());
             let policy = create_policy(RideThroughSettings { ramped_setpoints, ..Default::default() }).unwrap();
             let mut held = HeldSetpoints::new(&program, Some(policy));
@@ -170,4 +178,99 @@ fn the_latch_admits_a_trip_to_a_limit_of_zero() {
     held.note_misses(i64::MAX);
     held.apply_setpoints([0.0, 1.0].into_iter());
     assert_eq!((held.is_latched(), held.get_values()), (true, &[0.0, 0.0][..]));
+}
+
+/// Has one setpoint, whose values in `kept_range` it keeps through a miss.
+#[derive(Clone, Debug)]
+struct RangeKeeper {
+    setpoint: Setpoint,
+    kept_range: RangeInclusive<f32>,
+    trip_range: Option<RangeInclusive<f32>>,
+}
+
+impl RangeKeeper {
+    fn new(unit: &str, safe_value: f32, kept_range: RangeInclusive<f32>) -> Self {
+        Self { setpoint: Setpoint::new("value", unit, safe_value), kept_range, trip_range: None }
+    }
+
+    /// Latches at the safe value, and returns what is held after each of `agreed_values`.
+    fn list_latched_values(&self, is_ramped: bool, agreed_values: &[f32]) -> Vec<f32> {
+        let ramped_setpoints = Some(Vec::from_iter(is_ramped.then(|| "value".into())));
+        let settings = RideThroughSettings { ramped_setpoints, ..Default::default() };
+        let policy = RideThrough::new(&settings, &self.get_description()).unwrap();
+        let mut held = HeldSetpoints::new(&Program::new(self.clone()).unwrap(), Some(policy));
+        assert!(held.apply_setpoints([self.setpoint.safe_value].into_iter()));
+        held.note_misses(i64::MAX);
+        let apply_value = |&value| {
+            held.apply_setpoints([value].into_iter());
+            held.note_misses(1);
+            held.get_values()[0]
+        };
+        agreed_values.iter().map(apply_value).collect()
+    }
+}
+
+impl Controller for RangeKeeper {
+    type State = ();
+
+    fn get_description(&self) -> Description {
+        Description { setpoints: vec![self.setpoint.clone()], ..Follower.get_description() }
+    }
+
+    fn get_trip_range(&self, _setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        self.trip_range.clone()
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) {}
+
+    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        held[0] = if self.kept_range.contains(&held[0]) { held[0] } else { declared[0] };
+    }
+}
+
+#[test]
+fn the_latch_lowers_a_kept_limit_and_never_raises_it() {
+    for (kept_max, is_ramped) in [(50.0, true), (90.0, true), (100.0, false)] {
+        let values = RangeKeeper::new("%", 100.0, 0.0..=kept_max).list_latched_values(is_ramped, &[40.0, 20.0, 40.0]);
+        assert_eq!(values, [40.0, 20.0, 20.0], "kept_max={kept_max}");
+    }
+}
+
+#[test]
+fn the_latch_refuses_a_kept_quantity_with_or_without_a_unit() {
+    for (unit, safe_value, is_ramped, agreed) in
+        [("", 0.0, true, 1.0), ("", 0.0, false, 0.8), ("kW", 0.0, false, 80.0), ("%", 100.0, true, 30.0)]
+    {
+        let values = RangeKeeper::new(unit, safe_value, UNLIMITED_RANGE).list_latched_values(is_ramped, &[agreed]);
+        assert_eq!(values, [safe_value], "agreed={agreed}");
+    }
+}
+
+#[test]
+fn a_declared_trip_range_replaces_the_inference() {
+    let contactor = RangeKeeper { trip_range: Some(EMPTY_RANGE), ..RangeKeeper::new("", 0.0, UNLIMITED_RANGE) };
+    assert_eq!(contactor.list_latched_values(false, &[1.0]), [0.0]);
+    let limit = RangeKeeper { trip_range: Some(0.0..=30.0), ..RangeKeeper::new("%", 100.0, UNLIMITED_RANGE) };
+    assert_eq!(limit.list_latched_values(true, &[40.0, 30.0]), [100.0, 30.0]);
+}
+
+#[test]
+fn a_restart_restores_a_kept_limit_but_no_kept_power_or_contactor() {
+    for (controller, held, expected) in [
+        (RangeKeeper::new("%", 100.0, 0.0..=90.0), 20.0, 20.0),
+        (RangeKeeper::new("", 0.0, 3.0..=3.0), 3.0, 3.0),
+        (RangeKeeper::new("kW", 0.0, UNLIMITED_RANGE), 80.0, 0.0),
+        (RangeKeeper::new("", 0.0, UNLIMITED_RANGE), 1.0, 0.0),
+    ] {
+        assert_eq!(Program::new(controller).unwrap().extract_trips(&[held]), [expected]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the contactor closed under the latch")]
+fn known_issue_an_undeclared_contactor_that_is_kept_does_not_close_under_the_latch() {
+    let values = RangeKeeper::new("", 0.0, UNLIMITED_RANGE).list_latched_values(false, &[1.0]);
+    assert_eq!(values, [0.0], "the contactor closed under the latch");
 }

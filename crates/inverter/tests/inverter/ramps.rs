@@ -215,3 +215,17 @@ fn known_issue_the_droop_keeps_the_enter_service_ramp() {
     let [_, power_kw] = measure_setpoint_range(&mut site, 310.0, impose_grid(1.0, 59.6));
     assert!(power_kw <= 100.0, "the power exceeds the enter-service ramp: {power_kw} kW");
 }
+
+#[test]
+#[should_panic(expected = "the power returns faster than the dispatch ramp")]
+fn known_issue_misses_with_unchanged_held_setpoints_count_towards_an_interruption() {
+    let mut site = create_deployed_loop("droop");
+    site.context.period_ns = LONG_PERIOD_NS;
+    set_command(&mut site, 2400.0, Mode::Run);
+    run_seconds(&mut site, 12.0, |_| {});
+    let actuator = &mut create_actuator(&site, true);
+    (0..count_periods(&site, 1.3)).for_each(|_| run_actuator_period(&mut site, actuator, true, |_| {}));
+    let held_kw = get_power_kw(&site);
+    (0..count_periods(&site, 1.0)).for_each(|_| run_actuator_period(&mut site, actuator, false, |_| {}));
+    assert!(get_power_kw(&site) <= held_kw + 300.0, "the power returns faster than the dispatch ramp");
+}

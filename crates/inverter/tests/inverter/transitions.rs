@@ -264,16 +264,24 @@ fn a_stored_trip_ends_if_the_feedback_shows_that_lost_steps_have_cleared_it() {
 }
 
 #[test]
-#[should_panic(expected = "the cleared trip has returned")]
-fn known_issue_a_stored_trip_ends_if_lost_steps_have_cleared_it_in_standby() {
-    let mut site = create_tripped_loop("inverter");
-    set_command(&mut site, 0.0, Mode::Standby);
-    run_seconds(&mut site, 260.0, |_| {});
-    let checkpoint = site.state.clone();
-    run_seconds(&mut site, 43.0, |_| {});
-    assert_eq!(get_mode(&site), Mode::Standby);
-    let actuator = &mut create_actuator(&site, false);
-    (site.state, site.context.is_state_lost) = (checkpoint, true);
-    run_actuator_period(&mut site, actuator, false, |_| {});
-    assert_ne!(get_mode(&site), Mode::Trip, "the cleared trip has returned");
+fn a_stored_trip_ends_if_lost_steps_have_cleared_it_in_standby() {
+    for (has_tripped_again, missing_count) in [(false, 0), (false, 5), (true, 0), (true, 5)] {
+        let mut site = create_tripped_loop("inverter");
+        set_command(&mut site, 0.0, Mode::Standby);
+        run_seconds(&mut site, 260.0, |_| {});
+        let checkpoint = site.state.clone();
+        run_seconds(&mut site, 43.0, |_| {});
+        assert_eq!(get_mode(&site), Mode::Standby);
+        run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = f32::from(has_tripped_again));
+        let (actuator, expected_mode) = (&mut create_actuator(&site, false), get_mode(&site));
+        (site.state, site.context.is_state_lost) = (checkpoint, true);
+        for _ in 0..missing_count {
+            run_actuator_period(&mut site, actuator, false, |readings| readings[channel::FEEDBACK].fill(f32::NAN));
+        }
+        run_actuator_period(&mut site, actuator, false, |_| {});
+        assert_eq!(get_mode(&site), expected_mode, "missing_count={missing_count}");
+        set_command(&mut site, 500.0, Mode::Run);
+        run_seconds(&mut site, 30.0, |_| {});
+        assert_near(get_power_kw(&site), if has_tripped_again { 0.0 } else { 250.0 }, 1.0);
+    }
 }

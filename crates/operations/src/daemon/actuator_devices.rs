@@ -1,6 +1,6 @@
 //! Follows the calls to an actuator node's devices, to report their latches and to leave them safe when the node stops.
 
-use super::stop_marker::StopMarker;
+use super::stop_marker::{SharedSetpoints, StopMarker};
 use crate::alarm::{AlarmKind, Alarms};
 use quorumloop_engine::{ActuatorDevice, Cluster};
 use quorumloop_wire::{LoopId, Period};
@@ -34,6 +34,7 @@ impl DeviceState {
 /// Returns its state to [`ActuatorDevices`] when the workers drop it.
 struct ObservedDevice {
     state: Option<DeviceState>,
+    shared_setpoints: SharedSetpoints,
     is_latched: Arc<AtomicBool>,
     released_states: Sender<DeviceState>,
 }
@@ -44,6 +45,7 @@ impl ObservedDevice {
         let state = self.state.as_mut().expect("only drop takes the state");
         state.period = Some(period);
         state.setpoints.copy_from_slice(setpoints);
+        self.shared_setpoints.iter().zip(setpoints).for_each(|(bits, value)| bits.store(value.to_bits(), Relaxed));
         &mut *state.device
     }
 }
@@ -71,7 +73,7 @@ impl ActuatorDevice for ObservedDevice {
     }
 
     fn get_restored_setpoints(&self) -> Option<&[f32]> {
-        self.state.as_ref().filter(|state| state.provisional_setpoints.is_some()).map(|state| &state.setpoints[..])
+        self.state.as_ref().map(|state| &state.setpoints[..])
     }
 
     fn may_have_forgotten_trip(&self) -> bool {
@@ -104,7 +106,8 @@ pub struct ActuatorDevices {
 
 impl ActuatorDevices {
     pub fn new(cluster: &Arc<Cluster>, first_period: Period, data_directory: &Path) -> Self {
-        let stop_marker = StopMarker::take_from_directory(data_directory, cluster.program.get_description());
+        let mut stop_marker = StopMarker::take_from_directory(data_directory, cluster.program.get_description());
+        stop_marker.start_saving_trips(&cluster.program);
         Self { cluster: cluster.clone(), stop_marker, first_period, latches: Vec::new(), released_states: channel() }
     }
 
@@ -112,16 +115,26 @@ impl ActuatorDevices {
         let (program, name) = (&self.cluster.program, self.cluster.get_loop_name(loop_id));
         let (declared, provisional_setpoints) =
             (program.get_default_setpoints(), program.get_provisional_setpoints().map(Vec::from));
-        // Only a controller with provisional setpoints waits for the feedback of a restored trip.
-        let restored = (self.stop_marker.find_setpoints(name))
-            .filter(|setpoints| provisional_setpoints.is_some() || *setpoints == declared);
+        let restored = self.stop_marker.find_setpoints(name).and_then(|held| {
+            if provisional_setpoints.is_some() || held == declared {
+                return Some(held.to_vec());
+            }
+            // A kept value that is not restored may have been a trip all the same.
+            Some(program.extract_trips(held)).filter(|trips| *trips != declared)
+        });
         let may_have_forgotten_trip = program.get_conditions().has_critical_condition() && restored.is_none();
-        let setpoints = restored.map_or(declared, Vec::from);
+        let setpoints = restored.unwrap_or(declared);
+        let shared_setpoints = self.stop_marker.watch_loop(name, &setpoints);
         let state =
             DeviceState { device, period: None, setpoints, loop_id, may_have_forgotten_trip, provisional_setpoints };
         let is_latched = Arc::<AtomicBool>::default();
         self.latches.push((loop_id, is_latched.clone()));
-        Box::new(ObservedDevice { state: Some(state), is_latched, released_states: self.released_states.0.clone() })
+        Box::new(ObservedDevice {
+            state: Some(state),
+            shared_setpoints,
+            is_latched,
+            released_states: self.released_states.0.clone(),
+        })
     }
 
     pub fn update_alarms(&self, alarms: &mut Alarms) {

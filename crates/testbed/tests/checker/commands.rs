@@ -69,10 +69,18 @@ fn the_checker_rejects_a_decided_command_that_the_operator_did_not_issue() {
 }
 
 #[test]
+fn a_recorded_scenario_may_have_a_fractional_mode() {
+    let text = format_commands(60, &[], &["values = [0, 0, 0.5]"]);
+    let scenario = Scenario::parse_recorded(&text, create_registry().get("inverter").unwrap()).unwrap();
+    assert_eq!(scenario.commands.len(), 1);
+}
+
+#[test]
 fn an_invalid_command_in_a_scenario_is_named() {
     for (command, expected) in [
         ("values = [2501, 0, 1]", "active_power_kw = 2501 is out of range"),
         ("values = [0, 0, 1], fallback = [0]", "fallback = [0.0]: expected one number for each of"),
+        ("values = [0, 0, 0.5]", "mode = 0.5 is not an integer"),
         ("values = [0, 0, 1], sequence = 0", "sequence = 0"),
         ("values = [0, 0, 1], to = ['sensors']", "not a replica"),
     ] {

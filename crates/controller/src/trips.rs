@@ -1,0 +1,52 @@
+//! Decides which setpoint values are trips. Those pass the ride-through latch and outlast a restart of the actuator node.
+
+use std::ops::RangeInclusive;
+
+use crate::{Program, Setpoint};
+
+/// The trip range of a setpoint that has no trips.
+pub const EMPTY_RANGE: RangeInclusive<f32> = f32::INFINITY..=f32::NEG_INFINITY;
+
+/// A value at this fraction of the distance from the safe value shows whether the kept values extend to the safe one.
+const PROBE_FRACTION: f32 = 1.0 / 1024.0;
+
+impl Program {
+    /// Returns whether `value` is within the [trip range](crate::Controller::get_trip_range) of setpoint `index`, or `None`
+    /// if the controller declares none. It calls no controller code.
+    pub fn is_declared_trip(&self, index: usize, value: f32) -> Option<bool> {
+        let range = self.law.trip_ranges[index].as_ref()?;
+        Some(value != self.law.safe_values[index] && range.contains(&value))
+    }
+
+    /// Returns whether `setpoints[index]` is a trip. `scratch` has the length of `setpoints`.
+    ///
+    /// `write_safe_setpoints` must keep it. Without a declaration, it must also not be a held quantity, of which the
+    /// controller keeps the neighbouring values too. `is_ramped` marks a setpoint as a quantity even if it has no unit.
+    pub(crate) fn is_trip(&self, setpoints: &[f32], index: usize, is_ramped: bool, scratch: &mut [f32]) -> bool {
+        let (Setpoint { unit, safe_value, .. }, value) = (&self.get_description().setpoints[index], setpoints[index]);
+        let mut is_kept = |value: f32| {
+            scratch.copy_from_slice(setpoints);
+            scratch[index] = value;
+            self.write_safe_setpoints(scratch);
+            scratch[index] == value
+        };
+        let declaration = self.is_declared_trip(index, value);
+        if value == *safe_value || declaration == Some(false) || !is_kept(value) {
+            return false;
+        }
+        let is_enumeration = unit.is_empty() && !is_ramped && value.fract() == 0.0;
+        let is_lowered_limit = value.abs() < safe_value.abs()
+            && (value == 0.0 || !is_ramped || !is_kept(safe_value + (value - safe_value) * PROBE_FRACTION));
+        declaration.is_some() || is_enumeration || is_lowered_limit || !is_kept(value.midpoint(*safe_value))
+    }
+
+    /// Returns the trips among `setpoints`, and the declared safe value of every other setpoint. An undeclared setpoint
+    /// that is kept at any value has none, because it may be a closed contactor.
+    pub fn extract_trips(&self, setpoints: &[f32]) -> Vec<f32> {
+        let (mut trips, mut scratch) = (self.get_default_setpoints(), setpoints.to_vec());
+        for index in (0..trips.len()).filter(|&index| self.is_trip(setpoints, index, true, &mut scratch)) {
+            trips[index] = setpoints[index];
+        }
+        trips
+    }
+}
