@@ -23,4 +23,6 @@ records stay, so that `dispatch` can still confirm them.
 
 ## Cost
 
-After the expiry the loop has no command. A history stored by 0.3.0 keeps its behavior until its next command.
+After the expiry the loop has no command. A conversion applies the rule to a history of 0.3.0
+(`an_ended_trip_in_a_converted_state_of_release_0_3_0_stays_ended`). One that needs no conversion, because the controller is
+unchanged, keeps its behavior until its next command: its steps must give the states that recordings of 0.3.0 have.

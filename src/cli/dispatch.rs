@@ -155,7 +155,10 @@ impl DispatchArguments {
         let activation_time = (issue_time + timing.get_tick(count_delay_periods(DEFAULT_DELAY_MS)))
             .clamp(tick, tick.saturating_add(timing.period_ns - 1));
         let mut command = Command {
-            sequence: self.sequence.unwrap_or(activation_time as u64 / 1000),
+            sequence: previous
+                .map(|previous| previous.sequence)
+                .or(self.sequence)
+                .unwrap_or(activation_time as u64 / 1000),
             activation_period,
             expiry_period: activation_period.saturating_add(template.expiry_period),
             issue: template.issue.map(|issue| CommandIssue { is_repetition: previous.is_some(), ..issue }),

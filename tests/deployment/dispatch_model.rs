@@ -54,7 +54,8 @@ impl Operation {
         let find_first_activation =
             |operation: &Self| operation.attempts.iter().map(|command| command.activation_period).min();
         let is_repetition = find_first_activation(self) < find_first_activation(earlier);
-        !is_outdated && (!is_repetition || is_issued_later || self.is_trip)
+        let is_order_unknown = is_issued_later && earlier.sequence.is_some() && !earlier.is_trip;
+        !is_outdated && (!is_repetition || is_order_unknown || self.is_trip)
     }
 }
 

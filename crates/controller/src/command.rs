@@ -13,8 +13,9 @@ use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, SOURCE_COUNT_MAX};
 /// The index of the command's frame in a step's input, after those of the sensors.
 pub const COMMAND_SOURCE: usize = SOURCE_COUNT_MAX;
 
-/// Periods from its activation in which a command can enter the input, and so the longest outage that it outlasts.
-const ENTRY_PERIOD_COUNT: i64 = 30_000;
+/// Periods from its activation in which a command can enter the input, and so the longest outage that it outlasts. The
+/// state has 31 bits for that delay.
+pub(crate) const ENTRY_PERIOD_COUNT: i64 = 1 << 31;
 /// The same for a command without a time of issue.
 const UNDATED_ENTRY_PERIOD_COUNT: i64 = 256;
 
@@ -47,7 +48,8 @@ pub struct CommandIssue {
     pub lead_time_us: i32,
     /// The command is refused if its sequence number is repeated or outdated.
     pub has_explicit_sequence: bool,
-    /// An earlier attempt with the same time of issue and values arrived late. At most one attempt takes effect.
+    /// An earlier attempt with the same time of issue and values arrived late. At most one attempt takes effect. A
+    /// repetition keeps the sequence number, because a default one gives the activation time of the first attempt.
     pub is_repetition: bool,
 }
 

@@ -64,8 +64,8 @@ pub enum OrderError {
     /// Another attempt of it has taken effect.
     #[error("replayed or superseded: another attempt of this command has taken effect")]
     Duplicate,
-    /// It is a repetition, is not latching, and would replace a command that was issued after its first attempt.
-    #[error("superseded: it arrived late, and a command that was issued after it has taken effect")]
+    /// It is a repetition, is not latching, and would replace a command that was issued or scheduled after its first attempt.
+    #[error("superseded: it arrived late, and a command that was issued or scheduled after it has taken effect")]
     OutdatedRepetition,
 }
 
@@ -73,6 +73,12 @@ impl Command {
     /// For a command of release 0.3.0, which has no time of issue, returns the tick of its activation.
     fn estimate_issue_time(&self, period_ns: i64) -> i64 {
         self.find_issue_time(period_ns).unwrap_or(self.get_activation_time(period_ns))
+    }
+
+    /// Returns the activation period of the first attempt. With an explicit sequence number, only its lower bound is known.
+    fn estimate_first_activation(&self, period_ns: i64) -> i64 {
+        let default_time = i64::try_from(self.sequence).unwrap_or(i64::MAX).saturating_mul(1000);
+        self.find_explicit_sequence(period_ns).map_or(default_time, |used| used.issue_time) / period_ns
     }
 
     /// A command of release 0.3.0 does not say whether its number is explicit, but a default one is its activation time.
@@ -133,7 +139,7 @@ impl CommandHistory {
             if self.find_effect_period(command, period_ns).is_some() {
                 return Err(OrderError::Duplicate);
             }
-            let is_newer = |other: &Command| other.find_issue_time(period_ns) > command.find_issue_time(period_ns);
+            let is_newer = |other: &Command| rules.follows_first_attempt(other, command);
             if issue.is_repetition && !order.is_latching && self.list_commands().filter(is_past).any(is_newer) {
                 return Err(OrderError::OutdatedRepetition);
             }
@@ -165,6 +171,9 @@ impl CommandHistory {
             return Err(OrderError::Superseded { sequence: own.sequence, last_sequence: last.sequence });
         }
         let Some(highest) = self.find_highest_sequence(period_ns) else { return Ok(()) };
+        // The commands that took effect while this one was pending may have evicted the record of `last_default`.
+        let newest = self.list_commands().next().filter(|_| self.records.is_full());
+        let last_default = last_default.or(newest.filter(|newest| newest.find_explicit_sequence(period_ns).is_none()));
         // After a default number, one of a smaller magnitude starts a new numbering. So a mistaken high number locks
         // out nobody, while an outdated timestamp stays refused.
         if own.sequence < highest.sequence / 2
@@ -193,12 +202,7 @@ impl CommandHistory {
     ) -> Option<Self> {
         // The steps in a recording of release 0.3.0 must give the states that they gave then.
         if command.issue.is_some() {
-            let is_latching = |values: &CommandValues| (rules.is_latching)(values);
-            (self.records.iter_mut())
-                .skip_while(|accepted| {
-                    !accepted.is_ended && !accepted.command.find_values(period).is_some_and(is_latching)
-                })
-                .for_each(|accepted| accepted.is_ended = true);
+            rules.end_latched_records(&mut self.records, period);
             let highest = self.find_highest_sequence(rules.period_ns);
             let is_highest = |own: &UsedSequence| {
                 highest.is_none_or(|highest| own.sequence > highest.sequence || own.issue_time > highest.issue_time)
@@ -241,6 +245,28 @@ impl AcceptedCommand {
 impl<F: Fn(&[f32]) -> bool> CommandRules<F> {
     fn get_order(&self, command: &Command) -> CommandOrder {
         command.create_order((self.is_latching)(&command.values))
+    }
+
+    /// True if `command` was issued after `repetition`, or may have been scheduled after its first attempt.
+    fn follows_first_attempt(&self, command: &Command, repetition: &Command) -> bool {
+        let (period_ns, is_latching) = (self.period_ns, (self.is_latching)(&command.values));
+        // If the first activation of `command` is unknown, a latching one gets the upper bound.
+        let scheduled_period = match command.issue {
+            Some(issue) if issue.is_repetition && !(issue.has_explicit_sequence && is_latching) => {
+                command.estimate_first_activation(period_ns)
+            }
+            _ => command.activation_period,
+        };
+        command.find_issue_time(period_ns) > repetition.find_issue_time(period_ns)
+            || (scheduled_period, is_latching) > (repetition.estimate_first_activation(period_ns), false)
+    }
+
+    /// Ends the newest of `records` that is latching in `period`, and all older ones.
+    pub(crate) fn end_latched_records(&self, records: &mut [AcceptedCommand], period: i64) {
+        let is_latching = |values: &CommandValues| (self.is_latching)(values);
+        (records.iter_mut())
+            .skip_while(|accepted| !accepted.is_ended && !accepted.command.find_values(period).is_some_and(is_latching))
+            .for_each(|accepted| accepted.is_ended = true);
     }
 
     /// Returns the history after a step of `period` with the valid `command`, or `None` if that step ignores it.

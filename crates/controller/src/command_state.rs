@@ -3,17 +3,17 @@
 //! ```text
 //! version 1 = 4 x (i64 effect period + frame)
 //! version 2 = i64 complement of the highest sequence's time of issue + u64 highest sequence
-//!             + 4 x (u24 periods from the activation to the effect + u8 is ended + frame)
+//!             + 4 x (u31 periods from the activation to the effect + 1 bit is ended + frame)
 //! ```
 //!
 //! Records are newest first, and unused ones are zeros. Both versions have one size, and only version 2 starts with a
 //! negative number. So a state of release 0.3.0 stays valid with its signatures; it becomes version 2 with the first
 //! command that has a time of issue.
 
-use zerocopy::little_endian::{I64, U64};
+use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::command::{decode_integer, encode_integer, get_frame_size};
+use crate::command::{ENTRY_PERIOD_COUNT, get_frame_size};
 use crate::command_history::UsedSequence;
 use crate::{
     AcceptedCommand, COMMAND_HISTORY_LENGTH, Command, CommandError, CommandField, CommandHistory, CommandRules,
@@ -27,12 +27,10 @@ struct StateHeader {
     highest_sequence: U64,
 }
 
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct RecordHeader {
-    effect_delay: [u8; 3],
-    is_ended: u8,
-}
+/// [`IS_ENDED`], and below it the periods from the activation to the effect.
+type RecordHeader = U32;
+const IS_ENDED: u32 = 1 << 31;
+const _: () = assert!(ENTRY_PERIOD_COUNT <= IS_ENDED as i64);
 
 const _: () = assert!(
     size_of::<StateHeader>() + COMMAND_HISTORY_LENGTH * size_of::<RecordHeader>()
@@ -60,8 +58,8 @@ pub(crate) fn decode_records(state: &[u8]) -> impl Iterator<Item = AcceptedComma
         if is_version_2 {
             let (header, frame) = RecordHeader::ref_from_prefix(record).ok()?;
             let command = decode_frame(frame)?;
-            let effect_period = command.activation_period.saturating_add(decode_integer(header.effect_delay));
-            Some(AcceptedCommand { command, effect_period, is_ended: header.is_ended != 0 })
+            let effect_period = command.activation_period.saturating_add((header.get() & !IS_ENDED).into());
+            Some(AcceptedCommand { command, effect_period, is_ended: header.get() & IS_ENDED != 0 })
         } else {
             let (effect_period, frame) = I64::ref_from_prefix(record).ok()?;
             Some(AcceptedCommand { command: decode_frame(frame)?, effect_period: effect_period.get(), is_ended: false })
@@ -86,8 +84,8 @@ impl CommandHistory {
         let mut write_bytes = |bytes: &[u8]| {
             state.split_off_mut(..bytes.len()).expect("the state has room for all records").copy_from_slice(bytes);
         };
-        let is_version_2 =
-            self.highest_sequence.is_some() || self.records.iter().any(|accepted| accepted.command.issue.is_some());
+        let is_version_2 = self.highest_sequence.is_some()
+            || self.records.iter().any(|accepted| accepted.is_ended || accepted.command.issue.is_some());
         if is_version_2 {
             let UsedSequence { sequence, issue_time } = self.highest_sequence.unwrap_or_default();
             let issue_time_complement = (!issue_time.max(0)).into();
@@ -95,8 +93,9 @@ impl CommandHistory {
         }
         for AcceptedCommand { command, effect_period, is_ended } in &self.records {
             if is_version_2 {
-                let effect_delay = encode_integer(effect_period.saturating_sub(command.activation_period));
-                write_bytes(RecordHeader { effect_delay, is_ended: (*is_ended).into() }.as_bytes());
+                let effect_delay =
+                    effect_period.saturating_sub(command.activation_period).clamp(0, ENTRY_PERIOD_COUNT - 1);
+                write_bytes(RecordHeader::new(effect_delay as u32 | (u32::from(*is_ended) * IS_ENDED)).as_bytes());
             } else {
                 write_bytes(&effect_period.to_le_bytes());
             }
@@ -144,6 +143,18 @@ pub(crate) fn convert_periods(state: &mut [u8], conversion: &Conversion) {
         issue_time.into_iter().for_each(|time| command.set_issue_time(time, conversion.period_ns));
     }
     history.encode_state(state);
+}
+
+/// Marks the latching commands that release 0.3.0 has replaced as ended, as [`CommandHistory::add_command`] would have.
+pub(crate) fn end_replaced_latches(state: &mut [u8], rules: &CommandRules<impl Fn(&[f32]) -> bool>) {
+    let mut history = CommandHistory::decode_state(state);
+    if let [newest, earlier @ ..] = &mut history.records[..]
+        && newest.command.issue.is_none()
+        && newest.get_end_period() != i64::MAX
+    {
+        rules.end_latched_records(earlier, newest.effect_period);
+        history.encode_state(state);
+    }
 }
 
 /// Checks the commands in `state` against the declared `fields`. It removes an invalid one that is never in force again.

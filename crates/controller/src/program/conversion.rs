@@ -2,7 +2,7 @@
 
 use super::Program;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::command_state::{self, convert_periods, import_version_1_state, validate_state};
+use crate::command_state::{self, convert_periods, end_replaced_latches, import_version_1_state, validate_state};
 use crate::control_law::BINDING_SIZE;
 use crate::failed_steps::FAILED_STEPS_SIZE;
 use crate::{COMMAND_HISTORY_LENGTH, ControllerRevision, Conversion, ConversionError, Retention, StoredState};
@@ -65,6 +65,7 @@ impl Program {
             None => import_version_1_state(parts.commands, commands),
         }
         convert_periods(commands, conversion);
+        end_replaced_latches(commands, &self.get_command_rules(conversion.period_ns));
         Ok(validate_state(commands, &self.law.description.command_fields)?)
     }
 

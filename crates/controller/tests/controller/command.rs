@@ -253,14 +253,95 @@ fn a_loop_returns_neither_to_an_ended_latching_command_nor_to_one_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "an outage of 30000 periods discarded the command")]
-fn known_issue_an_outage_of_30000_periods_at_the_activation_discards_a_command() {
+fn a_command_outlasts_an_outage_of_weeks_at_its_activation() {
+    let program = Program::new(Follower).unwrap();
     let (activation_period, command) = create_issued_step(0..10, None, LATCHING_POWER);
-    for period_count in [29_999, 30_000] {
-        let outputs = execute_steps([(activation_period + period_count, command.clone())]);
-        crate::assert_promise(
-            outputs == [LATCHING_POWER],
-            &format!("an outage of {period_count} periods discarded the command"),
-        );
+    let (frame, mut state) = (command.unwrap().encode(), vec![0; program.get_state_size()]);
+    for period_count in [30_000, 1 << 24, i64::from(i32::MAX)] {
+        let period = activation_period + period_count;
+        let (context, mut setpoints) = (StepContext { period, period_ns: PERIOD_NS, ..Default::default() }, [0.0; 2]);
+        program.write_initial_state(0, &mut state);
+        program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut setpoints).unwrap();
+        assert_eq!(setpoints[0], LATCHING_POWER, "period_count={period_count}");
+        assert_eq!(program.find_accepted_command(&state).unwrap().effect_period, period);
     }
+}
+
+fn repeat_step((_, command): (i64, Option<Command>), activation_period: i64) -> (i64, Option<Command>) {
+    let first = command.unwrap();
+    let mut repetition = Command { activation_period, ..first.clone() };
+    repetition.set_issue_time(first.find_issue_time(PERIOD_NS).unwrap(), PERIOD_NS);
+    repetition.issue.as_mut().unwrap().is_repetition = true;
+    (activation_period, Some(repetition))
+}
+
+#[test]
+fn two_repetitions_keep_the_order_of_their_first_attempts() {
+    for (first_period, sequences, expected) in [(15, [None; 2], 2.0), (15, [1, 2].map(Some), 2.0), (25, [None; 2], 1.0)]
+    {
+        let earlier = repeat_step(create_issued_step(0..first_period, sequences[0], 1.0), 45);
+        let later = repeat_step(create_issued_step(5..20, sequences[1], 2.0), 50);
+        assert_eq!(execute_steps([earlier, later]), [1.0, expected], "first_period={first_period}");
+    }
+}
+
+#[test]
+fn a_repetition_does_not_replace_a_command_that_was_scheduled_after_its_first_attempt() {
+    for (scheduled_period, scheduled_power, sequence, expected) in [
+        (30, LATCHING_POWER, None, LATCHING_POWER),
+        (30, LATCHING_POWER, Some(7), LATCHING_POWER),
+        (30, 1.0, None, 1.0),
+        (20, LATCHING_POWER, None, LATCHING_POWER),
+        (20, 1.0, None, 2.0),
+        (19, LATCHING_POWER, None, 2.0),
+        (4, LATCHING_POWER, Some(NANOSECOND_SEQUENCE), 2.0),
+    ] {
+        let repetition = repeat_step(create_issued_step(5..20, sequence, 2.0), 50);
+        let steps = [create_issued_step(0..scheduled_period, None, scheduled_power), repetition];
+        assert_eq!(execute_steps(steps)[1], expected, "scheduled_period={scheduled_period}, sequence={sequence:?}");
+    }
+}
+
+#[test]
+fn a_pending_command_of_a_new_numbering_outlasts_the_record_of_the_default_number_before_it() {
+    let outputs = execute_steps::<7>(std::array::from_fn(|index| match 10 * index as i64 {
+        0 => create_issued_step(0..5, Some(NANOSECOND_SEQUENCE), 1.0),
+        60 => create_issued_step(16..65, Some(NANOSECOND_SEQUENCE / 1000), 3.0),
+        start => create_issued_step(start..start + 5, None, 2.0),
+    }));
+    assert_eq!(outputs[5..], [2.0, 3.0]);
+}
+
+/// Returns the power in force after the expiry of a command with which release 0.3.0 has ended a trip.
+fn find_power_after_stored_trip(is_converted: bool) -> Option<f32> {
+    let program = Program::new(Follower).unwrap();
+    let mut state = vec![0; program.get_state_size()];
+    program.write_initial_state(0, &mut state);
+    let commands = [(0..i64::MAX, 1.0), (10..i64::MAX, LATCHING_POWER), (20..30, 2.0)];
+    for (period, command) in commands.map(|(periods, power)| create_timed_step(periods, power)) {
+        let (context, frame) =
+            (StepContext { period, period_ns: PERIOD_NS, ..Default::default() }, command.unwrap().encode());
+        program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut [0.0; 2]).unwrap();
+    }
+    if is_converted {
+        let (stored_controller, retention) = (&program.get_identity(), None);
+        let conversion =
+            Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns: PERIOD_NS, retention };
+        program.convert_state(&conversion, &state.clone(), &mut state).unwrap();
+    }
+    let history = program.get_command_history(&state);
+    let find_power = |period| history.find_command_in_force(period).map(|accepted| accepted.command.values[0]);
+    assert_eq!(find_power(29), Some(2.0));
+    find_power(30)
+}
+
+#[test]
+fn an_ended_trip_in_a_converted_state_of_release_0_3_0_stays_ended() {
+    assert_eq!(find_power_after_stored_trip(true), None);
+}
+
+#[test]
+#[should_panic(expected = "the ended trip is in force again")]
+fn known_issue_an_ended_trip_returns_in_an_unconverted_state_of_release_0_3_0() {
+    crate::assert_promise(find_power_after_stored_trip(false).is_none(), "the ended trip is in force again");
 }

@@ -166,7 +166,7 @@ impl CommandMailbox {
             .map_err(CommandRefusal::PendingSequence)?;
         if command.clone().remove_latch_expiry(program) {
             Err(CommandRefusal::ExpiringLatch)
-        } else if status.pending.len() >= get_pending_limit(program, command) {
+        } else if status.pending.len() >= get_pending_limit(program, command, &status.pending) {
             Err(CommandRefusal::TooManyPending)
         } else {
             Ok(())
@@ -207,7 +207,13 @@ impl CommandMailbox {
     }
 }
 
-/// One more entry is reserved for a latching command, so that a full queue does not keep out a trip.
-fn get_pending_limit(program: &Program, command: &Command) -> usize {
-    PENDING_COMMAND_COUNT_MAX + usize::from(program.is_latching_command(&command.values))
+/// Further entries are reserved for latching commands, so that neither a full queue nor a scheduled trip keeps out a trip.
+fn get_pending_limit(program: &Program, command: &Command, pending: &[Command]) -> usize {
+    let is_latching = |command: &Command| program.is_latching_command(&command.values);
+    let mut earlier = pending.iter().filter(|other| other.activation_period <= command.activation_period);
+    match is_latching(command) {
+        false => PENDING_COMMAND_COUNT_MAX,
+        true if earlier.any(is_latching) => PENDING_COMMAND_COUNT_MAX + 1,
+        true => 2 * PENDING_COMMAND_COUNT_MAX,
+    }
 }
