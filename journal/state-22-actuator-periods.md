@@ -5,12 +5,20 @@ and a restarted actuator node followed it.
 
 **Cause.** The last applied period was only in memory.
 
-**Fix.** The node saves it every 500 ms. If it gets a vote for a period up to the saved one, it refuses all periods
-until 2 s after that. An ordinary restart sees no such vote and loses nothing. A new timeline whose first vote falls
-within the unsaved 500 ms is not detected.
+**Fix.** The node saves it after its first application, every 500 ms and when it stops, with the timeline's offset from
+the monotonic clock. The next process refuses all periods that the former timeline has reached by its start, up to 2 s
+after the saved one. An ordinary restart so loses nothing. After a boot the offset is void, and the full 2 s count. The
+alarm `periods_reused` names the cause of the misses.
+
+The first fix added the 2 s only after a vote for a saved period. An independent test showed that a new timeline which
+starts within the unsaved periods escaped that. What remains needs a failed disk on the actuator host too, or a crash
+before the first write of a process.
 
 **Test.** `a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline`,
-`a_restart_on_a_timeline_behind_the_saved_period_applies_nothing_until_2_s_after_it`.
+`an_actuator_node_saves_its_last_period_when_it_stops`,
+`an_actuator_node_counts_the_periods_that_it_may_have_applied_after_the_saved_one`,
+`a_restart_applies_nothing_up_to_the_saved_period`.
 
 **Cost.** 0.7 GB of writes a day on an actuator host, and one comparison per vote. A restart alone no longer ends such
-misses: the operator deletes the node's `periods`.
+misses: the operator deletes the node's `periods`. A host that boots in under 2 s, or hides its boot id, misses the rest
+of them. A stop beside a hung disk takes 1 s longer.

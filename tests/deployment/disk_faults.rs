@@ -165,12 +165,25 @@ fn a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline() {
         file.find_certificate(0).is_some_and(|bytes| Certificate::parse_checkpoint(bytes).unwrap().id.slot > 50)
     });
     assert!(!has_applied(&site));
+    wait_until("status names the cause", || site.run_command("status", 1).contains("period numbers reused"));
 
     site.stop_node("actuator0", Signal::TERM);
     fs::remove_file(site.get_path("data/actuator0/periods")).unwrap();
     site.start_virtual_host("actuator0");
     site.wait_for_log("actuator0", "is running");
     wait_until("an application", || has_applied(&site));
+}
+
+#[test]
+fn an_actuator_node_saves_its_last_period_when_it_stops() {
+    let mut site = create_site();
+    site.stop_node("actuator0", Signal::TERM);
+    let last_period = site.list_applications("data/actuator0").last().unwrap()["absolute_period"].as_i64().unwrap();
+    let bytes = fs::read(site.get_path("data/actuator0/periods")).unwrap();
+    // The time of the first entry is at offset 64 of each copy.
+    let times = bytes.chunks(bytes.len() / 2).map(|copy| i64::from_le_bytes(*copy[64..].first_chunk().unwrap()));
+    let saved_period = times.max().unwrap() / 20_000_000 - 1;
+    assert!(saved_period >= last_period, "saved_period={saved_period}, last_period={last_period}");
 }
 
 /// Timed commands expire by the timeline, so they run longer by its lag.

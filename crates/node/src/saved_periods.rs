@@ -25,6 +25,8 @@ const OFFSET_PREFERENCE: Time = 1_000_000_000;
 const CORRECTED_LEAD_MAX: Time = 60_000_000_000;
 /// A larger change of a shift is a step of the wall clock or of the timeline.
 const SHIFT_TOLERANCE: u64 = 100_000_000;
+/// The longest time for which an actuator node with a working disk applies periods after the saved one.
+const UNSAVED_DURATION_MAX: Time = 2_000_000_000;
 
 /// Consecutive loops of one site.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,12 @@ struct Entry {
 }
 
 impl Entry {
+    /// Returns an upper bound for the ticks that the actuator node of this entry applied before the time `monotonic`.
+    fn estimate_applied_time(&self, monotonic: Time) -> Time {
+        let time = self.offset.map_or(Time::MAX, |offset| monotonic.saturating_add(offset));
+        time.clamp(self.time, self.time + UNSAVED_DURATION_MAX)
+    }
+
     /// Returns the shift to resume with at the wall time `now`, and the last shift under a plausible clock if the clock
     /// may still be wrong.
     fn select_shift(&self, now: Time) -> (Time, Option<Time>) {
@@ -248,13 +256,14 @@ pub struct AppliedPeriods {
 }
 
 impl AppliedPeriods {
-    /// Gives each shard of `node` the last period that an earlier process has saved for any of its loops.
-    pub fn read_from_directory(node: &mut Node, data_directory: &Path) -> Self {
+    /// Gives each shard of `node` the last period that an earlier process may have applied on any of its loops.
+    pub fn read_from_directory(node: &mut Node, data_directory: &Path, monotonic: Time) -> Self {
         let (path, cluster) = (SavedPeriods::get_path(data_directory), node.cluster.clone());
         let mut saved = SavedPeriods::read_file(&path, &cluster.id, &[]);
         saved.0.retain(|entry| (1..TIME_MAX).contains(&entry.time));
         let find_timeline = |shard: &Shard| {
-            let time = saved.select_entries(cluster.get_sites(), shard).map(|entry| entry.time).max()?;
+            let entries = saved.select_entries(cluster.get_sites(), shard);
+            let time = entries.map(|entry| entry.estimate_applied_time(monotonic)).max()?;
             Some((
                 shard.id,
                 SavedTimeline { period: cluster.settings.timing.get_period(time - 1), ..Default::default() },
@@ -268,13 +277,13 @@ impl AppliedPeriods {
     pub fn save_periods(&mut self, node: &Node, applied_periods: &[Period]) -> io::Result<()> {
         let mut periods = self.saved.clone();
         for (shard, period) in node.get_shards().zip(applied_periods).filter(|(_, period)| **period > 0) {
+            let time = node.cluster.settings.timing.get_tick(period + 1);
+            let offset = Some(node.timelines[usize::from(shard.id)].get_offset());
             for names in LoopNames::list_names(node.cluster.get_sites(), &shard.loops) {
-                periods.0.retain(|entry| entry.names != names);
-                periods.0.push(Entry {
-                    names,
-                    time: node.cluster.settings.timing.get_tick(period + 1),
-                    ..Entry::default()
-                });
+                if !periods.0.iter().any(|entry| entry.names == names && entry.time == time) {
+                    periods.0.retain(|entry| entry.names != names);
+                    periods.0.push(Entry { names, time, offset, ..Entry::default() });
+                }
             }
         }
         if periods != self.saved {
@@ -339,6 +348,14 @@ mod tests {
         let decode = |boot_id| SavedPeriods::decode(&bytes, &CLUSTER_ID, boot_id, &[]).unwrap().unwrap().1;
         assert_eq!(decode(42), periods);
         assert_eq!(decode(43).0, [Entry { offset: None, ..periods.0[0].clone() }]);
+    }
+
+    #[test]
+    fn an_actuator_node_counts_the_periods_that_it_may_have_applied_after_the_saved_one() {
+        let entry = Entry { time: HOUR, offset: Some(HOUR - 1000), ..Entry::default() };
+        let times = [0, 1400, HOUR].map(|monotonic| entry.estimate_applied_time(monotonic) - HOUR);
+        assert_eq!(times, [0, 400, UNSAVED_DURATION_MAX]);
+        assert_eq!(Entry { offset: None, ..entry }.estimate_applied_time(0), HOUR + UNSAVED_DURATION_MAX);
     }
 
     #[test]

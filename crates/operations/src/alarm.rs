@@ -50,6 +50,7 @@ define_alarm_kinds! {
     ReloadIncomplete = "reload_incomplete", Configuration, "warning", "configuration not applied";
     StaleInput = "stale_input", Loops, "critical", "stale input";
     StateLost = "state_lost", Loops, "critical", "state lost";
+    PeriodsReused = "periods_reused", Loops, "critical", "period numbers reused";
     Latched = "latched", Loops, "critical", "latched";
     StepFailed = "step_failed", Loops, "critical", "step failed";
     ControllerFault = "controller_fault", Loops, "critical", "controller fault";

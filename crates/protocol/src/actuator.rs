@@ -1,7 +1,7 @@
 //! One loop's actuator: counts signed votes, and either applies before the deadline or signals the miss.
 
 use crate::output_tally::{Quorum, Tally};
-use crate::{ACTUATOR_SUSPICION_PERIODS, CHECKPOINT_AGE_MAX, Clock, Rejection, Settings, Timing};
+use crate::{ACTUATOR_SUSPICION_PERIODS, Clock, Rejection, Settings, Timing};
 use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -22,9 +22,8 @@ pub struct Actuator {
     open_period: Period,
     /// No period up to this one is ever applied.
     applied_period: Period,
-    /// An earlier process has applied periods up to this one, and possibly `unsaved_period_count` more.
+    /// An earlier process may have applied periods up to this one.
     saved_period: Period,
-    unsaved_period_count: Period,
     /// The monotonic time up to which a tick may have been that of a period that the earlier process applied.
     excluded_until: Time,
     /// The monotonic time 2 periods after the last action. No move of the timeline may delay the next action beyond it.
@@ -47,7 +46,6 @@ impl Actuator {
             open_period: period + 1,
             applied_period: 0,
             saved_period: 0,
-            unsaved_period_count: 0,
             excluded_until: clock.monotonic + settings.timing.delay_bound_ns,
             action_due_at: Time::MAX,
             offset: clock.get_offset(),
@@ -57,14 +55,10 @@ impl Actuator {
         }
     }
 
-    /// Takes the last applied period that an earlier process has saved. It matters only if all replicas have lost their timeline.
+    /// Takes the last period that an earlier process may have applied. It matters only if all replicas have lost their timeline.
     #[must_use]
     pub fn with_saved_period(self, saved_period: Period) -> Self {
-        Self {
-            saved_period,
-            unsaved_period_count: self.timing.get_period(CHECKPOINT_AGE_MAX).min(saved_period),
-            ..self
-        }
+        Self { saved_period, ..self }
     }
 
     /// `replica` must have signed `vote`. Returns false if the vote is repeated or for another period, and so has no effect.
@@ -73,11 +67,8 @@ impl Actuator {
         let tally = &mut self.tallies[vote.period as usize % 2];
         tally.check_vote(vote)?;
         let times = self.timing.get_tick(vote.period - 1)..self.timing.get_tick(vote.period + 1);
-        if vote.period <= self.saved_period && times.contains(&clock.now) {
-            self.saved_period += std::mem::take(&mut self.unsaved_period_count);
-            return Ok(false);
-        }
-        Ok(vote.period >= self.open_period && times.contains(&clock.now) && tally.store_vote(replica, vote))
+        let is_open = vote.period >= self.open_period && vote.period > self.saved_period;
+        Ok(is_open && times.contains(&clock.now) && tally.store_vote(replica, vote))
     }
 
     /// If this is false, [`Self::poll_action`] applies nothing, so its clock reading need not be fresh.

@@ -1,35 +1,70 @@
 //! Saves an actuator node's last applied periods, so that it refuses reused period numbers after a restart too.
 
 use super::telemetry::SharedObserver;
+use crate::alarm::AlarmKind;
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::{AppliedPeriods, PERIOD_SAVE_INTERVAL, read_system_clock};
+use quorumloop_wire::Period;
 use std::io;
-use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::Duration;
 
-fn is_behind_saved_period(node: &Node, shard: &Shard) -> bool {
-    let timeline = &node.timelines[usize::from(shard.id)];
-    let period = node.cluster.settings.timing.get_period(read_system_clock().monotonic + timeline.get_offset());
-    timeline.is_confirmed() && node.saved_timelines.get(&shard.id).is_some_and(|saved| period < saved.period)
+/// The interval until the first application, because the saved period of an earlier process may be of any age.
+const FIRST_SAVE_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a node that stops waits for the last write.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+/// An ordinary correction of the timeline moves it back by fewer periods.
+const ALARM_PERIOD_COUNT_MIN: Period = 4;
+const ALARM_CAUSE: &str = "the replicas use period numbers that this node has already applied, so it signals misses \
+    until those have passed. To apply them again, stop it and delete the file `periods` in its data directory";
+
+/// Dropping it ends the thread after a last write.
+pub struct SavingThread {
+    stop: Sender<()>,
+    exit: Receiver<()>,
 }
 
-/// The thread ends when the result is dropped.
-pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserver) -> io::Result<Sender<()>> {
-    let ((sender, stop), mut has_failed, mut was_behind) = (channel(), false, false);
+impl Drop for SavingThread {
+    fn drop(&mut self) {
+        _ = self.stop.send(());
+        if self.exit.recv_timeout(STOP_TIMEOUT).is_err() {
+            tracing::warn!("cannot save the applied periods within {STOP_TIMEOUT:?}");
+        }
+    }
+}
+
+/// `applied_period` is the last one of this process.
+fn is_behind_saved_period(node: &Node, shard: &Shard, applied_period: Period) -> bool {
+    let timeline = &node.timelines[usize::from(shard.id)];
+    let period = node.cluster.settings.timing.get_period(read_system_clock().monotonic + timeline.get_offset());
+    let saved_period = node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period);
+    timeline.is_confirmed() && period + ALARM_PERIOD_COUNT_MIN <= saved_period.max(applied_period)
+}
+
+pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserver) -> io::Result<SavingThread> {
+    let ((stop, stop_receiver), (exit_sender, exit)) = (channel(), channel());
+    let (mut interval, mut has_failed, mut is_last) = (FIRST_SAVE_INTERVAL, false, false);
     std::thread::Builder::new().name("periods".into()).spawn(move || {
-        while stop.recv_timeout(PERIOD_SAVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let is_behind = node.get_shards().any(|shard| is_behind_saved_period(&node, shard));
-            if !std::mem::replace(&mut was_behind, is_behind) && is_behind {
-                tracing::error!(
-                    "the replicas use period numbers that this node has already applied, so it signals misses until those \
-                     have passed. To apply them again, stop it and delete the file `periods` in its data directory"
-                );
+        while !is_last {
+            is_last = stop_receiver.recv_timeout(interval) != Err(RecvTimeoutError::Timeout);
+            let mut observer = observer.lock_observer();
+            let applied_periods = observer.list_applied_periods();
+            for (shard, &applied_period) in node.get_shards().zip(&applied_periods) {
+                let cause = is_behind_saved_period(&node, shard, applied_period).then_some(ALARM_CAUSE);
+                for loop_id in shard.loops.clone() {
+                    observer.alarms.set_loop_alarm(AlarmKind::PeriodsReused, loop_id, cause.map(String::from));
+                }
             }
-            let applied_periods = observer.lock_observer().list_applied_periods();
+            drop(observer);
+            if applied_periods.iter().any(|&period| period > 0) {
+                interval = PERIOD_SAVE_INTERVAL;
+            }
             let result = file.save_periods(&node, &applied_periods);
             if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
                 tracing::warn!("cannot save the applied periods: {error}");
             }
         }
+        _ = exit_sender.send(());
     })?;
-    Ok(sender)
+    Ok(SavingThread { stop, exit })
 }

@@ -256,7 +256,7 @@ impl Daemon {
         let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
         let mut node = self.create_device_node();
         self.applied_periods =
-            Some((AppliedPeriods::read_from_directory(&mut node, &self.data_directory), node.clone()));
+            Some((AppliedPeriods::read_from_directory(&mut node, &self.data_directory, clock.monotonic), node.clone()));
         let workers = create_actuator_workers(node, clock, take_device);
         self.actuator_devices = Some(devices);
         self.run_workers(workers)
@@ -309,7 +309,7 @@ impl Daemon {
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
         let start_saving = |(file, node)| applied_periods::start_saving(file, node, telemetry.observer.clone());
-        let _period_saving = self.applied_periods.map(start_saving).transpose()?;
+        let period_saving = self.applied_periods.map(start_saving).transpose()?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
@@ -352,7 +352,7 @@ impl Daemon {
         }
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
         let last_write = runtime.stop_threads();
-        drop((actuator_devices, telemetry));
+        drop((actuator_devices, telemetry, period_saving));
         last_write.with_context(|| format!("{name} has stopped, but cannot save checkpoints"))?;
         tracing::info!("{name} has stopped");
         Ok(())

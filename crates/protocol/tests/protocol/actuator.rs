@@ -220,24 +220,11 @@ fn a_move_back_delays_no_miss_beyond_two_periods_after_the_last_call() {
 }
 
 #[test]
-fn a_restart_on_a_timeline_behind_the_saved_period_applies_nothing_until_2_s_after_it() {
-    let unsaved_count = TIMING.get_period(2_000_000_000);
-    for (saved_period, expected) in [(START, START + 2), (START + 10, START + 11 + unsaved_count)] {
+fn a_restart_applies_nothing_up_to_the_saved_period() {
+    for (saved_period, expected) in [(START, START + 2), (START + 10, START + 11)] {
         let mut device = Device::start_at(START, 0);
         device.actuator = device.actuator.with_saved_period(saved_period);
         device.deliver_quorums(START + 2..=expected, 4);
         assert_eq!((device.applied, device.missed), (vec![expected], Vec::from_iter(START + 1..expected)));
     }
-}
-
-#[test]
-#[should_panic(expected = "periods were applied twice")]
-fn known_issue_a_new_timeline_within_the_unsaved_periods_repeats_them() {
-    let [earlier, later] = [0, START].map(|saved_period| {
-        let mut device = Device::start_at(START, 0);
-        device.actuator = device.actuator.with_saved_period(saved_period);
-        device.deliver_quorums(START + 2..=START + 9, 4);
-        device.applied
-    });
-    assert!(later.iter().all(|period| !earlier.contains(period)), "periods were applied twice");
 }
