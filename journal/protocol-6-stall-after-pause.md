@@ -5,13 +5,18 @@ Independent tests of the data path and of the core found it with signals alone. 
 **Cause.** The paused replica lacks the frames of the slots that it missed, so it cannot verify the state of the only peer that remembers
 them. With three replicas, no attempt can leave out either.
 
-**Fix.** After 56 periods of attempts beside one silent and one restarted replica, a replica that lacks the third's commits restarts its loop. That is the
-model's existing `Restart` action, so no safety rule changes. The epoch starts from the newest certificate, which has every confirmed command. The
-swarm now excuses a stall only beside a liar. A first version did not count attempts in which the replica signed a `RESET`. It stalled when the
-lagging and the restarted replica signed an old state for ever. Keeping the backlog's frames would cover only pauses of 16 slots.
+**Fix.** Rule Y. After 56 periods of attempts beside one silent and one restarted replica, each of the other two signs what both its peers propose. After 40 more,
+it proposes the newest certificate, which has every confirmed command. The swarm now excuses a stall only beside a liar.
 
-**Tests.** `outages::three_replicas_resume_after_a_pause_a_crash_and_a_restart`, and the two tests of unverifiable commits beside it.
+**Failed attempts.** At first the lagging replica restarted its loop. One replica could then be made to forget its steps, by a false lead or by a lasting link failure
+(`restart-many-links` 248 and 463, `restart-byzantine-long` 245), and one unverifiable commit cost every step since the certificate. Now nothing is lost until 3 replicas
+sign. Keeping the backlog's frames would cover only pauses of 16 slots, and no partition.
 
-**Cost.** About 200 missed periods, and the steps after the newest certificate, usually at most 16; the controller gets `is_state_lost`. A liar can
-cause that loss by claiming a restart while one replica is cut off and another lags, because no replica can tell that from the real sequence.
-A lasting link failure can have the same effect: the swarm still reports a needless restart in `restart-many-links` 248 and 463, and in `restart-byzantine-long` 245.
+**Tests.** `outages::three_replicas_resume_after_a_pause_a_crash_and_a_restart`, the two tests of unverifiable commits beside it,
+`later_states::a_false_lead_does_not_make_a_replica_forget_its_steps` and `no_replica_gives_up_its_votes_for_a_lasting_link_failure`.
+
+**Cost.** 125 to 200 missed periods, and the uncertified steps that one replica cannot verify, usually at most 16; the controller gets `is_state_lost`.
+
+**What no rule can avoid.** A liar that claims a restart, beside a replica that is cut off, sends the same messages as the real sequence. The lagging replica can then
+stall, trust its peer's state, or give that state up. The first is this bug. `scripts/check-model` shows that the second admits a forged value, and that the third
+can lose a decided slot without a restart, but no certified one. `known_issue_a_false_restart_beside_a_lagging_and_a_silent_replica_loses_uncertified_steps` shows it on the code.

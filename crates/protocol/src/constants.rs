@@ -95,8 +95,8 @@ pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
 pub const QUORUM_DELAY_PERIODS: Period = 16;
 /// Periods of one rotation of attempts. The first leaves out no replica, and the next 4 each leave out one.
 pub const ROTATION_PERIODS: Period = (REPLICA_COUNT as Period + 1) * RESET_PERIODS;
-/// Periods of failed attempts among three replicas after which one gives up its votes. They exceed a rotation, and the
-/// following stall still ends within 250 periods of the first.
+/// Periods of failed attempts among three replicas after which a new epoch may lack uncertified slots. They exceed a
+/// rotation, and two further rotations still end within 250 periods of the stall's start.
 pub const DEADLOCK_PERIODS: Period = ROTATION_PERIODS + 2 * RESET_PERIODS;
 /// Distinct states that a replica remembers having signed a `RESET` for. Each is a value that one of 4 replicas committed.
 pub const RESET_STATE_COUNT_MAX: usize = 8;

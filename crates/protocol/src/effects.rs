@@ -91,8 +91,6 @@ pub enum RestartCause {
     StepFailed,
     /// The clock stepped back far enough that stored ballots would block the slot.
     ClockSteppedBack,
-    /// The replica could not agree on a new epoch with the only other one that remembers its votes.
-    UnverifiableState,
 }
 
 /// Why an authenticated input was dropped.

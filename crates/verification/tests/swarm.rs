@@ -66,7 +66,9 @@ fn known_issue_a_restart_beside_a_liar_can_stall_a_loop() {
 
 /// A replica cannot tell a peer behind a failed link from one that is down.
 #[test]
-#[should_panic(expected = "no needless restart")]
-fn known_issue_a_replica_gives_up_its_votes_beside_a_lasting_link_failure() {
-    run_schedule(&get_scenario("restart-many-links"), 248, false).unwrap();
+fn no_replica_gives_up_its_votes_for_a_lasting_link_failure() {
+    for (scenario, seed) in [("restart-many-links", 248), ("restart-many-links", 463), ("restart-byzantine-long", 245)]
+    {
+        run_schedule(&get_scenario(scenario), seed, false).unwrap();
+    }
 }

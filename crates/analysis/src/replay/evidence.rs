@@ -260,7 +260,6 @@ impl<'a> Evidence<'a> {
                     RestartCause::StateDiverged => "its state differed from its peers'",
                     RestartCause::StepFailed => "its step failed",
                     RestartCause::ClockSteppedBack => "its clock stepped back",
-                    RestartCause::UnverifiableState => "it could not verify a peer's state",
                 };
                 ("restarted", None, format!("restarted the loop: {reason}"))
             }

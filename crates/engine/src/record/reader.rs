@@ -4,12 +4,8 @@ use super::{ApplicationRun, DecisionRun, DropReason, FrameRun, Item, Record};
 use quorumloop_protocol::{Clock, RestartCause, StepFailure};
 use quorumloop_wire::{DecodeError, NUMBER_MAX, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time};
 
-const RESTART_CAUSES: [RestartCause; 4] = [
-    RestartCause::StateDiverged,
-    RestartCause::StepFailed,
-    RestartCause::ClockSteppedBack,
-    RestartCause::UnverifiableState,
-];
+const RESTART_CAUSES: [RestartCause; 3] =
+    [RestartCause::StateDiverged, RestartCause::StepFailed, RestartCause::ClockSteppedBack];
 
 /// Decodes a block. Iterating yields its records, and ends after the first error.
 #[derive(Clone, Copy, Debug)]

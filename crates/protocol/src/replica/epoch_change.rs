@@ -40,6 +40,10 @@ struct Attempt {
     /// Fewer than 2 of the replicas that count remember their votes. So one has really restarted, and the epoch starts from
     /// the newest certificate.
     is_log_lost: bool,
+    /// This replica and the only other one that remembers its votes have not agreed, so it signs what both its peers propose.
+    is_deadlocked: bool,
+    /// That has not helped either, so it proposes the newest certificate.
+    is_log_abandoned: bool,
 }
 
 #[derive(Clone, Default)]
@@ -49,7 +53,7 @@ pub struct EpochChange {
     carried_value: Option<(CheckpointId, Value)>,
     /// The periods for which attempts have been allowed.
     attempt_periods: Period,
-    /// The consecutive ones among them in which [`Replica::may_be_deadlocked`] held.
+    /// See [`Replica::count_deadlock_period`].
     deadlock_periods: Period,
     /// The last decided slot that has been checkpointed because the next one stayed open.
     idle_head: Option<CheckpointId>,
@@ -97,13 +101,18 @@ impl Replica {
         self.retain_local_frames(index);
         self.preserve_idle_slot(index);
         if !self.is_stalled(index) {
-            self.recoveries[index].epoch_change.attempt_periods = 0;
+            let epoch_change = &mut self.recoveries[index].epoch_change;
+            (epoch_change.attempt_periods, epoch_change.deadlock_periods) = (0, 0);
+            self.minimal_quorum_loops.set_member(index, false);
             return;
         }
         self.recoveries[index].epoch_change.reports.expire_reports(self.settings.timing, self.clock.monotonic);
         let history =
             (!self.has_forgotten_votes(index)).then(|| self.agreement.get_history(self.agreement.get_open_slot(index)));
         let attempt = self.find_attempt(index);
+        let has_minimal_quorum = self.recoveries[index].epoch_change.attempt_periods > 0
+            && self.get_reports(index).select_peers(|_| true).len() == WEAK_QUORUM_SIZE;
+        self.minimal_quorum_loops.set_member(index, has_minimal_quorum);
         let proposal = attempt.and_then(|attempt| self.find_proposal(index, attempt, history.as_ref(), effects));
         if self.period % REPORT_INTERVAL_PERIODS == REPORT_INTERVAL_PERIODS / 2 {
             self.send_report(index, history.as_ref(), proposal, effects);
@@ -116,40 +125,40 @@ impl Replica {
         }
         self.note_checkpoint_change(index);
         self.raise_stall_alarm(index, effects);
-        self.resolve_deadlock(index, proposal, effects);
+        self.count_deadlock_period(index, proposal);
     }
 
-    /// True if one peer is silent, one has restarted, and the third has a later slot or another commit. No attempt can then leave out a
-    /// commit or a state that this replica cannot verify.
+    /// True if one peer is silent, one has restarted, and the third has another open slot or commit. No attempt can then leave out a
+    /// commit or a state that one of the two cannot verify.
     fn may_be_deadlocked(&self, index: usize) -> bool {
         let reports = self.get_reports(index);
         let open_slot = self.log.heads[index].get_open_slot_id();
         let own_commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index));
-        let is_ahead = |report: &StoredReport| {
+        let has_other_votes = |report: &StoredReport| {
             let commit = report.decode_history().and_then(|history| history.commit);
-            report.open_slot > open_slot
-                || report.open_slot == open_slot && commit.is_some_and(|(_, value)| Some(value) != own_commit)
+            report.open_slot != open_slot || commit.map(|(_, value)| value) != own_commit
         };
-        self.recoveries[index].epoch_change.attempt_periods > 0
+        self.minimal_quorum_loops.contains(index)
             && !self.has_forgotten_votes(index)
-            && reports.select_peers(|_| true).len() == WEAK_QUORUM_SIZE
             && reports.select_peers(|report| report.has_restarted).len() == 1
-            && reports.select_peers(|report| !report.has_restarted && is_ahead(report)).len() == 1
+            && reports.select_peers(|report| !report.has_restarted && has_other_votes(report)).len() == 1
     }
 
-    /// After a second restart the epoch starts from the newest certificate, which includes every confirmed command.
-    fn resolve_deadlock(&mut self, index: usize, proposal: Option<EpochProposal>, effects: &mut impl Effects) {
+    /// Counts the consecutive periods in which [`Self::may_be_deadlocked`] holds and the two proposals differ. Equal
+    /// proposals do not end a deadlock, because they may be its result.
+    fn count_deadlock_period(&mut self, index: usize, proposal: Option<EpochProposal>) {
         let has_same_state = |report: &StoredReport| {
             !report.has_restarted
                 && report.proposal.zip(proposal).is_some_and(|(other, own)| other.state_digest == own.state_digest)
         };
-        let may_be_deadlocked =
-            self.may_be_deadlocked(index) && self.get_reports(index).select_peers(has_same_state).is_empty();
+        let is_counted = self.may_be_deadlocked(index)
+            && (self.is_deadlocked(index) || self.get_reports(index).select_peers(has_same_state).is_empty());
         let period_count = &mut self.recoveries[index].epoch_change.deadlock_periods;
-        *period_count = if may_be_deadlocked { *period_count + 1 } else { 0 };
-        if *period_count > DEADLOCK_PERIODS {
-            self.restart_loop(index, RestartCause::UnverifiableState, effects);
-        }
+        *period_count = if is_counted { *period_count + 1 } else { 0 };
+    }
+
+    fn is_deadlocked(&self, index: usize) -> bool {
+        self.recoveries[index].epoch_change.deadlock_periods > DEADLOCK_PERIODS
     }
 
     fn raise_stall_alarm(&mut self, index: usize, effects: &mut impl Effects) {
@@ -243,6 +252,9 @@ impl Replica {
             restarted,
             exclusion,
             is_log_lost,
+            is_deadlocked: self.is_deadlocked(index),
+            is_log_abandoned: self.recoveries[index].epoch_change.deadlock_periods
+                > DEADLOCK_PERIODS + ROTATION_PERIODS,
         })
     }
 
@@ -254,7 +266,7 @@ impl Replica {
         history: Option<&History>,
         effects: &mut impl Effects,
     ) -> Option<EpochProposal> {
-        if attempt.is_log_lost {
+        if attempt.is_log_lost || attempt.is_log_abandoned {
             return self.find_certified_proposal(index, attempt);
         }
         let head = self.log.heads[index].position;
@@ -312,11 +324,11 @@ impl Replica {
         self.executor.loops[index].find_eager_result(candidate).map(|(state, _)| state)
     }
 
-    /// Only a restarted replica takes a certificate on the word of one peer, because no second replica may hold it.
+    /// Only a restarted or deadlocked replica takes a certificate on the word of one peer, because no second replica may hold it.
     fn find_certified_proposal(&self, index: usize, attempt: Attempt) -> Option<EpochProposal> {
         let checkpoints = &self.recoveries[index].checkpoints;
         let mut newest = checkpoints.certified;
-        if attempt.restarted.contains(self.replica_index) {
+        if attempt.restarted.contains(self.replica_index) || attempt.is_log_abandoned {
             let senders = if attempt.exclusion >= Exclusion::Certificate { attempt.members } else { self.get_peers() };
             let offers = senders
                 .iter()
@@ -384,14 +396,14 @@ impl Replica {
         self.get_reports(index).get_reports(attempt.reporters).filter_map(|report| report.proposal)
     }
 
-    /// Returns the state that 2 peers propose, if this replica has no votes to protect and loses no certified slot.
+    /// Returns the state that 2 peers propose, if this replica has no votes that it can protect, and loses no certified slot.
     fn find_followed_state(&self, index: usize, attempt: Attempt) -> Option<Digest> {
         let certified = self.recoveries[index].checkpoints.certified;
         let proposals = self.get_proposals(index, attempt);
         let proposals = proposals
             .filter(|proposal| proposal.base >= certified.id || proposal.state_digest == certified.state_digest);
         let digests: ArrayVec<_, REPLICA_COUNT> = proposals.map(|proposal| proposal.state_digest).collect();
-        let may_follow = attempt.is_log_lost || attempt.restarted.contains(self.replica_index);
+        let may_follow = attempt.is_log_lost || attempt.is_deadlocked || attempt.restarted.contains(self.replica_index);
         filter_repeated(&digests, |digest| digest).next().copied().filter(|_| may_follow)
     }
 

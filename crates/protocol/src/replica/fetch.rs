@@ -84,16 +84,17 @@ impl Replica {
         self.backlog.lasting_loops.contains(index) && self.has_newer_signatures(index)
     }
 
-    /// True if a new epoch of the restarted loop waits for a certificate that a peer has reported. The wait ends with the
-    /// first rotation of attempts, so a false report occupies the window no longer.
+    /// True if a new epoch of the loop waits for a certificate that a peer has reported. Unless the epoch needs that peer, only a
+    /// restarted loop waits, and only for the first rotation of attempts, so a false report occupies the window no longer.
     pub(super) fn awaits_reported_certificate(&self, index: usize) -> bool {
         let (reports, certified) =
             (&self.recoveries[index].epoch_change.reports, self.recoveries[index].checkpoints.certified.id);
         let started_at_min = self.clock.monotonic - self.settings.timing.get_tick(STALL_PERIODS + ROTATION_PERIODS);
-        reports.find_quorum_time().is_some_and(|time| time >= started_at_min)
+        let is_restart_recent =
+            reports.find_quorum_time().is_some_and(|time| time >= started_at_min) && self.has_forgotten_votes(index);
+        (is_restart_recent || self.minimal_quorum_loops.contains(index))
             && !reports.select_peers(|report| report.certified > certified).is_empty()
             && self.is_stalled(index)
-            && self.has_forgotten_votes(index)
     }
 
     /// Sends `FETCH` from 2Δ into a loop's first undecided period, or once it needs a certificate, at intervals that double. A
@@ -108,8 +109,8 @@ impl Replica {
         self.fetch_check_at = Time::MAX;
         let outdated_loops = self.backlog.lasting_loops.select_members(|index| self.needs_certificate(index));
         let overtaken_loops = self.undecided_loops & self.fetch_window.get_overtaken_loops();
-        let awaiting_loops =
-            (self.undecided_loops - self.voting_loops).select_members(|index| self.awaits_reported_certificate(index));
+        let awaiting_loops = (self.undecided_loops - (self.voting_loops - self.minimal_quorum_loops))
+            .select_members(|index| self.awaits_reported_certificate(index));
         let windowed_loops = awaiting_loops
             | outdated_loops
             | overtaken_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);

@@ -117,6 +117,8 @@ pub struct Replica {
     needs_agreement: bool,
     /// The loops for which this process has signed a `RESET`.
     reset_loops: LoopSet,
+    /// In their last stalled period, they attempted a new epoch while only 2 peers reported.
+    minimal_quorum_loops: LoopSet,
     /// No `FETCH` is due before this time on the shared clock.
     fetch_check_at: Time,
     /// The monotonic time from which `unsigned_loops` are signed.
@@ -209,6 +211,7 @@ impl Replica {
             }),
             needs_agreement: true,
             reset_loops: LoopSet::EMPTY,
+            minimal_quorum_loops: LoopSet::EMPTY,
             fetch_check_at: Time::MIN,
             signing_at: Time::MIN,
             undecided_loops: LoopSet::EMPTY,

@@ -2,7 +2,7 @@
 
 use crate::fixture::{EPOCH, Node, create_certificate, create_checkpoint, create_input, create_value};
 use crate::fixture::{encode_status, get_slot_id};
-use quorumloop_protocol::{REPORT_INTERVAL_PERIODS, STALL_PERIODS};
+use quorumloop_protocol::{DEADLOCK_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, STALL_PERIODS};
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, Period, Report, SlotIndex, Status, Value, ValueTag};
 
 /// The slots that the peer is ahead.
@@ -169,10 +169,32 @@ fn a_report_names_the_slots_and_the_commit_that_a_certificate_has_replaced() {
 
 /// Replica 3 is silent, replica 2 has restarted, and replica 1 claims a lead that it does not have.
 #[test]
-#[should_panic(expected = "more than the last step was lost")]
-fn known_issue_a_liar_can_make_a_replica_give_up_its_uncertified_steps() {
+fn a_false_lead_does_not_make_a_replica_forget_its_steps() {
     let (mut node, liar) = (Node::start_voting(0), Peer { values: Vec::new(), ..create_leader() });
     node.run_slots(1..=5);
-    find_state_signed_in(&mut node, [liar, create_restarted_peer()], EPOCH + 6..=EPOCH + 160);
-    assert!(node.replica.get_head(0).0.slot >= 4, "more than the last step was lost");
+    assert_eq!(find_state_signed_in(&mut node, [liar, create_restarted_peer()], EPOCH + 6..=EPOCH + 300), None);
+    assert_eq!(node.replica.get_head(0).0.slot, 5);
+}
+
+/// The replica has decided 5 slots. Its two peers have 3 and propose that state, and one of them claims a restart.
+fn find_state_in_deadlock(certified_slot: SlotIndex, last_period: Period) -> Option<i64> {
+    let (mut node, peer) = (Node::start_voting(0), Peer { head_slot: 3, proposal: Some((3, 3)), ..Peer::default() });
+    node.run_slots(1..=5);
+    node.receive_certificate(&[1, 2], &create_certificate(certified_slot));
+    find_state_signed_in(&mut node, [peer.clone(), Peer { is_restarted: true, ..peer }], EPOCH + 6..=last_period)
+}
+
+#[test]
+fn a_deadlock_ends_only_after_the_usual_attempts_and_keeps_every_certified_slot() {
+    assert_eq!(find_state_in_deadlock(3, EPOCH + REPORT_DELAY_PERIODS + DEADLOCK_PERIODS), None);
+    assert_eq!(find_state_in_deadlock(3, EPOCH + 160), Some(3));
+    assert_eq!(find_state_in_deadlock(4, EPOCH + 300), None);
+}
+
+/// The replica gets the same messages as after a real restart beside a crash, in which it must resume.
+#[test]
+#[should_panic(expected = "decided steps were lost without a restart")]
+fn known_issue_a_false_restart_beside_a_lagging_and_a_silent_replica_loses_uncertified_steps() {
+    let state = find_state_in_deadlock(3, EPOCH + 300);
+    assert!(state.is_none_or(|state| state >= 5), "decided steps were lost without a restart");
 }

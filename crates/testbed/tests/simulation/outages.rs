@@ -188,6 +188,21 @@ fn three_replicas_resume_after_a_pause_a_crash_and_a_restart() {
     assert!(run.report.discontinuities.iter().all(|epoch| epoch.lost_periods <= 16), "{run}");
 }
 
+/// Only replica 1 has the newest certificates, and they do not all fit in a peer's buffers at once.
+#[test]
+fn three_replicas_of_a_large_shard_resume_from_the_only_copy_of_their_state() {
+    let keys = "controller = 'inverter'; loop_count = 512; shard_size = 512; shard_count = 1; period_us = 20_000; \
+                delay_bound_us = 2_500; duration_ms = 6_200";
+    let faults = [
+        "kind = 'pause', node = 'replica2', at_ms = 200, duration_ms = 800",
+        "kind = 'crash', node = 'replica3', at_ms = 990, duration_ms = 1e6",
+        "kind = 'restart', node = 'replica0', at_ms = 990, disk = 'empty'",
+    ];
+    let run = Run::simulate(keys, &faults).expect_misses(MissCause::Recovery, 10..50 + RECOVERY_PERIODS_MAX);
+    assert_eq!(run.report.epoch_change_count, 512, "{run}");
+    assert!(run.report.discontinuities.iter().all(|epoch| epoch.lost_periods <= 16), "{run}");
+}
+
 #[test]
 fn a_lasting_stall_raises_an_alarm_every_128_periods() {
     let faults =
@@ -210,5 +225,6 @@ fn an_unverifiable_commit_stalls_and_names_only_its_own_loop() {
     let run = Run::simulate("duration_ms = 1362; loop_count = 2; shard_count = 1", &faults)
         .expect_misses(MissCause::Recovery, 10..261);
     assert_eq!(run.report.alarms.stalled_loops, [1], "{run}");
+    assert_eq!(Vec::from_iter(run.report.discontinuities.iter().map(|epoch| epoch.lost_periods)), [0, 1], "{run}");
     assert_eq!(run.get_setpoints(0).range(100..660).count(), 560, "the other loop was affected\n{run}");
 }

@@ -15,17 +15,15 @@ use super::sensors::Sensors;
 use crate::Violation;
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, REPORT_LIFETIME_PERIODS, Replica, RestartCause};
+use quorumloop_protocol::{Action, Actuator, DEADLOCK_PERIODS, RESUMED_STALL_PERIODS, Replica, RestartCause};
 use quorumloop_wire::{Body, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time};
 
 pub struct ControlLoop<'a> {
     pub schedule: &'a Schedule<'a>,
     /// The replicas that have had a reason to stop voting.
     pub disrupted: ReplicaSet,
-    /// The last period in which a replica had a reason to give up its votes. It learns of a change from the next report.
-    deadlock_period: Option<Period>,
-    /// A liar can claim such a commit or a restart while a correct replica is cut off.
-    may_feign_deadlock: bool,
+    /// The consecutive periods in which three correct replicas have had an unverifiable commit, and the fourth was down.
+    deadlock_periods: Period,
     pub actuator: Actuator,
     pub actuator_due_at: Time,
     pub sensors: Sensors<'a>,
@@ -46,8 +44,7 @@ impl<'a> ControlLoop<'a> {
         Self {
             schedule,
             disrupted: ReplicaSet::EMPTY,
-            deadlock_period: None,
-            may_feign_deadlock: false,
+            deadlock_periods: 0,
             actuator: Actuator::new(&schedule.settings, read_true_clock(schedule, ACTUATOR, now - HOP)),
             actuator_due_at: now,
             sensors: Sensors::new(schedule, random.fork_generator()),
@@ -89,12 +86,11 @@ impl<'a> ControlLoop<'a> {
             heads.map(|head| head.map(|(head, previous_period)| SlotId { epoch: head.epoch, previous_period }));
         let has_unverifiable_commit = self.schedule.scenario.may_withhold_frames()
             && self.safety.epochs.has_unverifiable_commit(open_slots, restarted);
-        self.deadlock_period = has_unverifiable_commit
-            .then_some(period)
-            .or(self.deadlock_period.filter(|&last| period - last <= REPORT_LIFETIME_PERIODS));
-        self.may_feign_deadlock = self.schedule.scenario.has_false_reports
-            && now < self.schedule.faults_end_at + REPORT_LIFETIME_PERIODS * self.schedule.get_period_ns();
         let may_stall = has_unverifiable_commit && self.schedule.find_byzantine_replica().is_some();
+        self.deadlock_periods = if has_unverifiable_commit && !may_stall { self.deadlock_periods + 1 } else { 0 };
+        if self.deadlock_periods > RESUMED_STALL_PERIODS + DEADLOCK_PERIODS {
+            (self.liveness.has_deadlocked, self.safety.epochs.has_deadlocked) = (true, true);
+        }
         let health = (processes.iter().flatten().all(is_healthy), may_stall);
         self.ending = self.liveness.check_period(now, period, running, health, &self.safety)?;
         Ok(())
@@ -115,16 +111,8 @@ impl<'a> ControlLoop<'a> {
             NodeFault::FailedSteps => cause == RestartCause::StepFailed,
             _ => cause == RestartCause::ClockSteppedBack,
         } && self.disrupted.contains(replica);
-        let is_expected = is_expected
-            || cause == RestartCause::UnverifiableState && (self.deadlock_period.is_some() || self.may_feign_deadlock);
-        let is_provoked = cause == RestartCause::UnverifiableState && self.deadlock_period.is_none();
-        self.liveness.has_deadlocked |= cause == RestartCause::UnverifiableState && !is_provoked;
         check_property!(is_expected, "no needless restart", "replica={replica}, cause={cause:?}");
-        let faulty_restarts = self.safety.epochs.faulty_restarts;
         self.safety.record_restart(replica);
-        if is_provoked {
-            self.safety.epochs.faulty_restarts = faulty_restarts;
-        }
         Ok(())
     }
 

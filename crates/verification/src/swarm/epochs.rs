@@ -29,8 +29,8 @@ pub struct EpochChecker<'a> {
     votes: [Votes; REPLICA_COUNT],
     /// The replicas that have forgotten their votes at some time.
     restarted: ReplicaSet,
-    /// Without those that only a liar has made restart, which excuses no lost slot.
-    pub faulty_restarts: ReplicaSet,
+    /// Three correct replicas could resume only without a commit that one of them cannot verify.
+    pub has_deadlocked: bool,
 }
 
 impl<'a> EpochChecker<'a> {
@@ -42,7 +42,7 @@ impl<'a> EpochChecker<'a> {
             ends: BTreeMap::new(),
             votes: Default::default(),
             restarted: ReplicaSet::EMPTY,
-            faulty_restarts: ReplicaSet::EMPTY,
+            has_deadlocked: false,
         }
     }
 
@@ -54,7 +54,6 @@ impl<'a> EpochChecker<'a> {
 
     pub fn record_restart(&mut self, replica: usize) {
         (self.votes[replica], self.restarted) = (Votes::default(), self.restarted.add_replica(replica));
-        self.faulty_restarts = self.faulty_restarts.add_replica(replica);
     }
 
     pub fn record_message(&mut self, sender: usize, message: &Message) {
@@ -100,9 +99,8 @@ impl<'a> EpochChecker<'a> {
     /// While at most one replica has lied or restarted, each epoch starts from the last slot that any earlier one has
     /// executed, or from the slot after it.
     fn check_origins(&self) -> Result<(), Violation> {
-        let faulty =
-            self.schedule.find_byzantine_replica().into_iter().fold(self.faulty_restarts, ReplicaSet::add_replica);
-        for (epoch, state_hash) in self.origins.iter().filter(|_| faulty.len() <= 1) {
+        let faulty = self.schedule.find_byzantine_replica().into_iter().fold(self.restarted, ReplicaSet::add_replica);
+        for (epoch, state_hash) in self.origins.iter().filter(|_| faulty.len() <= 1 && !self.has_deadlocked) {
             let Some((_, &(end, end_hash))) = self.ends.range(..epoch).next_back() else { continue };
             let origin = self.states[state_hash];
             check_property!(

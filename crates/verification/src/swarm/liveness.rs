@@ -40,7 +40,7 @@ pub struct LivenessChecker<'a> {
     has_alarm: bool,
     /// An unverifiable commit has caused the alarm, so the faulty replica is restarted.
     pub is_repair_due: bool,
-    /// A replica has given up its votes, so the loop needs a second stall.
+    /// An unverifiable commit has outlasted the usual attempts, so the loop needs further rotations.
     pub has_deadlocked: bool,
     /// The repair has ended a stall of this loop.
     is_repaired: bool,
