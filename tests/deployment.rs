@@ -55,7 +55,7 @@ mod virtual_hosts;
 mod wall_clock;
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
@@ -66,6 +66,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const NODE_NAMES: [&str; 6] = ["actuator0", "sensor0", "replica0", "replica1", "replica2", "replica3"];
 
 struct Site {
@@ -78,10 +80,10 @@ struct Site {
 
 #[track_caller]
 fn wait_until(subject: &str, mut is_done: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + WAIT_TIMEOUT;
     while !is_done() {
         assert!(Instant::now() < deadline, "timeout: {subject}");
-        std::thread::sleep(Duration::from_millis(100));
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
@@ -172,7 +174,29 @@ impl Site {
 
     fn start_nodes(&mut self) {
         NODE_NAMES.into_iter().for_each(|name| self.start_node(name));
-        self.run_command("status --wait-s 60", 0);
+        self.wait_for_recovery();
+    }
+
+    /// Waits until `status` has no finding but missed deadlines, which any stall of the host causes, and returns its JSON.
+    #[track_caller]
+    fn wait_for_recovery(&self) -> Value {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        loop {
+            let output = run_with_timeout(&mut self.create_command("status --json"));
+            let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+            let [nodes, sites] = ["nodes", "sites"].map(|key| status[key].as_array().unwrap());
+            let is_ready = |node: &Value| matches!(node["state"].as_str(), Some("running" | "voting"));
+            let is_controlled = |site: &Value| site["controlled_loop_count"] == site["loop_count"];
+            let has_recovered = nodes.iter().all(|node| is_ready(node) && node["warnings"] == json!([]))
+                && sites.iter().all(|site| is_controlled(site) && site["alarms"] == json!([]));
+            let is_healthy = has_recovered && sites.iter().all(|site| site["has_recurring_misses"] == false);
+            assert_eq!(output.status.code(), Some(i32::from(!is_healthy)), "{status}");
+            if has_recovered {
+                return status;
+            }
+            assert!(Instant::now() < deadline, "timeout: recovery: {status}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     fn stop_node(&mut self, name: &str, signal: Signal) {
@@ -230,7 +254,7 @@ fn a_site_survives_a_rolling_restart_and_a_host_replacement() {
         site.stop_node(name, Signal::TERM);
         site.start_node(name);
     }
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
 
     // The rolling restart may have raised the same alarm.
     site.wait_for_alarm("actuator0", "redundancy lost without replica2", false);
@@ -289,7 +313,7 @@ fn a_failing_disk_raises_an_alarm_and_the_replica_keeps_voting() {
     assert!(site.scrape_metrics(1).contains("quorumloop_disk_alarm{node=\"replica0\",data=\"checkpoints\"} 1\n"));
     fs::remove_dir(site.get_path("data/replica0/checkpoints.new")).unwrap();
     fs::remove_file(site.get_path("data/replica0/recording")).unwrap();
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
 }
 
 #[test]

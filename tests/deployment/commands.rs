@@ -80,7 +80,8 @@ fn a_confirmed_command_survives_the_loss_of_all_replicas_and_of_one_disk() {
     let effect_period = parse_effect_period(&output);
     wait_until("run mode in a new epoch", || site.wait_for_new_epoch(effect_period) == f64::from(RUN));
     wait_until("the command is saved", || site.fetch_commands()[0]["is_saved"] == true);
-    let status = site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
+    let status = site.fetch_status_text();
     assert!(status.contains("loops 0 to 2  active_power_kw=300 reactive_power_kvar=0 mode=1"), "{status}");
 }
 

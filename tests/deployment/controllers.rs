@@ -41,7 +41,7 @@ fn a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run() {
     site.stop_node("replica0", Signal::KILL);
     fs::remove_dir_all(site.get_path("data/replica0")).unwrap();
     site.start_node("replica0");
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     // The operator's host may have another build.
     compile_controller(&site, "sleep(1);");
     site.run_command("dispatch --loop 0 target_bar=5", 0);
@@ -57,7 +57,7 @@ fn a_stop_is_unsafe_until_the_other_replicas_have_confirmed_their_fingerprints()
     fs::write(site.get_path("slow"), "").unwrap();
     site.stop_node("replica0", Signal::TERM);
     site.start_node("replica0");
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     wait_until("the trial run is the reason against the stop", || {
         site.run_command("status --safe-to-stop replica1", 1).contains("the trial run of replica0 has not confirmed")
     });

@@ -109,7 +109,7 @@ fn the_hosts_of_a_sensor_and_an_actuator_node_are_replaced_while_the_replicas_ru
         site.reload_nodes();
         site.start_node(name);
         site.wait_for_log("replica0", &format!("{name} has a new key"));
-        site.run_command("status --wait-s 60", 0);
+        site.wait_for_recovery();
     }
     site.run_command("dispatch --loop 0 active_power_kw=500 reactive_power_kvar=0 mode=1", 0);
     // The inverter delivers power only with readings from the new sensor node and feedback from the new actuator node.

@@ -71,7 +71,7 @@ fn known_issue_restarted_replicas_execute_an_outdated_sequence_before_the_pendin
     for name in &replicas[..3] {
         site.stop_node(name, rustix::process::Signal::TERM);
         site.start_node(name);
-        site.run_command("status --wait-s 60", 0);
+        site.wait_for_recovery();
     }
     let output =
         crate::run_with_timeout(&mut site.create_command(&format_dispatch("--all --sequence 9 --delay-ms 2000", 100)));

@@ -33,7 +33,7 @@ fn failing_steps_another_processor_and_an_overwritten_library_leave_the_other_lo
         command.stderr(fs::File::create(site.get_path(&format!("{name}.log"))).unwrap());
         site.processes.insert(name, command.spawn().unwrap());
     }
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     // A copy takes over the name, so that `status` can still load the library.
     let [path, original_path, loaded_path] =
         ["libdefective.so", "original.so", "loaded.so"].map(|name| site.get_path(name));

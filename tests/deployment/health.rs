@@ -20,7 +20,7 @@ impl Site {
         names.iter().for_each(|name| kill_process(Pid::from_child(&self.processes[name]), signal).unwrap());
     }
 
-    fn fetch_status_text(&self) -> String {
+    pub(crate) fn fetch_status_text(&self) -> String {
         String::from_utf8(self.create_command("status").output().unwrap().stdout).unwrap()
     }
 
@@ -95,7 +95,7 @@ fn real_devices_refuse_simulated_ones_report_their_faults_and_stop_safely() {
     assert!(site.wait_for_status(&format!("site0  {alarm}")).contains("Degraded"));
     assert!(site.scrape_metrics(1).contains("stale_loops{node=\"replica0\",site=\"site0\",channel=\"frequency\"} 1\n"));
     fs::remove_file(site.get_path(READINGS_FILE)).unwrap();
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
 
     // Two replicas cannot decide, so the actuator latches.
     site.signal_nodes(&["replica0", "replica1"], Signal::STOP);
@@ -158,7 +158,7 @@ fn a_reload_applies_a_new_operator_key_and_names_each_setting_that_needs_a_resta
     site.edit_configuration("\ncores = [0]", "");
     site.reload_nodes();
     site.wait_for_log("actuator0", "reloaded quorumloop.toml");
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
 }
 
 /// Answers the probes to the first replica port of `host` with a clock that is `offset_ns` ahead.

@@ -81,7 +81,7 @@ fn a_peer_without_a_route_stops_nobody_and_is_reached_once_it_has_one() {
 
     run_ip("address add 192.0.2.4/32 dev lo");
     site.start_node("replica3");
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     site.wait_for_log("replica0", "replica3 is now at 192.0.2.4:7400");
 }
 

@@ -200,7 +200,7 @@ impl Site {
         command.stderr(fs::File::create(self.get_path("actuator0.log")).unwrap());
         self.processes.insert("actuator0", command.spawn().unwrap());
         NODE_NAMES[1..].iter().for_each(|name| self.start_node(name));
-        self.run_command("status --wait-s 60", 0);
+        self.wait_for_recovery();
     }
 }
 
@@ -267,7 +267,7 @@ fn a_disk_that_another_file_fills_costs_no_incident() {
     assert!(site.run_command("save-recording", 1).contains("0 of 6 nodes"));
     NODE_NAMES.into_iter().for_each(|name| site.wait_for_alarm(name, "cannot save an incident", true));
     fs::remove_file(site.get_path("data/other")).unwrap();
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     assert!(segments.iter().all(|segment| segment.exists()));
     let has_request = |name| site.read_incidents(name).iter().any(|file| file.severity == Severity::Request);
     assert!(NODE_NAMES.into_iter().all(has_request));

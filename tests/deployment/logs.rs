@@ -55,7 +55,7 @@ fn nodes_with_a_failing_log_work_and_count_the_lines() {
             _ => site.start_node_with_log(name, File::create("/dev/full").unwrap()),
         }
     }
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     assert_eq!([1, 2, 3, 6].map(|host| site.count_dropped_lines(host) > 0), [true, true, false, true]);
 
     let limit = Rlimit { current: Some(1), maximum: Some(1) };
@@ -75,7 +75,7 @@ fn nodes_with_a_full_log_pipe_take_commands_and_stop() {
     for name in NODE_NAMES {
         site.start_node_with_log(name, if name == "replica0" { &replica_writer } else { &writer }.try_clone().unwrap());
     }
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     site.run_command("dispatch --loop 0 --delay-ms 1000 active_power_kw=500 reactive_power_kvar=0 mode=1", 0);
     site.start_node_with_log("replica9", writer);
     assert_eq!(site.wait_for_exit("replica9"), Some(2));

@@ -60,7 +60,7 @@ fn missing_records_are_neither_kills_nor_misses_nor_causes() {
     site.stop_node("actuator0", Signal::KILL);
     site.truncate_recording("actuator0", actuator_end_time);
     site.start_node("actuator0");
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
     let complete_outcomes = site.list_outcomes();
     ["replica1", "replica2"].into_iter().for_each(|name| site.truncate_recording(name, replica_end_time));
@@ -157,7 +157,7 @@ fn a_continuous_recording_is_split_at_a_stop_of_8_days() {
         site.set_host_fault(HostFault::WallOffsetNs, day_count * 86_400_000_000_000);
         site.change_boot_id();
         NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
-        site.run_command("status --wait-s 60", 0);
+        site.wait_for_recovery();
         wait_one_second();
         site.stop_all_nodes(Signal::TERM);
         site.edit_configuration("\ncluster_id", "\nride_through = { latch_at_miss = 900 }\n cluster_id");

@@ -35,7 +35,7 @@ fn sites_that_share_a_shard_are_controlled_judged_and_recorded_apart() {
     assert!(has_stale_loops("site1") && !has_stale_loops("site2"), "{metrics}");
 
     ["actuator0", "sensor1"].into_iter().for_each(|name| site.start_node(name));
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     NODE_NAMES.into_iter().chain(FURTHER_NODE_NAMES).for_each(|name| site.stop_node(name, Signal::TERM));
     site.run_command("merge data --output-directory merged", 0);
     let report = site.run_command("check merged", 0);

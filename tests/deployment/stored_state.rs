@@ -206,5 +206,5 @@ fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() 
     assert!(metrics.contains(r#"alarm="state_lost",severity="critical"} 1"#), "{metrics}");
     assert!(metrics.contains(r#"checkpoints_lost{node="replica0"} 1"#), "{metrics}");
     site.run_command("dispatch --loop site0/0 target_bar=5", 0);
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
 }

@@ -161,6 +161,6 @@ fn a_shard_whose_saved_periods_are_in_the_year_2099_resumes() {
     let mut site = Site::new(1);
     site.write_future_checkpoints((YEAR_2099 - read_system_clock().now) / PERIOD_NS);
     site.start_nodes();
-    let status: serde_json::Value = serde_json::from_str(&site.run_command("status --wait-s 60 --json", 0)).unwrap();
+    let status = site.wait_for_recovery();
     assert!(status["sites"][0]["timeline_shift_s"].as_f64() > Some(1e9), "{status}");
 }

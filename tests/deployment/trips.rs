@@ -26,7 +26,7 @@ impl Site {
         let mut site = Self::new(1);
         site.start_devices();
         REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
-        site.run_command("status --wait-s 60", 0);
+        site.wait_for_recovery();
         site.dispatch_power("--delay-ms 250", 0);
         site.wait_for_power();
         site
@@ -127,7 +127,7 @@ fn the_power_returns_after_an_orderly_restart_of_all_nodes_and_a_deferred_stop_i
     assert!(status.contains("Degraded"), "{status}");
     wait_until("the metric", || site.scrape_metrics(1).contains(r#"condition="command deferred""#));
     site.impose_reading(FREQUENCY, 60.0);
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
 }
 
 #[test]
@@ -186,7 +186,7 @@ fn the_latch_is_reset_while_it_applies_a_trip() {
     site.impose_reading(CELL_TEMPERATURES.start, 42.0);
     site.start_devices();
     REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     site.run_command("dispatch --loop 0 active_power_kw=0 reactive_power_kvar=0 mode=3", 0);
     site.signal_nodes(&REPLICA_NAMES[..2], Signal::STOP);
     site.wait_for_log("actuator0", "latched on loop 0");

@@ -36,7 +36,7 @@ fn a_clock_that_is_set_back_causes_no_false_violation() {
     let mut site = create_site();
     site.start_virtual_host("actuator0");
     NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
-    site.run_command("status --wait-s 60", 0);
+    site.wait_for_recovery();
     for offset_s in [0, -10] {
         site.set_host_fault(HostFault::WallOffsetNs, offset_s * SECOND_NS);
         std::thread::sleep(Duration::from_secs(2));
