@@ -12,7 +12,7 @@
 (***************************************************************************)
 EXTENDS Integers, Sequences, FiniteSets, TLC
 
-CONSTANTS Replicas, Frames, Absent, Forged, SlotCount, BallotMax, RestartCountMax
+CONSTANTS Replicas, Frames, Absent, Forged, SlotCount, BallotMax, RestartCountMax, MayDeadlock
 
 Slots == 1..SlotCount
 Ballots == 0..BallotMax
@@ -141,15 +141,28 @@ HasBase(r, state, s) ==
     IN  \/ s <= Len(log[r])
         \/ state \in LaterStates(r) /\ s <= Len(state) /\ (IsVouched \/ \E p \in Replicas : IsClaimed(p))
 
-\* A replica that has forgotten its votes also signs what 2 peers propose, if their bases reach its certificate.
-FollowedStates(r) ==
-    UNION {{state \in Proposals(p) : state = certified[r] \/ HasBase(p, state, Len(certified[r]))} : p \in Replicas}
+\* The states of the certificates from own on. One signer of each is correct.
+CertifiedStates(own) == {state \in States : Len(state) >= Len(own) /\ \A s \in DOMAIN state : <<s, state[s]>> \in decisions}
+
+\* A replica that has forgotten its votes also signs what 2 peers propose, if their bases reach its certificate own.
+FollowedStates(own) ==
+    UNION {{state \in Proposals(p) : state = own \/ HasBase(p, state, Len(own))} : p \in Replicas}
+        \cup (IF MayDeadlock THEN CertifiedStates(own) ELSE {})
 
 SignReset(r) ==
     /\ resets[r] = {}
     /\ IF fence[r] >= OpenSlot(r)
-       THEN resets' = [resets EXCEPT ![r] = FollowedStates(r)] /\ UNCHANGED certified
+       THEN resets' = [resets EXCEPT ![r] = FollowedStates(certified[r])] /\ UNCHANGED certified
        ELSE resets' = [resets EXCEPT ![r] = Proposals(r)] /\ certified' = [certified EXCEPT ![r] = log[r]]
+    /\ UNCHANGED <<log, fence, prepares, commits, statuses, decisions>>
+
+\* Rule Y, without its timeout. It also covers an attempt in which fewer than 2 replicas remember their votes.
+EndDeadlock(r) ==
+    /\ MayDeadlock /\ resets[r] = {} /\ fence[r] < OpenSlot(r)
+    /\ \E own \in Prefixes(log[r]) :
+        /\ Len(own) >= Len(certified[r])
+        /\ certified' = [certified EXCEPT ![r] = own]
+        /\ resets' = [resets EXCEPT ![r] = Proposals(r) \cup FollowedStates(own)]
     /\ UNCHANGED <<log, fence, prepares, commits, statuses, decisions>>
 
 Next == \E r \in Replicas :
@@ -160,6 +173,7 @@ Next == \E r \in Replicas :
     \/ \E v \in Values : Decide(r, v)
     \/ Restart(r)
     \/ SignReset(r)
+    \/ EndDeadlock(r)
 
 ------------------------------------------------------------------------------
 \* Invariants

@@ -353,6 +353,32 @@ fn known_issue_two_replicas_that_boot_with_clocks_behind_follow_a_liar() {
     assert!(shard.get_errors()[0].is_none_or(|error| error <= HOP), "the liar moved the timeline");
 }
 
+/// They cannot tell the established replica from a liar beside three correct clocks.
+#[test]
+#[should_panic(expected = "the wrong clocks moved the timeline")]
+fn known_issue_three_replicas_that_boot_with_one_wrong_clock_move_the_fourth() {
+    let mut shard = Shard::start();
+    let saved = shard.save_timeline(0);
+    shard.now += 5 * SECOND;
+    shard.wall_errors[..3].fill(HOUR);
+    (0..3).for_each(|replica| shard.restart_node(replica, saved));
+    shard.run_periods(150);
+    assert!(shard.get_errors()[3].is_none_or(|error| error <= HOP), "the wrong clocks moved the timeline");
+}
+
+/// They cannot tell the liar from an established replica beside two clocks that are ahead.
+#[test]
+#[should_panic(expected = "the liar shortened the outage")]
+fn known_issue_two_replicas_that_boot_with_correct_clocks_go_back_to_a_liar() {
+    let mut shard = Shard::start();
+    let saved = shard.save_timeline(0);
+    shard.now += HOUR;
+    (shard.timelines[2], shard.drifts[LIAR]) = (None, -HOUR / 2);
+    (0..2).for_each(|replica| shard.restart_node(replica, saved));
+    shard.run_periods(100);
+    assert!(shard.get_errors()[0].is_none_or(|error| error >= -HOP), "the liar shortened the outage");
+}
+
 #[test]
 fn a_node_whose_monotonic_clock_has_drifted_returns_to_the_others() {
     for node in 0..NODE_COUNT {

@@ -86,7 +86,7 @@ impl<'a> ControlLoop<'a> {
             heads.map(|head| head.map(|(head, previous_period)| SlotId { epoch: head.epoch, previous_period }));
         let has_unverifiable_commit = self.schedule.scenario.may_withhold_frames()
             && self.safety.epochs.has_unverifiable_commit(open_slots, restarted);
-        let may_stall = has_unverifiable_commit && self.schedule.find_byzantine_replica().is_some();
+        let may_stall = has_unverifiable_commit && self.adversary.is_some();
         self.deadlock_periods = if has_unverifiable_commit && !may_stall { self.deadlock_periods + 1 } else { 0 };
         if self.deadlock_periods > RESUMED_STALL_PERIODS + DEADLOCK_PERIODS {
             (self.liveness.has_deadlocked, self.safety.epochs.has_deadlocked) = (true, true);
