@@ -106,6 +106,8 @@ fn check_controller_fails_what_differs_in_a_new_process_or_fails_outside_the_ste
             ("", "", "*held = NAN;", "write_safe_setpoints fails"),
             ("", "((float *)state)[8] = global / global;", "", "the state holds NaN"),
             ("", "((double *)state)[4] = (double)global / global;", "", "the state holds NaN"),
+            // In every 25th step, the low word of this finite value has the bits of a `float` NaN.
+            ("", "((double *)state)[4] = 1 + (511 - input->period % 25) * 0x1p-30;", "", "PASS"),
         ] {
             scope.spawn(move || {
                 let output = check_library(initialization, step, hold, (expected != "PASS").into());

@@ -146,10 +146,22 @@ impl Replay<'_> {
             let StepContext { loop_id, period, .. } = step.input.context;
             let offset = list_nan_offsets(state).find(|&offset| {
                 let step_count = step_counts.entry((loop_id, offset)).and_modify(|count| *count += 1).or_insert(1);
-                *step_count == 2 && !offsets.insert(offset)
+                *step_count == 2 && !offsets.insert(offset) && !self.is_fraction_word(offset)
             })?;
             Some(Finding::StoredNan { loop_id, period, offset })
         })
+    }
+
+    /// True if `offset` seems to hold the low word of a finite `f64`. Such a word has the bits of an `f32` NaN now and then,
+    /// but those of a huge `f32` over 50 times as often.
+    fn is_fraction_word(&self, offset: usize) -> bool {
+        let start = self.program.get_controller_state_offset() + offset;
+        let values = self.steps.iter().filter_map(|step| step.outcome.as_ref().ok()?.state[start..].first_chunk::<8>());
+        let is_huge = |bytes: &&[u8; 8]| (1e30..f32::MAX).contains(&f32::from_ne_bytes(bytes.as_chunks().0[0]).abs());
+        let nan_count = values.clone().filter(|bytes| list_nan_offsets(&bytes[..]).next().is_some()).count();
+        offset.is_multiple_of(size_of::<f64>())
+            && !values.clone().any(|&bytes| f64::from_ne_bytes(bytes).is_nan())
+            && values.filter(is_huge).count() > 10 * nan_count
     }
 
     fn list_first_steps(&self) -> impl Iterator<Item = &RecordedStep> {
