@@ -4,6 +4,10 @@ use super::{Site, run_with_timeout, wait_until};
 use rustix::process::Signal;
 use std::fs;
 
+/// While the file `slow` exists, the trial run takes 17 minutes. The file `changed` alters its results.
+const CHANGEABLE_TRIAL: &str = "if (input->period_ns == 2000000 && access(\"slow\", F_OK) == 0) sleep(1);
+    if (input->period_ns == 2000000 && access(\"changed\", F_OK) == 0) return;";
+
 /// The step of the example starts with `statements`, and only the trial run tells its builds apart.
 fn compile_controller(site: &Site, statements: &str) {
     let source = include_str!("../../examples/c/pressure.c")
@@ -17,6 +21,10 @@ fn start_site(statements: &str) -> Site {
     compile_controller(&site, statements);
     site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
     site.start_nodes();
+    // A replica's own trial run may still be in progress, and the tests' files must not affect it.
+    for name in ["replica0", "replica1"] {
+        site.run_command(&format!("status --safe-to-stop {name} --wait-s 60"), 0);
+    }
     site
 }
 
@@ -32,11 +40,7 @@ fn a_constant_that_is_computed_on_first_use_has_the_deployments_period() {
 
 #[test]
 fn a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run() {
-    // While the file `slow` exists, the trial run takes 17 minutes. The file `changed` alters its results.
-    let mut site = start_site(
-        "if (input->period_ns == 2000000 && access(\"slow\", F_OK) == 0) sleep(1);
-        if (input->period_ns == 2000000 && access(\"changed\", F_OK) == 0) return;",
-    );
+    let mut site = start_site(CHANGEABLE_TRIAL);
     fs::write(site.get_path("slow"), "").unwrap();
     site.stop_node("replica0", Signal::KILL);
     fs::remove_dir_all(site.get_path("data/replica0")).unwrap();
@@ -65,6 +69,27 @@ fn a_stop_is_unsafe_until_the_other_replicas_have_confirmed_their_fingerprints()
     site.run_command("status --safe-to-stop replica1 --wait-s 60", 0);
 }
 
+/// Two such replicas could sign the setpoints of their changed control law.
+#[test]
+fn a_shard_has_at_most_one_replica_with_an_unconfirmed_fingerprint() {
+    let mut site = start_site(CHANGEABLE_TRIAL);
+    for name in ["slow", "changed"] {
+        fs::write(site.get_path(name), "").unwrap();
+    }
+    site.stop_node("replica0", Signal::TERM);
+    site.start_node("replica0");
+    site.wait_for_recovery();
+    site.stop_node("replica1", Signal::TERM);
+    fs::remove_file(site.get_path("replica1.log")).unwrap();
+    site.start_node("replica1");
+    let read_log = || fs::read_to_string(site.get_path("replica1.log")).unwrap();
+    let is_running = || read_log().contains("is running at");
+    wait_until("replica1 has asked its peers", || is_running() || read_log().contains("replica0 has not confirmed"));
+    fs::remove_file(site.get_path("slow")).unwrap();
+    wait_until("replica1 refuses its stored state", || is_running() || read_log().contains("carry_over"));
+    assert!(!is_running(), "replica1 ran with a changed controller: {}", read_log());
+}
+
 #[test]
 #[should_panic(expected = "replica0 votes with a changed controller")]
 fn known_issue_a_parameter_outside_the_hash_lets_a_replica_vote_until_its_trial_run_ends() {
@@ -73,8 +98,10 @@ fn known_issue_a_parameter_outside_the_hash_lets_a_replica_vote_until_its_trial_
     fs::write(site.get_path("changed"), "").unwrap();
     site.stop_node("replica0", Signal::TERM);
     site.start_node("replica0");
-    let output = run_with_timeout(&mut site.create_command("status --wait-s 60"));
-    assert!(!output.status.success(), "replica0 votes with a changed controller: {output:?}");
+    let read_log = || fs::read_to_string(site.get_path("replica0.log")).unwrap();
+    let is_refused = || read_log().contains("carry_over");
+    wait_until("replica0 has a fingerprint", || is_refused() || read_log().matches("is running at").count() == 2);
+    assert!(is_refused(), "replica0 votes with a changed controller: {}", site.wait_for_recovery());
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
 use crate::command::validate_values;
@@ -21,7 +20,6 @@ pub const BINDING_SIZE: usize = size_of::<u64>();
 /// What the trial runs of one controller share.
 #[derive(Default)]
 pub struct TrialState {
-    pub uses_idle_time: AtomicBool,
     pub first_digest: OnceLock<u64>,
     pub former_digests: OnceLock<Vec<u64>>,
 }

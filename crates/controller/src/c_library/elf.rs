@@ -8,6 +8,7 @@ use object::elf::{self, FileHeader64, Sym64};
 use object::read::elf::{Dyn, FileHeader, SectionHeader, SectionTable, Sym};
 use object::{NativeEndian, U16, U64};
 
+use super::allocation::find_allocation_function;
 use super::instructions::check_instructions;
 use super::pinned_math::{find_pinned_function, is_exact_function};
 
@@ -92,7 +93,7 @@ fn bind_symbol(
     name: &str,
     system_math: &SystemMath,
 ) -> Result<Sym64<NativeEndian>, String> {
-    let replacement = find_pinned_function(name);
+    let replacement = find_pinned_function(name).or_else(|| find_allocation_function(name));
     if !symbol.is_undefined(ENDIAN) {
         if symbol.st_type() == elf::STT_GNU_IFUNC {
             return Err(DISPATCH_REASON.to_owned());

@@ -6,6 +6,7 @@
 #![expect(unsafe_code, reason = "this is the C boundary")]
 
 mod abi;
+mod allocation;
 mod controller;
 mod elf;
 mod float_control;

@@ -20,7 +20,7 @@ mod zygote;
 
 pub(crate) use calls::{Isolation, Isolations};
 pub(crate) use function::Function;
-pub(crate) use resources::detect_exhaustion;
+pub(crate) use resources::{detect_exhaustion, record_failed_allocation};
 pub use step_runner::StepRunner;
 pub use system::INITIALIZATION_TIMEOUT;
-pub(crate) use system::{detach_from_parent, set_idle_priority, set_timeouts};
+pub(crate) use system::{detach_from_parent, set_timeouts};

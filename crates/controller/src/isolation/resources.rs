@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -55,12 +56,20 @@ impl AllocationLimit {
     }
 }
 
-/// Returns `None` if the last call of the C library that failed within `function` lacked a resource.
+static HAS_FAILED_ALLOCATION: AtomicBool = AtomicBool::new(false);
+
+pub fn record_failed_allocation() {
+    HAS_FAILED_ALLOCATION.store(true, Relaxed);
+}
+
+/// Returns `None` if `function` recorded a failed allocation, or the last call of the C library that failed within it
+/// lacked a resource.
 #[inline]
 pub fn detect_exhaustion<T>(function: impl FnOnce() -> T) -> Option<T> {
     // SAFETY: the pointer to `errno` is valid for as long as this thread runs.
     let take_errno = || unsafe { libc::__errno_location().replace(0) };
     take_errno();
+    HAS_FAILED_ALLOCATION.store(false, Relaxed);
     let result = function();
     let is_exhausted = match take_errno() {
         libc::ENOMEM | libc::EMFILE | libc::ENFILE => true,
@@ -68,5 +77,5 @@ pub fn detect_exhaustion<T>(function: impl FnOnce() -> T) -> Option<T> {
         libc::EAGAIN => std::thread::Builder::new().spawn(|| {}).map(|thread| thread.join()).is_err(),
         _ => false,
     };
-    (!is_exhausted).then_some(result)
+    (!is_exhausted && !HAS_FAILED_ALLOCATION.load(Relaxed)).then_some(result)
 }

@@ -1,7 +1,6 @@
 //! What identifies a build of a controller to other nodes, in stored state and in recordings.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::Program;
 use crate::control_law::ControlLaw;
@@ -10,7 +9,7 @@ use crate::{ControllerIdentity, ControllerRevision, Description, math};
 
 /// The host could not execute the controller's trial run. Another attempt can succeed.
 #[derive(Debug, thiserror::Error)]
-#[error("cannot execute the trial run of the controller")]
+#[error("cannot execute the trial run of the controller within this host's limits on memory, processes and open files")]
 pub struct TrialError(#[source] io::Error);
 
 fn hash_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
@@ -89,10 +88,5 @@ impl Program {
         let first_digest = compute_first_digest(&self.law).map_err(TrialError)?;
         let file_hash = self.law.controller.hash_code_file().map_err(TrialError)?;
         Ok(create_fingerprint_function(&self.law)(hash_words([file_hash, first_digest])))
-    }
-
-    /// Makes a trial run that another thread has started continue in idle time only.
-    pub fn lower_trial_priority(&self) {
-        self.law.trial_state.uses_idle_time.store(true, Relaxed);
     }
 }

@@ -5,17 +5,15 @@
 use std::io::{self, PipeReader};
 use std::os::fd::AsFd;
 use std::ptr::{NonNull, null_mut};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, set_parent_process_death_signal, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_parent_process_death_signal, waitpid};
 
-use crate::isolation::{
-    INITIALIZATION_TIMEOUT, detach_from_parent, detect_exhaustion, set_idle_priority, set_timeouts,
-};
+use crate::isolation::{INITIALIZATION_TIMEOUT, detach_from_parent, detect_exhaustion, set_timeouts};
 use crate::panics::{catch_panic, silence_panics};
 
 /// Restarting the timer after every quick item would take longer than the items. The timeout is this much longer.
@@ -28,14 +26,19 @@ const ATTEMPT_COUNT_MAX: usize = 4;
 
 /// Returns the at most `item_count` items that an iterator yields before it ends, hangs, or crashes at the same item
 /// in two attempts. Fails with `EAGAIN` if the host lets no attempt get that far.
+///
+/// Each attempt resumes at the last multiple of `resume_interval`, so a leak does not meet the host's limit at the same item
+/// again. `create_items` gets the items before that multiple.
 pub fn collect_items<I: Iterator<Item = u64>>(
     item_count: usize,
-    uses_idle_time: &AtomicBool,
-    create_items: impl Fn() -> I,
+    resume_interval: usize,
+    create_items: impl Fn(&[u64]) -> I,
 ) -> io::Result<Vec<u64>> {
-    let mut crash_indexes = Vec::new();
-    for _ in 0..ATTEMPT_COUNT_MAX {
-        let (items, signal) = run_attempt(item_count, uses_idle_time, create_items())?;
+    let (mut items, mut crash_indexes, mut attempt_count) = (Vec::new(), Vec::new(), 0);
+    while attempt_count < ATTEMPT_COUNT_MAX {
+        let first_index = items.len();
+        let (new_items, signal) = run_attempt(item_count - first_index, create_items(&items))?;
+        items.extend(new_items);
         if items.len() == item_count || signal == Some(libc::SIGPROF) {
             return Ok(items);
         }
@@ -45,6 +48,8 @@ pub fn collect_items<I: Iterator<Item = u64>>(
             }
             crash_indexes.push(items.len());
         }
+        items.truncate(items.len() - items.len() % resume_interval);
+        attempt_count += usize::from(items.len() == first_index);
     }
     Err(rustix::io::Errno::AGAIN.into())
 }
@@ -74,11 +79,7 @@ impl Drop for SharedWords {
 }
 
 /// Also returns the signal that ended the child, which is `SIGPROF` for any hang.
-fn run_attempt(
-    item_count: usize,
-    uses_idle_time: &AtomicBool,
-    items: impl Iterator<Item = u64>,
-) -> io::Result<(Vec<u64>, Option<i32>)> {
+fn run_attempt(item_count: usize, items: impl Iterator<Item = u64>) -> io::Result<(Vec<u64>, Option<i32>)> {
     let (words, (exit_reader, exit_writer)) = (SharedWords::new(1 + item_count)?, io::pipe()?);
     // SAFETY: the child never returns to the caller. The C library keeps its allocator usable there, and a lock that
     // another thread held can only block the child until its timeout.
@@ -92,24 +93,16 @@ fn run_attempt(
     };
     drop(exit_writer);
     let (count, items) = words.split_words();
-    let signal = wait_for_exit(child, &exit_reader, count, uses_idle_time);
+    let signal = wait_for_exit(child, &exit_reader, count);
     Ok((items.iter().take(count.load(SeqCst) as usize).map(|item| item.load(SeqCst)).collect(), signal))
 }
 
-fn wait_for_exit(
-    child: Pid,
-    exit_reader: &PipeReader,
-    item_count: &AtomicU64,
-    uses_idle_time: &AtomicBool,
-) -> Option<i32> {
+fn wait_for_exit(child: Pid, exit_reader: &PipeReader, item_count: &AtomicU64) -> Option<i32> {
     let (mut last_item_count, mut sleeping_poll_count) = (0, 0);
     let reap_child = || retry_on_intr(|| waitpid(Some(child), WaitOptions::empty())).ok()??.1.terminating_signal();
     while poll(&mut [PollFd::new(exit_reader, PollFlags::IN)], Some(&POLL_INTERVAL)) != Ok(1) {
         if std::mem::replace(&mut last_item_count, item_count.load(SeqCst)) != last_item_count {
             sleeping_poll_count = 0;
-        }
-        if uses_idle_time.load(SeqCst) {
-            set_idle_priority(child);
         }
         match read_process_state(child) {
             // A process that another thread has forked may keep the pipe open.
@@ -138,7 +131,13 @@ fn run_child(mut items: impl Iterator<Item = u64>, words: &SharedWords) -> ! {
     set_timeouts(processor_time, Duration::ZERO);
     let run_items = || {
         let (mut restarted_at, (count, slots)) = (Instant::now(), words.split_words());
-        for (slot, item) in slots.iter().zip(std::iter::from_fn(|| detect_exhaustion(|| items.next())?)) {
+        for slot in slots {
+            let Some(item) = detect_exhaustion(|| items.next()) else {
+                // The parent treats this like the kernel's own reaction to exhausted memory.
+                _ = kill_process(getpid(), Signal::KILL);
+                break;
+            };
+            let Some(item) = item else { break };
             slot.store(item, SeqCst);
             count.fetch_add(1, SeqCst);
             if restarted_at.elapsed() >= RESTART_INTERVAL {

@@ -19,6 +19,8 @@ use crate::{CommandField, Input};
 
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
+/// Steps between two initial states. Only the digest passes from one such interval to the next.
+const RESUME_INTERVAL: u32 = 2 * EPISODE_LENGTH;
 /// Covers episodes with and without a command.
 const STEP_COUNT_PER_LOOP_MAX: u32 = 4 * EPISODE_LENGTH;
 pub(crate) const PERIOD_NS: i64 = 2_000_000;
@@ -108,7 +110,7 @@ impl Trial<'_> {
 
     /// Every second episode starts from the initial state, so that a latched fault hides little.
     fn start_episode(&mut self, episode: u32, loop_id: u32) {
-        if episode.is_multiple_of(2) {
+        if (episode * EPISODE_LENGTH).is_multiple_of(RESUME_INTERVAL) {
             self.state.fill(0);
             self.law.controller.write_initial_state(loop_id, &mut self.state);
             self.setpoints.copy_from_slice(&self.law.safe_values);
@@ -150,12 +152,17 @@ impl Trial<'_> {
         }
     }
 
-    fn execute_step(&mut self, episode: u32, step: u32, loop_id: u32) {
+    /// Returns `elapsed_periods` and `is_state_lost` of the next step.
+    fn advance_period(&mut self, episode: u32, step: u32) -> (u32, bool) {
         // Long gaps let timers expire.
         let gap_max = if episode % 4 == 1 { 1 << self.random.draw_below(17) } else { 1 };
         let is_state_lost = step == 0 && episode % 4 != 1;
         let elapsed_periods = if is_state_lost { 1 } else { 1 + self.random.draw_below(gap_max) as u32 };
         self.period += i64::from(elapsed_periods);
+        (elapsed_periods, is_state_lost)
+    }
+
+    fn execute_step(&mut self, loop_id: u32, elapsed_periods: u32, is_state_lost: bool) {
         let (period, command, values, ages) = (self.period, self.command.as_deref(), &self.values, &self.ages);
         let input =
             Input { loop_id, period, elapsed_periods, period_ns: self.period_ns, is_state_lost, command, values, ages };
@@ -217,24 +224,33 @@ pub(crate) fn list_former_digests(law: &ControlLaw) -> io::Result<&[u64]> {
 fn collect_digests(law: &ControlLaw, readings: Readings, step_count: u32) -> io::Result<Vec<u64>> {
     match step_count {
         0 => Ok(Vec::new()),
-        _ => collect_items(step_count as usize, &law.trial_state.uses_idle_time, || {
-            iterate_digests(law, readings, PERIOD_NS, true, step_count)
+        _ => collect_items(step_count as usize, RESUME_INTERVAL as usize, |earlier_digests| {
+            iterate_digests(law, readings, PERIOD_NS, true, step_count, earlier_digests)
         }),
     }
 }
 
 /// Executes the first steps of the trial run in this process, one for each item.
 pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Iterator {
-    iterate_digests(law, Readings::Plausible, warm_up.period_ns, warm_up.calls_safe_setpoints, STEP_COUNT_PER_LOOP_MAX)
+    iterate_digests(
+        law,
+        Readings::Plausible,
+        warm_up.period_ns,
+        warm_up.calls_safe_setpoints,
+        STEP_COUNT_PER_LOOP_MAX,
+        &[],
+    )
 }
 
-fn iterate_digests(
-    law: &ControlLaw,
+/// Starts after the steps of `earlier_digests`, whose number must be a multiple of [`RESUME_INTERVAL`].
+fn iterate_digests<'a>(
+    law: &'a ControlLaw,
     readings: Readings,
     period_ns: i64,
     calls_safe_setpoints: bool,
     step_count: u32,
-) -> impl Iterator<Item = u64> {
+    earlier_digests: &[u64],
+) -> impl Iterator<Item = u64> + use<'a> {
     let typical_readings = law.controller.get_trial_settings().typical_readings;
     let mut trial = Trial {
         law,
@@ -249,9 +265,10 @@ fn iterate_digests(
         ages: vec![U16::ZERO; law.description.channels.len()],
         command: None,
         period: START_TIME_NS / period_ns.max(1),
-        digest: 0,
+        digest: earlier_digests.last().copied().unwrap_or(0),
     };
-    (0..step_count).map(move |index| {
+    let first_index = earlier_digests.len() as u32;
+    (0..step_count).filter_map(move |index| {
         let (episode, step) = (index / EPISODE_LENGTH, index % EPISODE_LENGTH);
         // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
         let loop_id = (episode / 2).saturating_sub(27);
@@ -259,7 +276,10 @@ fn iterate_digests(
             trial.start_episode(episode, loop_id);
         }
         trial.draw_readings(episode, step);
-        trial.execute_step(episode, step, loop_id);
-        trial.digest
+        let (elapsed_periods, is_state_lost) = trial.advance_period(episode, step);
+        (index >= first_index).then(|| {
+            trial.execute_step(loop_id, elapsed_periods, is_state_lost);
+            trial.digest
+        })
     })
 }

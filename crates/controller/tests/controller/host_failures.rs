@@ -93,14 +93,36 @@ fn a_blocked_step_times_out_after_few_slices_if_they_are_far_apart() {
     assert!(step.result == Err(StepError::Timeout) && slice_count < 500, "{slice_count}");
 }
 
+/// Returns the first setpoint of 40 steps that evaluate `has_allocated` and then overwrite `errno`.
+fn execute_leaking_steps(has_allocated: &str) -> Vec<f32> {
+    let statements = format!(
+        "if (input->period != 7) return; void *block, *volatile memory; size_t size = 100 << 20;
+        setpoints[0] = {has_allocated}; errno = 0; return;"
+    );
+    let headers = "#include <errno.h>\n#include <stdlib.h>\n#include <sys/mman.h>";
+    let program = load_source(&create_source(headers, &statements)).unwrap().program;
+    let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0; 40]);
+    Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap().1[0]))
+}
+
+#[test]
+fn a_leaking_step_that_overwrites_errno_keeps_its_results() {
+    for has_allocated in [
+        "(memory = malloc(size)) != NULL",
+        "(memory = calloc(size, 1)) != NULL",
+        "(memory = malloc(1), memory = realloc(memory, size)) != NULL",
+        "(memory = aligned_alloc(64, size)) != NULL",
+        "posix_memalign(&block, 64, size) == 0 && (memory = block)",
+    ] {
+        assert_eq!(execute_leaking_steps(has_allocated), [1.0; 40], "{has_allocated}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "a leak changed the setpoints")]
-fn known_issue_a_leaking_step_that_overwrites_errno_gives_wrong_results() {
-    let statements = "if (input->period != 7) return;
-        void *volatile memory = malloc(100 << 20); setpoints[0] = memory != NULL; errno = 0; return;";
-    let program = load_source(&create_source("#include <errno.h>\n#include <stdlib.h>", statements)).unwrap().program;
-    let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0; 40]);
-    let setpoints = Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap().1[0]));
+fn known_issue_a_step_that_leaks_mappings_and_overwrites_errno_gives_wrong_results() {
+    let setpoints =
+        execute_leaking_steps("mmap(NULL, size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED");
     crate::assert_promise(setpoints == [1.0; 40], "a leak changed the setpoints");
 }
 

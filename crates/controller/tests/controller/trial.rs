@@ -71,3 +71,19 @@ fn the_trial_run_passes_only_plausible_readings() {
     let guarded = load_hashed_program(RANGE, "if (input->values[0] < 0 || input->values[0] > 10) __builtin_trap();");
     assert_eq!(guarded.get_fingerprint(), load_hashed_program(RANGE, "").get_fingerprint());
 }
+
+#[test]
+fn the_fingerprint_of_a_leaking_step_does_not_depend_on_the_limit_on_open_files() {
+    let load_program = |file_count_max: u32, failure: &str| {
+        let statements = format!(
+            "setrlimit(RLIMIT_NOFILE, &(struct rlimit){{{file_count_max}, {file_count_max}}});
+            if (!fopen(\"/dev/null\", \"r\")) {failure};"
+        );
+        load_hashed_program("#include <stdio.h>\n#include <sys/resource.h>", &statements)
+    };
+    let expected = load_hashed_program("", "").get_fingerprint();
+    for (file_count_max, failure) in [(50, "return"), (500, "return"), (500, "__builtin_trap()")] {
+        assert_eq!(load_program(file_count_max, failure).get_fingerprint(), expected, "{file_count_max}, {failure}");
+    }
+    assert!(load_program(10, "return").compute_revision().is_err());
+}

@@ -1,8 +1,9 @@
 //! Loads a configuration with its controller's fingerprint, so that no rejoin or command waits for a long trial run.
 //!
 //! The trial run starts on a thread. If it takes long, the fingerprint comes from 2 running replicas of the same build,
-//! of which at least one is correct. The run then goes on in idle time, to confirm it. Until then, the node
-//! passes it to no other, and `status --safe-to-stop` does not count on the node.
+//! of which at least one is correct. The run then goes on, to confirm it. Until then, the node passes it to no other,
+//! and `status --safe-to-stop` does not count on the node. Such a replica may run another control law, so a shard has at
+//! most one: its 3 peers must all have confirmed their fingerprints.
 
 use super::{Configuration, RootTable, read_text};
 use crate::management::{Handlers, Request, send_request};
@@ -22,6 +23,7 @@ use std::time::Duration;
 const TRIAL_WAIT_PERIODS: i64 = 5;
 const TRIAL_WAIT_MAX: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The fingerprints that this process took from replicas, and that its trial runs have not confirmed.
 static UNCONFIRMED_FINGERPRINT_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -50,22 +52,33 @@ enum Event {
     TrialEnded(Result<u64, TrialError>),
     OwnBuildHash(u64),
     Response(NodeId, Build),
+    RequestFailed(NodeId),
 }
 
 impl Configuration {
     /// Loads the `controller_library`, if the file names one. That runs its code, so the file is trusted like a program.
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
-        Self::load_file(path, registry, true)
+        Self::load_file(path, registry, true, None)
+    }
+
+    /// Like [`read_file`](Self::read_file), in the process of the node `node_name`.
+    pub(crate) fn read_file_for_node(path: &Path, registry: &Registry, node_name: &str) -> Result<Self> {
+        Self::load_file(path, registry, true, Some(node_name))
     }
 
     /// Like [`read_file`](Self::read_file), but a library gets the fingerprint 0 without a trial run. Sign commands for
     /// the controller that the replicas report, which may be another build.
     pub fn read_file_for_operator(path: &Path, registry: &Registry) -> Result<Self> {
-        Self::load_file(path, registry, false)
+        Self::load_file(path, registry, false, None)
     }
 
     #[expect(unsafe_code, reason = "this is the C boundary")]
-    fn load_file(path: &Path, registry: &Registry, needs_library_fingerprint: bool) -> Result<Self> {
+    fn load_file(
+        path: &Path,
+        registry: &Registry,
+        needs_library_fingerprint: bool,
+        node_name: Option<&str>,
+    ) -> Result<Self> {
         let text = read_text(path)?;
         let convert_text = || {
             let table = RootTable::parse_text(&text)?;
@@ -87,7 +100,8 @@ impl Configuration {
             }
             let period_ns = table.convert_timing()?.period_ns;
             let convert_without_trial = || convert_table(RootTable::parse_text(&text)?, 0);
-            let fingerprint = determine_fingerprint(&registration.program, period_ns, convert_without_trial)?;
+            let fingerprint =
+                determine_fingerprint(&registration.program, period_ns, node_name, convert_without_trial)?;
             convert_table(table, fingerprint)
         };
         convert_text().with_context(|| path.display().to_string())
@@ -115,6 +129,7 @@ fn start_task(
 fn determine_fingerprint(
     program: &Program,
     period_ns: i64,
+    node_name: Option<&str>,
     create_configuration: impl FnOnce() -> Result<Configuration>,
 ) -> Result<u64> {
     let ((sender, events), trial_program) = (channel(), program.clone());
@@ -128,31 +143,47 @@ fn determine_fingerprint(
     }
     let configuration = Arc::new(create_configuration()?);
     let shards = &configuration.cluster.shards;
+    let own_id = node_name.and_then(|name| Some(configuration.get_node_by_name(name).ok()?.id));
+    let own_shards = shards.iter().filter(|shard| own_id.is_some_and(|id| shard.replicas.contains(&id)));
+    let peers: BTreeSet<_> = own_shards.flat_map(|shard| &shard.replicas).filter(|&&id| Some(id) != own_id).collect();
+    let trial = Arc::new(trial);
     for &node_id in shards.iter().flat_map(|shard| &shard.replicas).collect::<BTreeSet<_>>() {
-        let configuration = configuration.clone();
+        let (configuration, trial, failure_sender) = (configuration.clone(), trial.clone(), sender.clone());
         start_task(&sender, move || {
-            let build = send_request(&configuration, configuration.get_node(node_id), &BuildRequest, REQUEST_TIMEOUT);
-            Some(Event::Response(node_id, build.ok()?))
+            while !trial.is_finished() {
+                match send_request(&configuration, configuration.get_node(node_id), &BuildRequest, REQUEST_TIMEOUT) {
+                    Ok(build) => return Some(Event::Response(node_id, build)),
+                    Err(_) => failure_sender.send(Event::RequestFailed(node_id)).ok()?,
+                }
+                thread::sleep(REQUEST_INTERVAL);
+            }
+            None
         })?;
     }
     let hashed_program = program.clone();
     start_task(&sender, move || hashed_program.compute_build_hash().ok().map(Event::OwnBuildHash))?;
     drop(sender);
-    let (mut own_hash, mut builds) = (None, BTreeMap::new());
+    let (mut own_hash, mut builds, mut unlogged_peers) = (None, BTreeMap::new(), peers.clone());
     loop {
         match events.recv().context("the thread of the trial run has panicked")? {
             Event::TrialEnded(result) => return Ok(result?),
             Event::OwnBuildHash(hash) => own_hash = Some(hash),
             Event::Response(node_id, build) => _ = builds.insert(node_id, build),
+            Event::RequestFailed(node_id) if unlogged_peers.remove(&node_id) => {
+                let name = &configuration.get_node(node_id).name;
+                tracing::info!(
+                    "waiting for the controller's trial run, because {name} has not confirmed a fingerprint"
+                );
+            }
+            Event::RequestFailed(_) => {}
         }
         let agreed = shards.iter().find_map(|shard| {
             let builds =
                 shard.replicas.iter().filter_map(|id| builds.get(id)).filter(|build| Some(build.hash) == own_hash);
             builds.clone().find(|build| builds.clone().filter(|other| other == build).count() >= WEAK_QUORUM_SIZE)
         });
-        if let Some(&Build { fingerprint, .. }) = agreed {
+        if let Some(&Build { fingerprint, .. }) = agreed.filter(|_| peers.iter().all(|id| builds.contains_key(id))) {
             UNCONFIRMED_FINGERPRINT_COUNT.fetch_add(1, Relaxed);
-            program.lower_trial_priority();
             thread::Builder::new().spawn(move || confirm_fingerprint(&events, fingerprint))?;
             return Ok(fingerprint);
         }

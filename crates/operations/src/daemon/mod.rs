@@ -104,8 +104,10 @@ impl Daemon {
     /// An error is a [`TransientError`] if another attempt can succeed without an operator.
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
-        let configuration =
-            Arc::new(Configuration::read_file(&options.configuration_path, registry).map_err(classify_read_error)?);
+        let configuration = Arc::new(
+            Configuration::read_file_for_node(&options.configuration_path, registry, &options.name)
+                .map_err(classify_read_error)?,
+        );
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
         // Before the key is read and threads start, so that step processes get neither the key nor a held lock.
