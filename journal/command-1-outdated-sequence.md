@@ -24,12 +24,15 @@ use the upper bytes of the period numbers instead, and a frame or state of 0.3.0
 version counted a higher number with an equal time of issue as earlier, which would have refused one of two scenario tables with
 the same time.
 
-One outcome still depends on memory. An outdated command that activates before the pending higher one is refused only at arrival,
-so replicas that have just restarted can execute it. The higher one then follows and stays in force.
+An outdated command that activates before the pending higher one is refused only at arrival, from memory. So a replica that starts
+asks its peers for their pending commands, and lets submissions wait up to 200 ms for that. It takes a command with the operator's
+signature that 2 peers hold, or one with a resubmission signature; `dispatch` cannot have reported either as refused. If two
+replicas restart and their peers answer later or not at all, the outdated command can still run until the higher one activates.
 
 ## Tests
 
 `an_outdated_sequence_does_not_replace_a_command_that_was_pending_at_its_arrival`,
+`restarted_replicas_recover_a_pending_command_and_refuse_an_outdated_sequence`,
 `status_shows_a_converted_command_before_the_loop_resumes`, and the seeded
 `exit_statuses_and_the_command_in_force_match_a_sequential_model`. `a_trip_takes_effect_whatever_is_issued_while_it_is_pending`
 relied on number 1 following number 2; it now numbers its commands in the order of issue.

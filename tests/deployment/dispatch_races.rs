@@ -58,8 +58,7 @@ fn a_command_whose_first_responses_are_delayed_is_confirmed_and_sent_only_once()
 }
 
 #[test]
-#[should_panic(expected = "the outdated sequence took effect")]
-fn known_issue_restarted_replicas_execute_an_outdated_sequence_before_the_pending_one() {
+fn restarted_replicas_recover_a_pending_command_and_refuse_an_outdated_sequence() {
     let mut site = Site::new(1);
     site.start_nodes();
     let mut client = site.create_command(&format_dispatch("--all --sequence 10 --delay-ms 60000", 0)).spawn().unwrap();
@@ -68,12 +67,11 @@ fn known_issue_restarted_replicas_execute_an_outdated_sequence_before_the_pendin
     // A running client resubmits its command to a restarted replica within a second.
     client.kill().unwrap();
     client.wait().unwrap();
-    for name in &replicas[..3] {
-        site.stop_node(name, rustix::process::Signal::TERM);
+    for name in replicas {
+        site.stop_node(name, rustix::process::Signal::KILL);
         site.start_node(name);
-        site.wait_for_recovery();
+        site.wait_for_log(name, "recovered a pending command");
     }
-    let output =
-        crate::run_with_timeout(&mut site.create_command(&format_dispatch("--all --sequence 9 --delay-ms 2000", 100)));
-    assert!(!output.status.success(), "the outdated sequence took effect: {output:?}");
+    let output = site.run_command(&format_dispatch("--all --sequence 9 --delay-ms 2000", 100), 1);
+    assert!(output.contains("sequence is 9, expected above 10"), "{output}");
 }

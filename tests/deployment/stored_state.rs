@@ -208,3 +208,17 @@ fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() 
     site.run_command("dispatch --loop site0/0 target_bar=5", 0);
     site.wait_for_recovery();
 }
+
+#[test]
+fn a_command_outlasts_a_new_period_beside_two_empty_disks_and_a_replica_that_is_down() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.stop_node("replica3", Signal::KILL);
+    site.run_command("dispatch --all active_power_kw=200 reactive_power_kvar=0 mode=1 --delay-ms 1000", 0);
+    site.stop_all_nodes(Signal::KILL);
+    (0..2).for_each(|replica| fs::remove_dir_all(site.get_path(&format!("data/replica{replica}"))).unwrap());
+    site.edit_configuration("period_us = 20000", "period_us = 50000");
+    crate::NODE_NAMES[..5].iter().for_each(|name| site.start_node(name));
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    wait_until("status shows the command", || site.fetch_commands()[0]["values"][0][1] == 200.0);
+}

@@ -1,18 +1,20 @@
 //! Opens a certificate for a loop: verifies it, and converts it if it was signed under an earlier layout.
 //!
 //! A replica knows earlier layouts only from its own disk, and accepts them for a loop only until it has saved a
-//! certificate of the present one. After that, a replaced key is worthless.
+//! certificate of the present one. After that, a replaced key is worthless. A replica without a stored certificate also
+//! takes a [`ReportedChange`] from a peer.
 
 use crate::roots::RootCache;
 use crate::{Cluster, DropReason, Layout, LoopName, Node};
 use arrayvec::ArrayVec;
-use quorumloop_controller::{Conversion, ConversionError, Retention, STATE_SIZE_MAX};
+use quorumloop_controller::{ControllerIdentity, Conversion, ConversionError, Retention, STATE_SIZE_MAX};
 use quorumloop_wire::{
     Certificate, Checkpoint, CheckpointId, Digest, LoopId, MerkleTree, NodeId, Period, PublicKey, REPLICA_COUNT,
     ReplicaSet, Time, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A layout under which the newest certificates of some loops may have been signed.
@@ -23,6 +25,25 @@ pub struct EarlierLayout {
     pub change_id: String,
     /// The loops for which it is accepted, by their present numbers.
     pub loops: BTreeSet<LoopId>,
+}
+
+/// What a peer says about one of its earlier layouts. It names no key and no controller, so a certificate still needs the
+/// present replicas' signatures, and those cover the binding that confirms `period_ns`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportedChange {
+    pub period_ns: Time,
+    /// As [`EarlierLayout::change_id`].
+    pub change_id: String,
+}
+
+/// A peer can choose among too few periods to make the 64-bit binding of another loop or controller match.
+const REPORTED_PERIOD_MAX: Time = 1_000_000_000;
+const REPORTED_CHANGE_COUNT_MAX: usize = 64;
+
+struct AcceptedChange {
+    controller: ControllerIdentity,
+    period_ns: Time,
+    retention: Option<Retention>,
 }
 
 struct AcceptedLayout {
@@ -86,6 +107,8 @@ pub struct EarlierLayouts {
     stored_epochs: BTreeMap<LoopId, Period>,
     /// The operator has discarded the states up to these periods.
     discarded_periods: BTreeMap<LoopId, Period>,
+    /// By replica node.
+    reported_changes: BTreeMap<NodeId, OnceLock<Vec<AcceptedChange>>>,
 }
 
 impl EarlierLayouts {
@@ -101,6 +124,9 @@ impl EarlierLayouts {
             layouts: layouts.iter().cloned().map(open_layout).collect(),
             is_accepted: (0..loop_count).map(|_| true.into()).collect(),
             discarded_periods: BTreeMap::new(),
+            reported_changes: (cluster.shards.iter().flat_map(|shard| &shard.replicas))
+                .map(|&id| (id, OnceLock::new()))
+                .collect(),
             stored_epochs: certificates.iter().filter_map(|(&id, bytes)| Some((id, find_epoch(bytes)?))).collect(),
         }
     }
@@ -114,6 +140,26 @@ impl EarlierLayouts {
             Some((loop_id, cluster.settings.timing.get_period(time)))
         };
         Self { discarded_periods: times.iter().filter_map(find_period).collect(), ..self }
+    }
+
+    /// Only the first call for each `peer` has an effect.
+    pub fn store_reported_changes(&self, cluster: &Cluster, peer: NodeId, changes: &[ReportedChange]) {
+        let accept_change = |change: &ReportedChange| AcceptedChange {
+            controller: cluster.program.get_identity(),
+            period_ns: change.period_ns,
+            retention: cluster.carry_over.get(&change.change_id).copied(),
+        };
+        let is_valid = |change: &AcceptedChange| {
+            (1..=REPORTED_PERIOD_MAX).contains(&change.period_ns) && change.retention != Some(Retention::Nothing)
+        };
+        if let Some(entry) = self.reported_changes.get(&peer) {
+            _ = entry.set(changes.iter().take(REPORTED_CHANGE_COUNT_MAX).map(accept_change).filter(is_valid).collect());
+        }
+    }
+
+    fn get_reported_changes(&self, peer: NodeId, loop_id: LoopId) -> &[AcceptedChange] {
+        let changes = self.reported_changes.get(&peer).and_then(OnceLock::get);
+        changes.filter(|_| !self.stored_epochs.contains_key(&loop_id)).map_or(&[], Vec::as_slice)
     }
 
     fn check_period(&self, checkpoint: Checkpoint) -> Result<Checkpoint, DropReason> {
@@ -196,8 +242,9 @@ impl CertificateOpener {
                     let is_after_change =
                         is_current && Some(&certificate.checkpoint.id.epoch) > layouts.stored_epochs.get(&loop_id);
                     let retention = earlier.retention.filter(|_| !is_after_change);
+                    let Layout { controller, period_ns, .. } = &earlier.layout;
                     let checkpoint =
-                        convert_certificate(cluster, loop_id, &earlier.layout, retention, certificate, state)
+                        convert_certificate(cluster, loop_id, controller, *period_ns, retention, certificate, state)
                             .map_err(|error| OpenError::NotConverted(index, error))?;
                     return Ok((layouts.check_period(checkpoint)?, certificate.get_signers()));
                 }
@@ -207,25 +254,57 @@ impl CertificateOpener {
         if !is_current {
             return Err(reason.into());
         }
-        self.verify_present_quorum(node, certificate, may_verify)?;
+        self.verify_present_quorum(node, loop_id, certificate, may_verify)?;
         state.copy_from_slice(certificate.state);
         Ok((layouts.check_period(certificate.checkpoint)?, certificate.get_signers()))
+    }
+
+    /// As [`Self::open_certificate`], but also accepts the changes that `sender` has reported.
+    pub fn open_received_certificate(
+        &mut self,
+        node: &Node,
+        sender: NodeId,
+        loop_id: LoopId,
+        bytes: &[u8],
+        state: &mut [u8],
+        may_verify: &mut dyn FnMut() -> bool,
+    ) -> Result<(Checkpoint, ReplicaSet), OpenError> {
+        let (cluster, result) = (&*node.cluster, self.open_certificate(node, loop_id, bytes, state, may_verify));
+        if result != Err(DropReason::OutOfRange.into()) || cluster.is_current_certificate(loop_id, bytes) {
+            return result;
+        }
+        let (name, certificate) =
+            (cluster.get_loop_name(loop_id), &Certificate::parse(bytes).map_err(DropReason::from)?);
+        let has_binding = |change: &&AcceptedChange| {
+            let binding = name.compute_binding(cluster.program.get_fingerprint(), change.period_ns);
+            certificate.state.len() == state.len() && certificate.state.ends_with(&binding.to_le_bytes())
+        };
+        let changes = node.earlier_layouts.get_reported_changes(sender, loop_id);
+        let Some(AcceptedChange { controller, period_ns, retention }) = changes.iter().find(has_binding) else {
+            return result;
+        };
+        // A failure is no evidence against `sender`, because the keys or the placement may have changed too.
+        self.verify_present_quorum(node, loop_id, certificate, may_verify).or(Err(DropReason::OutOfRange))?;
+        let checkpoint = convert_certificate(cluster, loop_id, controller, *period_ns, *retention, certificate, state)
+            .or(Err(DropReason::OutOfRange))?;
+        Ok((node.earlier_layouts.check_period(checkpoint)?, certificate.get_signers()))
     }
 
     /// True if `bytes` can be opened without an earlier layout.
     pub fn is_of_present_layout(&mut self, node: &Node, loop_id: LoopId, bytes: &[u8]) -> bool {
         node.cluster.is_current_certificate(loop_id, bytes)
             && Certificate::parse(bytes)
-                .is_ok_and(|certificate| self.verify_present_quorum(node, &certificate, &mut || true).is_ok())
+                .is_ok_and(|certificate| self.verify_present_quorum(node, loop_id, &certificate, &mut || true).is_ok())
     }
 
     fn verify_present_quorum(
         &mut self,
         node: &Node,
+        loop_id: LoopId,
         certificate: &Certificate,
         may_verify: &mut dyn FnMut() -> bool,
     ) -> Result<(), DropReason> {
-        let replicas = &node.cluster.find_shard(certificate.checkpoint.loop_id).ok_or(DropReason::OutOfRange)?.replicas;
+        let replicas = &node.cluster.find_shard(loop_id).ok_or(DropReason::OutOfRange)?.replicas;
         let find_key = |signer: usize| replicas.get(signer).map(|&id| (id, node.keyring.get_verifying_key(id)));
         verify_quorum(&node.cluster, certificate, find_key, &mut self.roots, &mut self.tree, may_verify)
     }
@@ -270,15 +349,16 @@ fn verify_quorum<'a>(
 fn convert_certificate(
     cluster: &Cluster,
     loop_id: LoopId,
-    layout: &Layout,
+    stored_controller: &ControllerIdentity,
+    stored_period_ns: Time,
     retention: Option<Retention>,
     certificate: &Certificate,
     state: &mut [u8],
 ) -> Result<Checkpoint, ConversionError> {
     let conversion = Conversion {
         loop_id,
-        stored_controller: &layout.controller,
-        stored_period_ns: layout.period_ns,
+        stored_controller,
+        stored_period_ns,
         period_ns: cluster.settings.timing.period_ns,
         retention,
     };

@@ -30,7 +30,7 @@ impl fmt::Display for LoopName<'_> {
 }
 
 impl LoopName<'_> {
-    fn compute_binding(&self, controller_fingerprint: u64, period_ns: Time) -> u64 {
+    pub(crate) fn compute_binding(&self, controller_fingerprint: u64, period_ns: Time) -> u64 {
         let numbers = [self.index.into(), controller_fingerprint, period_ns as u64].map(u64::to_le_bytes);
         xxh3_64_with_seed(self.site_id.as_bytes(), xxh3_64(numbers.as_flattened()))
     }

@@ -31,7 +31,7 @@ mod vote_demand;
 mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
-pub use certificates::{CertificateOpener, EarlierLayout, EarlierLayouts, OpenError};
+pub use certificates::{CertificateOpener, EarlierLayout, EarlierLayouts, OpenError, ReportedChange};
 pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use constants::WITNESS_PERIODS;

@@ -1,7 +1,7 @@
 //! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
 
 use crate::SavedPeriods;
-use quorumloop_engine::{EarlierLayout, Layout};
+use quorumloop_engine::{EarlierLayout, Layout, ReportedChange};
 use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, NodeId, Reader, Time};
 use serde::{Deserialize, Serialize};
 use spin::mutex::SpinMutex;
@@ -99,6 +99,15 @@ impl CheckpointFile {
     pub(crate) fn replace_keys(&mut self, layout: Layout, loops: BTreeSet<LoopId>) {
         let former = self.layout.replace(layout).filter(|former| Some(former) != self.layout.as_ref());
         self.earlier_layouts.extend(former.map(|layout| EarlierLayout { layout, change_id: String::new(), loops }));
+    }
+
+    /// Returns what a peer without these earlier layouts needs to open the certificates.
+    pub fn list_changes(&self) -> Vec<ReportedChange> {
+        let report_change = |EarlierLayout { layout, change_id, .. }: &EarlierLayout| ReportedChange {
+            period_ns: layout.period_ns,
+            change_id: change_id.clone(),
+        };
+        self.earlier_layouts.iter().map(report_change).collect()
     }
 
     pub fn get_path(data_directory: &Path) -> PathBuf {

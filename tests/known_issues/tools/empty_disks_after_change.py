@@ -1,24 +1,19 @@
 """Trigger: three hosts are replaced while all nodes are stopped (`replace`, empty disks); replica3 keeps its disk.
-With --period the keys stay and period_us changes. With --stall period_us changes, two disks are empty, and replica2 stays down.
-Expected: control resumes with the confirmed command. With --control the same disks are empty, and no key or setting changes."""
+Expected: control resumes with the confirmed command. With --control the same disks are empty, and no key changes."""
 
 from harness import *
 
 
 def detect_bug() -> bool:
-    is_stall_variant = "--stall" in sys.argv
     with Deployment() as deployment:
         deployment.start_all_nodes()
         deployment.wait_until_healthy()
         deployment.dispatch_power("site0/0", 200)
         deployment.stop_all_nodes()
-        emptied_replicas = deployment.list_replicas()[: 2 if is_stall_variant else 3]
+        emptied_replicas = deployment.list_replicas()[:3]
         for name in emptied_replicas:
             shutil.rmtree(deployment.data_directory / name)
-        if not IS_CONTROL and (is_stall_variant or "--period" in sys.argv):
-            deployment.settings["period_us"] = 25000
-            deployment.write_configuration()
-        elif not IS_CONTROL:
+        if not IS_CONTROL:
             for name in emptied_replicas:
                 deployment.run_command("replace", name).check_returncode()
         # replica3 starts first, so that the replicas with empty disks never form a quorum without it.

@@ -12,6 +12,7 @@ mod loop_numbers;
 mod orderly_stop;
 mod peers;
 mod reload;
+mod reported_changes;
 mod scheduling;
 mod stop_marker;
 mod stored_state;
@@ -211,7 +212,12 @@ impl Daemon {
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let operator_key = self.reloader.operator_key.clone();
-        crate::dispatch::add_handlers(&mut self.handlers, self.open_node.host.get_node(), operator_key);
+        crate::dispatch::add_handlers(
+            &mut self.handlers,
+            &self.configuration,
+            self.open_node.host.get_node(),
+            operator_key,
+        );
         let OpenNode { host, stored, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| stored.file.find_certificate(id));
         self.run_workers(workers)
@@ -316,6 +322,10 @@ impl Daemon {
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
         };
+        if is_replica {
+            let (file, configuration) = (&open_node.stored.file, &self.reloader.current_configuration);
+            reported_changes::start_exchange(&mut handlers, host.get_node(), file, configuration, &telemetry.observer)?;
+        }
         host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
 

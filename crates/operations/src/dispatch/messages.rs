@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 3";
 /// The most commands in one request, which keeps it below the size limit of the management channel.
 pub(super) const BATCH_SIZE_MAX: usize = 512;
+/// The same for a response.
+pub(super) const RESPONSE_COMMAND_COUNT_MAX: usize = 12 * BATCH_SIZE_MAX;
 /// After this many invalid signatures, a replica leaves the rest of a request unanswered. They cost about as much as
 /// parsing the largest request.
 pub(super) const INVALID_SIGNATURE_COUNT_MAX: usize = 8;
@@ -166,6 +168,15 @@ pub(super) enum RefusalScope {
     Replica,
     /// The reason is the command itself or the replicated state.
     Cluster,
+}
+
+/// The response has the commands that are pending on a replica.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PendingRequest;
+
+impl Request for PendingRequest {
+    const NAME: &'static str = "pending_commands";
+    type Response = Vec<SignedCommand>;
 }
 
 /// The response has the progress of each command.

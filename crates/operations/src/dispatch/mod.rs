@@ -8,6 +8,7 @@ mod client;
 mod clock;
 mod messages;
 mod outcome;
+mod recovery;
 mod report;
 mod service;
 mod targets;

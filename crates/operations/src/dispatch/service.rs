@@ -3,17 +3,20 @@
 use super::LEAD_TIME_MAX_S;
 use super::answers::Answers;
 use super::messages::{
-    BATCH_SIZE_MAX, ClockRequest, ClockResponse, INVALID_SIGNATURE_COUNT_MAX, Progress, ProgressRequest, Refusal,
-    RefusalScope, RunningController, SignedCommand, SubmitRequest,
+    BATCH_SIZE_MAX, ClockRequest, ClockResponse, INVALID_SIGNATURE_COUNT_MAX, PendingRequest, Progress,
+    ProgressRequest, RESPONSE_COMMAND_COUNT_MAX, Refusal, RefusalScope, RunningController, SignedCommand,
+    SubmitRequest,
 };
+use super::recovery::Recovery;
+use crate::Configuration;
 use crate::keys::OperatorKey;
 use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
-use parking_lot::FairMutex;
+use parking_lot::{FairMutex, Mutex};
 use quorumloop_controller::{Command, OrderError};
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{Digest, LoopId, Period, Time, VerifyingKey};
+use quorumloop_wire::{Digest, LoopId, Period, PublicKey, Time, VerifyingKey, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
@@ -26,13 +29,33 @@ struct Service {
     /// Locked for one command at a time and in turn, so that clients can occupy only one core, and no request waits
     /// for the whole of another.
     answers: FairMutex<Answers>,
+    /// By loop: the accepted commands that were pending at the last acceptance.
+    accepted_commands: Mutex<BTreeMap<LoopId, Vec<SignedCommand>>>,
+    recovery: Arc<Recovery>,
 }
 
 /// Makes a replica node answer the requests of [`dispatch_commands`](super::dispatch_commands).
-pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
+pub fn add_handlers(
+    handlers: &mut Handlers,
+    configuration: &Arc<Configuration>,
+    node: &Node,
+    operator_key: OperatorKey,
+) {
     handlers.add_fingerprint_handler(node.cluster.program.clone());
     let answers = Answers::new(*operator_key.lock()).into();
-    let service = Arc::new(Service { node: node.clone(), operator_key, started_at: Instant::now(), answers });
+    let service = Arc::new(Service {
+        node: node.clone(),
+        operator_key,
+        started_at: Instant::now(),
+        answers,
+        accepted_commands: Mutex::default(),
+        recovery: Recovery::new(configuration, node.get_id()).into(),
+    });
+    let (recovery_service, pending_service) = (service.clone(), service.clone());
+    service
+        .recovery
+        .start_requests(configuration, move |signed, count| recovery_service.recover_command(signed, count));
+    handlers.add_handler(move |PendingRequest| Ok(pending_service.list_pending_commands()));
     let (progress_service, site_loop_counts, node) = (service.clone(), count_site_loops(node), node.clone());
     handlers.add_handler(move |ClockRequest| {
         let read_time = |shard: &Shard| (shard.id, read_loop_time(&node, shard.loops.start));
@@ -80,7 +103,69 @@ pub(super) fn read_loop_period(node: &Node, loop_id: LoopId) -> Period {
     node.cluster.settings.timing.get_period(read_loop_time(node, loop_id))
 }
 
+fn verify_signature(operator_key: &PublicKey, message: &[u8], signature: &[u8; 64]) -> Result<()> {
+    ensure!(
+        VerifyingKey::new(0, operator_key)?.verify_signature(message, signature),
+        "the signature does not verify: the operator key, cluster_id, controller, period_us or numbering of loops differs"
+    );
+    Ok(())
+}
+
 impl Service {
+    fn retain_pending_commands(&self, loop_id: LoopId, commands: &mut Vec<SignedCommand>) {
+        let pending = self.node.command_mailbox.read_status(loop_id).unwrap_or_default().pending;
+        commands.retain(|signed| Command::decode(&signed.frame).is_some_and(|command| pending.contains(&command)));
+    }
+
+    fn store_accepted_command(&self, signed: &SignedCommand) {
+        let mut accepted = self.accepted_commands.lock();
+        let commands = accepted.entry(signed.loop_id).or_default();
+        self.retain_pending_commands(signed.loop_id, commands);
+        commands.retain(|other| other.frame != signed.frame || other.is_resubmission());
+        if commands.iter().all(|other| other.frame != signed.frame) {
+            commands.push(signed.select_signature(true));
+        }
+    }
+
+    fn list_pending_commands(&self) -> Vec<SignedCommand> {
+        let mut accepted = self.accepted_commands.lock();
+        accepted.retain(|&loop_id, commands| {
+            self.retain_pending_commands(loop_id, commands);
+            !commands.is_empty()
+        });
+        accepted.values().flatten().take(RESPONSE_COMMAND_COUNT_MAX).cloned().collect()
+    }
+
+    /// Accepts a command from before this process that `holder_count` peers hold. Fails if the signature is invalid.
+    ///
+    /// `dispatch` has not reported it as refused if a correct replica holds it, or if it has a resubmission signature.
+    fn recover_command(&self, signed: &SignedCommand, holder_count: usize) -> Result<()> {
+        let (mailbox, loop_id) = (&self.node.command_mailbox, signed.loop_id);
+        let Some((status, command)) = mailbox.read_status(loop_id).zip(Command::decode(&signed.frame)) else {
+            return Ok(());
+        };
+        let period = read_loop_period(&self.node, loop_id);
+        let is_accepted =
+            holder_count >= WEAK_QUORUM_SIZE || (signed.is_resubmission() && command.activation_period > period);
+        if is_accepted && self.is_signed_before(signed, self.started_at) && !status.pending.contains(&command) {
+            let (message, signature) = self.get_signed_message(signed)?;
+            let operator_key = *self.operator_key.lock();
+            verify_signature(&operator_key, &message, signature)?;
+            if mailbox.submit_command(loop_id, &self.validate_command(signed)?, period).is_ok() {
+                self.store_accepted_command(signed);
+                tracing::info!("recovered a pending command for loop {loop_id}: {}", self.describe_command(&command));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the signed bytes and the unverified signature.
+    fn get_signed_message<'a>(&self, signed: &'a SignedCommand) -> Result<(Vec<u8>, &'a [u8; 64])> {
+        let message = signed.get_signed_bytes(&self.node.cluster, signed.is_resubmission())?;
+        let signature = if signed.is_resubmission() { &signed.resubmission_signature } else { &signed.signature };
+        Ok((message, signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?))
+    }
+
     fn find_progress(&self, signed: &SignedCommand) -> Option<Progress> {
         let (command, status) =
             (Command::decode(&signed.frame)?, self.node.command_mailbox.read_status(signed.loop_id)?);
@@ -105,6 +190,7 @@ impl Service {
 
     fn submit_commands(&self, commands: &[SignedCommand]) -> Result<Vec<Option<Refusal>>> {
         check_batch_size(commands)?;
+        self.recovery.wait_for_peers();
         let (mut response, mut invalid_count) = (Vec::new(), 0);
         for signed in commands {
             let answer = self.answer_submission(signed).unwrap_or_else(|error| {
@@ -125,24 +211,23 @@ impl Service {
     /// Fails if the signature is invalid.
     fn answer_submission(&self, signed: &SignedCommand) -> Result<Option<Refusal>> {
         let is_resubmission = signed.is_resubmission();
-        let message = signed.get_signed_bytes(&self.node.cluster, is_resubmission)?;
-        let signature = if is_resubmission { &signed.resubmission_signature } else { &signed.signature };
+        let (message, signature) = self.get_signed_message(signed)?;
         let digest = Digest::compute(&[signature, &message]);
-        let signature = signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?;
         let mut answers = self.answers.lock();
         let operator_key = *self.operator_key.lock();
         answers.set_operator_key(operator_key);
         match answers.find_answer(&digest) {
             Some(answer) if answer.is_none() || !is_resubmission => return Ok(answer.clone()),
             Some(_) => {}
-            None => ensure!(
-                VerifyingKey::new(0, &operator_key)?.verify_signature(&message, signature),
-                "the signature does not verify: the operator key, cluster_id, controller, period_us or numbering of loops differs"
-            ),
+            None => verify_signature(&operator_key, &message, signature)?,
         }
         let may_be_forgotten = !is_resubmission && self.is_signed_before(signed, answers.complete_since);
         let answer = self.submit_command(signed, may_be_forgotten).err();
         answers.store_answer(digest, answer.clone());
+        drop(answers);
+        if answer.is_none() {
+            self.store_accepted_command(signed);
+        }
         Ok(answer)
     }
 

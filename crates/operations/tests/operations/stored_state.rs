@@ -5,7 +5,7 @@ mod imports;
 
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_controller::{COMMAND_SOURCE, Command, StepContext};
-use quorumloop_engine::{CertificateOpener, DropReason, Node, OpenError};
+use quorumloop_engine::{CertificateOpener, DropReason, Node, OpenError, ReportedChange};
 use quorumloop_node::{CheckpointFile, StateLoss, StoredState, load_stored_state};
 use quorumloop_operations::keys::{get_key_path, read_key_file};
 use quorumloop_operations::{Configuration, replace_node};
@@ -394,4 +394,40 @@ fn a_replica_that_missed_a_change_does_not_bring_back_the_discarded_state() {
             assert_eq!([PERIOD - 99, PERIOD, PERIOD + 99].map(is_accepted), [false, false, true]);
         }
     }
+}
+
+#[test]
+fn a_replica_with_an_empty_disk_converts_a_state_as_the_peer_that_reports_the_change() {
+    let mut deployment = Deployment::new(4, 2, 1);
+    let [other_loop_certificate, certificate] = [0, 1].map(|loop_id| deployment.create_certificate(loop_id, 0..2));
+    let revoked_certificate = deployment.create_certificate(1, 2..4);
+    replace_node(&deployment.configuration, "replica3", None).unwrap();
+    deployment.reread_configuration();
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    deployment.edit_configuration("period_us = 2000", "period_us = 8000");
+    let change_id = deployment.start_replica("replica0").unwrap().1.file.list_changes().remove(0).change_id;
+    deployment.carry_over(&format!("carry_over.{change_id}"), "commands");
+    let (holder, stored) = deployment.start_replica("replica1").unwrap();
+    fs::remove_file(deployment.get_file_path("replica2")).unwrap();
+    let (node, liar_id) =
+        (deployment.start_replica("replica2").unwrap().0, deployment.create_node("replica0").get_id());
+    let open_received = |sender, bytes: &[u8]| {
+        let state = &mut vec![0; node.cluster.settings.state_size];
+        let result =
+            CertificateOpener::default().open_received_certificate(&node, sender, 2, bytes, state, &mut || true);
+        result.ok().map(|(checkpoint, _)| checkpoint)
+    };
+    let false_changes =
+        [0, 4_000_000, 8_000_000].map(|period_ns| ReportedChange { period_ns, change_id: change_id.clone() });
+    node.earlier_layouts.store_reported_changes(&node.cluster, liar_id, &false_changes);
+    node.earlier_layouts.store_reported_changes(&node.cluster, holder.get_id(), &stored.file.list_changes());
+    assert_eq!(
+        open_received(holder.get_id(), &certificate),
+        Some(open_certificate(&holder, 2, &certificate).unwrap().0)
+    );
+    assert_eq!(open_received(liar_id, &certificate), None);
+    assert_eq!(
+        [other_loop_certificate, revoked_certificate].map(|bytes| open_received(holder.get_id(), &bytes)),
+        [None; 2]
+    );
 }
