@@ -1,6 +1,7 @@
 # A repetition ended a scheduled trip
 
-A review of the code found it. A trip is scheduled, and then a command is issued that activates before it. If that
+A review of the code found it, and an independent test of dispatch showed it on real nodes.
+A trip is scheduled, and then a command is issued that activates before it. If that
 arrives late, its repetition activates after the trip and ends it.
 
 **Cause.** The step compared only the times of issue.

@@ -1,6 +1,7 @@
 # A scheduled trip kept an immediate one out of a full queue
 
-A review of the code found it. With 16 pending commands and a trip for a minute later, a trip for now was refused.
+A review of the code found it, and an independent test of dispatch showed it on real nodes.
+With 16 pending commands and a trip for a minute later, a trip for now was refused.
 
 **Cause.** There was one reserved entry, for any latching command.
 

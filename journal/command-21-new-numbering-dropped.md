@@ -1,6 +1,7 @@
 # A pending command of a new numbering was dropped
 
-A review of the code found it. The replicas accepted it, but the step ignored it if 4 commands with default numbers had
+A review of the code found it, and an independent test of dispatch showed it on real nodes.
+The replicas accepted it, but the step ignored it if 4 commands with default numbers had
 taken effect meanwhile.
 
 **Cause.** A new numbering needs a default number before it, and the record of that command had been evicted.

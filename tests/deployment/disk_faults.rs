@@ -186,6 +186,35 @@ fn an_actuator_node_saves_its_last_period_when_it_stops() {
     assert!(saved_period >= last_period, "saved_period={saved_period}, last_period={last_period}");
 }
 
+fn read_timeline_shift_s(site: &Site) -> f64 {
+    let metrics = site.scrape_metrics(1);
+    let sample = metrics.lines().find(|line| line.starts_with("quorumloop_timeline_shift_seconds")).unwrap();
+    sample.rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn two_clocks_that_were_set_back_do_not_move_the_timeline_at_the_next_boot() {
+    const HOUR_NS: i64 = 3_600_000_000_000;
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    NODE_NAMES[..4].iter().for_each(|name| site.start_node(name));
+    NODE_NAMES[4..].iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_recovery();
+    site.set_host_fault(HostFault::WallOffsetNs, -HOUR_NS);
+    wait_until("both copies of `periods` have the correction", || {
+        NODE_NAMES[4..].iter().all(|name| {
+            let bytes = fs::read(site.get_path(&format!("data/{name}/periods"))).unwrap_or(vec![0; 4096]);
+            bytes.chunks(4096).all(|copy| i64::from_le_bytes(*copy[96..].first_chunk().unwrap()) > HOUR_NS / 2)
+        })
+    });
+    NODE_NAMES.iter().rev().for_each(|name| site.stop_node(name, Signal::KILL));
+    site.set_host_fault(HostFault::WallOffsetNs, 0);
+    site.change_boot_id();
+    NODE_NAMES.iter().rev().for_each(|name| site.start_virtual_host(name));
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    assert!(read_timeline_shift_s(&site) < 60.0);
+}
+
 /// Timed commands expire by the timeline, so they run longer by its lag.
 #[test]
 #[should_panic(expected = "the timeline lags behind the elapsed time")]
@@ -197,8 +226,6 @@ fn known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s() {
     NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
     site.wait_for_log("replica0", "is running");
     wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
-    let metrics = site.scrape_metrics(1);
-    let sample = metrics.lines().find(|line| line.starts_with("quorumloop_timeline_shift_seconds")).unwrap();
-    let lag_s = 3600.0 - sample.rsplit(' ').next().unwrap().parse::<f64>().unwrap();
+    let lag_s = 3600.0 - read_timeline_shift_s(&site);
     assert!(lag_s < 1.0, "the timeline lags behind the elapsed time by {lag_s} s");
 }

@@ -14,6 +14,9 @@ pub const COMMAND_HISTORY_LENGTH: usize = 4;
 /// conversion plus the longest after it.
 const DEFAULT_SEQUENCE_TOLERANCE_US: u64 = 2_000_000;
 
+/// A sequence number counts as a current timestamp if it is at most this far from its time of issue.
+const TIMESTAMP_TOLERANCE_US: u64 = 60_000_000;
+
 /// A command that has taken effect.
 #[derive(Clone, Debug, PartialEq)]
 pub struct AcceptedCommand {
@@ -98,6 +101,18 @@ impl Command {
 }
 
 impl UsedSequence {
+    /// True if this number has a smaller magnitude than `highest`, or if it is a current timestamp in microseconds or
+    /// nanoseconds from after `default_sequence`, and `highest` is a future one.
+    fn is_of_other_numbering(self, highest: u64, default_sequence: u64) -> bool {
+        let is_current_timestamp = |unit_count_per_us: u64| {
+            let [own_us, highest_us] = [self.sequence, highest].map(|sequence| sequence / unit_count_per_us);
+            own_us > default_sequence
+                && own_us.abs_diff(self.issue_time as u64 / 1000) <= TIMESTAMP_TOLERANCE_US
+                && highest_us.saturating_sub(own_us) > TIMESTAMP_TOLERANCE_US
+        };
+        self.sequence < highest / 2 || [1, 1000].into_iter().any(is_current_timestamp)
+    }
+
     /// A higher number that was issued later does not cancel a command that was pending by then.
     fn check_against(self, used: Self) -> Result<(), OrderError> {
         let (sequence, last_sequence) = (self.sequence, used.sequence);
@@ -156,9 +171,18 @@ impl CommandHistory {
         self.list_commands().filter_map(move |command| command.find_explicit_sequence(period_ns))
     }
 
-    /// A state of release 0.3.0 has only its records.
+    /// A state of release 0.3.0 has only its records. A scheduled command can have followed one with a higher number, but a
+    /// default number or one that was far too high has ended a numbering.
     fn find_highest_sequence(&self, period_ns: i64) -> Option<UsedSequence> {
-        self.highest_sequence.or_else(|| self.list_explicit_sequences(period_ns).next())
+        self.highest_sequence.or_else(|| {
+            let sequences = self.list_commands().map(|command| command.find_explicit_sequence(period_ns));
+            let mut numbering = sequences.skip_while(Option::is_none).map_while(|used| used);
+            let newest = numbering.next()?;
+            let is_plausible = |used: &UsedSequence| {
+                used.sequence / 2 < newest.sequence || used.sequence <= used.issue_time as u64 / 1000
+            };
+            numbering.take_while(is_plausible).chain([newest]).max_by_key(|used| used.sequence)
+        })
     }
 
     /// An explicit number must exceed the explicit ones that were issued before it, and the default number of the command
@@ -174,11 +198,12 @@ impl CommandHistory {
         // The commands that took effect while this one was pending may have evicted the record of `last_default`.
         let newest = self.list_commands().next().filter(|_| self.records.is_full());
         let last_default = last_default.or(newest.filter(|newest| newest.find_explicit_sequence(period_ns).is_none()));
-        // After a default number, one of a smaller magnitude starts a new numbering. So a mistaken high number locks
-        // out nobody, while an outdated timestamp stays refused.
-        if own.sequence < highest.sequence / 2
-            && last_default.is_some_and(|last| last.get_activation_time(period_ns) > highest.issue_time)
-        {
+        // After a default number, a new numbering can start. So a mistaken high number locks out nobody, while an outdated
+        // timestamp stays refused.
+        if last_default.is_some_and(|last| {
+            last.get_activation_time(period_ns) > highest.issue_time
+                && own.is_of_other_numbering(highest.sequence, last.sequence)
+        }) {
             return Ok(());
         }
         let numbering = self.list_explicit_sequences(period_ns).filter(|used| used.sequence < highest.sequence);
@@ -261,11 +286,18 @@ impl<F: Fn(&[f32]) -> bool> CommandRules<F> {
             || (scheduled_period, is_latching) > (repetition.estimate_first_activation(period_ns), false)
     }
 
-    /// Ends the newest of `records` that is latching in `period`, and all older ones.
+    /// Ends the newest of `records` that is latching in `period`, and all older ones. A fallback that a newer record
+    /// covers has not latched yet.
     pub(crate) fn end_latched_records(&self, records: &mut [AcceptedCommand], period: i64) {
         let is_latching = |values: &CommandValues| (self.is_latching)(values);
+        let mut is_covered = false;
         (records.iter_mut())
-            .skip_while(|accepted| !accepted.is_ended && !accepted.command.find_values(period).is_some_and(is_latching))
+            .skip_while(|accepted| {
+                let is_counted = !is_covered || period < accepted.command.expiry_period;
+                is_covered |= period < accepted.get_end_period();
+                !accepted.is_ended
+                    && !accepted.command.find_values(period).filter(|_| is_counted).is_some_and(is_latching)
+            })
             .for_each(|accepted| accepted.is_ended = true);
     }
 

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 #[derive(Default)]
 pub struct PublishedTimeline {
     shift: AtomicI64,
+    peer_shift_difference: AtomicI64,
     offset: AtomicI64,
     id: AtomicU32,
     is_confirmed: AtomicBool,
@@ -24,6 +25,11 @@ impl PublishedTimeline {
     #[inline]
     pub fn get_shift(&self) -> Time {
         self.shift.load(Relaxed)
+    }
+
+    /// How far the wall clock is behind those of 2 replicas that agree, or 0 if none do.
+    pub fn get_peer_shift_difference(&self) -> Time {
+        self.peer_shift_difference.load(Relaxed)
     }
 
     /// The shard's time minus the monotonic clock.
@@ -175,6 +181,9 @@ impl LaneTimeline {
                 _ => lane.count_drops(link, DropReason::Malformed, 1),
             }
         }
+        let shift = self.timeline.convert_clock(wall).now - wall.now;
+        let difference = self.timeline.find_peer_shift().map_or(0, |peer_shift| shift.saturating_sub(peer_shift));
+        lane.timeline.peer_shift_difference.store(difference, Relaxed);
     }
 
     /// A store would invalidate the cache line on the other cores, so only a change is stored.

@@ -5,7 +5,7 @@ use crate::write_atomically;
 use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Shard, Sites};
 use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, ShardId, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -25,6 +25,8 @@ const OFFSET_PREFERENCE: Time = 1_000_000_000;
 const CORRECTED_LEAD_MAX: Time = 60_000_000_000;
 /// A larger change of a shift is a step of the wall clock or of the timeline.
 const SHIFT_TOLERANCE: u64 = 100_000_000;
+/// A smaller error of a wall clock needs no correction, because any boot can move the timeline as far.
+const CLOCK_ERROR_MIN: Time = 2_000_000_000;
 /// The longest time for which an actuator node with a working disk applies periods after the saved one.
 const UNSAVED_DURATION_MAX: Time = 2_000_000_000;
 
@@ -98,6 +100,8 @@ pub(crate) struct TimelineCollector {
     stored: SavedPeriods,
     /// For each shard that resumed under a wrong wall clock: its last shift under a plausible one.
     uncorrected_shifts: BTreeMap<ShardId, Time>,
+    /// The shards without a stored timeline, until the peers have confirmed one.
+    new_shards: BTreeSet<ShardId>,
 }
 
 impl TimelineCollector {
@@ -110,9 +114,13 @@ impl TimelineCollector {
         stored.0.sort_by_key(|entry| -(entry.time + entry.offset.map_or(0, |_| OFFSET_PREFERENCE)));
         let mut known_names = std::collections::HashSet::new();
         stored.0.retain(|entry| known_names.insert((entry.names.site_hash, entry.names.indexes.clone())));
-        let (mut timelines, mut uncorrected_shifts) = (BTreeMap::new(), BTreeMap::new());
+        let (mut timelines, mut uncorrected_shifts, mut new_shards) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         for shard in node.get_shards() {
-            let Some(entry) = stored.select_entries(node.cluster.get_sites(), shard).next() else { continue };
+            let Some(entry) = stored.select_entries(node.cluster.get_sites(), shard).next() else {
+                new_shards.insert(shard.id);
+                continue;
+            };
             let (shift, uncorrected_shift) = entry.select_shift(wall.now);
             // The timeline adds the periods between checkpoints, which `time` already includes.
             let period = (node.cluster.settings.timing.get_period(entry.time - 1) + 1 - CHECKPOINT_PERIODS).max(0);
@@ -120,12 +128,25 @@ impl TimelineCollector {
             uncorrected_shifts.extend(uncorrected_shift.map(|shift| (shard.id, shift)));
         }
         node.saved_timelines = timelines.into();
-        Self { stored, uncorrected_shifts }
+        Self { stored, uncorrected_shifts, new_shards }
     }
 
     /// The wall clock has proved to be right, so the present shifts apply after the next boot.
     pub fn accept_wall_clock(&mut self) {
         self.uncorrected_shifts.clear();
+    }
+
+    /// Returns the part of `shift` that a right wall clock at the next boot would make wrong. The clock is in doubt if it
+    /// is behind the timeline that this node has joined, or by `peer_difference` behind 2 clocks that are nearer to it.
+    fn compute_correction(&mut self, shard_id: ShardId, shift: Time, peer_difference: Time) -> Time {
+        if self.new_shards.remove(&shard_id) && shift > CLOCK_ERROR_MIN {
+            self.uncorrected_shifts.insert(shard_id, 0);
+        }
+        match self.uncorrected_shifts.get(&shard_id) {
+            Some(&uncorrected_shift) => shift.saturating_sub(uncorrected_shift),
+            None if peer_difference > CLOCK_ERROR_MIN && peer_difference / 2 < shift => peer_difference,
+            None => 0,
+        }
     }
 
     /// Returns the confirmed timelines of the node's replicas at the time `monotonic`, and the stored ones of all other
@@ -136,7 +157,7 @@ impl TimelineCollector {
             let timeline = &node.timelines[usize::from(shard.id)];
             if timeline.is_confirmed() {
                 let (shift, offset) = (timeline.get_shift(), timeline.get_offset());
-                let correction = self.uncorrected_shifts.get(&shard.id).map_or(0, |&other| shift.saturating_sub(other));
+                let correction = self.compute_correction(shard.id, shift, timeline.get_peer_shift_difference());
                 let create_entry =
                     |names| Entry { names, time: monotonic + offset, shift, offset: Some(offset), correction };
                 entries.extend(LoopNames::list_names(node.cluster.get_sites(), &shard.loops).map(create_entry));
@@ -183,6 +204,21 @@ impl SavedPeriods {
 
     pub(crate) fn add_entries(&mut self, other: &Self) {
         self.0.extend_from_slice(&other.0);
+    }
+
+    /// Gives imported entries for the same loops the lower median of their shifts that are plausible at the wall time
+    /// `now`. Each shift refers to its writer's clock, and one wrong clock must not move the timelines of all importers.
+    pub(crate) fn equalize_shifts(&mut self, now: Time) {
+        self.0.sort_by_key(|Entry { names, .. }| (names.site_hash, names.indexes.start, names.indexes.end));
+        for entries in self.0.chunk_by_mut(|left, right| left.names == right.names) {
+            let time = entries.iter().map(|entry| entry.time).fold(0, Time::max);
+            let candidates = entries.iter().map(|entry| (entry.select_shift(now).0, entry.shift, entry.correction));
+            let mut candidates: Vec<_> = candidates.filter(|(shift, ..)| now.saturating_add(*shift) >= time).collect();
+            candidates.sort_unstable();
+            if let Some(&(_, shift, correction)) = candidates.get(candidates.len().saturating_sub(1) / 2) {
+                entries.iter_mut().for_each(|entry| (entry.shift, entry.correction) = (shift, correction));
+            }
+        }
     }
 
     /// True if a replica with a right wall clock would resume at the same time from either.
@@ -356,6 +392,28 @@ mod tests {
         let times = [0, 1400, HOUR].map(|monotonic| entry.estimate_applied_time(monotonic) - HOUR);
         assert_eq!(times, [0, 400, UNSAVED_DURATION_MAX]);
         assert_eq!(Entry { offset: None, ..entry }.estimate_applied_time(0), HOUR + UNSAVED_DURATION_MAX);
+    }
+
+    #[test]
+    fn one_wrong_clock_among_the_writers_of_imports_does_not_decide_the_shift() {
+        for (shifts, expected) in
+            [(&[0, 0, 0, HOUR][..], 0), (&[HOUR, 0], 0), (&[-HOUR, 0], 0), (&[HOUR, HOUR, 0], HOUR)]
+        {
+            let create_entry = |&shift| Entry { time: 100 * HOUR, shift, ..Entry::default() };
+            let mut periods = SavedPeriods(shifts.iter().map(create_entry).collect());
+            periods.equalize_shifts(100 * HOUR + 10);
+            assert!(periods.0.iter().all(|entry| entry.shift == expected), "shifts={shifts:?}");
+        }
+    }
+
+    #[test]
+    fn a_clock_behind_those_of_the_peers_or_behind_a_joined_timeline_is_in_doubt() {
+        let mut collector = TimelineCollector { new_shards: [1, 2].into(), ..Default::default() };
+        for (shard_id, shift, peer_difference, expected) in
+            [(0, HOUR, HOUR, HOUR), (0, HOUR, 0, 0), (0, 0, HOUR, 0), (1, HOUR, 0, HOUR), (2, 0, 0, 0), (2, HOUR, 0, 0)]
+        {
+            assert_eq!(collector.compute_correction(shard_id, shift, peer_difference), expected, "shard_id={shard_id}");
+        }
     }
 
     #[test]

@@ -75,7 +75,7 @@ pub struct CheckpointFile {
     pub applied_imports: BTreeSet<u64>,
     /// By change id: how often a `carry_over` line has discarded state.
     pub discard_counts: BTreeMap<String, u32>,
-    /// By loop name: the time of the checkpoint that the operator has discarded, until the loop has a new one.
+    /// By loop name: the time of the checkpoint that the operator has last discarded.
     pub discarded_times: BTreeMap<String, Time>,
     /// The newest encoded certificate of each loop.
     #[serde(skip)]

@@ -345,3 +345,51 @@ fn an_ended_trip_in_a_converted_state_of_release_0_3_0_stays_ended() {
 fn known_issue_an_ended_trip_returns_in_an_unconverted_state_of_release_0_3_0() {
     crate::assert_promise(find_power_after_stored_trip(false).is_none(), "the ended trip is in force again");
 }
+
+#[test]
+fn a_current_timestamp_follows_a_future_one_after_a_default_number() {
+    const START: i64 = 900_000_000_000;
+    for unit_count_per_us in [1, 1000] {
+        let get_timestamp = |period: i64| Some((period * PERIOD_NS / 1000 * unit_count_per_us) as u64);
+        for (highest_period, own_period, expected) in
+            [(START + 100_000, START + 20, 3.0), (START + 100_000, START + 9, 2.0), (START + 21, START + 20, 2.0)]
+        {
+            let outputs = execute_steps([
+                create_issued_step(START..START + 5, get_timestamp(highest_period), 1.0),
+                create_issued_step(START + 6..START + 8, get_timestamp(START + 6), 4.0),
+                create_issued_step(START + 10..START + 15, None, 2.0),
+                create_issued_step(START + 20..START + 25, get_timestamp(own_period), 3.0),
+            ]);
+            assert_eq!(outputs, [1.0, 1.0, 2.0, expected], "highest_period={highest_period}, own_period={own_period}");
+        }
+    }
+}
+
+#[test]
+fn a_command_does_not_end_a_latching_fallback_that_has_not_been_in_force() {
+    let create_step = |periods: std::ops::Range<i64>, power| {
+        let mut step = create_issued_step(0..periods.start, None, power);
+        step.1.as_mut().unwrap().expiry_period = periods.end;
+        step
+    };
+    let mut first = create_step(10..30, 1.0);
+    first.1.as_mut().unwrap().fallback = Some([LATCHING_POWER].into_iter().collect());
+    let outputs = execute_steps([first, create_step(20..60, 2.0), create_step(40..50, 3.0), (60, None)]);
+    assert_eq!(outputs, [1.0, 2.0, 3.0, LATCHING_POWER]);
+}
+
+#[test]
+fn the_highest_sequence_in_a_state_of_release_0_3_0_need_not_be_the_newest() {
+    for (stored_sequence, sequence, expected) in [(12, 11, 2.0), (12, 12, 2.0), (12, 13, 3.0), (u64::MAX, 11, 3.0)] {
+        let create_stored_step = |period, sequence, power| {
+            (
+                period,
+                Some(Command { activation_period: period, expiry_period: 9000, ..create_command(sequence, power) }),
+            )
+        };
+        let next = create_issued_step(5020..5030, Some(sequence), 3.0);
+        let outputs =
+            execute_steps([create_stored_step(5000, stored_sequence, 1.0), create_stored_step(5010, 10, 2.0), next]);
+        assert_eq!(outputs, [1.0, 2.0, expected], "stored_sequence={stored_sequence}, sequence={sequence}");
+    }
+}

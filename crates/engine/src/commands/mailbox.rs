@@ -212,7 +212,7 @@ fn get_pending_limit(program: &Program, command: &Command, pending: &[Command]) 
     let is_latching = |command: &Command| program.is_latching_command(&command.values);
     let mut earlier = pending.iter().filter(|other| other.activation_period <= command.activation_period);
     match is_latching(command) {
-        false => PENDING_COMMAND_COUNT_MAX,
+        false => PENDING_COMMAND_COUNT_MAX + usize::from(pending.iter().any(is_latching)),
         true if earlier.any(is_latching) => PENDING_COMMAND_COUNT_MAX + 1,
         true => 2 * PENDING_COMMAND_COUNT_MAX,
     }

@@ -22,8 +22,8 @@ fn scheduled_trips_do_not_keep_an_earlier_trip_out_of_a_full_queue() {
             Command { sequence: 1, activation_period, expiry_period: i64::MAX, values, fallback: None, issue };
         node.command_mailbox.submit_command(0, &command, 1)
     };
-    (100..116).for_each(|period| submit_command(period, RUN_MODE).unwrap());
     assert_eq!(submit_command(200, TRIP_MODE), Ok(()));
+    (100..116).for_each(|period| submit_command(period, RUN_MODE).unwrap());
     for (period, mode) in [(50, RUN_MODE), (201, TRIP_MODE)] {
         assert_eq!(submit_command(period, mode), Err(CommandRefusal::TooManyPending));
     }

@@ -97,6 +97,18 @@ fn is_accepted(node: &Node, decision_id: &str) -> bool {
     node.cluster.carry_over.get(decision_id) == Some(&Retention::Everything)
 }
 
+/// Returns [`CheckpointFile::discard_counts`] as they are after all of `lines` have been applied.
+fn count_discarding_lines(lines: &BTreeMap<String, Retention>) -> BTreeMap<String, u32> {
+    let parse_key = |key: &String| {
+        let hash = key.strip_prefix("change-")?;
+        let (hash, count) = hash.split_once('-').unwrap_or((hash, "0"));
+        Some((format!("change-{hash}"), u32::from(count.parse::<u16>().ok()?) + 1))
+    };
+    let keys = lines.iter().filter(|(_, retention)| **retention != Retention::Everything).map(|(key, _)| key);
+    // The highest count of a change is the last in the set.
+    BTreeSet::from_iter(keys.filter_map(parse_key)).into_iter().collect()
+}
+
 struct Loader<'a> {
     node: &'a Node,
     current: &'a Layout,
@@ -211,6 +223,23 @@ impl Loader<'_> {
         file.discarded_times.clone().into_iter().chain(discarded).collect()
     }
 
+    /// A host that has missed a change still has the commands that the writer of an import has discarded in it.
+    fn drop_discarded_candidates(&mut self) {
+        for loop_id in Vec::from_iter(self.list_loops()) {
+            let (name, period_ns) = (self.format_name(loop_id), self.current.period_ns);
+            let find_time = |(_, source): &(&Import, Source)| {
+                let time = *source.file.discarded_times.get(&name)?;
+                (!source.candidates[&loop_id].is_discarded_at(time, period_ns)).then_some(time)
+            };
+            let Some(time) = self.list_imports_of(loop_id).filter_map(find_time).max() else { continue };
+            for source in self.imports.iter_mut().map(|(_, source)| source).chain([&mut self.own]) {
+                if source.candidates.get(&loop_id).is_some_and(|candidate| candidate.is_discarded_at(time, period_ns)) {
+                    source.candidates.remove(&loop_id);
+                }
+            }
+        }
+    }
+
     fn merge_sources(&self) -> StoredState {
         let (own, mut stored) = (&self.own, StoredState::default());
         let file = &mut stored.file;
@@ -240,7 +269,15 @@ impl Loader<'_> {
             }
         }
         file.discarded_times = self.list_discarded_times();
-        file.certificates.keys().for_each(|&loop_id| _ = file.discarded_times.remove(&self.format_name(loop_id)));
+        for (loop_id, source) in selections {
+            let (name, Some(candidate)) = (self.format_name(loop_id), source.candidates.get(&loop_id)) else {
+                continue;
+            };
+            let time = file.discarded_times.remove(&name).max(source.file.discarded_times.get(&name).copied());
+            // An import of a discarded state revokes that decision.
+            let time = time.filter(|&time| !candidate.is_discarded_at(time, self.current.period_ns));
+            file.discarded_times.extend(time.map(|time| (name, time)));
+        }
         stored.started_loops.extend(&file.lost_loops);
         stored.loss = (!own.invalid_loops.is_empty()).then_some(StateLoss::Invalid(own.invalid_loops.len()));
         stored
@@ -273,6 +310,7 @@ fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> 
     }
     loader.check_import_counts(&mut refusals);
     refusals.into_result()?;
+    loader.drop_discarded_candidates();
     log_renumbered_sites(&loader.own.writer.layout, current);
     Ok(loader.merge_sources())
 }
@@ -300,13 +338,18 @@ pub fn load_stored_state(
         Err(error) if is_media_error(&error) => (Err(StateLoss::Unreadable), Vec::new()),
         Err(error) => return Err(error.into()),
     };
-    let (file, loss) = (result.as_ref().unwrap_or(&empty_file), result.as_ref().err().copied());
+    // The backup of a missing file has the layout from after the change.
+    let own_file = result.as_ref().ok().filter(|file| file.writer_id.is_some() || !file.certificates.is_empty());
+    let (file, loss) = (own_file.unwrap_or(&empty_file), result.as_ref().err().copied());
     let (mut imports, mut writer) = (read_imports(data_directory, &cluster)?, CheckpointWriter::new(path));
     let applied_imports = imports.iter().map(|import| import.hash).collect();
     writer.import_paths = imports.iter().map(|import| import.path.clone()).collect();
     imports.retain(|import| !file.applied_imports.contains(&import.hash));
     let mut stored = select_states(node, file, &mut imports)?;
     (stored.file.applied_imports, stored.loss) = (applied_imports, loss.or(stored.loss));
+    if own_file.is_none() {
+        stored.file.discard_counts = count_discarding_lines(&cluster.carry_over);
+    }
     node.earlier_layouts = EarlierLayouts::new(&cluster, &stored.file.earlier_layouts, &stored.file.certificates)
         .with_discarded_times(&cluster, &stored.file.discarded_times)
         .into();
@@ -314,15 +357,20 @@ pub fn load_stored_state(
     let layouts: Vec<_> = list_layouts(file).chain(&stored.file.layout).collect();
     let mut periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);
     stored.has_saved_periods = !periods.is_empty();
-    imports.iter().map(|import| &import.file).chain([file]).for_each(|file| periods.add_entries(&file.timelines));
+    let mut imported_periods = SavedPeriods::default();
+    imports.iter().for_each(|import| imported_periods.add_entries(&import.file.timelines));
+    imported_periods.equalize_shifts(read_system_clock().now);
+    [&imported_periods, &file.timelines].into_iter().for_each(|entries| periods.add_entries(entries));
     stored.timelines = TimelineCollector::restore_timelines(node, periods, read_system_clock());
 
     let has_other_state = file.layout != stored.file.layout || file.certificates != stored.file.certificates;
     let backup = Preparation::WriteBackup(previous_bytes);
     writer.preparations = match loss {
         Some(StateLoss::Unreadable) => vec![Preparation::RenameUnreadableFile],
-        // Restoring the backup of an empty file undoes the import.
-        Some(StateLoss::Missing) if has_other_state => vec![Preparation::CreateDirectory, backup],
+        // Restoring the backup of an empty file undoes the import, or the change in which the peers discard state.
+        Some(StateLoss::Missing) if has_other_state || !stored.file.discard_counts.is_empty() => {
+            vec![Preparation::CreateDirectory, backup]
+        }
         Some(StateLoss::Missing) => vec![Preparation::CreateDirectory],
         _ if has_other_state || file.writer_id.is_none() => vec![backup],
         _ => Vec::new(),

@@ -4,7 +4,7 @@ use super::refusal::{Obstacle, Refusals};
 use crate::CheckpointFile;
 use quorumloop_controller::{AcceptedCommand, Retention};
 use quorumloop_engine::{CertificateOpener, EarlierLayout, EarlierLayouts, Layout, Node, OpenError};
-use quorumloop_wire::{CheckpointId, LoopId};
+use quorumloop_wire::{CheckpointId, LoopId, Time};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,12 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// True if its epoch or its newest command is from before a change that has discarded the state of `time`.
+    pub fn is_discarded_at(&self, time: Time, period_ns: Time) -> bool {
+        let effect_period = self.newest_command.as_ref().map(|newest| newest.effect_period);
+        effect_period.into_iter().chain([self.id.epoch]).any(|period| period <= time / period_ns + 1)
+    }
+
     /// A host can have continued a loop from an outdated or the initial state, so a later checkpoint need not have the
     /// later command.
     pub fn compare_commands(&self, other: &Self) -> Ordering {

@@ -103,3 +103,42 @@ fn known_issue_a_single_import_lacks_a_command_from_a_later_run() {
     let is_refused = deployment.start_replica("replica0").is_err();
     assert!(is_refused || deployment.list_commands("replica0")[2] == "site0/2 6", "the import lacks the last command");
 }
+
+#[test]
+fn a_command_that_the_writers_of_the_imports_have_discarded_does_not_return() {
+    let mut deployment = super::remove_loop("nothing");
+    let certificate = deployment.sign_state(0, 0..2, PERIOD + 99, None);
+    for name in ["replica1", "replica2"] {
+        deployment.start_replica(name).unwrap();
+        deployment.edit_file(name, |file| _ = file.certificates.insert(0, certificate.clone()));
+    }
+    // replica0 has missed the change and its reversal.
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    for name in ["replica1", "replica2"] {
+        deployment.start_replica(name).unwrap();
+        deployment.import_file(name, "replica0");
+    }
+    assert!(deployment.start_replica("replica0").unwrap().1.file.certificates[&0] == certificate);
+}
+
+#[test]
+fn the_import_of_a_discarded_state_restores_it() {
+    let mut deployment = super::remove_loop("nothing");
+    deployment.start_replica("replica0").unwrap();
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    deployment.import_file("replica1", "replica0");
+    for _ in 0..2 {
+        assert_eq!(deployment.list_commands("replica0"), ["site0/0 100", "site0/1 200"]);
+    }
+}
+
+#[test]
+fn the_backup_of_an_empty_disk_undoes_an_import() {
+    let mut deployment = move_loop(|_| {});
+    std::fs::remove_file(deployment.get_file_path("replica4")).unwrap();
+    deployment.import_file("replica5", "replica4");
+    deployment.start_replica("replica4").unwrap();
+    deployment.edit_configuration("loop_count = 6", "loop_count = 4");
+    deployment.restore_backup("replica4");
+    assert_eq!(deployment.list_commands("replica4"), [""; 0]);
+}

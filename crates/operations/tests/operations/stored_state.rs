@@ -59,6 +59,14 @@ impl Deployment {
         path
     }
 
+    /// Renames the replica's backup to its checkpoint file, and returns the former path.
+    fn restore_backup(&self, name: &str) -> PathBuf {
+        let mut paths = fs::read_dir(self.get_data_directory(name)).unwrap().map(|entry| entry.unwrap().path());
+        let backup_path = paths.find(|path| path.extension().is_some_and(|extension| extension == "backup")).unwrap();
+        fs::rename(&backup_path, self.get_file_path(name)).unwrap();
+        backup_path
+    }
+
     fn get_data_directory(&self, name: &str) -> PathBuf {
         self.directory.path().join("data").join(name)
     }
@@ -304,9 +312,7 @@ fn the_former_file_is_not_overwritten_before_its_backup_is_written() {
     deployment.edit_configuration("loop_count = 1", "loop_count = 2");
     let former_bytes = fs::read(deployment.get_file_path("replica0")).unwrap();
     deployment.start_replica("replica0").unwrap();
-    let mut paths = fs::read_dir(deployment.get_data_directory("replica0")).unwrap().map(|entry| entry.unwrap().path());
-    let backup_path = paths.find(|path| path.extension().is_some_and(|extension| extension == "backup")).unwrap();
-    fs::rename(&backup_path, deployment.get_file_path("replica0")).unwrap();
+    let backup_path = deployment.restore_backup("replica0");
 
     fs::create_dir(backup_path.with_extension("new")).unwrap();
     let node = &mut deployment.create_node("replica0");
@@ -430,4 +436,31 @@ fn a_replica_with_an_empty_disk_converts_a_state_as_the_peer_that_reports_the_ch
         [other_loop_certificate, revoked_certificate].map(|bytes| open_received(holder.get_id(), &bytes)),
         [None; 2]
     );
+}
+
+#[test]
+fn a_replica_with_an_empty_disk_can_undo_a_change_that_discards_state() {
+    let mut deployment = remove_loop("nothing");
+    fs::remove_file(deployment.get_file_path("replica0")).unwrap();
+    deployment.start_replica("replica0").unwrap();
+    deployment.write_file("replica0", PERIOD + 99, 7.0);
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    deployment.restore_backup("replica0");
+    assert_eq!(deployment.list_commands("replica0"), [""; 0]);
+}
+
+#[test]
+fn a_replica_with_a_new_disk_does_not_apply_a_remaining_line_when_its_change_recurs() {
+    let mut deployment = remove_loop("nothing");
+    deployment.start_replica("replica1").unwrap();
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    fs::remove_file(deployment.get_file_path("replica0")).unwrap();
+    let (names, certificate) = (["replica0", "replica1"], deployment.sign_state(0, 0..2, PERIOD + 99, Some(7.0)));
+    for name in names {
+        deployment.start_replica(name).unwrap();
+        deployment.edit_file(name, |file| _ = file.certificates.insert(0, certificate.clone()));
+    }
+    deployment.edit_configuration("loop_count = 2", "loop_count = 1");
+    let [refusal, expected] = names.map(|name| deployment.expect_refusal(name, "the stored loops site0/1"));
+    assert_eq!(refusal, expected);
 }

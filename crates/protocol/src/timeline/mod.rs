@@ -15,7 +15,10 @@ pub use replica::{SavedTimeline, UsedPeriods};
 
 use crate::{Clock, START_TIME_MAX, Settings, Timing};
 use bounds::ReplicaBounds;
-use quorumloop_wire::{ClockMessage, Period, ReplicaSet, Time};
+use quorumloop_wire::{ClockMessage, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
+
+/// Above the difference between two wall clocks that NTP synchronizes.
+const PEER_SHIFT_TOLERANCE: u64 = 100_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimelineRole {
@@ -81,6 +84,15 @@ impl Timeline {
     #[inline]
     pub fn get_id(&self) -> u32 {
         self.id
+    }
+
+    /// Returns the timeline minus the wall clocks of 2 peers, if those agree.
+    pub fn find_peer_shift(&self) -> Option<Time> {
+        let shifts = self.bounds.get_answers().filter(|answer| !answer.is_tentative).map(|answer| answer.shift);
+        let is_common = |shift: &Time| {
+            shifts.clone().filter(|other| shift.abs_diff(*other) <= PEER_SHIFT_TOLERANCE).count() >= WEAK_QUORUM_SIZE
+        };
+        shifts.clone().filter(is_common).min_by_key(|shift| shift.unsigned_abs())
     }
 
     fn update_wall_offset(&mut self, wall: Clock) {
