@@ -135,10 +135,14 @@ fn a_loop_stands_by_before_its_first_command_and_after_its_expiry() {
         site.read_applications().iter().skip_while(|line| !is_running(line)).filter(|line| !is_running(line)).count()
             >= 5
     });
+    let (effect_period, mut running_count) = (parse_effect_period(&output), 0);
     for line in site.read_applications() {
         let power_kw = line["setpoints"][0].as_f64().unwrap();
         if is_running(&line) {
-            assert!(get_period(&line) >= parse_effect_period(&output) && (-310.0..10.0).contains(&power_kw), "{line}");
+            // After a miss, the setpoint leads the inverter's lag by up to 20 kW.
+            let power_min_kw = if get_period(&line) == effect_period + running_count { -310.0 } else { -320.0 };
+            assert!(get_period(&line) >= effect_period && (power_min_kw..10.0).contains(&power_kw), "{line}");
+            running_count += 1;
         } else {
             assert!(line["setpoints"][2] == 0.0 && power_kw == 0.0, "{line}");
         }

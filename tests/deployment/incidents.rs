@@ -176,14 +176,22 @@ const FAILING_CALLS_SOURCE: &str = r#"
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 int fdatasync(int descriptor) {
     char link[64], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", descriptor);
     readlink(link, path, sizeof path - 1);
-    /* The kernel may drop the pages whose write has failed. */
-    if (strstr(path, "recording.bin") && unlink("sync-fails") == 0) return truncate(path, 12), errno = EIO, -1;
+    if (!strstr(path, "recording.bin")) return fsync(descriptor);
+    static off_t synchronized_sizes[1000];
+    off_t *size = &synchronized_sizes[atoi(strrchr(path, '/') - 3)];
+    /* The kernel may drop the pages whose write has failed: those since the segment's last call, or after its header. */
+    if (unlink("sync-fails") == 0) return truncate(path, *size ? *size : 12), errno = EIO, -1;
+    struct stat status;
+    fstat(descriptor, &status);
+    *size = status.st_size;
     return fsync(descriptor);
 }
 int pthread_create(void *thread, void *attributes, void *function, void *argument) {
@@ -212,7 +220,13 @@ fn records_whose_synchronization_failed_are_written_again_and_read_once() {
     let time = read_utc_time().strftime("%FT%T%.9f%:z");
     std::thread::sleep(std::time::Duration::from_millis(1200));
     fs::write(site.get_path("sync-fails"), "").unwrap();
-    site.run_command("save-recording", 0);
+    let output = super::run_with_timeout(&mut site.create_command("save-recording"));
+    // The answer can precede the second write, which needs no further request.
+    if !output.status.success() {
+        let text = String::from_utf8_lossy(&output.stdout);
+        assert!(text.contains("5 of 6 nodes") && text.contains("waits in memory: cannot write"), "{output:?}");
+        site.wait_for_log("actuator0", "cleared: cannot save an incident");
+    }
     assert!(!site.get_path("sync-fails").exists());
     assert!(site.run_command(&format!("replay data --loop 0 --time {time}"), 0).contains("loop 0, period"));
     assert!(site.run_command("check data", 0).contains("violations 0"));
