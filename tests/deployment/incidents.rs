@@ -223,8 +223,8 @@ fn records_whose_synchronization_failed_are_written_again_and_read_once() {
     let output = super::run_with_timeout(&mut site.create_command("save-recording"));
     // The answer can precede the second write, which needs no further request.
     if !output.status.success() {
-        let text = String::from_utf8_lossy(&output.stdout);
-        assert!(text.contains("5 of 6 nodes") && text.contains("waits in memory: cannot write"), "{output:?}");
+        let text = String::from_utf8_lossy(&output.stderr);
+        assert!(text.lines().count() == 1 && text.contains("cannot write in data/actuator0"), "{output:?}");
         site.wait_for_log("actuator0", "cleared: cannot save an incident");
     }
     assert!(!site.get_path("sync-fails").exists());
