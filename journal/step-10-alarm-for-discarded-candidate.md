@@ -10,3 +10,5 @@ and a successful step does not.
 **Test.** `a_failure_raises_no_alarm_if_its_period_has_a_successful_step`.
 
 **Cost.** One map entry per loop in the observer.
+
+The deadlines that a hang on such a reading cost have [their own entry](deadline-5-discarded-candidates.md).

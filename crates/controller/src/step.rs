@@ -70,6 +70,8 @@ pub struct Step<'a> {
     pub duration: Option<i64>,
     /// Present if the step has not finished. Dropping it ends the step.
     pub suspension: Option<Box<dyn Suspension>>,
+    /// The batch has ended without this step, whose state, setpoints and result are invalid. See [`StepLimits::batch_duration`].
+    pub is_deferred: bool,
 }
 
 impl<'a> Step<'a> {
@@ -81,15 +83,17 @@ impl<'a> Step<'a> {
         state: &'a mut [u8],
         setpoints: &'a mut [f32],
     ) -> Self {
-        Self { context, frames, state, setpoints, result: Ok(()), duration: None, suspension: None }
+        Self { context, frames, state, setpoints, result: Ok(()), duration: None, suspension: None, is_deferred: false }
     }
 }
 
-/// Applies to each step of a batch.
+/// The limits of a batch and of each of its steps.
 #[derive(Clone, Copy, Debug)]
 pub struct StepLimits {
     /// A step that has run for about this long is suspended, and the batch goes on without it.
     pub time_slice: i64,
+    /// A batch that has run for about this long finishes or suspends its running step, and defers the rest.
+    pub batch_duration: i64,
     /// The processor time, over all its time slices, after which a step fails with [`StepError::Timeout`].
     pub timeout: i64,
     /// [`Step::duration`] must be measured, even if that adds a tenth to a short step.

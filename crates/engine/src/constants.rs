@@ -50,6 +50,14 @@ pub const SHORT_STEP_DURATION: Time = 1_200;
 /// A step that takes longer runs alone, and only on a worker that has nothing urgent to do. It would delay a round of
 /// agreement by more than a batch does.
 pub const SLOW_STEP_DURATION: Time = 30_000;
+/// The steps that a batch has deferred count as slow, until this many of them in a row have been quick.
+pub const QUICK_RESULT_COUNT_MIN: usize = 8;
+/// The shortest time slice of an undecided step. Pausing a step process and continuing it takes about a third of this.
+pub const CANDIDATE_SLICE_MIN: Time = 100_000;
+/// From this time slice on, the pauses cost a step too little to be worth avoiding.
+pub const CHEAP_SLICE_MIN: Time = 500_000;
+/// The part of Δ that a worker needs per loop in a round of a recovery ballot: 50 loops at the default Δ.
+pub const LOOP_ROUND_DURATION: Time = 4_000;
 /// The default processor time of a step. One that needs more is of no use, and only delays the recovery of its loop.
 pub const STEP_TIMEOUT_PERIODS: Period = 4;
 /// After a crash or a timeout, a quick loop executes only decided values for this long: a minute at the default period.

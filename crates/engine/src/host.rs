@@ -82,7 +82,7 @@ pub trait Host {
     /// The queued certificates hold a new operator command, so they must be written now.
     fn request_save(&mut self) {}
 
-    /// Finishes or suspends each of `steps`. By default none is suspended, and the call lasts as long as they do.
+    /// Finishes, suspends or defers each of `steps`. By default all finish, and the call lasts as long as they do.
     fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
         program.finish_steps(limits.timeout, steps);
     }

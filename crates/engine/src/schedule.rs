@@ -77,8 +77,9 @@ impl LaneAssignment {
 
     /// Lets the other workers serve this worker's lanes at once. Call it before a long step.
     pub fn release_lease<State>(&self, pool: &WorkerPool<State>, host: &mut dyn Host) {
-        pool.leases[self.index].expires_at.store(0, Relaxed);
-        host.wake_workers();
+        if pool.leases[self.index].expires_at.swap(0, Relaxed) != 0 {
+            host.wake_workers();
+        }
     }
 
     fn is_available<State>(&self, pool: &WorkerPool<State>, lane_index: usize, now: Time) -> bool {
@@ -116,6 +117,16 @@ pub trait Service: Send + 'static {
     /// Returns the lane to which the last visit must deliver results.
     fn find_unfinished_lane(&self) -> Option<usize> {
         None
+    }
+
+    /// True between two time slices of a step. The lease and the announced work then stay as the last slice has left them.
+    fn holds_step(&self) -> bool {
+        false
+    }
+
+    /// Gives the held step its next time slice if that precedes serving the lanes, and returns true if it has.
+    fn continue_step(&mut self, _: &mut WorkerContext<Self::State>, _now: Time, _: &mut dyn Host) -> bool {
+        false
     }
 
     /// Does work that must not delay urgent work. If there is none, returns the time at which there will be.
@@ -256,10 +267,19 @@ fn request_overdue_work<State>(pool: &WorkerPool<State>, now: Time) -> Time {
 impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
-        self.context.assignment.renew_lease(&self.pool, now);
+        let held_step = self.service.holds_step();
+        if !held_step {
+            self.context.assignment.renew_lease(&self.pool, now);
+        } else if self.service.continue_step(&mut self.context, now, host) {
+            return Poll::Busy;
+        }
         let result = self.serve_next(now, host);
         let assignment = &mut self.context.assignment;
-        if assignment.has_announced_work && self.service.find_unfinished_lane().is_none() {
+        if held_step && result.is_err() {
+            assignment.renew_lease(&self.pool, now);
+        }
+        if assignment.has_announced_work && self.service.find_unfinished_lane().is_none() && !self.service.holds_step()
+        {
             assignment.has_announced_work = false;
             self.pool.leases[assignment.index].overdue_at.store(Time::MAX, Relaxed);
         }

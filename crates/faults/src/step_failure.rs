@@ -61,14 +61,20 @@ impl WorkerState {
         steps: &mut [Step],
         host: &mut dyn Host,
     ) {
-        let mut rest = steps;
-        while !rest.is_empty() {
+        // The time that this function has added to the batch.
+        let (mut rest, mut added_time) = (steps, 0);
+        while !rest.is_empty() && added_time < limits.batch_duration {
             let mut failures = rest.iter().enumerate();
             let failure = failures.find_map(|(index, step)| Some((index, self.find_step_failure(step.context, host)?)));
             let intact = rest.split_off_mut(..failure.map_or(rest.len(), |(index, _)| index)).expect("it is in range");
             if !intact.is_empty() {
                 host.execute_steps(program, limits, intact);
-                intact.iter_mut().for_each(|step| self.alter_result(program, limits, step, host));
+                for step in intact.iter_mut() {
+                    step.is_deferred |= added_time >= limits.batch_duration && step.suspension.is_none();
+                    if !step.is_deferred {
+                        added_time += self.alter_result(program, limits, step, host);
+                    }
+                }
             }
             if let (Some((_, failure)), Some(step)) = (failure, rest.split_off_first_mut()) {
                 if !failure.is_abort() {
@@ -82,12 +88,14 @@ impl WorkerState {
                 };
                 let delayed = DelayedResult { result: Err(error), duration, is_virtual: self.injector.is_simulated };
                 host.note_work(Work::TimeSlice(delayed.start_delay(step, limits.time_slice)));
+                added_time += duration.min(limits.time_slice);
             }
         }
+        rest.iter_mut().for_each(|step| step.is_deferred = true);
     }
 
-    /// Adds the scenario's extra step time, unless a simulator has, and corrupts the state.
-    fn alter_result(&self, program: &Program, limits: &StepLimits, step: &mut Step, host: &mut dyn Host) {
+    /// Adds the scenario's extra step time, unless a simulator has, and corrupts the state. Returns the time spent.
+    fn alter_result(&self, program: &Program, limits: &StepLimits, step: &mut Step, host: &mut dyn Host) -> Time {
         let (injector, loop_id) = (&self.injector, step.context.loop_id);
         // A simulator's suspended step already has its state. That of a real one is overwritten when it finishes.
         for fault in self.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
@@ -104,8 +112,10 @@ impl WorkerState {
             if duration > 0 {
                 DelayedResult { result: step.result.clone(), duration, is_virtual: false }
                     .start_delay(step, limits.time_slice);
+                return duration.min(limits.time_slice);
             }
         }
+        0
     }
 
     fn find_step_failure(&self, context: StepContext, host: &mut dyn Host) -> Option<StepFailure> {

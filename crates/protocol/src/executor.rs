@@ -314,6 +314,34 @@ impl Executor {
         }
     }
 
+    /// Queues a claimed step again.
+    pub fn return_step(&mut self, index: usize, candidate_id: u64) {
+        let candidate = self.loops[index].candidates.iter_mut().find(|candidate| candidate.id == candidate_id);
+        if let Some(candidate) = candidate.filter(|candidate| candidate.progress == Progress::Running) {
+            candidate.progress = Progress::Queued;
+            self.update_waiting_loops(index);
+        }
+    }
+
+    /// Returns `None` if the candidate has been dropped or has a result. One that does not exist yet has the lowest priority.
+    /// With a `prepared_value`, no other undecided one is likely.
+    pub fn find_step_priority(
+        &self,
+        index: usize,
+        candidate_id: u64,
+        prepared_value: Option<CandidateValue>,
+    ) -> Option<Priority> {
+        if candidate_id > self.last_candidate_id {
+            return Some(Priority::Alternative);
+        }
+        let candidate = self.loops[index].candidates.iter().find(|candidate| candidate.id == candidate_id)?;
+        match prepared_value.filter(|_| candidate.priority < Priority::Carried) {
+            _ if matches!(candidate.progress, Progress::Done(_)) => None,
+            Some(value) => Some(if value == candidate.value { Priority::Likely } else { Priority::Alternative }),
+            None => Some(candidate.priority),
+        }
+    }
+
     /// Lets other workers claim the steps of `loops` that are running.
     pub fn repeat_running_steps(&mut self, loops: LoopSet) {
         for index in loops {

@@ -67,7 +67,12 @@ impl Loop {
         let context = StepContext { loop_id: self.id, period, previous_period, period_ns, is_state_lost };
         let frames = self.inputs[period as usize % 2].frames.each_ref().map(Vec::as_slice);
         let step = &mut Step::new(context, frames, &mut self.state, &mut self.setpoints);
-        let limits = StepLimits { time_slice: period_ns, timeout: cluster.get_step_timeout(), needs_durations: false };
+        let limits = StepLimits {
+            time_slice: period_ns,
+            batch_duration: Time::MAX,
+            timeout: cluster.get_step_timeout(),
+            needs_durations: false,
+        };
         host.execute_steps(&cluster.program, &limits, std::slice::from_mut(step));
         while let Some(suspension) = step.suspension.take() {
             host.note_work(Work::TimeSlice(suspension.resume_step(step, limits.time_slice)));

@@ -114,7 +114,7 @@ impl Isolation {
     /// Like [`execute_batch`], but returns only when each step has finished or has used `timeout`.
     fn finish_batch(&self, function: Function, timeout: i64, steps: &mut [Step]) {
         let pool = lock_mutex(&self.pools).pop().unwrap_or_default();
-        let limits = StepLimits { time_slice: timeout / 16, timeout, needs_durations: true };
+        let limits = StepLimits { time_slice: timeout / 16, batch_duration: i64::MAX, timeout, needs_durations: true };
         execute_batch(&self.factory, &pool, function, &limits, steps);
         for step in steps {
             while let Some(suspension) = step.suspension.take() {

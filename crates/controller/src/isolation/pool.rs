@@ -1,10 +1,11 @@
 //! Executes batches on a pool of step processes, and suspends the steps that take too long.
 //!
 //! Results are taken only from a process that has finished its batch. If a step crashes or is suspended, the other steps
-//! of its batch are executed again from the caller's copies.
+//! of its batch are executed again from the caller's copies, or deferred if the batch has used up its time.
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use super::exchange::get_slot_size;
@@ -95,6 +96,11 @@ impl Pool {
         result
     }
 
+    #[inline]
+    fn take_process(&mut self, factory: &ProcessFactory) -> Option<Process> {
+        self.idle.pop().or_else(|| self.take_spare(factory, INITIALIZATION_TIMEOUT).ok()?)
+    }
+
     fn return_process(&mut self, process: Process) {
         if process.is_retired {
             return;
@@ -146,6 +152,8 @@ impl Execution {
 
     /// Returns `None` if the step has not ended within `time_slice`.
     fn run_slice(&mut self, time_slice: i64) -> Option<Result<(), StepError>> {
+        // Another worker may have started the step.
+        self.process.copy_scheduling();
         if std::mem::take(&mut self.is_stopped) {
             self.process.continue_running();
         }
@@ -189,7 +197,6 @@ impl SuspendedStep {
     /// Returns false if the step is still suspended.
     fn run_slice(&mut self, step: &mut Step, time_slice: i64) -> Result<bool, StepError> {
         // A fork may take this core for a while, so it waits for idle time too. After an error, spares come on demand.
-        // The pool's worker holds the lock throughout a batch, and may have left this step to another.
         _ = self.pool.try_lock().map(|mut pool| pool.request_spares(&self.factory));
         let mut execution = match self.execution.take() {
             Some(execution) => execution,
@@ -241,36 +248,55 @@ impl Suspension for SuspendedStep {
     }
 }
 
-/// Runs the batch until it has ended, or else until one step has used about `time_slice`. Returns `None` in that case.
-/// The process may take `timer_delay` to notice that.
+enum BatchEnd {
+    /// With the number of steps that have a result.
+    Finished(usize),
+    Crashed,
+    /// With the time for which the unfinished step has run.
+    Paused(i64),
+}
+
+/// Runs the batch until it has ended, or else until one step has used about `time_slice`. The process may take `timer_delay`
+/// to notice that. The step that is running at the first pause from the monotonic time `ends_at` on is the last.
 #[inline]
 fn run_steps(
     process: &mut Process,
-    step_count: usize,
-    time_slice: i64,
-    timer_delay: i64,
-) -> Option<Result<(), StepError>> {
+    mut step_count: usize,
+    (time_slice, timer_delay): (i64, i64),
+    Range { start: requested_at, end: ends_at }: Range<i64>,
+) -> BatchEnd {
     let (mut step_index, mut started_at, mut wait_count) = (None, 0, 0);
     let (mut pause_delays, mut timeout) = (time_slice..=time_slice.max(timer_delay), time_slice + ANSWER_TIMEOUT);
+    // The run time up to the first pause, which is known only if the batch has one step.
+    let mut initial_run_time = None;
     loop {
         if let Some(result) = process.run_batch(pause_delays, timeout) {
-            return Some(result);
+            return result.map_or(BatchEnd::Crashed, |()| BatchEnd::Finished(step_count));
         }
         (pause_delays, timeout) = (time_slice / 2..=time_slice / 2, time_slice);
-        let (index, time) = (Some(process.get_step_index().min(step_count - 1)), process.read_processor_time());
-        if process.is_blocked && index == step_index {
-            return None;
+        let (index, time) = (process.get_step_index().min(step_count - 1), process.read_processor_time());
+        let now = read_monotonic_time();
+        if step_index.is_none() && step_count == 1 {
+            initial_run_time = Some((now - requested_at).min(time_slice.max(timer_delay)));
         }
-        if index > step_index {
-            (step_index, started_at, wait_count) = (index, time, 0);
+        if now >= ends_at {
+            process.truncate_batch(index);
+            step_count = index + 1;
+        }
+        let is_blocked = process.is_blocked && Some(index) == step_index;
+        if Some(index) > step_index {
+            (step_index, started_at, wait_count) = (Some(index), time, 0);
         }
         wait_count += 1;
-        if time - started_at >= time_slice / 4 || wait_count == WAIT_COUNT_MAX {
-            return None;
+        if is_blocked || time - started_at >= time_slice / 4 || wait_count == WAIT_COUNT_MAX {
+            return BatchEnd::Paused(
+                initial_run_time.map_or(time_slice, |initial| initial + (time - started_at).max(0)),
+            );
         }
     }
 }
 
+/// Another worker may finish a step of `pool` at any time, so the lock is not held while a batch runs.
 pub fn execute_batch(
     factory: &Arc<ProcessFactory>,
     pool: &SharedPool,
@@ -278,7 +304,7 @@ pub fn execute_batch(
     limits: &StepLimits,
     steps: &mut [Step],
 ) {
-    let (mut locked_pool, mut start, mut end) = (lock_mutex(pool), 0, steps.len());
+    let (mut start, mut end, mut ends_at) = (0, steps.len(), None);
     let mut timer_delay = SHARED_TIMER_DELAY.min(4 * limits.time_slice);
     while start < steps.len() {
         if start == end {
@@ -287,18 +313,23 @@ pub fn execute_batch(
             end = steps[start..].iter().position(|step| step.suspension.is_some()).map_or(steps.len(), |n| start + n);
             continue;
         }
+        let now = read_monotonic_time();
+        if ends_at.is_some_and(|ends_at| now >= ends_at) {
+            return steps[start..].iter_mut().for_each(|step| step.is_deferred = step.suspension.is_none());
+        }
         let batch = &mut steps[start..end];
-        let process = locked_pool.idle.pop();
-        let Some(mut process) = process.or_else(|| locked_pool.take_spare(factory, INITIALIZATION_TIMEOUT).ok()?)
-        else {
+        let Some(mut process) = lock_mutex(pool).take_process(factory) else {
             batch.iter_mut().for_each(|step| step.result = Err(START_ERROR));
             start = end;
             continue;
         };
         let step_count = process.write_batch(function, batch);
-        let result = run_steps(&mut process, step_count, limits.time_slice, timer_delay);
-        if result == Some(Ok(())) {
+        let now = read_monotonic_time();
+        let ends_at = *ends_at.get_or_insert(now.saturating_add(limits.batch_duration));
+        let result = run_steps(&mut process, step_count, (limits.time_slice, timer_delay), now..ends_at);
+        if let BatchEnd::Finished(step_count) = result {
             process.read_results(0, &mut batch[..step_count]);
+            let mut locked_pool = lock_mutex(pool);
             if process.is_retired {
                 _ = locked_pool.request_spares(factory);
             }
@@ -311,7 +342,10 @@ pub fn execute_batch(
         let index = process.get_step_index().min(step_count - 1);
         process.truncate_batch(index);
         let offset = batch[..index].iter().map(get_slot_size).sum();
-        let execution = result.is_none().then(|| Execution::new(process, index, offset, limits.time_slice));
+        let execution = match result {
+            BatchEnd::Paused(run_time) => Some(Execution::new(process, index, offset, run_time)),
+            _ => None,
+        };
         let (factory, pool, timeout) = (factory.clone(), pool.clone(), limits.timeout);
         batch[index].suspension =
             Some(Box::new(SuspendedStep { factory, pool, function, timeout, execution, is_alone: false }));

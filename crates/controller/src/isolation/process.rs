@@ -162,7 +162,7 @@ impl Process {
 
     /// Gives the process the calling thread's cores and policy. A real-time priority is one lower, so that the thread
     /// preempts it. A failure costs only time.
-    fn copy_scheduling(&mut self) {
+    pub fn copy_scheduling(&mut self) {
         // SAFETY: the call has no precondition.
         let caller = Some(unsafe { libc::pthread_self() });
         // The id of a process that has ended may be another's.

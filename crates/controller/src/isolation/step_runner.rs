@@ -9,6 +9,9 @@ use super::system::{lock_mutex, read_monotonic_time};
 use crate::panics::silence_panics;
 use crate::{Program, Step, StepLimits};
 
+/// Steps on the calling thread between two checks of [`StepLimits::batch_duration`], unless each is timed anyway.
+const UNTIMED_STEP_COUNT: usize = 8;
+
 /// Executes the steps of one worker: in step processes if the program is [isolated](Program::is_isolated), and
 /// otherwise on the calling thread. Clones share the processes.
 #[derive(Clone)]
@@ -27,17 +30,25 @@ impl StepRunner {
         Ok(Self { program: program.clone(), pool: Arc::new(pool.into()) })
     }
 
-    /// Finishes or suspends each of `steps`.
+    /// Finishes, suspends or defers each of `steps`.
     #[inline]
     pub fn execute_steps(&self, limits: &StepLimits, steps: &mut [Step]) {
         if self.program.is_isolated() {
             return execute_batch(&self.program.isolation.factory, &self.pool, Function::Step, limits, steps);
         }
         silence_panics(|| {
-            for step in steps {
-                let started_at = limits.needs_durations.then(read_monotonic_time);
+            let started_at = read_monotonic_time();
+            let mut now = started_at;
+            for (index, step) in steps.iter_mut().enumerate() {
+                step.is_deferred = index > 0 && now - started_at >= limits.batch_duration;
+                if step.is_deferred {
+                    continue;
+                }
                 Function::Step.call_directly(&self.program.law, step);
-                step.duration = started_at.map(|started_at| read_monotonic_time() - started_at);
+                if limits.needs_durations || (index + 1) % UNTIMED_STEP_COUNT == 0 {
+                    let previous_time = std::mem::replace(&mut now, read_monotonic_time());
+                    step.duration = limits.needs_durations.then_some(now - previous_time);
+                }
             }
         });
     }

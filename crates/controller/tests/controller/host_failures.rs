@@ -6,7 +6,7 @@ use quorumloop_controller::*;
 
 use crate::c_library::load_source;
 use crate::c_linking::create_source;
-use crate::isolation::{LONG_LIMITS, PERIOD, create_program, execute_batch, measure_time};
+use crate::isolation::{LONG_LIMITS, PERIOD, create_program, execute_batch};
 
 #[test]
 fn a_leaking_step_that_handles_a_failed_allocation_keeps_its_results() {
@@ -126,25 +126,44 @@ fn known_issue_a_step_that_leaks_mappings_and_overwrites_errno_gives_wrong_resul
     crate::assert_promise(setpoints == [1.0; 40], "a leak changed the setpoints");
 }
 
-/// Load only lengthens the batch, so the expected failure does not depend on it.
-#[test]
-#[should_panic(expected = "the delays of 48 blocked steps add up")]
-fn known_issue_each_blocked_step_delays_its_batch_by_a_time_slice() {
-    let program = create_program(|_, input, _| {
-        if input.period == PERIOD {
-            std::thread::sleep(Duration::MAX);
-        }
-    });
+/// Executes a batch of 48 steps with a `batch_duration` of 5 ms. Returns the first setpoint of each finished step, the number of
+/// suspended steps and the number of deferred ones.
+fn execute_limited_batch(program: &Program, time_slice: i64) -> (Vec<f32>, usize, usize) {
     let mut buffers = vec![(vec![0; program.get_state_size()], program.get_default_setpoints()); 48];
     let mut steps = Vec::from_iter(buffers.iter_mut().zip(0..).map(|((state, setpoints), loop_id)| {
         let context = StepContext { loop_id, period: PERIOD, ..StepContext::default() };
         Step::new(context, Default::default(), state, setpoints)
     }));
-    let (runner, limits) = (StepRunner::new(&program).unwrap(), StepLimits { time_slice: 5_000_000, ..LONG_LIMITS });
-    let duration = measure_time(|| runner.execute_steps(&limits, &mut steps));
-    let slice_count = duration.as_nanos() as i64 / limits.time_slice;
-    crate::assert_promise(
-        slice_count < 24,
-        &format!("the delays of 48 blocked steps add up to {slice_count} time slices"),
-    );
+    let limits = StepLimits { time_slice, batch_duration: 5_000_000, needs_durations: false, ..LONG_LIMITS };
+    StepRunner::new(program).unwrap().execute_steps(&limits, &mut steps);
+    let finished_steps = steps.iter().filter(|step| step.suspension.is_none() && !step.is_deferred);
+    let suspended_count = steps.iter().filter(|step| step.suspension.is_some()).count();
+    let deferred_count = steps.iter().filter(|step| step.is_deferred).count();
+    (finished_steps.map(|step| step.setpoints[0]).collect(), suspended_count, deferred_count)
+}
+
+#[test]
+fn a_batch_of_blocked_steps_ends_with_the_first() {
+    let program = create_program(|_, input, _| {
+        if input.period == PERIOD {
+            std::thread::sleep(Duration::MAX);
+        }
+    });
+    assert_eq!(execute_limited_batch(&program, 5_000_000), (vec![], 1, 47));
+}
+
+#[test]
+fn a_batch_ends_by_elapsed_time_although_each_step_fits_its_time_slice() {
+    let program = create_program(|_, input, setpoints| {
+        if input.period == PERIOD {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        setpoints[0] = 1.0 + input.loop_id as f32;
+    });
+    for is_isolated in [true, false] {
+        let (setpoints, suspended_count, deferred_count) =
+            execute_limited_batch(&program.with_isolation(is_isolated), 5_000_000);
+        assert!(deferred_count > 0, "is_isolated={is_isolated}");
+        assert_eq!(setpoints, Vec::from_iter((1..=48 - suspended_count - deferred_count).map(|value| value as f32)));
+    }
 }

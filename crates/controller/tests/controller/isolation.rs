@@ -14,7 +14,8 @@ use crate::program::TestController;
 
 /// No trial run or warm-up reaches this period.
 pub const PERIOD: i64 = 7;
-const SHORT_LIMITS: StepLimits = StepLimits { time_slice: 200_000, timeout: 8_000_000, needs_durations: true };
+const SHORT_LIMITS: StepLimits =
+    StepLimits { time_slice: 200_000, batch_duration: i64::MAX, timeout: 8_000_000, needs_durations: true };
 pub const LONG_LIMITS: StepLimits = StepLimits { timeout: 10_000_000_000, ..SHORT_LIMITS };
 
 /// The state and the setpoints of a step.
@@ -133,7 +134,7 @@ fn each_kind_of_crash_and_hang_in_rust_fails_only_that_step() {
 }
 
 #[expect(clippy::disallowed_methods, reason = "this clock times steps and is no input of one")]
-pub fn measure_time(function: impl FnOnce()) -> Duration {
+fn measure_time(function: impl FnOnce()) -> Duration {
     let started_at = Instant::now();
     function();
     started_at.elapsed()

@@ -102,7 +102,7 @@ impl ShardCopies {
         let size = 2 * INBOX_SIZE + (CHECKPOINT_PERIODS as usize * shard.loops.len() + 64) * loop_size;
         let mut replay_lane = Lane::new(node, shard, ());
         replay_lane.timeline = Arc::default();
-        let visit = Visit::new(node, StepBatch::new(settings, Arc::default()));
+        let visit = Visit::new(node, StepBatch::new(settings));
         _ = self.standby.set(Box::new(Standby {
             second_copy: StateCopy::create_mutex(1, state),
             log: VisitLog::new(REPLAY_LAG_MAX, size),
@@ -146,8 +146,16 @@ impl ShardCopies {
         self.find_free_copy(now) == Some(1 - self.get_leader_index()) && self.replay_visit(node, 1, host)
     }
 
+    /// Replays one visit that its worker has finished. A takeover must find any other in the log, to send its messages and to
+    /// repeat its task.
+    pub fn replay_finished_visit(&self, node: &Node, host: &mut dyn Host) -> bool {
+        let lag = self.find_standby_lag();
+        (lag > Some(1) || lag == Some(1) && !self.get_copy(self.get_leader_index()).is_locked())
+            && self.replay_visit(node, 0, host)
+    }
+
     /// Applies one visit to the standby, unless that is locked, detached or at most `lag_max` visits behind.
-    pub fn replay_visit(&self, node: &Node, lag_max: u64, host: &mut dyn Host) -> bool {
+    fn replay_visit(&self, node: &Node, lag_max: u64, host: &mut dyn Host) -> bool {
         self.find_standby_lag() > Some(lag_max)
             && (self.get_copy(1 - self.get_leader_index()).try_lock())
                 .is_some_and(|mut copy| self.replay_entry(node, &mut copy, host).is_some())
@@ -270,6 +278,9 @@ impl ShardCopies {
             return drop_input();
         }
         self.record_visit((node, lane), (copy, number), visit, block, host);
+        if copy.state.has_suspended_steps() {
+            self.suspensions.lock().publish_priorities(&copy.state.replica);
+        }
         copy.state.publish_status(lane, backlog, outcome.clock);
         fence(SeqCst);
         if self.get_leader_index() != copy.cursor.copy_index {
@@ -293,7 +304,7 @@ impl ShardCopies {
         visit.is_repeat |= lane.needs_repeat.load(Relaxed) && lane.needs_repeat.swap(false, Relaxed);
         visit.is_stopping = node.is_stopping.load(Relaxed);
         visit.suspended_loops = match state.needs_suspensions(&mut visit.steps) {
-            true => self.suspensions.lock().update_suspensions(&mut visit.steps),
+            true => self.suspensions.lock().update_suspensions(&mut visit.steps, visit.wall.monotonic),
             false => Default::default(),
         };
         if let Some(mut commands) = self.commands.try_lock().filter(|commands| commands.is_active()) {

@@ -9,14 +9,16 @@ mod output_queue;
 mod shard;
 mod signatures;
 mod steps;
+mod suspended_steps;
 mod visit;
 
+use crate::constants::LOCK_RETRY_DELAY;
 use crate::lane::{InputClaim, Lane};
 use crate::output_sender::{prepare_outputs, send_outputs};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
-use backlog::{Backlogs, Purpose};
+use backlog::{BackgroundWork, Backlogs, Purpose};
 use copies::{ShardCopies, needs_standbys};
 pub(crate) use effects::VisitEffects;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
@@ -24,8 +26,9 @@ use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use steps::StepBatch;
 pub use steps::classify_step_error;
-use steps::{OfferedSteps, StepBatch};
+use suspended_steps::{OfferedSteps, SuspendedSteps};
 use visit::{Outcome, Task, Visit};
 
 struct ReplicaService {
@@ -39,6 +42,10 @@ struct ReplicaService {
     input_claim: Option<InputClaim>,
     /// The lowest priority of the slow step for which this worker is counted in `backlogs`.
     slow_priority: Option<Priority>,
+    suspended_steps: SuspendedSteps,
+    /// The monotonic time before which no retry is resumed. Retries so take half of the idle time at most, and a loop
+    /// that keeps hanging cannot make the kernel throttle a real-time worker.
+    retry_at: Time,
 }
 
 /// `load_certificate` returns a loop's certificate from the disk. One that cannot be opened is ignored.
@@ -86,11 +93,13 @@ pub fn create_replica_workers<'a>(
     create_workers(node, lanes, |node| ReplicaService {
         backlogs: backlogs.clone(),
         shards: shards.clone(),
-        visit: Visit::new(node, StepBatch::new(&node.cluster.settings, offered_steps.clone())),
+        visit: Visit::new(node, StepBatch::new(&node.cluster.settings)),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,
         input_claim: None,
         slow_priority: None,
+        suspended_steps: SuspendedSteps::new(offered_steps.clone()),
+        retry_at: Time::MIN,
     })
 }
 
@@ -130,12 +139,37 @@ impl ReplicaService {
         host: &mut dyn Host,
     ) {
         self.unfinished_lane = None;
-        let WorkerContext { pool, inbox, .. } = context;
+        self.suspended_steps.offer_steps();
+        let WorkerContext { pool, inbox, assignment, .. } = context;
+        // The worker may stall after it has taken a task and released the lock, before it can announce that task.
+        let lease_duration = Self::get_lease_duration(pool.node.cluster.settings.timing);
+        assignment.announce_work(pool, lane_index, inbox.polled_at + 2 * lease_duration);
         self.visit.verifier.verify_signature_batches(&pool.node, &pool.lanes[lane_index], inbox, host);
         let (visit, backlog) = (&mut self.visit, &self.backlogs.lanes[lane_index]);
+        let (wake_at, waiting_priorities) =
+            (pool.lanes[lane_index].wake_at.load(Relaxed), backlog.get_waiting_priorities());
         let result = self.shards[lane_index].advance_shard(context, (lane_index, purpose), backlog, visit, host);
         self.release_input(&context.pool.lanes[lane_index]);
-        let Some(Outcome { task, caused_at, .. }) = result else { return self.visit.drop_input() };
+        if result.is_none() {
+            self.visit.drop_input();
+        }
+        let (node, lane) = (&context.pool.node, &context.pool.lanes[lane_index]);
+        let has_suspended_steps = !self.visit.steps.suspended_steps.is_empty();
+        if has_suspended_steps {
+            let late_at = self.visit.wall.monotonic + node.cluster.settings.timing.period_ns;
+            self.suspended_steps.add_steps(&mut self.visit.steps.suspended_steps, context.assignment.index, late_at);
+        }
+        // A sleeping worker knows neither of new slow steps nor of an earlier timer of its lane.
+        let has_new_steps =
+            std::iter::zip(self.backlogs.lanes[lane_index].get_waiting_priorities(), waiting_priorities)
+                .any(|(new, old)| new && !old);
+        let is_usual_worker = node.get_usual_worker(lane_index) == context.assignment.index;
+        if has_suspended_steps || has_new_steps || !is_usual_worker && lane.wake_at.load(Relaxed) < wake_at {
+            host.wake_workers();
+        }
+        let Some(Outcome { task, caused_at, .. }) = result else { return };
+        let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
+        let is_preemptible = is_speculating && self.needs_preemption(context, self.visit.wall.monotonic);
         let WorkerContext { pool, sender, assignment, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         self.visit.clock_outbox.send_messages(node, lane, sender, host);
@@ -144,10 +178,9 @@ impl ReplicaService {
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.visit.steps.get_expected_duration();
         assignment.renew_lease(pool, clock.monotonic);
         assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
-        let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
         if is_speculating || self.visit.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
             assignment.release_lease(pool, host);
-        } else if self.visit.steps.is_slow() || self.visit.steps.has_offered_steps() {
+        } else if self.slow_priority.is_some() {
             host.wake_workers();
         }
         if self.visit.outbox.is_urgent || !matches!(task, Task::SignOutputs(_)) {
@@ -183,26 +216,25 @@ impl ReplicaService {
             Task::VerifyCertificates(link_index) => {
                 self.visit.verifier.verify_certificates(node, lane, link_index, host)
             }
-            Task::ExecuteSteps => self.visit.steps.execute_steps(node, lane_index, host),
+            Task::ExecuteSteps => self.visit.steps.execute_steps(node, lane_index, is_preemptible, host),
         }
         self.unfinished_lane = Some(lane_index);
     }
 
     /// Replays one visit on a standby of this worker, or attaches one, and returns true if it has. That must not delay a round
-    /// of agreement or a suspended step. Recovery ballots in most loops leave no time for a takeover, so their replay waits too.
+    /// of agreement.
     fn update_standby(&mut self, context: &WorkerContext<()>, now: Time, host: &mut dyn Host) -> bool {
         let (node, timing) = (&context.pool.node, context.pool.node.cluster.settings.timing);
-        if !self.is_finished(context, now + timing.delay_bound_ns) || self.visit.steps.has_suspended_steps() {
+        if !self.is_finished(context, now + timing.delay_bound_ns) {
             return false;
         }
-        // Ballot 0 leaves the 4 hops of a recovery ballot unused.
-        let attached_at = now + 4 * timing.delay_bound_ns;
         self.shards.iter().zip(&self.backlogs.lanes).enumerate().any(|(index, (shard, backlog))| {
+            // Ballot 0 leaves the 4 hops of a recovery ballot unused, and a recovery ballot the hop of the votes.
+            let attached_at = now + if backlog.is_contested.load(Relaxed) { 1 } else { 4 } * timing.delay_bound_ns;
             let can_attach = || attached_at < backlog.busy_from.load(Relaxed) && self.is_finished(context, attached_at);
             // The standbys are assigned like further lanes, so first to the workers that have none.
             node.get_usual_worker(self.shards.len() + index) == context.assignment.index
-                && !backlog.is_contested.load(Relaxed)
-                && (shard.replay_visit(node, 0, host) || can_attach() && shard.attach_standby(node, now, host))
+                && (shard.replay_finished_visit(node, host) || can_attach() && shard.attach_standby(node, now, host))
         })
     }
 
@@ -263,20 +295,44 @@ impl Service for ReplicaService {
         self.unfinished_lane
     }
 
+    fn holds_step(&self) -> bool {
+        self.suspended_steps.held_step.is_some()
+    }
+
+    fn continue_step(&mut self, context: &mut WorkerContext<()>, now: Time, host: &mut dyn Host) -> bool {
+        self.find_continued_rank(context, now).map(|rank| self.resume_step(context, rank, now, host)).is_some()
+    }
+
     fn serve_background(
         &mut self,
         context: &mut WorkerContext<()>,
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {
-        let (lane_index, purpose) = match self.find_background_work(context, now) {
-            Err(_) if self.update_standby(context, now, host) => return Ok(()),
-            Err(wake_at) if self.visit.steps.has_suspended_steps() => {
-                self.unfinished_lane =
-                    self.visit.steps.resume_step(&context.pool.node, now, host).map_err(|time| time.min(wake_at))?;
+        let work = match self.find_background_work(context, now) {
+            Err(wake_at) => {
+                self.suspended_steps.offer_steps();
+                if self.update_standby(context, now, host) {
+                    return Ok(());
+                }
+                self.find_idle_step(context, now).map(BackgroundWork::Resume).map_err(|time| time.min(wake_at))
+            }
+            work => work,
+        };
+        let (lane_index, purpose) = match work {
+            Ok(BackgroundWork::Visit(lane_index, purpose)) => (lane_index, purpose),
+            Ok(BackgroundWork::Resume(rank)) => {
+                self.resume_step(context, rank, now, host);
                 return Ok(());
             }
-            result => result?,
+            Err(wake_at) => {
+                self.suspended_steps.offer_steps();
+                return Err(if self.suspended_steps.needs_retry() {
+                    wake_at.min(now + LOCK_RETRY_DELAY)
+                } else {
+                    wake_at
+                });
+            }
         };
         let lane = &context.pool.lanes[lane_index];
         if self.claim_input(&context.pool.node, lane, now) {

@@ -1,8 +1,9 @@
 //! Control steps that a worker has claimed, and how long each loop's step is expected to take.
 //!
-//! A step that outlasts its time slice is suspended. A worker resumes it in idle time until it has
-//! finished or timed out, so neither a slow step nor a hung one holds up other loops.
+//! A batch ends after one time slice, whatever its steps were expected to take. A step that outlasts the slice is suspended, and
+//! those that have not started are *deferred*: they return to their shard, where any worker can claim them.
 
+use super::suspended_steps::{SuspendedStep, SuspensionToken, get_candidate_slice};
 use crate::constants::{
     SHORT_STEP_DURATION, SLOW_STEP_DURATION, STEP_BATCH_DURATION, STEP_BATCH_SIZE_MAX, UNSPECULATED_PERIODS,
 };
@@ -10,11 +11,9 @@ use crate::visit_log::{EntryReader, EntryWriter};
 use crate::{Host, Node, Work};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Step, StepContext, StepError, StepLimits, Suspension};
-use quorumloop_protocol::{Settings, StepFailure, StepJob};
+use quorumloop_protocol::{Priority, Settings, StepFailure, StepJob, Timing};
 use quorumloop_wire::{Period, Time};
-use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Weak};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The lower of a loop's last two step durations, which ignores a single preemption.
@@ -22,8 +21,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub struct StepEstimate {
     pub duration: Time,
     last_duration: Option<Time>,
+    /// The longest processor time of a step that was suspended.
+    suspended_duration_max: Time,
     /// The last step crashed or timed out.
-    was_aborted: bool,
+    pub was_aborted: bool,
     /// The monotonic time until which the loop executes only decided values.
     unspeculated_until: Time,
     /// The period and a hash of the arguments of the last step that timed out. If a rejoin replays it, it fails at once.
@@ -42,7 +43,20 @@ impl StepEstimate {
             self.unspeculated_until = now + UNSPECULATED_PERIODS * period_ns;
         } else {
             self.duration = self.last_duration.replace(step.duration).unwrap_or(step.duration).min(step.duration);
+            if step.was_suspended {
+                self.suspended_duration_max = self.suspended_duration_max.max(step.duration);
+            }
         }
+    }
+
+    pub fn get_duration_max(&self) -> Time {
+        self.duration.max(self.suspended_duration_max)
+    }
+
+    /// True if the step may miss its deadline unless it starts before a recovery ballot has ended.
+    #[inline]
+    pub fn needs_early_start(&self, timing: Timing) -> bool {
+        self.get_duration_max() > (timing.period_ns - timing.get_hop_time(0, 8)).max(timing.delay_bound_ns)
     }
 
     /// An undecided value may have aborted the loop's step, and a quick step gains little from running early.
@@ -70,12 +84,14 @@ pub struct ClaimedStep {
     pub loop_index: usize,
     pub job: StepJob,
     pub error: Option<StepError>,
-    duration: Time,
-    /// The loop's step before this one was aborted, so this one will probably be too.
-    is_retry: bool,
+    pub duration: Time,
+    /// The loop's, when the step was claimed.
+    pub estimate: StepEstimate,
     suspension: Option<Box<dyn Suspension>>,
     /// See [`Self::create_suspension_token`].
-    token: Option<Arc<()>>,
+    token: Option<Arc<SuspensionToken>>,
+    pub was_suspended: bool,
+    is_deferred: bool,
     /// It has ended, and its suspension was not dropped.
     has_result: bool,
 }
@@ -87,9 +103,11 @@ impl ClaimedStep {
             job,
             error: None,
             duration: 0,
-            is_retry: false,
+            estimate: StepEstimate::default(),
             suspension: None,
             token: None,
+            was_suspended: false,
+            is_deferred: false,
             has_result: false,
         }
     }
@@ -100,8 +118,8 @@ impl ClaimedStep {
     }
 
     /// Returns a reference that is dead once the suspended step has ended or has been dropped.
-    pub fn create_suspension_token(&mut self) -> Weak<()> {
-        Arc::downgrade(self.token.insert(Arc::new(())))
+    pub fn create_suspension_token(&mut self, overdue_at: Time) -> Weak<SuspensionToken> {
+        Arc::downgrade(self.token.insert(Arc::new(SuspensionToken::new(self.job.priority, overdue_at))))
     }
 
     pub fn has_token(&self) -> bool {
@@ -113,22 +131,34 @@ impl ClaimedStep {
         self.suspension = None;
     }
 
+    /// Continues the suspended step for `time_slice`.
+    pub fn resume_step(&mut self, node: &Node, time_slice: Time, host: &mut dyn Host) {
+        let suspension = self.suspension.take().expect("the step is suspended");
+        let mut step = create_step(&mut self.job, node);
+        host.note_work(Work::TimeSlice(suspension.resume_step(&mut step, time_slice)));
+        let outcome = take_outcome(&mut step);
+        drop(step);
+        self.store_outcome(outcome, 0);
+        self.was_suspended = true;
+    }
+
     #[inline]
-    fn store_outcome(&mut self, (result, duration, suspension): Outcome, estimated_duration: Time) {
+    fn store_outcome(&mut self, (result, duration, suspension, is_deferred): Outcome, estimated_duration: Time) {
         (self.duration, self.suspension) = (duration.unwrap_or(estimated_duration), suspension);
-        self.has_result = self.suspension.is_none();
-        if let Err(error) = result {
+        (self.is_deferred, self.was_suspended) = (is_deferred, false);
+        self.has_result = self.suspension.is_none() && !is_deferred;
+        if let (Err(error), false) = (result, is_deferred) {
             (self.job.failure, self.error) = (Some(classify_step_error(&error)), Some(error));
         }
     }
 }
 
 /// What a [`Step`] holds besides its borrowed arguments.
-type Outcome = (Result<(), StepError>, Option<Time>, Option<Box<dyn Suspension>>);
+type Outcome = (Result<(), StepError>, Option<Time>, Option<Box<dyn Suspension>>, bool);
 
 #[inline]
 fn take_outcome(step: &mut Step) -> Outcome {
-    (std::mem::replace(&mut step.result, Ok(())), step.duration, step.suspension.take())
+    (std::mem::replace(&mut step.result, Ok(())), step.duration, step.suspension.take(), step.is_deferred)
 }
 
 #[inline]
@@ -146,27 +176,11 @@ fn create_step<'a>(job: &'a mut StepJob, node: &Node) -> Step<'a> {
     Step::new(context, input.frames, state, setpoints)
 }
 
-struct SuspendedStep {
-    lane_index: usize,
-    slice_count: u32,
-    step: ClaimedStep,
-}
-
-/// The suspended steps of a node that any worker may take. Quick steps share a batch, so those that turn slow in the same
-/// period would otherwise all stay on one worker.
-#[derive(Default)]
-pub struct OfferedSteps {
-    steps: Mutex<VecDeque<SuspendedStep>>,
-    has_steps: AtomicBool,
-}
-
-impl OfferedSteps {
-    fn update_steps<T>(&self, update: impl FnOnce(&mut VecDeque<SuspendedStep>) -> T) -> T {
-        let mut steps = self.steps.lock().unwrap_or_else(PoisonError::into_inner);
-        let result = update(&mut steps);
-        self.has_steps.store(!steps.is_empty(), Relaxed);
-        result
-    }
+/// Returns the run time after which steps that should take `expected_duration` may be hung.
+pub fn compute_allowance(expected_duration: Time, timing: Timing) -> Time {
+    // A step that takes a whole period has no deadline to meet.
+    let duration = if expected_duration < timing.period_ns { expected_duration } else { 0 };
+    (timing.delay_bound_ns / 2 + 2 * duration).min((duration + timing.delay_bound_ns).max(timing.period_ns / 2))
 }
 
 pub struct StepBatch {
@@ -174,45 +188,43 @@ pub struct StepBatch {
     step_count: usize,
     /// The lane of the steps, once they have been executed.
     lane_index: usize,
+    time_slice: Time,
     expected_duration: Time,
-    is_slow: bool,
     /// Some step may not be short, so each is timed.
     needs_timing: bool,
-    suspended_steps: Vec<SuspendedStep>,
-    offered_steps: Arc<OfferedSteps>,
-    /// The monotonic time before which no retry is resumed. Retries so take half of the idle time at most, and a loop
-    /// that keeps hanging cannot make the kernel throttle a real-time worker.
-    retry_at: Time,
+    /// The steps that [`Self::clear`] has removed unfinished.
+    pub suspended_steps: Vec<SuspendedStep>,
 }
 
 impl StepBatch {
-    pub fn new(settings: &Settings, offered_steps: Arc<OfferedSteps>) -> Self {
+    pub fn new(settings: &Settings) -> Self {
         Self {
             steps: (0..STEP_BATCH_SIZE_MAX).map(|_| ClaimedStep::new(StepJob::new(settings))).collect(),
             step_count: 0,
             lane_index: 0,
+            time_slice: 0,
             expected_duration: 0,
-            is_slow: false,
             needs_timing: false,
             suspended_steps: Vec::new(),
-            offered_steps,
-            retry_at: Time::MIN,
         }
     }
 
-    /// Keeps the first suspended step and the retries, which have no deadline to meet, and offers the others.
+    /// A suspended step without a token ends, because its shard does not know it and will repeat it.
     pub fn clear(&mut self) {
         for step in &mut self.steps[..self.step_count] {
             if step.suspension.is_some() {
-                let step = std::mem::replace(step, ClaimedStep::new(step.job.clone()));
-                let suspended = SuspendedStep { lane_index: self.lane_index, slice_count: 0, step };
-                match suspended.step.is_retry || self.suspended_steps.is_empty() {
-                    true => self.suspended_steps.push(suspended),
-                    false => self.offered_steps.update_steps(|steps| steps.push_back(suspended)),
+                let mut step = std::mem::replace(step, ClaimedStep::new(step.job.clone()));
+                if let Some(token) = step.token.take() {
+                    self.suspended_steps.push(SuspendedStep::new(step, token, self.lane_index, self.time_slice));
                 }
             }
         }
-        (self.step_count, self.expected_duration, self.is_slow, self.needs_timing) = Default::default();
+        (self.step_count, self.expected_duration, self.needs_timing) = Default::default();
+    }
+
+    /// Makes a suspended step that has ended the only one of the batch, which must be empty.
+    pub fn set_result(&mut self, step: ClaimedStep) {
+        (self.steps[0], self.step_count) = (step, 1);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -227,10 +239,6 @@ impl StepBatch {
         self.step_count == STEP_BATCH_SIZE_MAX || self.expected_duration >= STEP_BATCH_DURATION
     }
 
-    pub fn is_slow(&self) -> bool {
-        self.is_slow
-    }
-
     pub fn get_expected_duration(&self) -> Time {
         self.expected_duration
     }
@@ -240,16 +248,15 @@ impl StepBatch {
     pub fn add_step(&mut self, loop_index: usize, estimate: StepEstimate, claim: impl FnOnce(&mut StepJob) -> bool) {
         let step = &mut self.steps[self.step_count];
         if claim(&mut step.job) {
-            (step.loop_index, step.is_retry) = (loop_index, estimate.was_aborted);
+            (step.loop_index, step.estimate) = (loop_index, estimate);
             if let Some((period, hash)) = estimate.timed_out_step
                 && period == step.job.period
                 && hash == hash_arguments(&mut step.job)
             {
-                step.store_outcome((Err(StepError::Timeout), None, None), 0);
+                step.store_outcome((Err(StepError::Timeout), None, None, false), 0);
             }
             self.step_count += 1;
             self.expected_duration += estimate.duration;
-            self.is_slow |= estimate.is_slow();
             self.needs_timing |= !estimate.was_short();
         }
     }
@@ -263,11 +270,18 @@ impl StepBatch {
         self.get_steps().iter_mut().filter(|step| step.has_result)
     }
 
+    /// Returns the loop index and the candidate id of each deferred step.
+    #[inline]
+    pub fn get_deferred_steps(&self) -> impl Iterator<Item = (usize, u64)> {
+        let steps = self.steps[..self.step_count].iter().filter(|step| step.is_deferred);
+        steps.map(|step| (step.loop_index, step.job.candidate_id))
+    }
+
     /// Writes the results without the causes of failures, which only the records need. Only a failed step is remembered with its readings.
     pub fn write_results(&mut self, writer: &mut EntryWriter) {
         writer.write_word(self.get_results().count() as u64);
-        for ClaimedStep { loop_index, job, duration, .. } in self.get_results() {
-            writer.write_words([*loop_index as u64, *duration as u64]);
+        for ClaimedStep { loop_index, job, duration, was_suspended, .. } in self.get_results() {
+            writer.write_words([*loop_index as u64, *duration as u64, u64::from(*was_suspended)]);
             writer.write_words(job.encode_header());
             if job.failure.is_some() {
                 writer.write_bytes(job.get_readings());
@@ -276,13 +290,16 @@ impl StepBatch {
             writer.write_bytes(state);
             setpoints.iter().for_each(|setpoint| writer.write_word(setpoint.to_bits().into()));
         }
+        writer.write_word(self.get_deferred_steps().count() as u64);
+        self.get_deferred_steps().for_each(|(index, candidate_id)| writer.write_words([index as u64, candidate_id]));
     }
 
     pub fn read_results(&mut self, reader: &mut EntryReader) {
         self.step_count = reader.read_size();
         for step in self.get_steps() {
-            let ([loop_index, duration], job) = (reader.read_words(), &mut step.job);
+            let ([loop_index, duration, was_suspended], job) = (reader.read_words(), &mut step.job);
             (step.loop_index, step.duration, step.has_result) = (loop_index as usize, duration as Time, true);
+            (step.was_suspended, step.is_deferred) = (was_suspended != 0, false);
             job.decode_header(reader.read_words());
             if job.failure.is_some() {
                 reader.read_bytes(job.get_readings());
@@ -291,18 +308,30 @@ impl StepBatch {
             reader.read_bytes(state);
             setpoints.fill_with(|| f32::from_bits(reader.read_size() as u32));
         }
+        for _ in 0..reader.read_size() {
+            let ([loop_index, candidate_id], step) = (reader.read_words(), &mut self.steps[self.step_count]);
+            (step.loop_index, step.job.candidate_id) = (loop_index as usize, candidate_id);
+            (step.has_result, step.is_deferred) = (false, true);
+            self.step_count += 1;
+        }
     }
 
-    /// Passes all steps, which are from `lane_index`, to `host` in one call.
-    pub fn execute_steps(&mut self, node: &Node, lane_index: usize, host: &mut dyn Host) {
-        self.lane_index = lane_index;
+    /// Passes all steps, which are from `lane_index`, to `host` in one call. With `is_preemptible`, that ends after a short time
+    /// slice unless they are decided.
+    pub fn execute_steps(&mut self, node: &Node, lane_index: usize, is_preemptible: bool, host: &mut dyn Host) {
         let (timing, claimed_steps) = (node.cluster.settings.timing, &mut self.steps[..self.step_count]);
-        // A step that takes a whole period has no deadline to meet.
-        let allowance = if self.expected_duration < timing.period_ns { 2 * self.expected_duration } else { 0 };
-        // Only a sole worker suspends a step within its expected duration, because no other can serve its lanes.
-        let uninterrupted = if node.worker_count > 1 { self.expected_duration + timing.delay_bound_ns } else { 0 };
+        let time_slice_max = match node.worker_count {
+            // No other worker can serve the lanes.
+            1 => timing.period_ns / 2,
+            _ if is_preemptible && claimed_steps[0].job.priority < Priority::Carried => get_candidate_slice(timing),
+            _ => Time::MAX,
+        };
+        let time_slice = compute_allowance(self.expected_duration, timing).min(time_slice_max);
+        (self.lane_index, self.time_slice) = (lane_index, time_slice);
+        let can_defer = claimed_steps.iter().all(|step| step.job.priority != Priority::Carried);
         let limits = StepLimits {
-            time_slice: (timing.delay_bound_ns / 2 + allowance).min(uninterrupted.max(timing.period_ns / 2)),
+            time_slice,
+            batch_duration: if can_defer { time_slice } else { Time::MAX },
             timeout: node.cluster.get_step_timeout(),
             needs_durations: self.needs_timing,
         };
@@ -314,9 +343,10 @@ impl StepBatch {
         let started_at = host.read_clock().monotonic;
         host.execute_steps(&node.cluster.program, &limits, &mut steps);
         let total = host.read_clock().monotonic - started_at;
+        let executed_count = steps.iter().filter(|step| !step.is_deferred).count();
         // If the mean is not short, any one of the steps may have taken all the time. The next sample tells which.
         let duration =
-            Some(total / steps.len().max(1) as Time).filter(|&mean| mean <= SHORT_STEP_DURATION).unwrap_or(total);
+            Some(total / executed_count.max(1) as Time).filter(|&mean| mean <= SHORT_STEP_DURATION).unwrap_or(total);
         let mut outcomes = ArrayVec::<_, STEP_BATCH_SIZE_MAX>::new();
         steps.iter_mut().for_each(|step| outcomes.push(take_outcome(step)));
         drop(steps);
@@ -325,51 +355,6 @@ impl StepBatch {
             .filter(is_pending)
             .zip(outcomes.drain(..))
             .for_each(|(step, outcome)| step.store_outcome(outcome, duration));
-    }
-
-    /// Gives a time slice to the suspended step that has had the fewest, so that one which is only a little slow does not
-    /// wait behind hung ones. If that ends it, it becomes the batch, which must be empty, and the result is its lane.
-    /// The error is the time at which there will be a step to resume.
-    #[cold]
-    pub fn resume_step(&mut self, node: &Node, now: Time, host: &mut dyn Host) -> Result<Option<usize>, Time> {
-        // A worker's own step gets a slice first, during which idle workers take the offered ones.
-        let has_new_step = self.suspended_steps.iter().any(|own| own.slice_count == 0 && !own.step.is_retry);
-        if !has_new_step && self.has_offered_steps() {
-            self.suspended_steps.extend(self.offered_steps.update_steps(VecDeque::pop_front));
-        }
-        let wake_at = if self.suspended_steps.is_empty() { Time::MAX } else { self.retry_at };
-        let steps = self.suspended_steps.iter_mut().enumerate();
-        let ready = steps.filter(|(_, suspended)| !suspended.step.is_retry || now >= self.retry_at);
-        let (index, SuspendedStep { slice_count, step: claimed, .. }) =
-            ready.min_by_key(|(_, suspended)| suspended.slice_count).ok_or(wake_at)?;
-        // In a long period, the polls between thousands of short slices would cost a step its deadline.
-        let timing = node.cluster.settings.timing;
-        let (time_slice, suspension) =
-            ((timing.delay_bound_ns / 2).max(timing.period_ns / 20), claimed.suspension.take());
-        let mut step = create_step(&mut claimed.job, node);
-        host.note_work(Work::TimeSlice(suspension.expect("the step is suspended").resume_step(&mut step, time_slice)));
-        let outcome = take_outcome(&mut step);
-        drop(step);
-        claimed.store_outcome(outcome, 0);
-        *slice_count += 1;
-        if claimed.is_retry {
-            self.retry_at = host.read_clock().monotonic + time_slice;
-        }
-        if claimed.suspension.is_some() {
-            return Ok(None);
-        }
-        let SuspendedStep { lane_index, step, .. } = self.suspended_steps.remove(index);
-        (self.steps[0], self.step_count) = (ClaimedStep { token: None, ..step }, 1);
-        Ok(Some(lane_index))
-    }
-
-    pub fn has_suspended_steps(&self) -> bool {
-        !self.suspended_steps.is_empty() || self.has_offered_steps()
-    }
-
-    #[inline]
-    pub fn has_offered_steps(&self) -> bool {
-        self.offered_steps.has_steps.load(Relaxed)
     }
 }
 

@@ -4,7 +4,7 @@
 use super::backlog::Purpose;
 use super::effects::VisitEffects;
 use super::outbox::Outbox;
-use super::shard::ReplicaShard;
+use super::shard::{ReplicaShard, SuspendedLoops};
 use super::signatures::Verifier;
 use super::steps::StepBatch;
 use crate::lane::Lane;
@@ -12,7 +12,7 @@ use crate::link::Inbox;
 use crate::timeline::ClockOutbox;
 use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, Host, Node, Record};
-use quorumloop_protocol::{Clock, LoopSet, Priority, TRANSFER_COUNT_MAX};
+use quorumloop_protocol::{Clock, Priority, TRANSFER_COUNT_MAX};
 use quorumloop_wire::{BatchBuilder, REPLICA_COUNT, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -47,8 +47,7 @@ pub struct Visit {
     /// A worker has stalled with work from this lane.
     pub is_repeat: bool,
     pub is_stopping: bool,
-    /// The loops with at least one suspended step, and those with two.
-    pub suspended_loops: [LoopSet; 2],
+    pub suspended_loops: SuspendedLoops,
     /// The encoded frames of the operator commands that are due.
     pub command_frames: Vec<u8>,
     /// These two hold results before the visit, and its task afterwards.

@@ -1,4 +1,4 @@
-//! The standby copy of a shard delays neither a rejoin nor a recovery ballot.
+//! The standby copy of a shard covers a stalled worker, and delays no rejoin.
 
 use crate::cluster::{Faults, SENSORS, STANDBY_LOOP_COUNT, TestCluster};
 use allocation_counter::measure;
@@ -30,15 +30,17 @@ fn a_replica_rejoins_before_its_standby_is_allocated() {
 }
 
 #[test]
-fn replays_stop_while_all_loops_need_recovery_ballots_and_resume_afterwards() {
+fn a_worker_that_holds_the_lock_costs_no_deadline_while_all_loops_need_recovery_ballots() {
     let cluster = &mut start_cluster();
-    let faults = Faults { is_lost: |sender, recipient| sender == SENSORS && recipient >= 2, ..Faults::default() };
-    assert!(count_replayed_messages(cluster, 2, &faults) > 0);
-    // These visits overflow the log several times.
-    assert_eq!(count_replayed_messages(cluster, 200, &faults), 0);
-    cluster.run_periods(2, &Faults::default());
-    assert!(count_replayed_messages(cluster, 1, &Faults::default()) >= STANDBY_LOOP_COUNT);
-    assert!(!cluster.take_records(|record| matches!(record, Record::Missed { .. })));
+    let is_lost = |sender, recipient| sender == SENSORS && recipient == 2;
+    let faults = Faults { is_lost, paused: Some(3), ..Faults::default() };
+    for period_count in [8, 60, 8] {
+        // Without replays, these visits would overflow the log.
+        cluster.run_periods(100, &faults);
+        cluster.stall_inside_lock(0, period_count, &faults);
+        cluster.run_periods(2, &faults);
+        assert!(!cluster.take_records(|record| matches!(record, Record::Missed { .. })), "period_count={period_count}");
+    }
 }
 
 /// The log is full after about 20 periods, and the queue of blocks that wait for a stalled visit after about 200.

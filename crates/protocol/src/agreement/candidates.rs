@@ -67,6 +67,16 @@ impl Agreement {
         (undisputed - waiting, disputed - waiting)
     }
 
+    /// Returns the value that this replica has prepared in a recovery ballot of `slot`.
+    pub(crate) fn find_prepared_candidate(&self, slot: usize) -> Option<CandidateValue> {
+        self.prepares.find_vote(self.replica_index, slot).map(|vote| self.get_candidate_value(slot, vote.value_id))
+    }
+
+    /// Makes [`Self::take_changed_slots`] consider `slot` again.
+    pub(crate) fn request_candidates(&mut self, slot: usize) {
+        self.masks.changed.add_member(slot);
+    }
+
     /// Ends the selection of candidates from the votes that `slot` holds now.
     pub(crate) fn discard_candidates(&mut self, slot: usize) {
         self.masks.changed.set_member(slot, false);

@@ -3,7 +3,10 @@
 use super::Replica;
 use crate::agreement::{CandidateValue, get_loop_index};
 use crate::executor::{LoopExecution, Speculation};
-use crate::{Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SlotSet, StepFailure, StepJob};
+use crate::{
+    Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet, StepFailure,
+    StepJob,
+};
 use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
 
 /// Setpoints that the replica vouches for.
@@ -73,6 +76,18 @@ impl Replica {
         self.executable_loops.add_member(index);
     }
 
+    /// Takes back a claimed step that has not been executed. Its priority must not be [`Priority::Carried`].
+    pub fn return_step(&mut self, index: usize, candidate_id: u64) {
+        self.executor.return_step(index, candidate_id);
+    }
+
+    /// Returns the current priority of a claimed step, or `None` once its result is of no use. An outdated copy of the replica
+    /// returns `None` only if the current one does.
+    pub fn find_step_priority(&self, index: usize, candidate_id: u64) -> Option<Priority> {
+        let prepared_value = self.agreement.find_prepared_candidate(self.agreement.get_open_slot(index));
+        self.executor.find_step_priority(index, candidate_id, prepared_value)
+    }
+
     /// Offers the running steps of `loops` again, in case the thread that holds them has stalled. `FETCH` recovers its messages.
     pub fn repeat_steps(&mut self, loops: LoopSet) {
         self.executor.repeat_running_steps(self.loops & loops);
@@ -83,6 +98,20 @@ impl Replica {
     #[inline]
     pub fn set_speculation(&mut self, index: usize, is_wide: bool) {
         self.speculating_loops.set_member(index, is_wide);
+    }
+
+    /// Turns wide [speculation](Self::set_speculation) on, also for the votes that the loop's open slot already holds.
+    pub fn widen_speculation(&mut self, index: usize) {
+        if !self.speculating_loops.contains(index) {
+            self.speculating_loops.add_member(index);
+            self.agreement.request_candidates(self.agreement.get_open_slot(index));
+        }
+    }
+
+    /// With `is_optimistic`, the observation is a candidate even after a discarded one, as long as few loops have had one.
+    /// Only its step can show in time that a quick loop has turned slow.
+    pub fn set_optimism(&mut self, index: usize, is_optimistic: bool) {
+        self.optimistic_loops.set_member(index, is_optimistic);
     }
 
     /// The actuator's clock may be up to Δ behind.
@@ -234,7 +263,8 @@ impl Replica {
     pub(super) fn schedule_candidates(&mut self) {
         let loops = (self.loops - self.unexecuted_loops).keep_if(self.settings.mode == ExecutionMode::Eager);
         // What made a recovery ballot discard one observation usually persists.
-        let pessimistic_loops = self.mispredicted_loops - self.speculating_loops;
+        let mut pessimistic_loops = self.mispredicted_loops - self.speculating_loops;
+        pessimistic_loops -= self.optimistic_loops.keep_if(pessimistic_loops.count_members() <= SPECULATING_LOOP_COUNT);
         let (undisputed, disputed) = self.agreement.take_changed_slots(loops, pessimistic_loops);
         for slot in undisputed {
             self.executor.schedule_candidate(get_loop_index(slot), &CandidateValue::Observation, Priority::Likely);

@@ -132,6 +132,8 @@ pub struct Replica {
     late_loops: LoopSet,
     /// See [`Self::set_speculation`].
     speculating_loops: LoopSet,
+    /// See [`Self::set_optimism`].
+    optimistic_loops: LoopSet,
     /// Their last slot needed a recovery ballot.
     recovered_loops: LoopSet,
     /// Their last slot needed a recovery ballot, and decided another value than this replica observed.
@@ -219,6 +221,7 @@ impl Replica {
             executable_loops: LoopSet::EMPTY,
             late_loops: LoopSet::EMPTY,
             speculating_loops: LoopSet::ALL,
+            optimistic_loops: LoopSet::EMPTY,
             recovered_loops: LoopSet::EMPTY,
             mispredicted_loops: LoopSet::EMPTY,
             early_voted_loops: LoopSet::EMPTY,

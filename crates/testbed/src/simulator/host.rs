@@ -181,7 +181,12 @@ impl Host for VirtualHost<'_> {
 
     fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
         program.finish_steps(REAL_STEP_TIMEOUT.max(limits.timeout), steps);
-        for step in steps {
+        let batch_started_at = self.now;
+        for (index, step) in steps.iter_mut().enumerate() {
+            step.is_deferred = index > 0 && self.now - batch_started_at >= limits.batch_duration;
+            if step.is_deferred {
+                continue;
+            }
             let (context, started_at) = (step.context, get_scenario_time(self.origin, self.now));
             let result = std::mem::replace(&mut step.result, Ok(()));
             let duration = match result {

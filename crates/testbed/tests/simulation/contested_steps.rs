@@ -93,3 +93,58 @@ fn an_unknown_source_and_an_empty_list_are_rejected_with_the_known_names() {
         assert!(error.contains(expected) && error.contains(r#"["ac", "dc", "battery"]"#), "{error}");
     }
 }
+
+const CRASH: &str = "kind = 'crash', node = 'replica3'";
+
+#[test]
+fn a_slow_step_misses_nothing_while_every_worker_has_a_contested_shard() {
+    let keys = format_keys(0, "loop_count = 6; shard_count = 6; load = [{ extra_step_us = 1080, loops = [0] }]");
+    Run::simulate(&keys, &["kind = 'divergent_sensor', sources = ['ac']", CRASH, SLOW_LINKS]).expect_no_miss();
+}
+
+#[test]
+fn a_step_that_is_slow_in_every_fifth_period_misses_nothing() {
+    let format_load = |ms| format!("{{ extra_step_us = 1080, at_ms = {ms}, duration_ms = 2 }}");
+    let loads = Vec::from_iter((10..200).step_by(10).map(format_load)).join(", ");
+    let faults = [ONE_SOURCE, CRASH, SLOW_LINKS];
+    Run::simulate(&format_keys(0, &format!("load = [{loads}]")), &faults).expect_no_miss();
+}
+
+#[test]
+fn the_first_slow_step_beside_an_inconsistent_source_misses_nothing() {
+    let keys = format_keys(0, "load = [{ extra_step_us = 1080, at_ms = 100, duration_ms = 2 }]");
+    Run::simulate(&keys, &[ONE_SOURCE, CRASH, SLOW_LINKS]).expect_no_miss();
+}
+
+#[test]
+fn discarded_candidates_cost_no_deadline_that_sequential_execution_meets() {
+    for (loop_count, worker_count) in [(2, 2), (2, 3), (3, 4), (4, 6)] {
+        for execution in ["sequential", "eager"] {
+            let keys = format!(
+                "period_us = 10000; duration_ms = 400; shard_count = 1; loop_count = {loop_count}; \
+                 worker_count = {worker_count}; execution = '{execution}'"
+            );
+            Run::simulate(&format_keys(8300, &keys), &["kind = 'divergent_sensor'", SLOW_LINKS]).expect_no_miss();
+        }
+    }
+}
+
+#[test]
+fn steps_that_turn_slow_together_miss_nothing() {
+    for (loop_count, worker_count, step_us) in [(40, 3, 300), (100, 4, 200), (6, 7, 5990), (12, 13, 5990)] {
+        let keys = format!(
+            "period_us = 10000; delay_bound_us = 1000; sensor_delay_us = 0; shard_count = 1; loop_count = {loop_count}; \
+             worker_count = {worker_count}; load = [{{ extra_step_us = {step_us}, at_ms = 50, duration_ms = 100 }}]"
+        );
+        Run::simulate(&format_keys(0, &keys), &["kind = 'link', delay_us = 300"]).expect_no_miss();
+    }
+}
+
+/// The fifth batch of outputs in a period waits for a timer, which a worker without a shard sets.
+#[test]
+fn the_timer_of_a_slow_steps_output_wakes_the_worker_of_its_shard() {
+    let keys = "period_us = 10000; delay_bound_us = 1000; duration_ms = 300; seed = 446; loop_count = 24; shard_count = 1; \
+                worker_count = 21; load = [{ extra_step_us = 5391, loops = [6, 12, 13, 19] }]";
+    let faults = ["kind = 'link', delay_us = 828", "kind = 'divergent_sensor', sources = ['ac']", CRASH];
+    Run::simulate(&format_keys(0, keys), &faults).expect_no_miss();
+}

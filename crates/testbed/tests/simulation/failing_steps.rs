@@ -228,7 +228,8 @@ fn a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_s
     let hang: fn() = || {
         while std::hint::black_box(true) {}
     };
-    for defect in [(|| std::process::abort()) as fn(), hang] {
+    // The hung step ends with its candidate, long before its timeout.
+    for (defect, failed_loops) in [((|| std::process::abort()) as fn(), [1].into()), (hang, BTreeSet::new())] {
         let mut registry = Registry::default();
         registry.register(DefectiveController(defect), |_: &_| ConstantPlant, &[]).unwrap();
         // The crash makes the loops depend on the replica whose step has failed.
@@ -238,7 +239,7 @@ fn a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_s
         ];
         let text = format_scenario("controller = 'defective'; duration_ms = 160; loop_count = 2", &faults);
         let run = Run::simulate_with_registry(&registry, text, false, |_| ()).expect_no_miss();
-        assert_eq!([2, 3].map(|replica| list_failed_loops(&run, replica)), [[].into(), [1].into()], "{run}");
+        assert_eq!([2, 3].map(|replica| list_failed_loops(&run, replica)), [[].into(), failed_loops], "{run}");
         let step_counts = Vec::from_iter(run.get_setpoints(1).into_values().map(|setpoints| setpoints[0]));
         assert!(step_counts.windows(2).all(|pair| pair[1] == pair[0] + 1.0), "{step_counts:?}");
         assert_eq!((run.report.self_repair_count, run.report.epoch_change_count), (0, 0), "{run}");

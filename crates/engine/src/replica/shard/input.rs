@@ -22,18 +22,13 @@ impl ReplicaShard {
         effects: &mut VisitEffects,
     ) {
         for step in steps.get_results() {
-            let index = step.loop_index;
-            let estimate = &mut self.estimates[index];
-            estimate.add_result(step, clock.monotonic, self.timing.period_ns);
-            self.quick_step_loops.set_member(index, !estimate.is_slow());
-            self.unspeculated_loops.set_member(index, !estimate.allows_speculation(clock.monotonic));
-            // Alternatives of a quick step save no deadline, and delay the rounds of a recovery ballot.
-            self.replica.set_speculation(index, estimate.is_slow());
+            self.update_estimate(step, clock.monotonic);
             if step.job.failure.is_some() {
                 self.note_failed_step(step, effects);
             }
             self.replica.complete_step(&mut step.job);
         }
+        steps.get_deferred_steps().for_each(|(index, candidate_id)| self.defer_step(index, candidate_id));
         // A rejected checkpoint is validly signed, but for a future period or another loop. It has no effect.
         for (signature, proof) in verifier.get_signatures() {
             _ = self.replica.store_signature(signature.signer, signature.checkpoint, proof);

@@ -1,11 +1,12 @@
 //! A shard's replica, and what the engine needs to schedule its work. A visit uses this only while it holds the lock.
 
+mod estimates;
 mod failed_steps;
 mod input;
 mod tasks;
 mod timeline;
 
-pub use failed_steps::Suspensions;
+pub use failed_steps::{SuspendedLoops, Suspensions};
 
 use super::backlog::Backlog;
 use super::effects::VisitEffects;
@@ -30,11 +31,20 @@ pub struct ReplicaShard {
     shift: Time,
     fence_guard: FenceGuard,
     estimates: Vec<StepEstimate>,
+    /// By their estimates. See [`Self::get_quick_loops`].
     quick_step_loops: LoopSet,
-    /// They have a suspended step, so they execute only decided values.
+    /// See [`StepEstimate::needs_early_start`].
+    early_start_loops: LoopSet,
+    /// A batch has deferred their step.
+    deferred_loops: LoopSet,
+    /// The latest results of deferred steps that were all quick.
+    quick_result_count: usize,
+    /// They have a suspended step.
     suspended_loops: LoopSet,
-    /// They have two, so they execute nothing. That bounds the processes which a hanging loop takes.
+    /// They have two decided ones, so they execute nothing. That bounds the processes which a hanging loop takes.
     held_loops: LoopSet,
+    /// A stalled worker holds their suspended step.
+    overdue_loops: LoopSet,
     /// They execute only decided values.
     unspeculated_loops: LoopSet,
     /// The monotonic time of the replica's next timer.
@@ -63,8 +73,10 @@ impl ReplicaShard {
         let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
         let write_state =
             |loop_id, state: &mut [u8]| state.copy_from_slice(&initial_states[(loop_id - shard.loops.start) as usize]);
+        let mut replica = Replica::new(settings, shard.loops.clone(), index, shard.id.into(), write_state, clock);
+        (0..shard.loops.len()).for_each(|loop_index| replica.set_optimism(loop_index, true));
         Self {
-            replica: Replica::new(settings, shard.loops.clone(), index, shard.id.into(), write_state, clock),
+            replica,
             replica_index: index,
             first_loop_id: shard.loops.start,
             timing: settings.timing,
@@ -73,8 +85,12 @@ impl ReplicaShard {
             shift: 0,
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             quick_step_loops: (0..shard.loops.len()).collect(),
+            early_start_loops: LoopSet::EMPTY,
+            deferred_loops: LoopSet::EMPTY,
+            quick_result_count: 0,
             suspended_loops: LoopSet::EMPTY,
             held_loops: LoopSet::EMPTY,
+            overdue_loops: LoopSet::EMPTY,
             unspeculated_loops: LoopSet::EMPTY,
             wake_at: clock.monotonic,
             started_loops: (LoopSet::EMPTY, Time::MIN),
@@ -92,18 +108,18 @@ impl ReplicaShard {
         self.wake_at.min(clock.monotonic) + clock.get_offset()
     }
 
-    pub fn set_conditions(&mut self, is_stopping: bool, suspended_loops: [LoopSet; 2]) {
+    pub fn set_conditions(&mut self, is_stopping: bool, suspended_loops: SuspendedLoops) {
         if is_stopping && !std::mem::replace(&mut self.has_stopped, true) {
             self.replica.stop_voting();
         }
-        [self.suspended_loops, self.held_loops] = suspended_loops;
+        self.set_suspended_loops(suspended_loops);
     }
 
     /// Applies the replica's rules, and queues what they yield. `sending_at` is the monotonic time after storing the input.
     pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, sending_at: Time, effects: &mut VisitEffects) {
         if is_repeat {
-            // The worker of a suspended step has not stalled, and a copy would take half of that step's time.
-            self.replica.repeat_steps(LoopSet::ALL - self.suspended_loops);
+            // A copy of a suspended step would take half of its time, so only a stall of its own worker justifies one.
+            self.replica.repeat_steps(LoopSet::ALL - (self.suspended_loops - self.overdue_loops));
             effects.outputs =
                 (0..self.estimates.len()).filter(|&index| self.replica.find_output(index).is_some()).collect();
         }
@@ -129,8 +145,14 @@ impl ReplicaShard {
             .store(if self.has_waiting_step(true, Priority::Decided) { slow_step_at } else { Time::MAX }, Relaxed);
         backlog.has_likely_step.store(self.has_waiting_step(true, Priority::Likely), Relaxed);
         backlog.alternative_at.store(self.get_alternative_time(clock), Relaxed);
-        let busy_from = match (self.replica.get_undecided_loops() & self.quick_step_loops).is_empty() {
-            true if self.quick_step_loops.is_empty() => Time::MAX,
+        let quick_loops = self.get_quick_loops();
+        backlog.slow_loop_count.store(self.estimates.len() - quick_loops.count_members(), Relaxed);
+        // Nothing limits the duration of a step that was expected to be quick and is not.
+        let early_start_loops = self.early_start_loops | self.quick_step_loops;
+        let early_start_loops = early_start_loops & self.get_waiting_loops(true, Priority::Alternative);
+        backlog.needs_early_start.store(!early_start_loops.is_empty(), Relaxed);
+        let busy_from = match (self.replica.get_undecided_loops() & quick_loops).is_empty() {
+            true if quick_loops.is_empty() => Time::MAX,
             true => self.timing.get_tick(self.timing.get_period(clock.now) + 1) - clock.get_offset(),
             false => Time::MIN,
         };

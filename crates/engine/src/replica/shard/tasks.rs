@@ -13,11 +13,11 @@ use quorumloop_wire::{BatchBuilder, Time};
 impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.
     #[inline]
-    fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> LoopSet {
-        let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops - self.suspended_loops;
+    pub(super) fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> LoopSet {
+        let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops;
         let speculating = speculating - self.started_loops.0.keep_if(priority_min == Priority::Likely);
         let loops = (speculating | self.replica.get_waiting_loops(Priority::Decided)) - self.held_loops;
-        if is_slow { loops - self.quick_step_loops } else { loops & self.quick_step_loops }
+        if is_slow { loops - self.get_quick_loops() } else { loops & self.get_quick_loops() }
     }
 
     pub(super) fn has_waiting_step(&self, is_slow: bool, priority_min: Priority) -> bool {

@@ -1,0 +1,20 @@
+# Discarded candidates kept their workers
+
+Independent tests of deadlines and of lying replicas found it (deadline-5, and the misses of step-10). Two loops with a step of 55 ms and an inconsistent source
+missed every second period on 3 workers, where sequential execution missed none. A step that hung on a liar's invented reading cost up to 44% of the deadlines.
+
+**Cause.** A candidate's step ran to its end in one time slice. A suspended one ran until its timeout, and two of those held back the loop's decided step.
+
+**Fix.** An undecided step runs in short slices. Each visit publishes the priority of its suspended steps, and a worker chooses again between two slices:
+decided, likely, alternative. Once the replica has prepared a value in a recovery ballot, only that one is likely. Only decided steps hold a loop back.
+
+A discarded step gives up its worker after its current slice. Its process is killed unless the step can finish in the idle time of its period. Killing each would take
+thousands of forks per second at 2 ms, and would lose the tables that steps compute on first use.
+
+A decided step is never discarded, even if a checkpoint replaces its result, because its timeout must still raise the alarm.
+
+**Tests.** `discarded_candidates_cost_no_deadline_that_sequential_execution_meets`. In `a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_state`
+the hung step must now end before its timeout.
+
+**Cost.** A decided step can wait for one slice: Δ/4, or 100 us at the default Δ. Each slice pauses the step process, so below a Δ of 2 ms a candidate runs
+uninterrupted if the other workers suffice for the decided steps. A killed process takes its tables with it. A controller that runs on the worker cannot be interrupted.
