@@ -24,5 +24,5 @@ reports the difference.
 
 ## Cost
 
-Another build of a library with the same name is no longer refused. A file that does not load, or has another controller name, is
-still an invalid configuration.
+Another build of a library with the same name is no longer refused. If the file does not load, or has another controller name,
+`dispatch` says so and goes on with a placeholder. It then cannot tell that a command is latching, so a trip must have no duration.

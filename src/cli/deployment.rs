@@ -14,6 +14,7 @@ use quorumloop_operations::{
 };
 use quorumloop_sunspec::Gateway;
 use quorumloop_wire::SecretKey;
+use std::io::{Write, stderr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -41,7 +42,13 @@ pub struct OperatorArguments {
 
 impl OperatorArguments {
     pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
-        let configuration = Configuration::read_file_for_operator(&self.configuration.path, registry)?;
+        let configuration =
+            Configuration::read_file_for_operator(&self.configuration.path, registry).or_else(|error| {
+                let result = Configuration::read_file_without_library(&self.configuration.path);
+                result
+                    .inspect(|_| _ = writeln!(stderr(), "Continuing without the controller_library: {error:#}"))
+                    .or(Err(error))
+            })?;
         let key_path = self.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
         read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key).map(|key| (configuration, key))
     }

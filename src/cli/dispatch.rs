@@ -4,9 +4,9 @@ use super::deployment::OperatorArguments;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_controller::{Command, CommandIssue, CommandValues, Registry};
-use quorumloop_engine::Timing;
+use quorumloop_engine::{Cluster, Timing};
 use quorumloop_operations::dispatch::{
-    LoopClocks, Outcome, RunningController, SignedCommand, describe_loops, dispatch_commands,
+    LoopClocks, Outcome, RunningController, SignedCommand, describe_loops, stream_command_results,
 };
 use quorumloop_operations::{Configuration, Site};
 use quorumloop_wire::{LoopId, Period, SecretKey, Time};
@@ -14,6 +14,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Write, stderr, stdout};
 use std::process::ExitCode;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::{Builder, Scope};
 
 /// A replica must have the command before the period of its activation starts.
 const DELAY_PERIODS_MIN: Period = 4;
@@ -116,7 +118,10 @@ impl DispatchArguments {
     fn create_template(&self, configuration: &Configuration, controller: &RunningController) -> Result<Command> {
         let (program, timing) = (&configuration.cluster.program, configuration.cluster.settings.timing);
         let RunningController { name, field_names: fields, .. } = controller;
-        ensure!(!fields.is_empty(), "controller {name:?} declares no command fields");
+        ensure!(
+            !fields.is_empty(),
+            "controller {name:?} declares no command fields, or no 2 replicas have reported them"
+        );
         let fallback = self.fallback.as_ref().map(|values| order_values(values, fields).context("--fallback"));
         let mut command = Command {
             sequence: 0,
@@ -218,75 +223,152 @@ struct Results {
     /// By the replicas' failures.
     unreachable: BTreeMap<Vec<String>, Vec<LoopId>>,
     /// From [`DispatchArguments::describe_omitted_loops`].
-    omissions: Vec<String>,
+    omissions: BTreeSet<String>,
 }
 
 /// The attempts to command one loop.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Attempts {
+    /// They have one sequence number.
     commands: Vec<Command>,
     /// One of them was not refused.
     may_take_effect: bool,
 }
 
-impl Attempts {
-    /// Returns the outcome of all attempts, given that of the last, and the sequence number of the attempt concerned.
-    fn combine_outcomes(&self, outcome: Outcome) -> (Outcome, u64) {
-        let (outcome, effect_period) = match outcome {
-            Outcome::Refused { replies } if self.may_take_effect => (Outcome::Unconfirmed { replies }, Period::MAX),
-            Outcome::InEffect { period } | Outcome::Unsaved { period, .. } => (outcome, period),
-            _ => (outcome, Period::MAX),
+type Batch = BTreeMap<LoopId, Attempts>;
+
+impl Results {
+    /// `outcome` is that of the last of `attempts`.
+    fn add_outcome(&mut self, loop_id: LoopId, attempts: &Attempts, outcome: Outcome) {
+        let outcome = match outcome {
+            Outcome::Refused { replies } if attempts.may_take_effect => Outcome::Unconfirmed { replies },
+            _ => outcome,
         };
-        let command = self.commands.iter().rfind(|command| command.activation_period <= effect_period);
-        (outcome, command.unwrap_or(&self.commands[0]).sequence)
+        self.sent.entry((outcome, attempts.commands[0].sequence)).or_default().push(loop_id);
+    }
+
+    /// `replies` say why no attempt follows `attempts`.
+    fn add_failure(&mut self, loop_id: LoopId, attempts: &Attempts, replies: Vec<String>) {
+        match attempts.commands.is_empty() {
+            true => self.unreachable.entry(replies).or_default().push(loop_id),
+            false => self.add_outcome(loop_id, attempts, Outcome::Unconfirmed { replies }),
+        }
+    }
+}
+
+/// Sends one command. Each batch of loops has a thread, so that no loop waits for the replicas of another.
+struct Dispatcher<'a> {
+    arguments: &'a DispatchArguments,
+    configuration: &'a Configuration,
+    key: &'a SecretKey,
+    /// With the fingerprint of the running controller.
+    cluster: Cluster,
+    template: Command,
+    /// One per attempt.
+    delays_ms: Vec<u32>,
+    results: Mutex<Results>,
+}
+
+impl Dispatcher<'_> {
+    fn lock_results(&self) -> MutexGuard<'_, Results> {
+        self.results.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Other attempts may have been sent, so an error becomes the outcome of `batch`.
+    fn start_batch<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, batch: Batch) {
+        if batch.is_empty() {
+            return;
+        }
+        let (thread_batch, loops) = (batch.clone(), Vec::from_iter(batch.keys().copied()));
+        let send_batch = move || match LoopClocks::read_available_times(self.configuration, &loops) {
+            Ok((clocks, delayed_loops)) => self.send_batch(scope, &clocks, &delayed_loops, thread_batch),
+            Err(error) => self.fail_batch(&thread_batch, &error),
+        };
+        if let Err(error) = Builder::new().spawn_scoped(scope, send_batch).context("cannot start a thread") {
+            self.fail_batch(&batch, &error);
+        }
+    }
+
+    fn fail_batch(&self, batch: &Batch, error: &anyhow::Error) {
+        for (&loop_id, attempts) in batch {
+            self.lock_results().add_failure(loop_id, attempts, vec![format!("{error:#}")]);
+        }
+    }
+
+    fn send_batch<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        clocks: &LoopClocks,
+        delayed_loops: &[LoopId],
+        mut batch: Batch,
+    ) {
+        self.start_batch(scope, delayed_loops.iter().filter_map(|loop_id| batch.remove_entry(loop_id)).collect());
+        if let Err(error) = self.send_attempts(scope, clocks, &mut batch) {
+            self.fail_batch(&batch, &error);
+        }
+    }
+
+    /// Sends the next attempt to each loop, and removes the loop from `batch` once that has ended.
+    fn send_attempts<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        clocks: &LoopClocks,
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let Self { arguments, cluster, template, delays_ms, .. } = self;
+        self.lock_results().omissions.extend(arguments.describe_omitted_loops(self.configuration, clocks)?);
+        let (loops, mut commands) = (Vec::from_iter(batch.keys().copied()), Vec::new());
+        for (&loop_id, time) in loops.iter().zip(read_loop_times(clocks, &loops)) {
+            match time {
+                Ok(now) => {
+                    let (previous, timing) = (&batch[&loop_id].commands, cluster.settings.timing);
+                    let command =
+                        arguments.create_command(template, previous.last(), timing, now, delays_ms[previous.len()]);
+                    commands.push((loop_id, command, now));
+                }
+                Err(replies) => {
+                    self.lock_results().add_failure(loop_id, &batch.remove(&loop_id).unwrap_or_default(), replies)
+                }
+            }
+        }
+        let unsigned = commands.iter().map(|(loop_id, command, now)| (*loop_id, command, *now));
+        stream_command_results(clocks, SignedCommand::sign_attempts(cluster, unsigned, self.key)?, |results| {
+            let mut repetitions = Batch::new();
+            for (index, result) in results {
+                let (loop_id, command, _) = commands[index].clone();
+                let mut attempts = batch.remove(&loop_id).unwrap_or_default();
+                attempts.commands.push(command);
+                attempts.may_take_effect |= !matches!(result.outcome, Outcome::Refused { .. });
+                if result.is_late && attempts.commands.len() < delays_ms.len() {
+                    repetitions.insert(loop_id, attempts);
+                } else {
+                    self.lock_results().add_outcome(loop_id, &attempts, result.outcome);
+                }
+            }
+            self.start_batch(scope, repetitions);
+        })
     }
 }
 
 impl DispatchArguments {
-    /// Sends the command to `loops`. Where it arrives late, it is sent again with each of [`RETRY_DELAYS_MS`].
-    fn send_commands(&self, configuration: &Configuration, key: &SecretKey, mut loops: Vec<LoopId>) -> Result<Results> {
-        let mut clocks = LoopClocks::read_from_replicas(configuration, &loops)?;
+    /// Sends the command to `loops`. Where it arrives late, it is sent again with each of [`RETRY_DELAYS_MS`]. After an
+    /// error, nothing has been sent.
+    fn send_commands(&self, configuration: &Configuration, key: &SecretKey, loops: Vec<LoopId>) -> Result<Results> {
+        let (clocks, delayed_loops) = LoopClocks::read_available_times(configuration, &loops)?;
         let controller = clocks.get_running_controller();
-        let template = self.create_template(configuration, &controller)?;
-        let cluster = configuration.cluster.bind_to_controller(controller.fingerprint);
         let retry_delays_ms = RETRY_DELAYS_MS.into_iter().filter(|_| self.activation_period.is_none());
-        let mut delays_ms = [self.delay_ms].into_iter().chain(retry_delays_ms).peekable();
-        let mut results =
-            Results { omissions: self.describe_omitted_loops(configuration, &clocks)?, ..Results::default() };
-        let mut attempts_by_loop = BTreeMap::<LoopId, Attempts>::new();
-        while !loops.is_empty()
-            && let Some(delay_ms) = delays_ms.next()
-        {
-            let (times, mut commands) = (read_loop_times(&clocks, &loops), Vec::new());
-            for (loop_id, time) in loops.drain(..).zip(times) {
-                match (time, attempts_by_loop.get(&loop_id)) {
-                    (Ok(now), attempts) => {
-                        let previous = attempts.and_then(|attempts| attempts.commands.last());
-                        let command = self.create_command(&template, previous, cluster.settings.timing, now, delay_ms);
-                        commands.push((loop_id, command, now));
-                    }
-                    (Err(replies), Some(attempts)) => {
-                        let outcome = attempts.combine_outcomes(Outcome::Unconfirmed { replies });
-                        results.sent.entry(outcome).or_default().push(loop_id);
-                    }
-                    (Err(replies), None) => results.unreachable.entry(replies).or_default().push(loop_id),
-                }
-            }
-            let unsigned = commands.iter().map(|(loop_id, command, now)| (*loop_id, command, *now));
-            let signed = SignedCommand::sign_attempts(&cluster, unsigned, key)?;
-            for ((loop_id, command, _), result) in commands.into_iter().zip(dispatch_commands(&clocks, signed)?) {
-                let attempts = attempts_by_loop.entry(loop_id).or_default();
-                attempts.commands.push(command);
-                attempts.may_take_effect |= !matches!(result.outcome, Outcome::Refused { .. });
-                if result.is_late && delays_ms.peek().is_some() {
-                    loops.push(loop_id);
-                } else {
-                    results.sent.entry(attempts.combine_outcomes(result.outcome)).or_default().push(loop_id);
-                }
-            }
-            clocks = LoopClocks::read_from_replicas(configuration, &loops)?;
-        }
-        Ok(results)
+        let dispatcher = Dispatcher {
+            arguments: self,
+            configuration,
+            key,
+            cluster: configuration.cluster.bind_to_controller(controller.fingerprint),
+            template: self.create_template(configuration, &controller)?,
+            delays_ms: [self.delay_ms].into_iter().chain(retry_delays_ms).collect(),
+            results: Mutex::default(),
+        };
+        let batch = loops.into_iter().map(|loop_id| (loop_id, Attempts::default())).collect();
+        std::thread::scope(|scope| dispatcher.send_batch(scope, &clocks, &delayed_loops, batch));
+        Ok(std::mem::take(&mut dispatcher.lock_results()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a node executes of a C controller before its first real step.
 
-use super::{Site, run_with_timeout, wait_until};
+use super::{Site, wait_until};
 use rustix::process::Signal;
 use std::fs;
 
@@ -102,15 +102,4 @@ fn known_issue_a_parameter_outside_the_hash_lets_a_replica_vote_until_its_trial_
     let is_refused = || read_log().contains("carry_over");
     wait_until("replica0 has a fingerprint", || is_refused() || read_log().matches("is running at").count() == 2);
     assert!(is_refused(), "replica0 votes with a changed controller: {}", site.wait_for_recovery());
-}
-
-#[test]
-#[should_panic(expected = "the library file blocked the command")]
-fn known_issue_a_replacement_library_that_does_not_load_blocks_a_command() {
-    let site = start_site("");
-    site.run_command("dispatch --loop 0 target_bar=4", 0);
-    fs::write(site.get_path("libnew.so"), "truncated").unwrap();
-    fs::rename(site.get_path("libnew.so"), site.get_path("libpressure.so")).unwrap();
-    let output = run_with_timeout(&mut site.create_command("dispatch --loop 0 target_bar=5"));
-    assert_ne!(output.status.code(), Some(2), "the library file blocked the command: {output:?}");
 }

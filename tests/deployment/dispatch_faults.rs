@@ -68,6 +68,13 @@ fn a_replaced_library_blocks_no_command_and_makes_a_stop_unsafe() {
         site.run_command("status --safe-to-stop replica0", 1)
             .contains("would refuse it after a restart: its controller")
     });
+
+    site.compile_library("other", &FRAGILE_CONTROLLER.replace("GAIN", "1").replace("fragile", "other"));
+    fs::write(site.get_path("libnew.so"), "truncated").unwrap();
+    for file_name in ["libother.so", "libnew.so"] {
+        fs::rename(site.get_path(file_name), site.get_path("libfragile.so")).unwrap();
+        assert!(site.run_command(&format_dispatch("--all", 0, TRIP), 0).contains("without the controller_library"));
+    }
 }
 
 #[test]
@@ -237,4 +244,32 @@ fn the_longest_delay_is_accepted_with_a_period_that_does_not_divide_it() {
     let process = site.create_command(&format_dispatch("--all --delay-ms 60000", 0, RUN)).spawn().unwrap();
     site.processes.insert("dispatch", process);
     site.wait_for_log("replica0", "accepted a command");
+}
+
+#[test]
+fn a_site_without_a_quorum_does_not_delay_the_repetition_of_a_trip_on_another() {
+    let mut site = Site::create_empty();
+    let format_hosts =
+        |hosts: &[u8]| Vec::from_iter(hosts.iter().map(|host| format!("{}.{host}", site.subnet))).join(",");
+    let [replicas, first_site, second_site] = [&[1, 2, 3, 4, 21, 22, 23, 24][..], &[5, 6], &[7, 8]].map(format_hosts);
+    // At this period, `dispatch` waits longer for the effect on site1 than the test waits for the log.
+    site.run_command(
+        &format!("init --replicas {replicas} --site {first_site} --site {second_site} --period-us 250000"),
+        0,
+    );
+    site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+    site.edit_configuration("\nsites_per_shard", "\n# sites_per_shard");
+    let names = ["replica0", "replica1", "replica2", "replica3", "replica4"];
+    names.into_iter().for_each(|name| site.start_node(name));
+    names.into_iter().for_each(|name| site.wait_for_log(name, "is running"));
+    let once = Once::new();
+    site.start_proxies(move |request| {
+        if request.is_submission() {
+            once.call_once(|| std::thread::sleep(std::time::Duration::from_millis(1100)));
+        }
+        request.forward_to_replica()
+    });
+    let process = site.create_command(&format_dispatch("--config proxied.toml --all", 0, TRIP)).spawn().unwrap();
+    site.processes.insert("dispatch", process);
+    site.wait_for_log("replica0", "accepted a command for loop 0");
 }

@@ -4,6 +4,7 @@ mod file;
 pub(crate) mod fingerprint;
 pub(crate) mod layout;
 mod nodes;
+mod placeholder;
 mod placement;
 pub mod settings;
 

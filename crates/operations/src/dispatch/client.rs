@@ -5,7 +5,7 @@ use super::messages::{
     BATCH_SIZE_MAX, INVALID_SIGNATURE_COUNT_MAX, Progress, ProgressRequest, SignedCommand, SubmitRequest,
 };
 use super::outcome::{DispatchResult, Outcome, ReplicaView, Tracker};
-use super::{LoopClocks, REQUEST_TIMEOUT};
+use super::{BATCHING_TIMEOUT, LoopClocks, REQUEST_TIMEOUT};
 use crate::Configuration;
 use crate::management::{Backoff, Request, is_busy, send_request};
 use anyhow::{Context, Result, ensure};
@@ -45,6 +45,18 @@ pub fn dispatch_command(configuration: &Configuration, signed: &SignedCommand) -
 
 /// Sends all `commands` at once, and returns their results in the same order. `clocks` must have each loop's time.
 pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> Result<Vec<DispatchResult>> {
+    let mut results = BTreeMap::new();
+    stream_command_results(clocks, commands, |batch| results.extend(batch))?;
+    Ok(results.into_values().collect())
+}
+
+/// As [`dispatch_commands`], but passes each result with its command's index to `handle_results`. That of a late command
+/// waits only briefly for the others. After an error, nothing has been sent.
+pub fn stream_command_results(
+    clocks: &LoopClocks,
+    commands: Vec<SignedCommand>,
+    handle_results: impl FnMut(Vec<(usize, DispatchResult)>),
+) -> Result<()> {
     let configuration = clocks.configuration.clone();
     let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
     for (index, signed) in commands.iter().enumerate() {
@@ -56,10 +68,17 @@ pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> R
     let session = Arc::new(Session { configuration, commands, trackers: trackers.into(), has_news: Condvar::new() });
     for (node_id, deliveries) in deliveries {
         // These threads are not joined, so that a replica which does not answer costs no time. They end by themselves.
-        let session = session.clone();
-        std::thread::Builder::new().spawn(move || session.serve_node(node_id, deliveries))?;
+        let (thread_session, thread_deliveries) = (session.clone(), deliveries.clone());
+        if let Err(error) =
+            std::thread::Builder::new().spawn(move || thread_session.serve_node(node_id, thread_deliveries))
+        {
+            for (index, replica) in deliveries {
+                session.trackers.lock()[index].views[replica].store_failure(format!("cannot start a thread: {error}"));
+            }
+        }
     }
-    Ok(session.wait_for_results())
+    session.wait_for_results(handle_results);
+    Ok(())
 }
 
 fn create_tracker(clocks: &LoopClocks, signed: &SignedCommand) -> Result<Tracker> {
@@ -78,15 +97,23 @@ fn create_tracker(clocks: &LoopClocks, signed: &SignedCommand) -> Result<Tracker
 }
 
 impl Session {
-    fn wait_for_results(&self) -> Vec<DispatchResult> {
-        let mut trackers = self.trackers.lock();
-        loop {
-            let now = Instant::now();
-            trackers.iter_mut().for_each(|tracker| tracker.update_result(now));
-            if trackers.iter().all(|tracker| tracker.result.is_some()) {
-                return trackers.iter().filter_map(|tracker| tracker.result.clone()).collect();
+    fn wait_for_results(&self, mut handle_results: impl FnMut(Vec<(usize, DispatchResult)>)) {
+        let (mut open_indexes, mut results, mut deadline) = (Vec::from_iter(0..self.commands.len()), Vec::new(), None);
+        while !open_indexes.is_empty() {
+            let (mut trackers, now) = (self.trackers.lock(), Instant::now());
+            open_indexes.retain(|&index| {
+                trackers[index].update_result(now);
+                let Some(result) = trackers[index].result.clone() else { return true };
+                deadline = deadline.or(result.is_late.then(|| now + BATCHING_TIMEOUT));
+                results.push((index, result));
+                false
+            });
+            if open_indexes.is_empty() || deadline.take_if(|deadline| now >= *deadline).is_some() {
+                drop(trackers);
+                handle_results(std::mem::take(&mut results));
+            } else {
+                self.has_news.wait_for(&mut trackers, DEADLINE_CHECK_INTERVAL);
             }
-            self.has_news.wait_for(&mut trackers, DEADLINE_CHECK_INTERVAL);
         }
     }
 
@@ -122,9 +149,8 @@ impl Session {
             if now >= resubmit_at {
                 resubmitted_at = now;
             }
-            let store_progress = |view: &mut ReplicaView, progress| view.progress = view.progress.max(progress);
             let is_answered = self.exchange_batches(node_id, &submissions, SubmitRequest, ReplicaView::store_answer)
-                && self.exchange_batches(node_id, &polls, ProgressRequest, store_progress);
+                && self.exchange_batches(node_id, &polls, ProgressRequest, ReplicaView::store_progress);
             if submissions.is_empty() && polls.is_empty() {
                 std::thread::sleep(IDLE_INTERVAL);
             } else {

@@ -1,7 +1,7 @@
 //! The time of each loop as its replicas have it. The operator's own clock has no influence on a command.
 
 use super::messages::{ClockRequest, ClockResponse, RunningController};
-use super::{BUSY_TIMEOUT, REQUEST_TIMEOUT};
+use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT};
 use crate::management::repeat_request_while_busy;
 use crate::{Configuration, Site};
 use anyhow::{Result, anyhow};
@@ -9,8 +9,8 @@ use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::mpsc::channel;
-use std::time::Instant;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
 
 type Response = Result<(ClockResponse, Instant)>;
 
@@ -23,6 +23,21 @@ pub struct LoopClocks {
 impl LoopClocks {
     /// Asks the replicas of `loops`, and returns once 3 of each loop have answered, or after a timeout.
     pub fn read_from_replicas(configuration: &Configuration, loops: &[LoopId]) -> Result<Self> {
+        Ok(Self::read_with_timeout(configuration, loops, Duration::MAX)?.0)
+    }
+
+    /// As [`Self::read_from_replicas`], but a loop whose replicas have answered waits only briefly for the others. Also
+    /// returns the loops for which it has stopped waiting, which are never all.
+    pub fn read_available_times(configuration: &Configuration, loops: &[LoopId]) -> Result<(Self, Vec<LoopId>)> {
+        Self::read_with_timeout(configuration, loops, BATCHING_TIMEOUT)
+    }
+
+    /// `timeout` starts when the first shard has 3 answers.
+    fn read_with_timeout(
+        configuration: &Configuration,
+        loops: &[LoopId],
+        timeout: Duration,
+    ) -> Result<(Self, Vec<LoopId>)> {
         let mut clocks = Self { configuration: Arc::new(configuration.clone()), responses: BTreeMap::new() };
         let mut shards = loops.iter().map(|&loop_id| find_shard(configuration, loop_id)).collect::<Result<Vec<_>>>()?;
         shards.dedup_by_key(|shard| shard.id);
@@ -34,13 +49,20 @@ impl LoopClocks {
                 .spawn(move || _ = sender.send((node_id, request_times(&configuration, node_id))))?;
         }
         drop(sender);
-        while !shards.is_empty()
-            && let Ok((node_id, response)) = responses.recv()
-        {
-            clocks.responses.insert(node_id, response);
+        let (shard_count, mut answered_at) = (shards.len(), None::<Instant>);
+        while !shards.is_empty() {
+            match responses
+                .recv_timeout(answered_at.map_or(Duration::MAX, |time| timeout.saturating_sub(time.elapsed())))
+            {
+                Ok((node_id, response)) => _ = clocks.responses.insert(node_id, response),
+                Err(RecvTimeoutError::Disconnected) => shards.clear(),
+                Err(RecvTimeoutError::Timeout) => break,
+            }
             shards.retain(|shard| clocks.list_times(shard).len() < QUORUM_SIZE);
+            answered_at = answered_at.or((shards.len() < shard_count).then(Instant::now));
         }
-        Ok(clocks)
+        let delayed_loops = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.loops.clone()));
+        Ok((clocks, loops.iter().copied().filter(|loop_id| delayed_loops.contains(loop_id)).collect()))
     }
 
     /// Returns a value that `find_value` finds in the responses of 2 replicas of one shard.

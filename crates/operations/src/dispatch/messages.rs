@@ -198,6 +198,8 @@ pub(super) enum Progress {
     Lost,
     /// The certified state does not hold it, but holds one that it cannot follow.
     Replaced,
+    /// The state on the disk does not hold it, but holds a later one that outlasts it, with this effect period.
+    ReplacedOnDisk(Period),
     /// The certified state holds it, with this effect period.
     InEffect(Period),
     /// The certified state on the disk holds it.

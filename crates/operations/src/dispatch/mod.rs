@@ -13,7 +13,7 @@ mod report;
 mod service;
 mod targets;
 
-pub use client::{dispatch_command, dispatch_commands};
+pub use client::{dispatch_command, dispatch_commands, stream_command_results};
 pub use clock::{LoopClocks, read_period};
 pub use messages::{RunningController, SignedCommand};
 pub use outcome::{DispatchResult, Outcome};
@@ -30,3 +30,5 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a replica is asked again while it closes connections because it is busy.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long loops wait for those of other replicas, so that all get one activation and share their requests.
+const BATCHING_TIMEOUT: Duration = Duration::from_millis(250);

@@ -21,8 +21,8 @@ const LATE_PERIOD_COUNT: Period = 8;
 /// Each `replies` has one line per replica that has not saved the command, if there is anything to say about it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
-    /// The step of this period was the first with the command, and 3 replicas report it on their disks. So it
-    /// survives a power loss on all replicas, even if one of them is faulty or loses its disk.
+    /// The step of this period was the first with the command, and 3 replicas report it or a later one on their
+    /// disks. So it survives a power loss on all replicas, even if one of them is faulty or loses its disk.
     InEffect {
         /// The period of the first step with the command.
         period: Period,
@@ -68,6 +68,8 @@ pub(super) struct ReplicaView {
     /// Some request did not find its port closed.
     pub is_running: bool,
     pub progress: Progress,
+    /// From [`Progress::ReplacedOnDisk`].
+    pub successor_period: Option<Period>,
 }
 
 impl ReplicaView {
@@ -84,6 +86,18 @@ impl ReplicaView {
     pub fn store_answer(&mut self, refusal: Option<Refusal>) {
         self.has_accepted |= refusal.is_none();
         self.refusal = refusal;
+    }
+
+    pub fn store_progress(&mut self, mut progress: Progress) {
+        if let Progress::ReplacedOnDisk(period) = progress {
+            (self.successor_period, progress) = (Some(period), Progress::Replaced);
+        }
+        self.progress = self.progress.max(progress);
+    }
+
+    /// Stores a failure of the client, which says nothing about the replica's process.
+    pub fn store_failure(&mut self, failure: String) {
+        (self.failure, self.is_running) = (Some(failure), true);
     }
 
     fn describe_state(&self) -> Option<String> {
@@ -148,14 +162,13 @@ impl Tracker {
         }
     }
 
-    /// Returns the effect period that `quorum` replicas report, of those that have saved it if `must_be_saved`.
-    fn find_agreed_period(&self, quorum: usize, must_be_saved: bool) -> Option<Period> {
+    /// Returns the effect period that 2 replicas report.
+    fn find_agreed_period(&self) -> Option<Period> {
         let periods = self.views.iter().filter_map(|view| match view.progress {
-            Progress::Saved(period) => Some(period),
-            Progress::InEffect(period) if !must_be_saved => Some(period),
+            Progress::Saved(period) | Progress::InEffect(period) => Some(period),
             _ => None,
         });
-        periods.clone().find(|&period| periods.clone().filter(|&other| other == period).count() >= quorum)
+        periods.clone().find(|&period| periods.clone().filter(|&other| other == period).count() >= WEAK_QUORUM_SIZE)
     }
 
     /// Sets `result` if waiting beyond `now` is of no use.
@@ -201,7 +214,11 @@ impl Tracker {
 
     fn find_outcome(&mut self, now: Instant) -> Option<Outcome> {
         let list_replies = |views: &[ReplicaView]| views.iter().filter_map(ReplicaView::describe_state).collect();
-        if let Some(period) = self.find_agreed_period(QUORUM_SIZE, true) {
+        // Later commands can evict its record before a replica writes or reports it.
+        if let Some(period) = self.find_agreed_period()
+            && self.count_views(|view| view.progress == Progress::Saved(period) || view.successor_period > Some(period))
+                >= QUORUM_SIZE
+        {
             return Some(Outcome::InEffect { period });
         }
         let is_accepted = self.has_acceptance();
@@ -227,7 +244,7 @@ impl Tracker {
         }
         // A busy replica may have more to report.
         let extension = if self.count_views(|view| view.is_busy) > 0 { BUSY_TIMEOUT } else { Duration::ZERO };
-        match self.find_agreed_period(WEAK_QUORUM_SIZE, false) {
+        match self.find_agreed_period() {
             Some(period) => (now >= *self.save_deadline.get_or_insert(now + self.save_timeout) + extension)
                 .then(|| Outcome::Unsaved { period, replies: list_replies(&self.views) }),
             None => (is_accepted && now >= self.effect_deadline + extension)
@@ -256,6 +273,20 @@ mod tests {
         let now = Instant::now();
         let mut tracker = create_tracker(progress, now);
         [now, now + Duration::from_secs(10)].map(|now| tracker.find_outcome(now))
+    }
+
+    #[test]
+    fn a_command_whose_successor_is_on_three_disks_counts_as_saved_if_it_took_effect() {
+        for (progress, successor_period, is_saved) in
+            [(InEffect(7), 8, true), (InEffect(7), 6, false), (Absent, 8, false)]
+        {
+            let now = Instant::now();
+            let mut tracker = create_tracker([Saved(7), progress, Absent, Absent], now);
+            tracker.views[1..3]
+                .iter_mut()
+                .for_each(|view| view.store_progress(Progress::ReplacedOnDisk(successor_period)));
+            assert_eq!(tracker.find_outcome(now), is_saved.then_some(Outcome::InEffect { period: 7 }));
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 /// From the start until submissions no longer wait for a peer's response.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(200);
+const REQUEST_ATTEMPT_COUNT: usize = 5;
 
 pub(super) struct Recovery {
     unfinished_peers: Mutex<BTreeSet<NodeId>>,
@@ -30,7 +31,7 @@ impl Recovery {
         }
     }
 
-    /// Asks each peer once. `recover_command` gets each reported command with the number of its loop's replicas that have
+    /// Asks each peer. `recover_command` gets each reported command with the number of its loop's replicas that have
     /// reported it so far, and fails if its signature is invalid.
     pub fn start_requests(
         self: &Arc<Self>,
@@ -42,8 +43,9 @@ impl Recovery {
             (self.clone(), configuration.clone(), self.unfinished_peers.lock().clone());
         let recover_from_peer = move |peer: NodeId| {
             let node = configuration.get_node(peer);
-            let response =
-                repeat_request_while_busy(&configuration, node, &PendingRequest, REQUEST_TIMEOUT, BUSY_TIMEOUT);
+            let response = (0..REQUEST_ATTEMPT_COUNT).find_map(|_| {
+                repeat_request_while_busy(&configuration, node, &PendingRequest, REQUEST_TIMEOUT, BUSY_TIMEOUT).ok()
+            });
             let is_of_peer = |signed: &SignedCommand| {
                 configuration.cluster.find_shard(signed.loop_id).is_some_and(|shard| shard.replicas.contains(&peer))
             };

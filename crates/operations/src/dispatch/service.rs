@@ -177,9 +177,18 @@ impl Service {
             .find_newest()
             .is_some_and(|newest| newest.command.activation_period > command.activation_period)
             || status.certified.check_sequence(&command, period, period_ns).is_err();
-        let is_lost = self.is_signed_before(signed, self.started_at) && !status.pending.contains(&command);
+        let is_pending = status.pending.contains(&command);
+        let is_lost = self.is_signed_before(signed, self.started_at) && !is_pending;
+        let get_end_period =
+            |command: &Command| command.fallback.as_ref().map_or(command.expiry_period, |_| Period::MAX);
+        let saved_successor = status.saved.find_newest().filter(|newest| {
+            newest.command.activation_period >= command.activation_period
+                && get_end_period(&newest.command) >= get_end_period(&command)
+                && (is_replaced || !(is_pending || is_lost))
+        });
         (status.saved.find_effect_period(&command, period_ns).map(Progress::Saved))
             .or(status.certified.find_effect_period(&command, period_ns).map(Progress::InEffect))
+            .or(saved_successor.map(|newest| Progress::ReplacedOnDisk(newest.effect_period)))
             .or(is_replaced.then_some(Progress::Replaced))
             .or(is_lost.then_some(Progress::Lost))
     }
