@@ -12,7 +12,8 @@ revert time remains waits for a command. An indicator that opens during a trip l
 **Still open.** Modbus has no conditional write and scale factors are read-only, so the one write after a change cannot
 be prevented: it lasted 0.08 s in the test. Likewise the write that restarts the revert timer enables a function that
 was disabled since the same cycle's read. A disconnection of equipment that is already fully disconnected changes no
-point.
+point, so the gateway gets the same responses with and without it (`disconnection_during_trip.py`). Locking out after every trip would end
+the automatic reconnection. Modbus function 23 does not help with the scale factor, because it writes before it reads.
 
 **Tests.** `a_write_with_an_outdated_scale_factor_lasts_two_cycles`,
 `only_a_command_enables_a_function_that_was_disabled_locally`, `leaving_the_grid_during_a_trip_locks_out`.

@@ -11,5 +11,10 @@ resolved addresses.
 **Tests.** `each_sensor_node_needs_a_connection_of_its_own`,
 `test_check_sunspec_times_the_polls_behind_one_bridge_together`, `test_check_sunspec_refuses_two_names_of_one_address`.
 
-**Cost.** The check waits for one heartbeat per site. The actuator node's start waits up to 2 s for name resolution. One
-device with two IP addresses, and a bridge that sites share, are not detected.
+**Cost.** The check waits for one heartbeat per site. The actuator node's start waits up to 2 s for name resolution.
+
+**Later.** Sites that share an address are counted and timed together (`test_check_sunspec_counts_the_connections_of_sites_that_share_a_bridge`),
+and one serial number at two addresses is an error (`test_check_sunspec_compares_serial_numbers`).
+
+**Open.** Without a serial number, or with a placeholder, only a write could tell one device from two equal ones, and the check writes nothing
+(`two_addresses_of_one_device.py`).

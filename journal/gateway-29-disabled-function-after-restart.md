@@ -8,5 +8,10 @@ Found by an independent test of the gateway's fixes. With `revert_timeout_s = 0`
 
 **Test.** `test_a_restarted_node_without_a_revert_timer_does_not_enable_a_disabled_function`.
 
-**Cost.** New equipment that already has this mode needs one `dispatch`. `WSetPct` and `WMaxLimPct` have no mode that
-differs from a reset register, so without a revert timer the gateway still enables them again.
+**Cost.** New equipment that already has this mode needs one `dispatch`.
+
+**In percent.** `WSetPct` and `WMaxLimPct` have no mode that differs from a reset register, so the gateway still enabled them again. Their value
+is now the evidence: one that a restart does not give locks out (`test_only_a_command_enables_a_power_limit_without_a_revert_timer`).
+
+**Open.** At 0, or a limit of 100%, all the function's registers equal those after a restart, whose settings the gateway must restore
+(`function_disabled_at_reset_value.py`).

@@ -12,11 +12,20 @@ refusal was rejected: it gives the sawtooth that `equipment_that_refuses_an_incr
 **Tests.** `equipment_that_refused_all_power_ramps_afterwards`, `equipment_that_refused_an_increase_ramps_afterwards`,
 `equipment_that_clamped_the_setpoint_ramps_afterwards`.
 
-**Cost.** The power dips to the safe value when such a limit lifts. While it holds, the feedback still shows the agreed
-setpoint, and the deviation alarm is raised.
+**Cost.** The power dips to the safe value when such a limit lifts. While it holds, the deviation alarm is raised.
 
 **After a dip.** A short dip of the setpoint erased the known clamp, which takes 2 s to detect again, so the power rose by
 360 kW at once. The clamp now still applies after a dip of under 2 s, and after a longer one as soon as the read-back equals
 it. The tests are `a_clamp_that_ends_during_a_dip_causes_no_step` and `a_clamp_that_ends_after_a_dip_causes_no_step`.
 
-**Open.** A new clamp that lasts under 2 s looks like a lagging read-back, and ends in a step (`short_clamp_ends_in_a_step.py`).
+**The feedback.** It showed the agreed setpoint during a clamp, so the droop started from there: at 60.3 Hz, equipment that clamped 500 kW
+to 150 kW stayed at 150 kW. The feedback now has the written value (`the_droop_starts_from_a_clamp_of_the_equipment`). Reporting the read-back
+was rejected: the controller would stop rising at it, and nothing would find the end of the clamp. This costs two atomic loads per function and
+period, and the inverter also reports `command deferred`.
+
+**A short clamp.** One of under 2 s looked like a lagging read-back, and ended in a step. The gateway now learns from 8 changes that a read-back
+has no lag. An ignored write then limits the next one and the feedback at once, without a dip (`a_short_clamp_ends_without_a_step`). If such
+equipment begins to lag later, its power rises more slowly.
+
+**Open.** With a lagging read-back, a short clamp gives the same responses as the lag until it ends (`short_clamp_ends_in_a_step.py`). Limiting
+the writes all the same would slow every ramp of such equipment to 3% of `limit` per lag.

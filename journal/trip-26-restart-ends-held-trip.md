@@ -6,10 +6,11 @@
 
 **Cause.** `stopped_loops` had the trip, but only a controller with provisional setpoints got it back.
 
-**Fix.** Every controller gets its [trips](trip-25-latched-zero-limit.md) back. The gateway writes nothing before the engine's first call.
+**Fix.** Every controller gets its [trips](trip-25-latched-zero-limit.md) back. The gateway writes nothing before the engine's first call. Until the first application, it also
+keeps an enabled read-back that the controller would hold, which covers a crash.
 
 **Rejected.** Restoring every kept value: a starting node would output a held power, or close a contactor, without any replica.
 
 **Tests.** `test_a_restart_of_the_actuator_node_does_not_end_a_held_trip`, `a_restart_restores_a_kept_limit_but_no_kept_power_or_contactor`.
 
-**Cost.** None. Only a declared trip also outlasts a crash: inferring one would call controller code beside the workers in every poll.
+**Cost.** None. On other devices, only a declared trip outlasts a crash: inferring one would call controller code beside the workers in every poll.

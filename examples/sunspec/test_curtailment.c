@@ -1,4 +1,5 @@
-/* The controller of test_curtailment.py. It outputs the commanded power limit, and holds one of 0 % through misses. */
+/* The controller of test_curtailment.py. It outputs the commanded power limit, and holds one of 0 % through misses.
+ * Any other limit rises by 10 % per miss. */
 #include "quorumloop.h"
 
 static void compute_step(void *state, const quorumloop_input *input, float *setpoints) {
@@ -9,7 +10,7 @@ static void compute_step(void *state, const quorumloop_input *input, float *setp
 
 static void write_safe_setpoints(float *setpoints) {
     if (setpoints[0] != 0.0f) {
-        setpoints[0] = 100.0f;
+        setpoints[0] = setpoints[0] < 90.0f ? setpoints[0] + 10.0f : 100.0f;
     }
     setpoints[1] = 0.0f;
 }

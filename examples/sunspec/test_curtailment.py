@@ -1,8 +1,11 @@
 """The gateway with a controller whose safe value is not 0: a power limit, with a trip that is held through misses."""
 
+import signal
 import subprocess
 import time
 from pathlib import Path
+
+import pytest
 
 from deployment import EXAMPLE_DIRECTORY, FIRST_PORT, HOST, ROOT_DIRECTORY, TIMEOUT_S, Deployment, wait_until
 from field_equipment import BUSY, FieldEquipment
@@ -40,7 +43,8 @@ def test_neither_an_error_nor_the_revert_timer_ends_a_held_trip(tmp_path: Path) 
         assert equipment.get_integer("704.WMaxLimPctRvrt") == 0
 
 
-def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path) -> None:
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path, signal_number: int) -> None:
     deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
     equipment.implement_power_limit()
     with serve_equipment(equipment), deployment.run_nodes():
@@ -49,8 +53,10 @@ def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path)
         deployment.run_command("dispatch", "--all", "percent=0")
         loop.wait_for_integer("704.WMaxLimPct", 0)
         for process in deployment.processes.values():
-            process.terminate()
+            process.send_signal(signal_number)
         deployment.processes["actuator0"].wait(TIMEOUT_S)
+        # After SIGTERM the node must know the trip without the read-back.
+        loop.set_integer("704.WMaxLimPct", 10_000 if signal_number == signal.SIGTERM else 0)
         write_count = len(equipment.writes)
         deployment.start_node("actuator0")
         wait_until(lambda: "704.WMaxLimPct" in dict(equipment.writes[write_count:]), lambda: equipment.writes[-5:])
@@ -60,3 +66,35 @@ def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path)
 def test_a_mapping_that_locks_out_at_each_restart_needs_a_command_field(tmp_path: Path) -> None:
     deployment = create_curtailment_deployment(tmp_path, '{ point = "802.SetOp", values = { 0 = 2, 1 = 1 } }', 0)
     assert "give the controller a command field" in deployment.run_command("check-sunspec", expected_status=2)
+
+
+def test_only_a_command_enables_a_power_limit_without_a_revert_timer(tmp_path: Path) -> None:
+    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
+    deployment.replace_text("channels = {", "revert_timeout_s = 0\nchannels = {")
+    equipment.implement_power_limit()
+
+    def dispatch_limit() -> bool:
+        """A command that is issued within a period of the lockout does not release it."""
+        deployment.run_command("dispatch", "--all", "percent=40")
+        return equipment.get_integer("704.WMaxLimPctEna") == 1
+
+    deployment.path.write_text(deployment.path.read_text() + "[ride_through]\n")
+    with serve_equipment(equipment), deployment.run_nodes():
+        loop = Loop(deployment, 0, equipment)
+        deployment.run_command("dispatch", "--all", "percent=40")
+        loop.wait_for_integer("704.WMaxLimPct", 4000)
+        loop.set_integer("704.WMaxLimPctEna", 0)
+        loop.wait_for_alarm("704.WMaxLimPctEna waits for a new `dispatch`")
+        assert equipment.get_integer("704.WMaxLimPctEna") == 0
+        wait_until(dispatch_limit, loop.describe_state)
+
+
+def test_sigterm_gives_the_end_of_safe_setpoints_that_change_in_steps(tmp_path: Path) -> None:
+    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
+    equipment.implement_power_limit()
+    with serve_equipment(equipment), deployment.run_nodes():
+        deployment.run_command("dispatch", "--all", "percent=10")
+        Loop(deployment, 0, equipment).wait_for_integer("704.WMaxLimPct", 1000)
+        deployment.processes["actuator0"].terminate()
+        deployment.processes["actuator0"].wait(TIMEOUT_S)
+        assert dict(equipment.writes)["704.WMaxLimPct"] == 10_000

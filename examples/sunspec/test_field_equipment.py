@@ -195,14 +195,14 @@ def a_setpoint_beyond_the_limit_is_clamped(loop: Loop) -> None:
 def equipment_that_clamps_a_write_keeps_its_power(loop: Loop) -> None:
     loop.equipment.limit_setpoint = lambda integer: min(integer, 30_000)
     with loop.expect_power(300):
-        loop.wait_for_alarm(r"does not follow: 704.WSet is 300 for a setpoint of 5\d\d")
+        loop.wait_for_alarm(r"does not follow: 704.WSet is 300 for a setpoint of 3\d\d")
 
 
 def equipment_that_refuses_an_increase_keeps_its_power(loop: Loop) -> None:
     loop.equipment.find_exception = lambda _name, integer: ILLEGAL_VALUE if integer > 50_900 else None
     with loop.expect_power():
         loop.dispatch_power(LIMIT_KW)
-        loop.wait_for_alarm(r"does not follow: 704.WSet is 50\d for a setpoint of 6\d\d")
+        loop.wait_for_alarm(r"does not follow: 704.WSet is 50\d for a setpoint of 5\d\d")
 
 
 def equipment_that_ignores_writes_raises_an_alarm(loop: Loop) -> None:

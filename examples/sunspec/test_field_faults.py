@@ -240,6 +240,36 @@ def a_lowered_clamp_ends_without_a_step(loop: Loop) -> None:
     assert loop.equipment.compute_step_max_kw(first_index) <= RAMP_STEP_MAX_KW
 
 
+def a_short_clamp_ends_without_a_step(loop: Loop) -> None:
+    equipment, clamped_at = loop.equipment, list[float]()
+
+    def clamp_briefly(integer: int) -> int:
+        if integer > 5000:
+            clamped_at.append(time.monotonic())
+        return min(integer, 5000) if clamped_at and time.monotonic() - clamped_at[0] < 1.5 else integer
+
+    def vary_setpoint() -> bool:
+        """The gateway needs 8 changes to learn that the read-back has no lag."""
+        equipment.meter_gain = 1 - len(equipment.writes) % 97 / 1000
+        return len(set(equipment.powers_kw)) > 12
+
+    wait_until(vary_setpoint, loop.describe_state)
+    stop_power(loop)
+    first_index, equipment.limit_setpoint = len(equipment.powers_kw) - 1, clamp_briefly
+    loop.dispatch_power()
+    wait_until(lambda: clamped_at, loop.describe_state)
+    loop.wait_for_power()
+    assert equipment.compute_step_max_kw(first_index) <= RAMP_STEP_MAX_KW
+
+
+def the_droop_starts_from_a_clamp_of_the_equipment(loop: Loop) -> None:
+    loop.equipment.limit_setpoint = lambda integer: min(integer, 15_000)
+    loop.wait_for_alarm("does not follow: 704.WSet is 150")
+    # The droop is 220 kW, which would leave the command of 500 kW above the clamp.
+    loop.set_integer("701.Hz", 60_300)
+    wait_until(lambda: loop.equipment.powers_kw[-1] < 0, loop.describe_state)
+
+
 def only_a_command_enables_a_function_that_was_disabled_locally(loop: Loop) -> None:
     def disable_before_read(model_id: int, name: str) -> None:
         if (model_id, name) == (704, ""):
@@ -434,6 +464,8 @@ SINGLE_ADDRESS_CASES: dict[str, Case] = {
         a_clamp_that_ends_during_a_dip_causes_no_step,
         a_clamp_that_ends_after_a_dip_causes_no_step,
         a_lowered_clamp_ends_without_a_step,
+        a_short_clamp_ends_without_a_step,
+        the_droop_starts_from_a_clamp_of_the_equipment,
         only_a_command_enables_a_function_that_was_disabled_locally,
         a_write_with_an_outdated_scale_factor_lasts_two_cycles,
         a_heartbeat_that_is_no_longer_implemented_has_stopped,
@@ -607,6 +639,38 @@ def test_the_feedback_ends_while_a_request_waits_for_a_long_timeout(tmp_path: Pa
         loop.wait_for_alarm("stale_input: .*applied_active_power")
 
 
+def test_a_trip_does_not_wait_for_the_first_timeout_of_another_model(tmp_path: Path) -> None:
+    with run_loop(tmp_path, "timeout_ms = 60000\nrevert_timeout_s = 70") as loop:
+        equipment, waiting_tasks = loop.equipment, set[object]()
+
+        def ignore_battery_reads(model_id: int, name: str) -> None:
+            equipment.model_delays_s = {} if name else {802: math.inf}
+            if (model_id, name) == (802, ""):
+                waiting_tasks.add(asyncio.current_task())
+
+        silent_at = time.monotonic()
+        equipment.connection_count_max, equipment.observe_request = 4, ignore_battery_reads
+        wait_until(lambda: len(waiting_tasks) >= 2, loop.describe_state)
+        call_between_requests(set_phase_voltages, equipment, 5179)
+        loop.wait_for_integer("802.SetOp", DISCONNECT)
+        assert time.monotonic() - silent_at < 60
+
+
+def test_a_table_with_a_long_interval_neither_delays_a_trip_nor_locks_out(tmp_path: Path) -> None:
+    deployment, equipment = create_deployment(tmp_path, 1), FieldEquipment()
+    table = f'[[site.sunspec]]\naddresses = ["{HOST}:{FIRST_PORT + 1}"]\ninterval_ms = 60000\ntimeout_ms = 5000\n'
+    table += 'heartbeat_timeout_s = 0\nchannels = { state_of_health = "802.SoC" }\n'
+    deployment.replace_text("[ride_through]\n", table)
+    deployment.replace_text("interval_ms = 100", "interval_ms = 200\ntimeout_ms = 1500")
+    with serve_equipment(equipment), serve_equipment(FieldEquipment(), 1), deployment.run_nodes():
+        loop = Loop(deployment, 0, equipment)
+        loop.dispatch_power(0, mode=3)
+        loop.wait_for_integer("802.SetOp", DISCONNECT)
+        write_count = len(equipment.writes)
+        wait_until(lambda: equipment.writes[write_count:].count(("704.WSet", 0)) > 15, loop.describe_state)
+        assert LOCKOUT_ALARM not in "".join(deployment.list_alarms(0))
+
+
 def test_a_write_cycle_that_outlasts_the_revert_timer_is_refused(loop: Loop) -> None:
     loop.equipment.connection_count_max, loop.equipment.model_delays_s = 4, {704: 0.7}
     loop.wait_for_alarm("too long for revert_timeout_s = 3")
@@ -715,3 +779,26 @@ def test_check_sunspec_times_the_polls_behind_one_bridge_together(tmp_path: Path
         # This blocks the event loop, so the bridge serves one request at a time.
         bridge.connection_count_max, bridge.observe_request = 12, lambda _model_id, _name: time.sleep(0.008)
         assert "age limits allow 50 ms" in deployment.run_command("check-sunspec", expected_status=1)
+
+
+def test_check_sunspec_counts_the_connections_of_sites_that_share_a_bridge(tmp_path: Path) -> None:
+    deployment = Deployment(tmp_path, PERIOD_MS, 1, controller="droop")
+    sites = ["--site", f"{HOST}:8000,{HOST}:8100", "--site", f"{HOST}:8200,{HOST}:8300"]
+    deployment.run_command("init", "two-sites", "--controller=droop", "--period-us=1000000", *sites)
+    mapping = "[[site.sunspec]]" + deployment.path.read_text().rpartition("[[site.sunspec]]")[2]
+    first, separator, second = (tmp_path / "two-sites/quorumloop.toml").read_text().rpartition("[[site]]")
+    second_mapping = mapping.replace("addresses =", "unit_ids = [2]\naddresses =")
+    deployment.path.write_text(first + mapping + separator + second + second_mapping)
+    with serve_equipment(FieldEquipment()) as bridge:
+        bridge.connection_count_max = 3
+        assert "must accept 4 connections" in deployment.run_command("check-sunspec", expected_status=1)
+
+
+@pytest.mark.parametrize("serial_numbers", [(b"A17", b"A17"), (b"A17", b"A18"), (b"000", b"000")])
+def test_check_sunspec_compares_serial_numbers(tmp_path: Path, serial_numbers: tuple[bytes, bytes]) -> None:
+    with serve_equipment(FieldEquipment(), 0) as first, serve_equipment(FieldEquipment(), 1) as second:
+        for equipment, serial_number in zip([first, second], serial_numbers, strict=True):
+            equipment.registers[equipment.layout.points["1.SN"]] = serial_number.ljust(32, b"\0")
+        output = create_deployment(tmp_path, 2).run_command("check-sunspec", expected_status=None)
+    assert "site0/1 at" in output
+    assert ("has the same 1.SN" in output) == (serial_numbers == (b"A17", b"A17"))

@@ -249,6 +249,23 @@ impl Program {
         }
     }
 
+    /// Replaces `held` with the values at which repeated misses end, for a device that gets no further call. A setpoint that
+    /// still changes after `MISS_COUNT_MAX` misses gets its declared safe value.
+    pub fn write_final_safe_setpoints(&self, held: &mut [f32]) {
+        const MISS_COUNT_MAX: usize = 256;
+        let mut previous = held.to_vec();
+        for _ in 0..MISS_COUNT_MAX {
+            previous.copy_from_slice(held);
+            self.write_safe_setpoints(held);
+            if previous == held {
+                return;
+            }
+        }
+        for (index, value) in held.iter_mut().enumerate().filter(|(index, value)| **value != previous[*index]) {
+            *value = self.law.safe_values[index];
+        }
+    }
+
     /// Replaces `values` with the result of `function`. Returns false if that fails.
     #[inline]
     fn call_query(&self, function: Function, values: &mut [f32]) -> bool {

@@ -1,11 +1,12 @@
 //! Passes the engine's setpoints to each [`Writer`](crate::writer::Writer), and tells the engine whether they arrive.
 
 use crate::setpoints::{SetpointMapping, Target};
-use quorumloop_controller::SETPOINT_COUNT_MAX;
+use quorumloop_controller::{SETPOINT_COUNT_MAX, UNLIMITED_RANGE};
 use quorumloop_engine::ActuatorDevice;
 use quorumloop_wire::Period;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Instant;
 use triple_buffer::{Input, Output, triple_buffer};
 
@@ -16,6 +17,26 @@ pub struct Setpoints {
     pub applied_period: Option<Period>,
     /// `None` before the engine's first call.
     pub received_at: Option<Instant>,
+}
+
+/// The values that a writer currently passes to one function of the equipment.
+pub struct WritableRange([AtomicU32; 2]);
+
+impl Default for WritableRange {
+    fn default() -> Self {
+        Self([UNLIMITED_RANGE.start(), UNLIMITED_RANGE.end()].map(|bound| bound.to_bits().into()))
+    }
+}
+
+impl WritableRange {
+    pub fn store_range(&self, range: &RangeInclusive<f32>) {
+        self.0.iter().zip([range.start(), range.end()]).for_each(|(bits, bound)| bits.store(bound.to_bits(), Relaxed));
+    }
+
+    fn clamp_value(&self, value: f32) -> f32 {
+        let [lower, upper] = self.0.each_ref().map(|bits| f32::from_bits(bits.load(Relaxed)));
+        value.max(lower).min(upper)
+    }
 }
 
 struct Outlet {
@@ -29,13 +50,16 @@ pub struct GatewayActuator {
     outlets: Vec<Outlet>,
     has_applied: bool,
     mappings: Vec<SetpointMapping>,
+    /// One per mapping.
+    pub writable_ranges: Arc<[WritableRange]>,
     /// The latest setpoints within their limits; empty if none was beyond.
     clamped_setpoints: Vec<f32>,
 }
 
 impl GatewayActuator {
     pub fn new(mappings: Vec<SetpointMapping>) -> Self {
-        Self { mappings, clamped_setpoints: Vec::with_capacity(SETPOINT_COUNT_MAX), ..Self::default() }
+        let writable_ranges = mappings.iter().map(|_| WritableRange::default()).collect();
+        Self { mappings, writable_ranges, clamped_setpoints: Vec::with_capacity(SETPOINT_COUNT_MAX), ..Self::default() }
     }
 
     /// Returns the source of the setpoints, and the flag that enables the loop's feedback.
@@ -55,8 +79,11 @@ impl GatewayActuator {
         }
         self.clamped_setpoints.clear();
         self.clamped_setpoints.extend(setpoints.iter().enumerate().map(|(index, &value)| {
-            let clamped_values = self.mappings.iter().filter_map(|mapping| match &mapping.target {
-                Target::Function(function) if mapping.setpoint_index == index => Some(function.clamp_setpoint(value)),
+            let mappings = self.mappings.iter().zip(&*self.writable_ranges);
+            let clamped_values = mappings.filter_map(|(mapping, range)| match &mapping.target {
+                Target::Function(function) if mapping.setpoint_index == index => {
+                    Some(range.clamp_value(function.clamp_setpoint(value)))
+                }
                 _ => None,
             });
             // Equipment with a higher limit must still get a higher setpoint.

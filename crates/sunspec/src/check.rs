@@ -1,11 +1,11 @@
 //! Reads each piece of equipment without writing to it, and shows what the gateway makes of it.
 
 use crate::configuration::{EquipmentGroup, check_resolved_writers};
-use crate::connection::Connection;
+use crate::connection::{Connection, Endpoint};
 use crate::load_test::{Client, list_clients, measure_polls};
 use crate::points::POINTS;
 use crate::writer::decode_local_control;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::{Program, StepContext};
 use quorumloop_operations::Configuration;
 use quorumloop_wire::{LoopId, encode_floats};
@@ -19,11 +19,13 @@ const TRIAL_DURATION_NS: i64 = 310_000_000_000;
 
 struct Checker<'a> {
     program: &'a Program,
-    /// For each loop of the current site, the text of each table and then that of the whole loop.
+    /// For each loop of the current sites, the text of each table and then that of the whole loop.
     sections: Vec<String>,
     error_count: usize,
-    /// Those of the current site.
+    /// Those of the current sites, which share addresses.
     clients: Vec<Client>,
+    /// By the identity of a piece of equipment, its unit id and a point: where a setpoint is written to it.
+    writers: BTreeMap<(Vec<u16>, u8, String), Endpoint>,
 }
 
 /// Opens the connections that the nodes keep open to one piece of equipment. `held` has those that are checked so far,
@@ -116,6 +118,20 @@ impl Checker<'_> {
         Ok(())
     }
 
+    /// Fails if another address leads to the same equipment, and takes a setpoint for the same point.
+    async fn check_identity(&mut self, group: &EquipmentGroup, connection: &mut Connection) -> Result<()> {
+        let Some(identity) = connection.read_identity().await else { return Ok(()) };
+        let endpoint = &connection.endpoint;
+        for point in group.setpoints.iter().map(|mapping| mapping.get_exclusive_point()) {
+            if let Some(other) =
+                self.writers.insert((identity.clone(), endpoint.unit_id, point.to_string()), endpoint.clone())
+            {
+                bail!("{other} has the same 1.SN, so two loops or setpoints would write {point}: check addresses");
+            }
+        }
+        Ok(())
+    }
+
     async fn list_points(&mut self, connection: &mut Connection) -> Result<()> {
         for point in POINTS.iter() {
             if let Ok(value) = connection.read_model(point.model_id).await.and_then(|model| point.decode_value(model)) {
@@ -143,6 +159,9 @@ impl Checker<'_> {
                 continue;
             }
             self.check_mappings(group, &mut connection, &mut readings).await?;
+            if let Err(error) = self.check_identity(group, &mut connection).await {
+                self.write_row("serial number", Err(error))?;
+            }
             if lists_points {
                 self.list_points(&mut connection).await?;
             }
@@ -179,11 +198,25 @@ pub fn check_equipment(
 ) -> Result<usize> {
     check_resolved_writers(groups)?;
     let cluster = &configuration.cluster;
-    let mut checker = Checker { program: &cluster.program, sections: Vec::new(), error_count: 0, clients: Vec::new() };
+    let mut checker = Checker {
+        program: &cluster.program,
+        sections: Vec::new(),
+        error_count: 0,
+        clients: Vec::new(),
+        writers: BTreeMap::new(),
+    };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut remaining_groups = groups;
         for groups in groups.chunk_by(|first, second| first.site.name == second.site.name) {
             for loop_index in 0..groups[0].endpoints.len() {
                 checker.check_loop(groups, loop_index, cluster.settings.timing.period_ns, lists_points).await?;
+            }
+            remaining_groups = &remaining_groups[groups.len()..];
+            let mut endpoints = remaining_groups.iter().flat_map(|group| &group.endpoints);
+            if endpoints.any(|endpoint| {
+                checker.clients.iter().any(|client| client.connection.endpoint.address == endpoint.address)
+            }) {
+                continue;
             }
             for (section_index, name, result) in measure_polls(std::mem::take(&mut checker.clients)).await {
                 let row = checker.format_row(name, result);

@@ -3,7 +3,7 @@
 use crate::points::{Point, count_model_registers};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumloop_operations::Address;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
@@ -15,6 +15,8 @@ use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 const BASE_ADDRESSES: [u16; 3] = [40000, 0, 50000];
 /// "SunS".
 const MARKER: [u16; 2] = [0x5375, 0x6e53];
+/// `1.SN`, after the model's header. One without two different digits, such as "1", "0000" or "n/a", is a placeholder.
+const SERIAL_NUMBER_REGISTERS: std::ops::Range<usize> = 48..64;
 const END_MODEL_ID: u16 = 0xffff;
 /// Bounds the scan of equipment whose list does not end.
 const MODEL_COUNT_MAX: usize = 256;
@@ -28,6 +30,8 @@ const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), Dura
 const REFUSAL_COUNT_MAX: u32 = 8;
 /// The delays before each repeat of a request that gets a transient exception, such as "busy".
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
+/// Each response multiplies the time of an earlier, slower one by this.
+const RESPONSE_TIME_DECAY: f32 = 0.98;
 const CLOSED_CAUSE: &str = "the connection was closed";
 /// The end of the list of models is read once in this many cycles, to find models that appear late.
 const LIST_CHECK_CYCLES: u32 = 25;
@@ -71,20 +75,26 @@ struct Backoff {
     cause: String,
 }
 
-/// Ends the wait for a model that has not responded before, once more urgent requests are due.
+/// Ends the wait for a late response once more urgent requests are due.
 pub struct Preemption {
     /// Between two calls of `is_due`.
     pub interval: Duration,
+    /// A response is late this long after twice the usual time, and at once if its model has not responded before.
+    pub delay_max: Duration,
     pub is_due: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
-/// Returns `None` if `preemption` becomes due before `future` completes.
-async fn await_unless_preempted<F: Future>(future: F, preemption: Option<&Preemption>) -> Option<F::Output> {
-    let Some(Preemption { interval, is_due }) = preemption else { return Some(future.await) };
-    let mut future = std::pin::pin!(future);
+/// Returns `None` if `preemption` is due after `wait_min` and before `future` completes.
+async fn await_unless_preempted<F: Future>(
+    future: F,
+    preemption: Option<&Preemption>,
+    wait_min: Duration,
+) -> Option<F::Output> {
+    let Some(Preemption { interval, is_due, .. }) = preemption else { return Some(future.await) };
+    let (mut future, started_at) = (std::pin::pin!(future), Instant::now());
     loop {
         let output = timeout(*interval, &mut future).await.ok();
-        if output.is_some() || is_due() {
+        if output.is_some() || is_due() && started_at.elapsed() >= wait_min {
             return output;
         }
     }
@@ -122,6 +132,8 @@ pub struct Connection {
     /// The current access has cost the connection when it was last tried.
     is_retrying_loss: bool,
     preemption: Option<Preemption>,
+    /// The longest time that a recent response has taken.
+    response_time: Duration,
     /// The start of the cycle or of its last request.
     active_at: Instant,
     /// The process has stood still in this cycle, so what it has read is outdated.
@@ -152,8 +164,20 @@ impl Connection {
             backoffs: HashMap::new(),
             is_retrying_loss: false,
             preemption: None,
+            response_time: Duration::ZERO,
             active_at: now,
             was_paused: false,
+        }
+    }
+
+    /// Returns another connection to the equipment, not yet open, that needs no scan for the known models.
+    pub fn clone_unconnected(&self) -> Self {
+        let (model_addresses, instance_counts) = (self.model_addresses.clone(), self.instance_counts.clone());
+        Self {
+            marker_address: self.marker_address,
+            model_addresses,
+            instance_counts,
+            ..Self::new(self.endpoint.clone(), self.request_timeout)
         }
     }
 
@@ -169,6 +193,10 @@ impl Connection {
 
     pub fn set_preemption(&mut self, preemption: Option<Preemption>) {
         self.preemption = preemption;
+    }
+
+    pub fn get_response_time(&self) -> Duration {
+        self.response_time
     }
 
     pub fn close_connection(&mut self) {
@@ -273,11 +301,18 @@ impl Connection {
         let is_write = matches!(request, Request::WriteMultipleRegisters(..));
         ensure!(!(is_write && self.was_paused), "the node was paused between reading and writing");
         let client = self.client.as_mut().map_err(|cause| anyhow!("{cause}"))?;
-        let preemption = self.preemption.as_ref().filter(|_| self.is_retrying_loss);
-        let result = await_unless_preempted(timeout(self.request_timeout, client.call(request)), preemption).await;
+        // Abandoning a connection's first request would add a quiet time to the next connection.
+        let is_preemptible = self.is_retrying_loss || self.silent_connection_count == 0;
+        let (preemption, sent_at) = (self.preemption.as_ref().filter(|_| is_preemptible), Instant::now());
+        let wait_min = preemption
+            .filter(|_| !self.is_retrying_loss)
+            .map_or(Duration::ZERO, |preemption| preemption.delay_max + 2 * self.response_time);
+        let result =
+            await_unless_preempted(timeout(self.request_timeout, client.call(request)), preemption, wait_min).await;
         let cause = match result.and_then(Result::ok) {
             Some(Ok(Ok(response))) => {
                 (self.silent_connection_count, self.remaining_refusal_count) = (0, REFUSAL_COUNT_MAX);
+                self.response_time = sent_at.elapsed().max(self.response_time.mul_f32(RESPONSE_TIME_DECAY));
                 return Ok(response);
             }
             Some(Ok(Err(exception))) => {
@@ -469,6 +504,14 @@ impl Connection {
             return Ok(None);
         }
         self.read_model(model_id).await.map(Some)
+    }
+
+    /// Returns the manufacturer, the product and the serial number in model 1, unless that number is a placeholder.
+    pub async fn read_identity(&mut self) -> Option<Vec<u16>> {
+        let address = self.find_model_address(1).await.ok()?;
+        let registers = self.read_registers(address + 2, SERIAL_NUMBER_REGISTERS.end as u16).await.ok()?;
+        let bytes = registers[SERIAL_NUMBER_REGISTERS].iter().flat_map(|register| register.to_be_bytes());
+        (HashSet::<u8>::from_iter(bytes.filter(u8::is_ascii_digit)).len() > 1).then_some(registers)
     }
 
     /// Writes at the last known address of the point's model. A read that finds the model moved forgets that address.

@@ -4,7 +4,9 @@ use crate::connection::Connection;
 use crate::points::{Kind, Point, get_point};
 use crate::timer::Timer;
 use anyhow::{Context, Result, bail, ensure};
+use quorumloop_controller::UNLIMITED_RANGE;
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 use tokio_modbus::ExceptionCode;
 
@@ -30,6 +32,9 @@ const DEVIATION_TIMEOUT: Duration = Duration::from_secs(3);
 const CYCLE_SHARE_MAX: f64 = 0.9;
 /// A scale factor is used once every response has had it for this long.
 const SCALE_FACTOR_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Equipment counts as free of lag once the next read has shown this many changed setpoints in a row.
+const IMMEDIATE_READ_BACK_COUNT: u32 = 8;
 
 /// The equipment does not show a value that was written, which is normal for a short time after the first write.
 #[derive(Debug, thiserror::Error)]
@@ -95,6 +100,10 @@ pub struct Function {
     saturation: Option<Saturation>,
     /// Of the last cycle that followed the setpoint.
     previous_read_back: f32,
+    /// See [`IMMEDIATE_READ_BACK_COUNT`].
+    immediate_read_back_count: u32,
+    /// It ends at the last written value if the equipment's clamp has limited that.
+    writable_range: RangeInclusive<f32>,
     /// Of the last write that the equipment accepted.
     accepted_integer: i128,
     /// The setpoints that were in force during the last [`LAG_MAX`], each with its start, oldest first.
@@ -150,6 +159,8 @@ impl Function {
             activation: Activation::Enabled,
             saturation: None,
             previous_read_back: f32::NAN,
+            immediate_read_back_count: 0,
+            writable_range: UNLIMITED_RANGE,
             accepted_integer: 0,
             history: VecDeque::new(),
             deviation_timer: Timer::default(),
@@ -174,6 +185,17 @@ impl Function {
         if std::mem::replace(&mut self.safe_value, value) != value {
             self.revert_value_due_at = None;
         }
+    }
+
+    /// Returns the read-back if `model` shows the function as active, and otherwise the present safe value.
+    pub fn decode_active_value(&self, model: Option<&[u16]>) -> f32 {
+        let is_active = |model: &&[u16]| {
+            self.list_activation_settings().into_iter().all(|setting| check_setting(model, setting).is_ok())
+        };
+        model
+            .filter(is_active)
+            .and_then(|model| self.decode_setpoint(self.point, model).ok())
+            .unwrap_or(self.safe_value)
     }
 
     async fn update_revert_value(&mut self, connection: &mut Connection, model: &[u16]) -> Result<()> {
@@ -309,7 +331,12 @@ impl Function {
     fn update_activation(&mut self, model: &[u16]) {
         let timer = self.revert_timeout_s.map(|timeout_s| (self.get_related_point("RvrtTms"), timeout_s.into()));
         let mode = self.mode.filter(|&mode| mode != 0).map(|mode| (self.get_related_point("Mod"), mode));
-        let has_settings = timer.or(mode).is_some_and(|setting| check_setting(model, setting).is_ok());
+        // Without either, the function is in percent. A restart sets it to 0, or a power limit to 100.
+        let is_reset_value = |percent: f64| percent == 0.0 || self.mode.is_none() && percent.round() >= 100.0;
+        let has_settings = match timer.or(mode) {
+            Some(setting) => check_setting(model, setting).is_ok(),
+            None => self.point.decode_value(model).is_ok_and(|percent| !is_reset_value(percent)),
+        };
         self.activation = match (self.activation, self.get_enable_point().decode_integer(model)) {
             (_, Some(ENABLED)) => Activation::Enabled,
             (Activation::Enabled, Some(0)) if has_settings => Activation::DisabledLocally,
@@ -350,6 +377,7 @@ impl Function {
     /// Writes the safe value and the settings. It succeeds once the equipment shows the settings, and returns whether it
     /// shows the safe value too.
     pub async fn prepare_function(&mut self, connection: &mut Connection) -> Result<bool> {
+        self.writable_range = UNLIMITED_RANGE;
         if let Some(saturation) = &mut self.saturation {
             saturation.inactive_timer.update_condition(true);
         }
@@ -438,12 +466,45 @@ impl Function {
         Ok(if is_active { value + sign * tolerance } else { setpoint })
     }
 
+    /// Returns whether equipment that is free of lag has kept its `read_back` after a write of another value.
+    fn detect_ignored_write(&mut self, model: &[u16], read_back: f32) -> bool {
+        let is_current = self.point.decode_integer(model) == Some(self.accepted_integer);
+        let (has_changed, count) = (read_back != self.previous_read_back, &mut self.immediate_read_back_count);
+        let is_lag_free = *count >= IMMEDIATE_READ_BACK_COUNT;
+        *count = match (is_current, is_lag_free) {
+            (true, true) => 2 * IMMEDIATE_READ_BACK_COUNT,
+            (true, false) => *count + u32::from(has_changed),
+            (false, true) => *count - u32::from(has_changed),
+            (false, false) => 0,
+        };
+        is_lag_free && !is_current && !has_changed
+    }
+
+    /// Returns the value to write for `setpoint`, and updates `writable_range`. An ignored write limits an increase at once,
+    /// long before [`Self::limit_increase`] can rule out a lag.
+    fn limit_setpoint(&mut self, setpoint: f32, model: &[u16]) -> Result<f32> {
+        let (setpoint, read_back) = (self.clamp_setpoint(setpoint), self.decode_setpoint(self.point, model)?);
+        let is_ignored = self.detect_ignored_write(model, read_back);
+        let mut value = self.limit_increase(setpoint, read_back)?;
+        if is_ignored && value * read_back >= 0.0 {
+            let magnitude_max = read_back.abs().max(self.safe_value.abs()) + TOLERANCE * self.limit;
+            value = value.clamp(-magnitude_max, magnitude_max);
+        }
+        let lower = if value > setpoint { value } else { f32::MIN };
+        self.writable_range = lower..=if value < setpoint { value } else { f32::MAX };
+        Ok(value)
+    }
+
+    pub fn get_writable_range(&self) -> &RangeInclusive<f32> {
+        &self.writable_range
+    }
+
     /// Writes `value`, clamped to `limit`. Equipment that refuses it as too large keeps the last value that it accepted.
     pub async fn write_value(&mut self, connection: &mut Connection, value: f32) -> Result<()> {
         let model = &self.read_controls(connection, value).await?;
         let preparation = self.check_preparation(model);
         let limited_value = match preparation {
-            Ok(()) => self.limit_increase(value, self.decode_setpoint(self.point, model)?)?,
+            Ok(()) => self.limit_setpoint(value, model)?,
             Err(_) if value == self.safe_value && (value == 0.0 || self.has_confirmed_resolution(model)) => value,
             Err(_) => return preparation,
         };

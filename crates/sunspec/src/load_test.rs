@@ -1,5 +1,5 @@
 //! Times the polls for `check-sunspec` while all of a site's connections are busy, as they are when the nodes run.
-//! Equipment behind one bridge shares its time.
+//! Equipment behind one bridge shares its time, so sites with a common address are timed together.
 
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;

@@ -5,7 +5,7 @@
 //! [`FAILURE_TIMEOUT`] of errors. While the equipment does not have the agreed setpoints, the loop gets no feedback, and
 //! each such interruption is long enough to make the controller ramp up from 0.
 
-use crate::actuator::{GatewayActuator, Setpoints};
+use crate::actuator::{GatewayActuator, Setpoints, WritableRange};
 use crate::commands::{AppliedPeriod, CommandMonitor, Lockout};
 use crate::function::{Function, Unconfirmed};
 use crate::position::{Position, PositionTracker, SwitchRequest};
@@ -15,9 +15,11 @@ use crate::timer::Timer;
 use anyhow::{Result, ensure};
 use quorumloop_controller::Program;
 use quorumloop_wire::{LoopId, Time};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 use triple_buffer::Output;
 
 /// Shorter errors leave the output as it is. The shortest revert timer is 2 s.
@@ -32,7 +34,7 @@ const INTERRUPTION_PERIODS: u32 = 8;
 const AGE_LIMIT_PERIODS: u32 = 3;
 const AGE_LIMIT_MIN: Duration = Duration::from_millis(100);
 /// A switch that must open waits at most this many of its table's intervals for the reads of the other tables.
-const OPENING_DELAY_INTERVALS: u32 = 4;
+pub const OPENING_DELAY_INTERVALS: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the equipment is in local control (802.LocRemCtl is 1), so nothing is written")]
@@ -45,6 +47,10 @@ pub struct TableStatus {
     pub is_local: Option<bool>,
     /// Its functions are prepared, and their read-back is the safe value.
     pub has_safe_values: bool,
+    /// Starts its next cycle at once.
+    pub wakeup: Arc<Notify>,
+    /// Of its mappings among the loop's.
+    mapping_indexes: Range<usize>,
     /// When it last began to read its indicators, and whether that succeeded.
     last_read: Option<(Instant, bool)>,
     was_ever_readable: bool,
@@ -60,12 +66,16 @@ pub struct LoopState {
     loop_id: LoopId,
     /// Those of all tables.
     mappings: Vec<SetpointMapping>,
+    /// One per mapping. The feedback is clamped to them.
+    writable_ranges: Arc<[WritableRange]>,
     pub tables: Vec<TableStatus>,
     pub tracker: PositionTracker,
     program: Program,
     commands: CommandMonitor,
     period: Duration,
     setpoints: Output<Setpoints>,
+    /// Some of them were agreed ones.
+    has_applied: bool,
     /// When the setpoints were first seen to open a switch, while they do.
     opening_requested_at: Option<Instant>,
     is_following: bool,
@@ -87,12 +97,14 @@ impl LoopState {
         Self {
             loop_id,
             mappings: Vec::new(),
+            writable_ranges: actuator.writable_ranges.clone(),
             tables: Vec::new(),
             tracker: PositionTracker::default(),
             program: program.clone(),
             commands: commands.clone(),
             period,
             setpoints,
+            has_applied: false,
             opening_requested_at: None,
             is_following: false,
             is_confirmed,
@@ -100,10 +112,11 @@ impl LoopState {
         }
     }
 
-    /// Returns the table's index.
+    /// Returns the table's index. The tables must have the mappings of the loop's [`GatewayActuator`], in the same order.
     pub fn add_table(&mut self, mappings: &[SetpointMapping]) -> usize {
+        let mapping_indexes = self.mappings.len()..self.mappings.len() + mappings.len();
         self.mappings.extend_from_slice(mappings);
-        self.tables.push(TableStatus::default());
+        self.tables.push(TableStatus { mapping_indexes, ..TableStatus::default() });
         self.tables.len() - 1
     }
 
@@ -115,30 +128,46 @@ impl LoopState {
 
     /// Returns the latest setpoints, or the safe ones if those are old.
     pub fn read_setpoints(&mut self) -> Setpoints {
-        let mut setpoints = self.setpoints.read().clone();
-        if setpoints
-            .received_at
-            .is_some_and(|received_at| received_at.elapsed() > AGE_LIMIT_MIN.max(AGE_LIMIT_PERIODS * self.period))
-        {
-            self.program.write_safe_setpoints(&mut setpoints.values);
-            setpoints.applied_period = None;
+        self.setpoints.update();
+        let (latest, age_limit) =
+            (self.setpoints.output_buffer_mut(), AGE_LIMIT_MIN.max(AGE_LIMIT_PERIODS * self.period));
+        if latest.received_at.is_some_and(|received_at| received_at.elapsed() > age_limit) {
+            self.program.write_final_safe_setpoints(&mut latest.values);
+            latest.applied_period = None;
         }
+        let setpoints = latest.clone();
         let is_opening = self.has_switch(&setpoints.values, Switch::is_opening_setpoint);
+        if is_opening && self.opening_requested_at.is_none() {
+            self.tables.iter().for_each(|table| table.wakeup.notify_one());
+        }
+        self.has_applied |= setpoints.applied_period.is_some();
         self.opening_requested_at = is_opening.then(|| self.opening_requested_at.unwrap_or_else(Instant::now));
         setpoints
     }
 
-    /// Returns what the controller would hold if the next period were missed.
-    fn compute_held_setpoints(&mut self) -> Vec<f32> {
+    /// Returns what the controller would hold if the next period were missed. Until the first application, the
+    /// `equipment_value` counts if its magnitude is lower, because it may be a trip from before a crash.
+    fn compute_held_value(&mut self, setpoint_index: usize, equipment_value: f32) -> f32 {
         let mut values = self.read_setpoints().values;
+        if !self.has_applied && equipment_value.abs() < values[setpoint_index].abs() {
+            values[setpoint_index] = equipment_value;
+        }
         self.program.write_safe_setpoints(&mut values);
-        values
+        values[setpoint_index]
+    }
+
+    /// Limits the feedback of a setpoint to what the table's `function` writes.
+    pub fn publish_writable_range(&self, table_index: usize, setpoint_index: usize, function: &Function) {
+        let indexes = self.tables[table_index].mapping_indexes.clone();
+        for index in indexes.filter(|&index| self.mappings[index].setpoint_index == setpoint_index) {
+            self.writable_ranges[index].store_range(function.get_writable_range());
+        }
     }
 
     /// Calls [`Function::update_safe_value`] on a writer's `function` and on this state's copy.
-    pub fn update_safe_value(&mut self, setpoint_index: usize, function: &mut Function) {
+    pub fn update_safe_value(&mut self, setpoint_index: usize, function: &mut Function, equipment_value: f32) {
         let mut held_value = None;
-        function.update_safe_value(|| *held_value.insert(self.compute_held_setpoints()[setpoint_index]));
+        function.update_safe_value(|| *held_value.insert(self.compute_held_value(setpoint_index, equipment_value)));
         for mapping in self.mappings.iter_mut().filter(|mapping| mapping.setpoint_index == setpoint_index) {
             if let (Target::Function(copy), Some(value)) = (&mut mapping.target, held_value) {
                 copy.update_safe_value(|| value);
@@ -178,7 +207,7 @@ impl LoopState {
 
     /// Without a switch, the gateway neither disconnects nor reconnects, and ignores the indicators.
     pub fn can_disconnect(&self) -> bool {
-        self.mappings.iter().any(|mapping| matches!(&mapping.target, Target::Switch(switch) if switch.can_disconnect()))
+        self.mappings.iter().any(SetpointMapping::can_disconnect)
     }
 
     /// Takes the result of the reads that a table with this `interval` began at `started_at`.
@@ -193,11 +222,13 @@ impl LoopState {
         let (setpoints, is_readable) = (self.read_setpoints(), self.is_readable());
         let applied_period = self.find_applied_period(&setpoints);
         let oldest_read = self.tables.iter().map(|table| Some(table.last_read?.0)).min().flatten();
+        let has_switch =
+            self.mappings[self.tables[table_index].mapping_indexes.clone()].iter().any(SetpointMapping::can_disconnect);
         let request = match self.opening_requested_at {
             Some(requested_at) if !is_readable || oldest_read >= Some(requested_at) => {
                 SwitchRequest::Open { is_observed: is_readable }
             }
-            Some(requested_at) if started_at >= requested_at + OPENING_DELAY_INTERVALS * interval => {
+            Some(requested_at) if has_switch && started_at >= requested_at + OPENING_DELAY_INTERVALS * interval => {
                 SwitchRequest::Open { is_observed: false }
             }
             Some(_) => SwitchRequest::OpenAfterRead,

@@ -4,7 +4,7 @@ use crate::configuration::EquipmentGroup;
 use crate::connection::{Connection, RETRY_INTERVAL};
 use crate::heartbeat::{BATTERY_MODEL_IDS, Heartbeat, HeartbeatPending};
 use crate::response_filter::ResponseFilter;
-use crate::scheduler::Cycle;
+use crate::scheduler::{Cycle, select_first};
 use crate::sensor::{GatewaySensor, Reading};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
@@ -111,6 +111,25 @@ impl PollState {
     }
 }
 
+/// Polls `model_ids` on a connection of its own, for as long as the equipment keeps that.
+async fn poll_other_models(
+    state: &Mutex<PollState>,
+    mut connection: Connection,
+    model_ids: BTreeSet<u16>,
+) -> Result<()> {
+    let interval = state.lock().group.interval;
+    while !model_ids.is_empty() {
+        connection.start_cycle().await?;
+        for &model_id in &model_ids {
+            let polled_at = Instant::now();
+            let model = connection.read_model(model_id).await?;
+            state.lock().record_response(model_id, polled_at, Ok(model));
+        }
+        sleep(interval).await;
+    }
+    Ok(())
+}
+
 /// Returns the models whose read timed out, or took so long that other readings became stale.
 async fn poll_models(
     state: &Mutex<PollState>,
@@ -121,7 +140,18 @@ async fn poll_models(
     for &model_id in model_ids {
         connection.restore_connection().await;
         let polled_at = Instant::now();
-        let response = connection.read_model(model_id).await;
+        let overdue_after = group.poll_duration_max.saturating_add(connection.get_response_time()).saturating_mul(2);
+        let (other_connection, has_responded) =
+            (connection.clone_unconnected(), state.lock().responses.find_model(model_id).is_ok());
+        // The first timeout of a model must not stop the readings of the others.
+        let poll_while_overdue = async {
+            if has_responded && overdue_after < group.request_timeout {
+                sleep(overdue_after).await;
+                _ = poll_other_models(state, other_connection, model_ids - &[model_id].into()).await;
+            }
+            std::future::pending().await
+        };
+        let response = select_first(connection.read_model(model_id), poll_while_overdue).await;
         if polled_at.elapsed() >= group.poll_duration_max.saturating_mul(2).min(group.request_timeout) {
             slow_model_ids.insert(model_id);
         }

@@ -5,9 +5,12 @@ use crate::connection::{Connection, Preemption};
 use anyhow::Result;
 use quorumloop_engine::LoopName;
 use quorumloop_operations::{Daemon, DeviceHealth};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// When a node stops, the cycles that write the safe setpoints get this time and [`STOP_REQUEST_COUNT`] request timeouts.
@@ -29,6 +32,11 @@ pub trait Cycle: Send + 'static {
         None
     }
 
+    /// A notification starts the next cycle before its interval has passed.
+    fn get_wakeup(&self) -> Arc<Notify> {
+        Arc::default()
+    }
+
     fn create_preemption(&self) -> Option<Preemption> {
         None
     }
@@ -39,13 +47,23 @@ pub trait Cycle: Send + 'static {
     }
 }
 
+/// Returns the output of the future that completes first, and drops the other.
+pub async fn select_first<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> T {
+    let (mut first, mut second) = (pin!(first), pin!(second));
+    std::future::poll_fn(|context| match first.as_mut().poll(context) {
+        Poll::Pending => second.as_mut().poll(context),
+        output => output,
+    })
+    .await
+}
+
 async fn await_with_watchdog<F: Future>(
     future: F,
     watchdog: Option<&Watchdog>,
     report_error: impl Fn(anyhow::Error),
 ) -> F::Output {
     let Some(check_progress) = watchdog else { return future.await };
-    let mut future = std::pin::pin!(future);
+    let mut future = pin!(future);
     loop {
         match timeout(WATCHDOG_INTERVAL, &mut future).await {
             Ok(output) => return output,
@@ -76,6 +94,7 @@ impl Scheduler {
             let (mut start_at, mut is_stopping) = (Instant::now(), false);
             let (watchdog, endpoint) = (cycle.create_watchdog(), connection.endpoint.to_string());
             let report_error = |error: anyhow::Error| reporter.report_error(error.context(endpoint.clone()));
+            let wakeup = cycle.get_wakeup();
             while !is_stopping {
                 let was_connected = connection.is_connected();
                 match await_with_watchdog(cycle.run_cycle(&mut connection), watchdog.as_ref(), report_error).await {
@@ -85,7 +104,9 @@ impl Scheduler {
                 // Repeating a cycle that has lost the connection keeps the readings within their age limits.
                 let is_repeated = was_connected && !connection.is_connected();
                 start_at = Instant::now().max(if is_repeated { start_at } else { start_at + interval });
-                is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok();
+                let wait_for_stop = async { is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok() };
+                select_first(wait_for_stop, wakeup.notified()).await;
+                start_at = start_at.min(Instant::now());
             }
             if let Err(error) = cycle.finish_cycles(&mut connection).await {
                 tracing::error!("{} may lack the safe setpoints: {error:#}", connection.endpoint);

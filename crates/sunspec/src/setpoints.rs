@@ -66,6 +66,10 @@ impl SetpointMapping {
         Ok(Self { setpoint_index, target: Target::Function(Box::new(function)) })
     }
 
+    pub fn can_disconnect(&self) -> bool {
+        matches!(&self.target, Target::Switch(switch) if switch.can_disconnect())
+    }
+
     /// A point that no other setpoint may write.
     pub fn get_exclusive_point(&self) -> &'static Point {
         match &self.target {

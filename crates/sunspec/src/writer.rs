@@ -6,7 +6,7 @@
 use crate::configuration::EquipmentGroup;
 use crate::connection::{Connection, Preemption};
 use crate::function::{Function, OutputLost, Unconfirmed};
-use crate::loop_state::{LocalControl, LoopState};
+use crate::loop_state::{LocalControl, LoopState, OPENING_DELAY_INTERVALS};
 use crate::points::get_point;
 use crate::position::{Contact, INDICATORS};
 use crate::response_filter::ResponseFilter;
@@ -18,9 +18,12 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 /// The time after the node's start in which settings that the equipment does not show yet raise no alarm.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
+/// A trip waits at least this long for a late response, which covers one TCP retransmission.
+const RESPONSE_DELAY_MIN: Duration = Duration::from_millis(250);
 /// The cycles that a stopping node repeats while they fail.
 const STOP_RETRY_COUNT: usize = 2;
 
@@ -183,7 +186,7 @@ impl Writer {
         let started_at = Instant::now();
         for (index, function) in &mut self.functions {
             // Nothing may wait between reading a setpoint and writing it. The function gets this read's result again.
-            _ = connection.read_model(704).await;
+            let equipment_value = function.decode_active_value(connection.read_model(704).await.ok());
             connection.restore_connection().await;
             let value = {
                 let mut state = self.state.lock();
@@ -193,7 +196,7 @@ impl Writer {
                     // Model 704 is slow, and the next cycle begins at once with the switch.
                     return result;
                 }
-                state.update_safe_value(*index, function);
+                state.update_safe_value(*index, function, equipment_value);
                 state.tables[self.table_index].has_safe_values &= !state.is_following();
                 state.is_following().then(|| state.read_setpoints().values[*index])
             };
@@ -201,6 +204,7 @@ impl Writer {
                 Some(value) => function.write_value(connection, value).await.map(|()| false),
                 None => function.prepare_function(connection).await,
             };
+            self.state.lock().publish_writable_range(self.table_index, *index, function);
             has_safe_values &= matches!(written, Ok(true));
             if written.as_ref().is_err_and(|error| error.is::<OutputLost>()) {
                 self.state.lock().interrupt_feedback();
@@ -220,7 +224,10 @@ impl Writer {
         self.state.lock().check_control()?;
         // The first setpoints may have a trip that the node's previous process held.
         let has_setpoints = self.state.lock().read_setpoints().received_at.is_some();
-        ensure!(has_setpoints, Unconfirmed("the node has no setpoints yet, so nothing is written".into()));
+        ensure!(
+            has_setpoints || self.functions.is_empty(),
+            Unconfirmed("the node has no setpoints yet, so nothing is written".into())
+        );
         let opened = self.write_switches(connection, true).await;
         let written = self.write_functions(connection).await;
         opened.and(written).and(self.write_switches(connection, false).await)
@@ -264,9 +271,18 @@ impl Cycle for Writer {
         Some(Box::new(move || state.lock().check_progress(table_index)))
     }
 
+    fn get_wakeup(&self) -> Arc<Notify> {
+        self.state.lock().tables[self.table_index].wakeup.clone()
+    }
+
     fn create_preemption(&self) -> Option<Preemption> {
         let state = self.state.clone();
-        Some(Preemption { interval: self.group.interval, is_due: Box::new(move || state.lock().is_opening_pending()) })
+        let delay_max = RESPONSE_DELAY_MIN.max(OPENING_DELAY_INTERVALS * self.group.interval);
+        Some(Preemption {
+            interval: self.group.interval,
+            delay_max,
+            is_due: Box::new(move || state.lock().is_opening_pending()),
+        })
     }
 
     /// The engine's last setpoints are the safe ones.

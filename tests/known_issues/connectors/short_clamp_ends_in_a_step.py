@@ -1,4 +1,4 @@
-"""Trigger: during a ramp the equipment silently clamps 704.WSet to 200 kW for 1.4 s (control: 8 s).
+"""Trigger: during a ramp, equipment whose writes lag by 0.1 s silently clamps 704.WSet to 200 kW for 1.4 s (control: 8 s).
 Expected: the power ramps up afterwards."""
 
 import time
@@ -10,7 +10,10 @@ class ClampingEquipment(Equipment):
     limit_kw = 2500
 
     def write_point(self, name: str, integer: int) -> None:
-        super().write_point(name, min(integer, 100 * self.limit_kw) if name == "704.WSet" else integer)
+        if name == "704.WSet":
+            EVENT_LOOP.call_later(0.1, super().write_point, name, min(integer, 100 * self.limit_kw))
+        else:
+            super().write_point(name, integer)
 
 
 equipment = ClampingEquipment().start_server()

@@ -1,5 +1,5 @@
 """Trigger: model 802 stops answering (not in the control) as the voltage rises to 1.25 pu, with timeout_ms = 3000.
-Expected: the trip of 0.16 s is written within 2 s."""
+The equipment accepts only 2 connections. Expected: the trip of 0.16 s is written within 2 s."""
 
 from harness import *
 
@@ -14,6 +14,7 @@ class SilentBatteryEquipment(Equipment):
 
 
 equipment = SilentBatteryEquipment().start_server()
+equipment.connection_count_max = 2
 with Deployment(create_mapping([equipment], "timeout_ms = 3000\nrevert_timeout_s = 10")) as deployment:
     deployment.start_at_power([equipment], 100)
     equipment.is_silent = not IS_CONTROL

@@ -1,4 +1,4 @@
-"""Trigger: two loops reach one piece of equipment at two addresses (control: two pieces).
+"""Trigger: two loops reach one piece of equipment without a serial number at two addresses (control: two pieces).
 Expected: `check-sunspec` refuses two writers of one point."""
 
 import asyncio

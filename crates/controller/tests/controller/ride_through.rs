@@ -103,6 +103,15 @@ fn safe_setpoints_that_fall_in_steps_reach_their_end_under_a_policy() {
 }
 
 #[test]
+fn the_final_safe_setpoints_are_the_end_of_their_steps() {
+    for (step, expected_power) in [(0.0, 100.0), (0.001, 0.0), (2.0, 0.0)] {
+        let mut held = [100.0, 1.0];
+        Program::new(Keeper(step, false)).unwrap().write_final_safe_setpoints(&mut held);
+        assert_eq!(held, [expected_power, 1.0], "step={step}");
+    }
+}
+
+#[test]
 fn a_trip_passes_the_latch_without_the_power_whatever_is_kept_or_ramped() {
     for names in [&[][..], &["power"], &["power", "mode"]] {
         // A ramped setpoint that is kept at any value is a quantity, unless the controller declares its trips.

@@ -150,7 +150,7 @@ impl Drop for ActuatorDevices {
     fn drop(&mut self) {
         let mut states: Vec<_> = self.released_states.1.try_iter().collect();
         for DeviceState { device, period, setpoints, .. } in &mut states {
-            self.cluster.program.write_safe_setpoints(setpoints);
+            self.cluster.program.write_final_safe_setpoints(setpoints);
             device.signal_miss(period.map_or(self.first_period, |period| period + 1), setpoints);
         }
         tracing::info!(loop_count = states.len(), "gave the devices their safe setpoints");
