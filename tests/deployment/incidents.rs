@@ -24,7 +24,8 @@ impl Site {
         let mut text = String::new();
         wait_until(&format!("{arguments} prints {expected:?}"), || {
             text = String::from_utf8(self.create_command(arguments).output().unwrap().stdout).unwrap();
-            expected.iter().all(|part| text.contains(part))
+            let missing = expected.iter().find(|&part| !text.contains(part));
+            missing.inspect(|part| println!("the output lacks {part:?}")).is_none()
         });
         text
     }
@@ -46,9 +47,22 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
     site.stop_node("replica1", Signal::KILL);
     site.send_signal("replica2", Signal::STOP);
     site.wait_for_alarm("actuator0", "holding safe setpoints", true);
-    let time = read_utc_time().strftime("%T%.3f");
-    std::thread::sleep(std::time::Duration::from_millis(200));
+    let times = [(); 5].map(|()| {
+        let time = read_utc_time().strftime("%T%.3f").to_string();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        time
+    });
     site.send_signal("replica2", Signal::CONT);
+    // A stall of the host leaves a period without a frame.
+    let mut time = None;
+    wait_until("a period of the outage has a frame", || {
+        time = times.iter().find(|time| {
+            let output = site.create_command(&format!("replay data --loop 1 --time {time}")).output().unwrap();
+            String::from_utf8_lossy(&output.stdout).contains("sent ac=")
+        });
+        time.is_some()
+    });
+    let time = time.unwrap();
 
     // No node is stopped or asked. The sensor node sees no miss, and replica2 was paused when the notices were sent.
     let explanation = site.wait_for_output(

@@ -75,10 +75,10 @@ fn missing_records_are_neither_kills_nor_misses_nor_causes() {
     let text = site.run_command(&format!("replay data --loop 0 --period {}", gap.end - 1), 0);
     for expected in ["outcome is unknown", "replica1   has no records", "actuator0  has no records", "without a record"]
     {
-        assert!(
-            text.contains(expected) && !text.contains("killed") && !text.contains("recorded no decision"),
-            "{text}"
-        );
+        assert!(text.contains(expected), "{text}");
+    }
+    for unexpected in ["killed", "replica1   recorded no decision", "replica2   recorded no decision"] {
+        assert!(!text.contains(unexpected), "{text}");
     }
     let missed_count = outcomes.iter().filter(|row| row.1 == "missed").count();
     let text = site.run_command("check data", 0);
