@@ -184,8 +184,11 @@ impl SegmentWriter {
         let batches: Vec<_> = unsaved.chunk_by_mut(fits_in_batch).collect();
         let mut remaining_size: u64 = batches.iter().map(|batch| measure_seconds(batch) + overhead_size).sum();
         remaining_size += remaining_size * future_count / unsaved_count;
-        for batch in batches {
-            let directory = self.write_seconds(batch, incident, remaining_size)?;
+        // A segment that claimed later seconds than its own could not give way to an incident in those.
+        let end_times_s =
+            Vec::from_iter(batches[1..].iter().map(|next| next[0].time_s).chain([incident.interval_s.end]));
+        for (batch, end_s) in batches.into_iter().zip(end_times_s) {
+            let directory = self.write_seconds(batch, end_s, incident, remaining_size)?;
             remaining_size -= measure_seconds(batch) + overhead_size;
             for second in batch {
                 (second.saved, second.chunks) = (Some((directory.clone(), incident.severity)), Vec::new());
@@ -209,6 +212,7 @@ impl SegmentWriter {
     fn write_seconds(
         &mut self,
         seconds: &[&mut Second],
+        end_s: i64,
         incident: &IncidentFile,
         remaining_size: u64,
     ) -> Result<PathBuf> {
@@ -219,9 +223,8 @@ impl SegmentWriter {
                     && (previous.interval_s.start..=previous.interval_s.end).contains(&second.time_s)
             })
         };
-        let mut first_file = incident.clone();
-        first_file.interval_s =
-            second.time_s..incident.interval_s.end.min(seconds[seconds.len() - 1].time_s + TIME_GAP_MAX_S);
+        let (mut first_file, last_s) = (incident.clone(), seconds[seconds.len() - 1].time_s);
+        first_file.interval_s = second.time_s..end_s.clamp(last_s + 1, last_s + TIME_GAP_MAX_S);
         let write = IncidentWrite { incident, first_file: &first_file, remaining_size };
         let mut segment =
             self.take_segment(measure_seconds(seconds), &second.configuration, Some(write), is_continued)?;

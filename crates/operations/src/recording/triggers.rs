@@ -72,7 +72,10 @@ impl TriggerDetector {
                         self.note_setpoints(loop_id, setpoints);
                     }
                 }
-                Item::Record(Record::Missed { loop_id, period_count, .. }) => self.note_misses(loop_id, period_count),
+                Item::Record(Record::Missed { loop_id, period_count, setpoints, .. }) => {
+                    self.note_misses(loop_id, period_count);
+                    self.note_held_setpoints(loop_id, setpoints);
+                }
                 Item::Decisions(run) if run.is_output => {
                     run.for_each(|decision| self.note_setpoints(decision.loop_id, decision.setpoints))
                 }
@@ -88,6 +91,16 @@ impl TriggerDetector {
             self.note_event(Severity::Major, loop_id, "missed consecutive deadlines");
         } else if previous_count == 0 {
             self.note_event(Severity::Minor, loop_id, "missed a deadline");
+        }
+    }
+
+    /// Under the ride-through latch a trip arrives as a miss. The declared safe value is no trip, since any miss gives it.
+    fn note_held_setpoints(&mut self, loop_id: LoopId, setpoints: &[u8]) {
+        let Some(TripCondition { setpoint_index, values }) = &self.trip_condition else { return };
+        let safe_value = self.cluster.program.get_description().setpoints[*setpoint_index].safe_value;
+        let held_value = decode_floats(setpoints).nth(*setpoint_index);
+        if held_value.is_some_and(|value| value != safe_value && values.contains(&value)) {
+            self.note_setpoints(loop_id, setpoints);
         }
     }
 

@@ -319,6 +319,36 @@ fn only_changes_after_the_start_are_triggers() {
 }
 
 #[test]
+fn a_trip_that_passes_the_latch_is_a_trigger_unless_it_is_the_declared_safe_value() {
+    for (trip_mode, expected) in [(3.0, Severity::Trip), (0.0, Severity::Minor)] {
+        let keys = format!("flight_recorder = {{ trip_setpoint = 'mode', trip_values = [{trip_mode}] }}");
+        let mut detector = TriggerDetector::new(&create_configuration(&keys).unwrap().1);
+        let [applied, held] = [1.0, trip_mode].map(|mode| [0.0, 0.0, mode, 0.0].map(f32::to_le_bytes).concat());
+        let (mut writer, voters) = (BlockWriter::new(200), ReplicaSet::ALL);
+        writer.start_block(Clock { now: 1, monotonic: 1 });
+        writer.push_record(&Record::Applied { loop_id: 1, epoch: 0, period: 1, voters, delay: 0, setpoints: &applied });
+        writer.push_record(&Record::Missed { loop_id: 1, first_period: 2, period_count: 1, setpoints: &held });
+        detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
+        assert_eq!(detector.take_trigger(0).unwrap().severity, expected);
+    }
+}
+
+#[test]
+fn a_trip_replaces_the_earlier_seconds_of_a_request_that_it_overlaps() {
+    let mut node = Node::new("flight_recorder = { history_s = 500 }");
+    node.record_seconds(1063..1300);
+    node.trigger_incident(Severity::Request, 1299);
+    node.retry_saving();
+    let free_size = (4 << 20) - node.measure_recording();
+    assert!(node.find_incident_alarm().is_none() && free_size < 3 * SECOND_SIZE as u64, "{free_size}");
+    node.record_seconds(1300..1302);
+    node.trigger_incident(Severity::Trip, 1301);
+    node.record_seconds(1302..1305);
+    node.retry_saving();
+    assert!(node.has_incident(1301), "{:?}", node.find_incident_alarm());
+}
+
+#[test]
 fn a_wrong_setting_is_named() {
     for (keys, expected) in [
         ("flight_recorder = { history_s = 1 }", "flight_recorder.history_s"),
