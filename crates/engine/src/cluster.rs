@@ -1,6 +1,7 @@
 //! What all nodes must agree on: the controller, the timing, the keys and the placement.
 
 use crate::challenges::Challenges;
+use crate::reply_pacer::ReplyPacer;
 use crate::simulation_guard::DeviceKind;
 use crate::{CommandMailbox, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
 use quorumloop_controller::{Program, Retention, RideThrough};
@@ -214,6 +215,8 @@ pub struct Node {
     pub timelines: Arc<[Arc<PublishedTimeline>]>,
     /// By shard id.
     pub challenges: Arc<[Challenges]>,
+    /// By replica node.
+    pub reply_pacers: Arc<BTreeMap<NodeId, Arc<ReplyPacer>>>,
     pub device_kind: DeviceKind,
 }
 
@@ -235,12 +238,20 @@ impl Node {
         // The nonces disclose most of their seed, but nobody else can sign it.
         let process_secret = keyring.sign_bytes(&[&b"quorumloop challenge"[..], &nonce_seed.to_le_bytes()].concat());
         let challenges = cluster.shards.iter().map(|shard| Challenges::new(&process_secret, shard.id)).collect();
+        let (settings, shards) = (&cluster.settings, cluster.get_shards_of(node_id));
+        let readings_size =
+            shards.clone().map(|shard| shard.loops.len() * settings.frame_layout.get_total_size()).sum();
+        let mut reply_pacers = BTreeMap::new();
+        for &peer in shards.flat_map(|shard| &shard.replicas) {
+            reply_pacers.entry(peer).or_insert_with(|| Arc::new(ReplyPacer::new(peer, settings.timing, readings_size)));
+        }
         let (device_kind, is_stopping) = (DeviceKind::default(), Arc::default());
         Ok(Self {
             cluster,
             keyring,
             timelines,
             challenges,
+            reply_pacers: reply_pacers.into(),
             worker_count,
             nonce_seed,
             device_kind,

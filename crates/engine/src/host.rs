@@ -71,6 +71,11 @@ pub trait Host {
     /// `datagrams` start [`DATAGRAM_SIZE_MAX`](quorumloop_wire::DATAGRAM_SIZE_MAX) bytes apart. They may be lost.
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]);
 
+    /// True while a datagram of [`Self::send_datagrams`] for this link waits in a queue of this host.
+    fn has_unsent_datagrams(&mut self, _shard: ShardId, _peer: NodeId) -> bool {
+        false
+    }
+
     /// Takes an encoded [`Block`](crate::Block). The engine records the blocks of one shard in order, and an action
     /// before any datagram shows its effect unless another worker has stalled in an earlier visit. An empty `block` stands for
     /// blocks that are lost.

@@ -3,6 +3,7 @@
 use crate::budget::Budget;
 use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT};
 use crate::fair_queue::FairQueue;
+use crate::reply_pacer::ReplyPacer;
 use crate::timeline::PublishedTimeline;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard, Work};
 use crossbeam_utils::CachePadded;
@@ -10,7 +11,7 @@ use quorumloop_protocol::{CHECKPOINT_PERIODS, Clock, LOG_LENGTH, Rejection};
 use quorumloop_wire::{Certificate, NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, Ordering::Relaxed};
 
 pub struct Link {
     pub peer: NodeId,
@@ -21,6 +22,8 @@ pub struct Link {
     pub interface_hash: Option<u32>,
     /// In datagrams of replies to the peer's `FETCH`. See [`create_reply_budget`].
     pub reply_budget: Budget,
+    /// `None` for a device node.
+    reply_pacer: Option<Arc<ReplyPacer>>,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
     pub witness_at: AtomicI64,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
@@ -47,6 +50,8 @@ pub struct Lane<State> {
     pub needs_repeat: AtomicBool,
     /// Repeating adds load, which could make more work overdue. The limit breaks that cycle.
     pub repeat_budget: Budget,
+    /// Bit `i` tells that a `FETCH` of replica `i` waits for its reply.
+    pub requesting_peers: AtomicU8,
     has_drops: AtomicBool,
 }
 
@@ -76,6 +81,7 @@ impl Link {
             device_index: shard.find_device_index(peer).unwrap_or(0),
             interface_hash: node.cluster.find_interface_hash(shard, [node.get_id(), peer]),
             reply_budget: create_reply_budget(node, shard),
+            reply_pacer: node.reply_pacers.get(&peer).cloned(),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         }
@@ -106,6 +112,7 @@ impl<State> Lane<State> {
             visited_at: AtomicI64::new(Time::MAX),
             needs_repeat: AtomicBool::new(false),
             repeat_budget: Budget::new(1, 2 * period_ns, 2),
+            requesting_peers: AtomicU8::new(0),
             has_drops: AtomicBool::new(false),
         }
     }
@@ -117,6 +124,32 @@ impl<State> Lane<State> {
         links.filter_map(
             |(index, link)| if let Role::Replica(peer) = link.role { Some((index, peer, link)) } else { None },
         )
+    }
+
+    /// The links to the replicas whose index `is_selected` accepts, each with that index and the peer's pacer.
+    pub fn select_paced_links(
+        &self,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = (usize, &Link, &ReplyPacer)> {
+        let links = self.get_replica_links().filter(move |&(_, peer, _)| is_selected(peer));
+        links.filter_map(|(_, peer, link)| Some((peer, link, link.reply_pacer.as_deref()?)))
+    }
+
+    pub fn get_requesting_links(&self) -> impl Iterator<Item = (usize, &Link, &ReplyPacer)> {
+        let peers = self.requesting_peers.load(Relaxed);
+        self.select_paced_links(move |peer| peers >> peer & 1 == 1)
+    }
+
+    /// The time from which a `FETCH` may be answered; [`Time::MAX`] if none waits.
+    #[inline]
+    pub fn get_reply_time(&self, now: Time) -> Time {
+        if self.requesting_peers.load(Relaxed) == 0 {
+            return Time::MAX;
+        }
+        let links = self.get_requesting_links();
+        links
+            .map(|(_, link, pacer)| link.reply_budget.get_ready_time().max(pacer.get_ready_time(now)))
+            .fold(Time::MAX, Time::min)
     }
 
     /// Returns the links on which input may be waiting.

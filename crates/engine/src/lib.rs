@@ -20,6 +20,7 @@ mod parallel;
 mod placement;
 mod record;
 mod replica;
+mod reply_pacer;
 mod roots;
 mod schedule;
 mod sensor;

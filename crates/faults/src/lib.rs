@@ -199,6 +199,10 @@ impl Host for FaultyHost<'_> {
         Some(reception)
     }
 
+    fn has_unsent_datagrams(&mut self, shard: ShardId, peer: NodeId) -> bool {
+        self.host.has_unsent_datagrams(shard, peer)
+    }
+
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
         self.host.note_work(Work::PreemptionPoint);
         let WorkerState { injector, active, active_by_peer, transport, extra_traffic, budget_flooder, .. } = self.state;

@@ -246,6 +246,10 @@ impl Host for SystemHost {
         self.resources.network.send_datagrams(shard, peer, datagrams);
     }
 
+    fn has_unsent_datagrams(&mut self, shard: ShardId, peer: NodeId) -> bool {
+        self.resources.network.has_unsent_datagrams(shard, peer)
+    }
+
     fn record_block(&mut self, shard: ShardId, block: &[u8]) {
         self.resources.rings.write_block(self.resources.network.get_lane_index(shard), block);
     }

@@ -280,6 +280,11 @@ impl Network {
         Some(reception)
     }
 
+    /// True while a datagram that was sent on the link has not left the network card.
+    pub fn has_unsent_datagrams(&self, shard: ShardId, peer: NodeId) -> bool {
+        udp::read_send_queue_size(self.get_link(shard, peer).socket.as_fd()).is_ok_and(|size| size > 0)
+    }
+
     #[inline]
     pub fn send_datagrams(&self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
         let error_count = self.get_link(shard, peer).send_datagrams(datagrams);

@@ -240,7 +240,10 @@ impl ReplicaService {
         });
         let (candidate_at, lane_index) = candidates.min().unwrap_or((Time::MAX, 0));
         let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !self.is_lane_in_use(pool, index, now));
-        let background = lanes.map(|index| (self.backlogs.lanes[index].background_at.load(Relaxed), index)).min();
+        let get_time = |index: usize| {
+            self.backlogs.lanes[index].background_at.load(Relaxed).min(pool.lanes[index].get_reply_time(now))
+        };
+        let background = lanes.map(|index| (get_time(index), index)).min();
         let (background_at, background_lane_index) = background.unwrap_or((Time::MAX, 0));
         let background_visit =
             (now >= background_at).then_some(BackgroundWork::Visit(background_lane_index, Purpose::Background));

@@ -6,6 +6,7 @@ mod copies;
 mod effects;
 mod outbox;
 mod output_queue;
+mod replies;
 mod shard;
 mod signatures;
 mod steps;
@@ -339,7 +340,11 @@ impl Service for ReplicaService {
             // Timers may expire during any visit, and the rules require that all pending input is read first.
             let links = lane.poll_links(host);
             context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
+            if purpose == Purpose::Background {
+                self.visit.reply_sizes.claim_allowances(lane, now, host);
+            }
             self.visit_lane(context, lane_index, purpose, host);
+            self.visit.reply_sizes.release_allowances(&context.pool.lanes[lane_index], host);
         }
         if self.unfinished_lane.is_none() {
             self.end_slow_step();

@@ -4,6 +4,7 @@
 use super::backlog::Purpose;
 use super::effects::VisitEffects;
 use super::outbox::Outbox;
+use super::replies::ReplySizes;
 use super::shard::{ReplicaShard, SuspendedLoops};
 use super::signatures::Verifier;
 use super::steps::StepBatch;
@@ -54,6 +55,7 @@ pub struct Visit {
     pub steps: StepBatch,
     pub verifier: Verifier,
     pub batch: BatchBuilder,
+    pub reply_sizes: ReplySizes,
     pub outbox: Outbox,
     pub clock_outbox: ClockOutbox,
 }
@@ -78,6 +80,7 @@ impl Visit {
             steps,
             verifier: Verifier::new(settings, shard_size),
             batch: BatchBuilder::default(),
+            reply_sizes: ReplySizes::default(),
             outbox: Outbox::new(settings, shard_size),
             clock_outbox: ClockOutbox::new(),
         }
@@ -96,7 +99,7 @@ impl Visit {
         self.command_frames.clear();
     }
 
-    /// The choices are the sending time, each peer's reply budget or each certificate to verify, the hash of the output, and those of the inbox.
+    /// The choices are the sending time, each peer's reply allowance or each certificate to verify, the hash of the output, and those of the inbox.
     pub fn count_choices(inbox: &Inbox) -> usize {
         1 + (REPLICA_COUNT - 1 + TRANSFER_COUNT_MAX) + 1 + inbox.count_choices()
     }
@@ -161,7 +164,7 @@ impl Visit {
                 .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps))
                 .or_else(|| state.take_expected_outputs(batch, clock).then_some(Task::SignExpectedOutputs)),
             Purpose::SlowStep(priority) => state.take_slow_step(steps, priority, clock).then_some(Task::ExecuteSteps),
-            Purpose::Background if state.answer_requests(lane, clock, effects, choices) => None,
+            Purpose::Background if state.answer_requests(lane, &mut self.reply_sizes, clock, effects, choices) => None,
             Purpose::Background => (state.take_certificates(lane, verifier, choices).map(Task::VerifyCertificates))
                 .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),

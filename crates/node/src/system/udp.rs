@@ -36,6 +36,14 @@ pub fn send_segments(socket: BorrowedFd, datagrams: &[u8], segment_size: u16) ->
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }
 
+/// Returns the bytes of kernel memory that hold the socket's unsent datagrams.
+pub fn read_send_queue_size(socket: BorrowedFd) -> io::Result<usize> {
+    let mut size: libc::c_int = 0;
+    // SAFETY: on a socket, `TIOCOUTQ` is `SIOCOUTQ`, which writes one `c_int`. `size` outlives the call.
+    let result = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut size) };
+    if result == 0 { Ok(size as usize) } else { Err(io::Error::last_os_error()) }
+}
+
 /// Room for one control message: the segment size of a send or a reception.
 #[repr(C)]
 struct SegmentControl<Size> {

@@ -9,7 +9,9 @@ use crate::{
     LoopSet, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
 };
 use arrayvec::ArrayVec;
-use quorumloop_wire::{Body, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
+use quorumloop_wire::{
+    Body, CHECKPOINT_PART_SIZE, CheckpointId, Message, ReplicaSet, Request, SlotId, SlotIndex, Time,
+};
 
 /// One peer's requests.
 #[derive(educe::Educe)]
@@ -23,6 +25,17 @@ pub struct Requests {
     accepted_at: Time,
     /// The loop after the last one answered, so that none starves.
     next_index: usize,
+    partial_reply: Option<PartialReply>,
+}
+
+/// A certificate of which only the first parts have been sent.
+#[derive(Clone, Copy)]
+struct PartialReply {
+    index: usize,
+    id: CheckpointId,
+    part_count: usize,
+    /// How often a newer certificate has made the reply start again.
+    restart_count: usize,
 }
 
 impl Requests {
@@ -34,6 +47,7 @@ impl Requests {
             accepted_loops,
             accepted_at,
             next_index,
+            partial_reply: None,
         }
     }
 }
@@ -139,8 +153,8 @@ impl Replica {
                 let (certified, stored_votes) =
                     (recovery.checkpoints.certified.id, self.agreement.get_stored_votes(slot));
                 let is_current = !windowed_loops.contains(index)
-                    && self.is_voting(index)
-                    && self.period - head.period <= FRAME_PERIODS;
+                    && (self.is_voting(index) && self.period - head.period <= FRAME_PERIODS
+                        || self.fetch_window.is_congested());
                 let body = Body::Fetch(Request { certified, is_current, missing_value, stored_votes });
                 self.send_message(self.get_peers(), index, body, effects);
             }
@@ -179,25 +193,63 @@ impl Replica {
     /// Replies to the last `FETCH` of `peer` in at most `loop_count_max` loops. The caller decides when, so that replies
     /// never delay a deadline.
     pub fn answer_requests(&mut self, peer: usize, loop_count_max: usize, effects: &mut impl Effects) {
-        let (recipient, mut loops, mut size) = (ReplicaSet::from_replica(peer), LoopSet::EMPTY, 0);
+        self.answer_requests_within(peer, loop_count_max, usize::MAX, effects);
+    }
+
+    /// As [`Self::answer_requests`], with about `size_max` bytes of certificates and readings. A larger certificate takes
+    /// several calls. Returns the bytes.
+    pub fn answer_requests_within(
+        &mut self,
+        peer: usize,
+        loop_count_max: usize,
+        size_max: usize,
+        effects: &mut impl Effects,
+    ) -> usize {
+        let (mut loops, mut size) = (LoopSet::EMPTY, 0);
         let Requests { unanswered_loops, next_index, .. } = self.requests[peer];
         for index in unanswered_loops.rotate_members(next_index).take(loop_count_max) {
-            size += self.estimate_reply_size(peer, index);
-            if size > REPLY_SIZE_MAX && !loops.is_empty() {
+            let reply_size = self.estimate_reply_size(peer, index);
+            if size + reply_size > size_max.min(REPLY_SIZE_MAX) && !loops.is_empty() {
+                break;
+            }
+            if !self.send_certificate(peer, index, size_max.div_ceil(CHECKPOINT_PART_SIZE), effects) {
+                (self.requests[peer].next_index, size) = (index, size_max);
                 break;
             }
             loops.add_member(index);
-            self.requests[peer].next_index = index + 1;
-        }
-        self.requests[peer].unanswered_loops -= loops;
-        for index in loops {
+            (self.requests[peer].next_index, size) = (index + 1, size + reply_size);
             self.recoveries[index].checkpoints.repeat_signature(self.period);
             self.note_checkpoint_change(index);
-            let id = self.recoveries[index].checkpoints.certified.id;
-            for part in split_certificate(id, self.get_reply_certificate(peer, index)) {
-                self.send_message(recipient, index, Body::Checkpoint(part), effects);
-            }
         }
+        self.requests[peer].unanswered_loops -= loops;
+        self.send_slots(peer, loops, effects);
+        size
+    }
+
+    /// Returns how far the reply to `peer` has come with the loop's newest certificate.
+    fn get_partial_reply(&self, peer: usize, index: usize) -> PartialReply {
+        let id = self.recoveries[index].checkpoints.certified.id;
+        let last = self.requests[peer].partial_reply.filter(|reply| reply.index == index);
+        let restart_count = last.map_or(0, |reply| reply.restart_count + 1);
+        last.filter(|reply| reply.id == id).unwrap_or(PartialReply { index, id, part_count: 0, restart_count })
+    }
+
+    /// Sends the next parts of the certificate that `peer` needs. Returns false if some remain. After several restarts it sends
+    /// more than `part_count`, because the link may be too slow to finish between two checkpoints otherwise.
+    fn send_certificate(&mut self, peer: usize, index: usize, part_count: usize, effects: &mut impl Effects) -> bool {
+        let (reply, certificate) = (self.get_partial_reply(peer, index), self.get_reply_certificate(peer, index));
+        let part_count = reply.part_count + part_count * reply.restart_count.max(1);
+        for part in split_certificate(reply.id, certificate).take(part_count).skip(reply.part_count) {
+            self.send_message(ReplicaSet::from_replica(peer), index, Body::Checkpoint(part), effects);
+        }
+        let is_complete = part_count >= certificate.len().div_ceil(CHECKPOINT_PART_SIZE);
+        self.requests[peer].partial_reply = (!is_complete).then_some(PartialReply { part_count, ..reply });
+        is_complete
+    }
+
+    /// Sends the logged values and the votes that `peer` needs in `loops`.
+    fn send_slots(&mut self, peer: usize, loops: LoopSet, effects: &mut impl Effects) {
+        let recipient = ReplicaSet::from_replica(peer);
         let first_slots = loops.into_iter().filter_map(|index| Some((index, self.find_first_reply_slot(peer, index)?)));
         let (first_slots, slot_count): (ArrayVec<_, SHARD_SIZE_MAX>, _) =
             (first_slots.collect(), get_reply_slot_count(self.progress.len()));
@@ -282,7 +334,9 @@ impl Replica {
     fn estimate_reply_size(&self, peer: usize, index: usize) -> usize {
         let open_slot = self.log.heads[index].position.slot + 1;
         let slot_count = self.find_first_reply_slot(peer, index).map_or(0, |first_slot| open_slot - first_slot);
-        self.get_reply_certificate(peer, index).len()
+        self.get_reply_certificate(peer, index)
+            .len()
+            .saturating_sub(self.get_partial_reply(peer, index).part_count * CHECKPOINT_PART_SIZE)
             + (1 + slot_count.min(LOG_LENGTH)) as usize * self.settings.frame_layout.get_total_size()
     }
 

@@ -82,8 +82,11 @@ impl Replica {
                 checkpoints.vouchers.note_certified_id(sender, request.certified);
                 self.store_request(sender, index, slot, request);
             }
-            Body::Checkpoint(part) if part.id > checkpoints.certified.id => {
-                self.transfers[sender].store_part(index, part, self.period)?
+            Body::Checkpoint(part) => {
+                self.fetch_window.note_certificate_part(sender, part.index);
+                if part.id > checkpoints.certified.id {
+                    self.transfers[sender].store_part(index, part, self.period)?
+                }
             }
             Body::Report(report) => self.store_report(sender, index, slot, report),
             _ => {}

@@ -28,12 +28,16 @@ const VERIFY_COST: Time = 25_000;
 const STEP_COST: Time = 1_500;
 /// A step that takes longer in real time counts as one that never returns. The host's speed must not decide that.
 const REAL_STEP_TIMEOUT: Time = 200_000_000;
+/// The bytes that Ethernet, IPv4 and UDP add to a datagram.
+const FRAMING_SIZE: Time = 66;
 
 #[derive(Clone, Default)]
 pub struct Socket {
     pub peer: NodeId,
     queue: VecDeque<Vec<u8>>,
     queued_size: usize,
+    /// The time at which the last datagram that was sent leaves the uplink.
+    drained_at: Time,
 }
 
 impl Socket {
@@ -56,12 +60,33 @@ pub struct Transmission {
     pub datagrams: Vec<u8>,
 }
 
+/// One direction of a machine's link of limited speed, which all its datagrams cross in order.
+#[derive(Clone, Copy)]
+pub struct SlowLink {
+    megabits_per_second: Time,
+    free_at: Time,
+}
+
+impl SlowLink {
+    pub fn new(megabits_per_second: Time) -> Self {
+        Self { megabits_per_second, free_at: 0 }
+    }
+
+    /// Returns the time at which `datagrams` have crossed the link.
+    pub(super) fn queue_datagrams(&mut self, datagrams: &[u8], now: Time) -> Time {
+        let size = datagrams.len() as Time + FRAMING_SIZE * count_datagrams(datagrams.len());
+        self.free_at = self.free_at.max(now) + 8000 * size / self.megabits_per_second;
+        self.free_at
+    }
+}
+
 /// What the workers of a process share. A poll has it while it runs.
 #[derive(Default)]
 pub struct Peripherals {
     /// By shard id and link index.
     pub sockets: Vec<Vec<Socket>>,
     pub checkpoints: CheckpointFile,
+    pub uplink: Option<SlowLink>,
 }
 
 /// The outcome of a poll, or of its part up to a stall.
@@ -117,6 +142,10 @@ impl<'a> VirtualHost<'a> {
         Self { now, origin, scenario, peripherals, effects: Effects::default(), preemption: None }
     }
 
+    fn find_socket(&mut self, shard: ShardId, peer: NodeId) -> Option<&mut Socket> {
+        self.peripherals.sockets[usize::from(shard)].iter_mut().find(|socket| socket.peer == peer)
+    }
+
     fn stall_if_due(&mut self) {
         let Some(preemption) = self.preemption.as_mut().filter(|preemption| preemption.stall.contains(&self.now))
         else {
@@ -150,7 +179,7 @@ impl Host for VirtualHost<'_> {
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
-        let socket = self.peripherals.sockets[usize::from(shard)].iter_mut().find(|socket| socket.peer == peer)?;
+        let socket = self.find_socket(shard, peer)?;
         let datagrams = socket.queue.pop_front()?;
         socket.queued_size -= datagrams.len().max(DATAGRAM_SIZE_MAX);
         buffer[..datagrams.len()].copy_from_slice(&datagrams);
@@ -161,13 +190,17 @@ impl Host for VirtualHost<'_> {
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
         for datagrams in datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX) {
             self.now += SEND_COST + DATAGRAM_COST * count_datagrams(datagrams.len());
-            self.effects.transmissions.push(Transmission {
-                sent_at: self.now,
-                shard,
-                peer,
-                datagrams: datagrams.into(),
-            });
+            let mut sent_at = self.now;
+            if let Some(uplink) = &mut self.peripherals.uplink {
+                sent_at = uplink.queue_datagrams(datagrams, sent_at);
+                self.find_socket(shard, peer).into_iter().for_each(|socket| socket.drained_at = sent_at);
+            }
+            self.effects.transmissions.push(Transmission { sent_at, shard, peer, datagrams: datagrams.into() });
         }
+    }
+
+    fn has_unsent_datagrams(&mut self, shard: ShardId, peer: NodeId) -> bool {
+        self.find_socket(shard, peer).map(|socket| socket.drained_at) > Some(self.now)
     }
 
     fn record_block(&mut self, shard: ShardId, block: &[u8]) {

@@ -10,6 +10,7 @@ mod probe;
 mod threads;
 mod windows;
 
+pub use host::SlowLink;
 pub use probe::{Delivery, ExecutedStep, Probe};
 
 use crate::assembly::assemble_workers;
@@ -61,6 +62,10 @@ pub struct Simulator {
     pub setup: Setup,
     /// Nodes whose configuration differs from that of `setup`, as during a rolling change of a setting.
     pub cluster_overrides: HashMap<NodeId, Arc<Cluster>>,
+    /// The nodes that send, and those that receive, at a limited speed. A sender sees only the queue of its uplink.
+    /// A downlink serves datagrams in the order of their sends, so a run should not have both.
+    pub uplinks: HashMap<NodeId, SlowLink>,
+    pub downlinks: HashMap<NodeId, SlowLink>,
     secret_keys: Vec<SecretKey>,
     random: Rng,
     now: Time,
@@ -103,6 +108,8 @@ impl Simulator {
             event_count: 0,
             requested_saves: BTreeSet::new(),
             cluster_overrides: HashMap::new(),
+            uplinks: HashMap::new(),
+            downlinks: HashMap::new(),
             last_arrivals: HashMap::new(),
             origin: Arc::default(),
             busy_time: 0,
@@ -252,7 +259,8 @@ impl Simulator {
             .as_ref()
             .and_then(|bytes| CheckpointFile::decode(bytes, &setup.cluster.id).ok())
             .unwrap_or_default();
-        let mut peripherals = Peripherals { sockets: Vec::new(), checkpoints: saved.clone() };
+        let uplink = self.uplinks.get(&node_id).copied();
+        let mut peripherals = Peripherals { sockets: Vec::new(), checkpoints: saved.clone(), uplink };
         let host = &mut VirtualHost::new(self.now, origin(), &setup.scenario, &mut peripherals);
         let workers = assemble_workers(setup, &node, &origin, &injector, &saved, host);
         let busy_until = host.now;

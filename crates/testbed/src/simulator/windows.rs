@@ -94,7 +94,10 @@ impl Simulator {
 
     /// Returns the time at which the last datagram arrives.
     fn schedule_arrivals(&mut self, sender: NodeId, transmission: Transmission, earliest_arrival: Time) -> Time {
-        let first_arrival = transmission.sent_at + self.random.i64(SIMULATED_HOP_TIME);
+        let Transmission { sent_at, peer, ref datagrams, .. } = transmission;
+        let forwarded_at =
+            self.downlinks.get_mut(&peer).map_or(sent_at, |link| link.queue_datagrams(datagrams, sent_at));
+        let first_arrival = forwarded_at + self.random.i64(SIMULATED_HOP_TIME);
         let arrivals = &mut self.machines[usize::from(transmission.peer)].arrivals;
         let mut insert_arrival = |at: Time, part| {
             self.event_count += 1;

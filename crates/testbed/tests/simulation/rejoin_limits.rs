@@ -1,7 +1,10 @@
 //! A replica rejoins within 50 periods at the documented limits of step time, state size, frame size and shard size.
 
 use crate::fixture::{CountingPlant, NO_FAULT, REJOIN_PERIODS_MAX, Run, format_scenario};
+use quorumloop_analysis::report::Report;
 use quorumloop_controller::{Channel, Controller, Description, Input, Registry, Setpoint, Source};
+use quorumloop_scenario::get_replica_node;
+use quorumloop_testbed::simulator::SlowLink;
 use std::sync::LazyLock;
 
 /// Each step changes the first word of the state, and one other.
@@ -118,6 +121,62 @@ fn a_replica_rejoins_with_large_states_in_100_loops() {
 #[test]
 fn a_replica_rejoins_with_the_largest_states_and_frames_in_the_largest_shard() {
     check_rejoin("controller = 'largest'; loop_count = 512", 10.0, 0, 1, 0.0);
+}
+
+/// Replica 2 restarts with an empty disk, or resumes after 30 periods. Either the replicas' uplinks or their downlinks
+/// have `megabits_per_second`.
+fn simulate_slow_links(
+    keys: &str,
+    period_ms: u32,
+    megabits_per_second: i64,
+    has_slow_uplinks: bool,
+    is_restart: bool,
+) -> Run {
+    let absence = match is_restart {
+        true => "kind = 'restart', disk = 'empty'".into(),
+        false => format!("kind = 'pause', duration_ms = {}", 30 * period_ms),
+    };
+    let keys = format!(
+        "controller = 'large_state'; period_us = {period_ms}000; delay_bound_us = {period_ms}00; duration_ms = {}; {keys}",
+        85 * period_ms
+    );
+    let text = format_scenario(&keys, &[format!("{absence}, node = 'replica2', at_ms = 30")]);
+    Run::simulate_unchecked(&REGISTRY, text, false, |simulator| {
+        let links = (0..4).map(|index| (get_replica_node(index), SlowLink::new(megabits_per_second)));
+        if has_slow_uplinks { simulator.uplinks.extend(links) } else { simulator.downlinks.extend(links) }
+    })
+}
+
+#[track_caller]
+fn expect_timely_rejoin(run: Run) {
+    let Report { missed_count, violation_count, rejoin_periods_max, .. } = run.report;
+    assert!(
+        (missed_count, violation_count) == (0, 0) && (1..=REJOIN_PERIODS_MAX).contains(&rejoin_periods_max),
+        "{run}"
+    );
+}
+
+#[test]
+fn a_catch_up_on_slow_links_costs_no_deadline() {
+    for (keys, period_ms, megabits_per_second, is_restart) in [
+        ("loop_count = 64; shard_count = 1", 20, 100, false),
+        ("loop_count = 8; shard_count = 8; worker_count = 3", 20, 25, true),
+        ("loop_count = 16; shard_count = 1", 100, 10, true),
+        ("loop_count = 1", 20, 3, false),
+    ] {
+        expect_timely_rejoin(simulate_slow_links(keys, period_ms, megabits_per_second, true, is_restart));
+    }
+}
+
+#[test]
+fn a_replica_catches_up_behind_a_queue_that_its_peers_cannot_see() {
+    expect_timely_rejoin(simulate_slow_links("loop_count = 64; shard_count = 1", 20, 100, false, false));
+}
+
+#[test]
+#[should_panic(expected = "Rejoins over 50 periods")]
+fn known_issue_several_shards_do_not_catch_up_behind_a_queue_that_their_peers_cannot_see() {
+    expect_timely_rejoin(simulate_slow_links("loop_count = 8; shard_count = 8", 20, 12, false, false));
 }
 
 #[test]

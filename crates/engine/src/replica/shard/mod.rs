@@ -16,7 +16,7 @@ use crate::lane::Lane;
 use crate::timeline::LaneTimeline;
 use crate::{Node, Shard};
 use quorumloop_protocol::{Clock, FenceGuard, LoopSet, Priority, Replica, Timing};
-use quorumloop_wire::{LoopId, Period, Time};
+use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
 #[derive(educe::Educe)]
@@ -158,11 +158,10 @@ impl ReplicaShard {
         };
         backlog.busy_from.store(busy_from, Relaxed);
         backlog.is_contested.store(self.replica.are_most_loops_contested(), Relaxed);
-        let peer_times = lane.get_replica_links().flat_map(|(_, peer, link)| {
-            let verify_at = self.is_certificate_due(peer).then_some(Time::MIN);
-            verify_at.into_iter().chain(self.replica.has_request(peer).then(|| link.reply_budget.get_ready_time()))
-        });
-        let background_at = peer_times.fold(self.replica.get_signing_time(), Time::min);
+        let requests = (0..REPLICA_COUNT).map(|peer| u8::from(self.replica.has_request(peer)) << peer);
+        lane.requesting_peers.store(requests.sum(), Relaxed);
+        let has_certificate = (0..REPLICA_COUNT).any(|peer| self.is_certificate_due(peer));
+        let background_at = if has_certificate { Time::MIN } else { self.replica.get_signing_time() };
         backlog.background_at.store(
             if self.has_waiting_step(false, Priority::Alternative) { Time::MIN } else { background_at },
             Relaxed,

@@ -4,6 +4,7 @@ use super::ReplicaShard;
 use crate::constants::{REPLY_LOOP_COUNT, STEP_BATCH_COUNT, STEP_BATCH_SIZE_MIN};
 use crate::lane::Lane;
 use crate::replica::effects::VisitEffects;
+use crate::replica::replies::ReplySizes;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use crate::visit_log::Choices;
@@ -150,10 +151,11 @@ impl ReplicaShard {
         Some(link_index)
     }
 
-    /// Answers some of each peer's requests, within its budget. Returns true if it answered any.
+    /// Answers some of each peer's requests, within its allowance. Returns true if it answered any.
     pub fn answer_requests(
         &mut self,
         lane: &Lane<()>,
+        sizes: &mut ReplySizes,
         clock: Clock,
         effects: &mut VisitEffects,
         choices: &mut Choices,
@@ -161,10 +163,10 @@ impl ReplicaShard {
         let mut has_answered = false;
         for (_, peer, link) in lane.get_replica_links() {
             if self.replica.has_request(peer)
-                && !choices.choose_postponement(clock.monotonic < link.reply_budget.get_ready_time())
+                && let size_max @ 1.. = choices.choose_value(sizes.allowed[peer] as u64) as usize
             {
                 let first_count = effects.outbox.count_datagrams(peer);
-                self.replica.answer_requests(peer, REPLY_LOOP_COUNT, effects);
+                sizes.used[peer] = self.replica.answer_requests_within(peer, REPLY_LOOP_COUNT, size_max, effects);
                 link.reply_budget.spend_tokens(effects.outbox.count_datagrams(peer) - first_count, clock.monotonic);
                 has_answered = true;
             }

@@ -1,1 +1,0 @@
-../../../include/quorumloop.h
