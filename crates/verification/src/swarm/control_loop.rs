@@ -91,8 +91,11 @@ impl<'a> ControlLoop<'a> {
         if self.deadlock_periods > RESUMED_STALL_PERIODS + DEADLOCK_PERIODS {
             (self.liveness.has_deadlocked, self.safety.epochs.has_deadlocked) = (true, true);
         }
-        let health = (processes.iter().flatten().all(is_healthy), may_stall);
-        self.ending = self.liveness.check_period(now, period, running, health, &self.safety)?;
+        // A loop that has ended can still deadlock, and is still checked for safety.
+        if self.ending.is_none() {
+            let health = (processes.iter().flatten().all(is_healthy), may_stall);
+            self.ending = self.liveness.check_period(now, period, running, health, &self.safety)?;
+        }
         Ok(())
     }
 

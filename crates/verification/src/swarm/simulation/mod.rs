@@ -200,7 +200,7 @@ impl<'a> Simulation<'a> {
         self.visit_loops(|this, index| {
             this.send_frames(index, true_period + sensor_shift);
             let control_loop = &mut this.loops[index];
-            if true_period < this.schedule.first_period + 2 || control_loop.ending.is_some() {
+            if true_period < this.schedule.first_period + 2 {
                 return Ok(());
             }
             control_loop.liveness.period_shift = period_shift;
