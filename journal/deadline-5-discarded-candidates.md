@@ -8,7 +8,7 @@ missed every second period on 3 workers, where sequential execution missed none.
 **Fix.** An undecided step runs in short slices. Each visit publishes the priority of its suspended steps, and a worker chooses again between two slices:
 decided, likely, alternative. Once the replica has prepared a value in a recovery ballot, only that one is likely. Only decided steps hold a loop back.
 
-A discarded step gives up its worker after its current slice. Its process is killed unless the step can finish in the idle time of its period. Killing each would take
+A discarded step gives up its worker after its current slice. Its process is killed unless the step can finish in idle time. Killing each would take
 thousands of forks per second at 2 ms, and would lose the tables that steps compute on first use.
 
 A decided step is never discarded, even if a checkpoint replaces its result, because its timeout must still raise the alarm.
@@ -17,4 +17,10 @@ A decided step is never discarded, even if a checkpoint replaces its result, bec
 the hung step must now end before its timeout.
 
 **Cost.** A decided step can wait for one slice: Δ/4, or 100 us at the default Δ. Each slice pauses the step process, so below a Δ of 2 ms a candidate runs
-uninterrupted if the other workers suffice for the decided steps. A killed process takes its tables with it. A controller that runs on the worker cannot be interrupted.
+uninterrupted if the other workers suffice for the decided steps, or if it ends by 7Δ and the last period was not contested. The first version lacked that
+second exception and killed short steps too: on real processes at 2 ms, it added 110 us to a step of 900 us, and doubled the misses of two contested loops.
+
+A killed process takes its tables with it. A controller that runs on the worker cannot be interrupted.
+
+**What remains.** A step process can take 450 us to end its first slice, because one timer serves several batches. Two contested loops of 700 us on 3 workers
+at 2 ms, which is beyond the promised 400 us, missed 41 and 55% in two runs on a busy host, against 35 and 40% before, and 19 and 27% with sequential execution.

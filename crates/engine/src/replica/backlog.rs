@@ -6,7 +6,7 @@ use crate::Host;
 use crate::constants::{CHEAP_SLICE_MIN, LOOP_ROUND_DURATION};
 use crate::schedule::{Service, WorkerContext};
 use crossbeam_utils::CachePadded;
-use quorumloop_protocol::Priority;
+use quorumloop_protocol::{Clock, DECISION_HOP_COUNT, Priority};
 use quorumloop_wire::Time;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 
@@ -40,6 +40,8 @@ pub struct Backlog {
     /// A waiting slow candidate may miss its deadline unless it starts before a recovery ballot has ended.
     pub needs_early_start: AtomicBool,
     pub slow_loop_count: AtomicUsize,
+    /// The last slot of a slow loop needed a recovery ballot.
+    pub has_contested_slow_loop: AtomicBool,
     /// The tick of the first period that a loop with a quick step has not decided.
     pub busy_from: AtomicI64,
     pub background_at: AtomicI64,
@@ -50,13 +52,15 @@ pub struct Backlog {
 impl Default for Backlog {
     fn default() -> Self {
         let [slow_step_at, alternative_at, busy_from, background_at] = [Time::MAX, Time::MAX, 0, 0].map(AtomicI64::new);
-        let (has_likely_step, needs_early_start, slow_loop_count, is_contested) = Default::default();
+        let (has_likely_step, needs_early_start, slow_loop_count, has_contested_slow_loop, is_contested) =
+            Default::default();
         Self {
             slow_step_at,
             has_likely_step,
             alternative_at,
             needs_early_start,
             slow_loop_count,
+            has_contested_slow_loop,
             busy_from,
             background_at,
             is_contested,
@@ -125,13 +129,19 @@ impl ReplicaService {
     }
 
     /// True if the slow candidate for which this worker is counted must run in time slices. Short ones cost a step much time, so
-    /// they are avoided if the other workers suffice for a decided step of each slow loop, and for the lanes.
-    pub(super) fn needs_preemption(&self, context: &WorkerContext<()>, now: Time) -> bool {
-        let (node, backlogs) = (&context.pool.node, &*self.backlogs);
+    /// they are avoided if no decided step should need the worker: because the others suffice, or because no recovery ballot is
+    /// likely, and the candidate ends before the decision of one is due.
+    pub(super) fn needs_preemption(&self, context: &WorkerContext<()>, clock: Clock) -> bool {
+        let (node, backlogs, timing) = (&context.pool.node, &*self.backlogs, context.pool.node.cluster.settings.timing);
         let slow_loop_count: usize = backlogs.lanes.iter().map(|backlog| backlog.slow_loop_count.load(Relaxed)).sum();
-        get_candidate_slice(node.cluster.settings.timing) >= CHEAP_SLICE_MIN
-            || backlogs.slow_step_count.load(Relaxed) + slow_loop_count >= node.worker_count
-            || !self.is_finished(context, now)
+        let has_quick_loops = backlogs.lanes.iter().any(|backlog| backlog.busy_from.load(Relaxed) < Time::MAX);
+        let needed_count = backlogs.slow_step_count.load(Relaxed) + slow_loop_count + usize::from(has_quick_loops);
+        let decided_at = timing.get_hop_time(timing.get_period(clock.now), DECISION_HOP_COUNT);
+        let ends_in_time = clock.now + self.visit.steps.get_expected_duration() <= decided_at
+            && !backlogs.lanes.iter().any(|backlog| backlog.has_contested_slow_loop.load(Relaxed));
+        get_candidate_slice(timing) >= CHEAP_SLICE_MIN
+            || needed_count > node.worker_count && !ends_in_time
+            || !self.is_finished(context, clock.monotonic)
     }
 
     /// Returns the rank of the held step if it gets its next time slice before this worker serves a lane.

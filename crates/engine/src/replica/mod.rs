@@ -168,9 +168,9 @@ impl ReplicaService {
         if has_suspended_steps || has_new_steps || !is_usual_worker && lane.wake_at.load(Relaxed) < wake_at {
             host.wake_workers();
         }
-        let Some(Outcome { task, caused_at, .. }) = result else { return };
+        let Some(Outcome { task, caused_at, clock }) = result else { return };
         let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
-        let is_preemptible = is_speculating && self.needs_preemption(context, self.visit.wall.monotonic);
+        let is_preemptible = is_speculating && self.needs_preemption(context, clock);
         let WorkerContext { pool, sender, assignment, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         self.visit.clock_outbox.send_messages(node, lane, sender, host);

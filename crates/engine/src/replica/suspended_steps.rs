@@ -2,7 +2,7 @@
 //! a slow step nor a hung one holds up other loops, and a decided step waits for a candidate for one short slice at most.
 
 use super::steps::{ClaimedStep, compute_allowance};
-use crate::constants::CANDIDATE_SLICE_MIN;
+use crate::constants::{CANDIDATE_SLICE_MIN, PROCESS_REPLACEMENT_DURATION};
 use crate::{Host, Node};
 use quorumloop_protocol::{Priority, Timing};
 use quorumloop_wire::Time;
@@ -123,10 +123,13 @@ impl SuspendedStep {
         let may_be_hung = self.run_time >= compute_allowance(estimate.get_duration_max(), timing)
             && self.get_remaining_time(timing) <= 0;
         let is_late = now >= self.late_at || estimate.duration >= timing.period_ns;
-        // The margin keeps the kernel from throttling a real-time worker.
-        let can_finish = now + estimate.get_duration_max() - self.run_time < self.late_at - timing.period_ns / 5;
+        let can_finish = match estimate.get_duration_max() - self.run_time {
+            ..=PROCESS_REPLACEMENT_DURATION => now < self.late_at + timing.period_ns,
+            // The margin keeps the kernel from throttling a real-time worker.
+            remaining_time => now + remaining_time < self.late_at - timing.period_ns / 5,
+        };
         let urgency = match self.token.find_priority() {
-            None if is_late || may_be_hung || !can_finish => Urgency::Expired,
+            None if may_be_hung || !can_finish => Urgency::Expired,
             None => Urgency::Discarded,
             Some(Priority::Carried) => Urgency::Late,
             Some(_) if is_late || self.is_retry() && may_be_hung => Urgency::Late,

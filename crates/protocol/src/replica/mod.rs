@@ -248,6 +248,11 @@ impl Replica {
         self.undecided_loops
     }
 
+    /// The loops whose last slot needed a recovery ballot.
+    pub fn get_recovered_loops(&self) -> LoopSet {
+        self.recovered_loops
+    }
+
     /// True if the last slot of over half of the loops needed a recovery ballot.
     pub fn are_most_loops_contested(&self) -> bool {
         2 * self.recovered_loops.count_members() > self.loops.count_members()

@@ -147,6 +147,7 @@ impl ReplicaShard {
         backlog.alternative_at.store(self.get_alternative_time(clock), Relaxed);
         let quick_loops = self.get_quick_loops();
         backlog.slow_loop_count.store(self.estimates.len() - quick_loops.count_members(), Relaxed);
+        backlog.has_contested_slow_loop.store(!(self.replica.get_recovered_loops() - quick_loops).is_empty(), Relaxed);
         // Nothing limits the duration of a step that was expected to be quick and is not.
         let early_start_loops = self.early_start_loops | self.quick_step_loops;
         let early_start_loops = early_start_loops & self.get_waiting_loops(true, Priority::Alternative);
