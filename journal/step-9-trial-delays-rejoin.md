@@ -13,7 +13,9 @@ such replicas could run at once, and so sign their changed law's setpoints. A re
 confirmed one, so it is the shard's only faulty replica. Asking only whether a peer is unconfirmed would miss two that start together. The run also no longer
 drops to idle priority, at which it starved on a busy host. One such replica remains: before its first trial step, nothing tells it from an unchanged one.
 
-**Tests.** `a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run`, `a_shard_has_at_most_one_replica_with_an_unconfirmed_fingerprint`.
+That rule delays a second restart, so it is left out for a library that imports only math, memory and allocation functions. Its file determines its results.
+
+**Tests.** `only_a_library_that_cannot_read_its_host_is_self_contained`, `a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run`, `a_shard_has_at_most_one_replica_with_an_unconfirmed_fingerprint`.
 
 **Cost.** A cold start still waits. So does a build that fewer than 2 running replicas have, and a replica that starts while a peer is down or
-in its own trial run. In the case, workers otherwise started after 6 to 11 periods in 18 of 19 restarts, and once after 100, on a loaded host.
+in its own trial run, unless its library is self-contained: 837 periods in the case, on two loaded cores. There, workers otherwise started after 6 to 11 periods in 18 of 19 restarts, and once after 100, on a loaded host.

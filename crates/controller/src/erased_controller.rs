@@ -15,6 +15,8 @@ pub(crate) struct TrialSettings {
     pub step_count: u32,
     /// The steps that show parameters which are neither in the code's file nor in the parameter hash.
     pub first_step_count: u32,
+    /// The controller cannot have such parameters.
+    pub is_self_contained: bool,
     /// By channel, or empty.
     pub typical_readings: Vec<f32>,
 }
@@ -131,6 +133,7 @@ impl<C: Controller> ErasedController for NativeController<C> {
         TrialSettings {
             step_count: C::TRIAL_STEP_COUNT,
             first_step_count: C::TRIAL_STEP_COUNT.min(16),
+            is_self_contained: false,
             typical_readings: self.0.get_typical_readings(),
         }
     }

@@ -19,6 +19,7 @@ pub struct LibraryController {
     state_size: usize,
     parameter_hash: u64,
     file_hash: u64,
+    pub is_self_contained: bool,
     /// 0 if the hash of the file already shows every change.
     trial_step_count: u32,
     initialize_state: Option<InitializeState>,
@@ -36,6 +37,7 @@ impl LibraryController {
             state_size: raw.state_size,
             parameter_hash: if raw.parameter_hash == 0 { file_hash } else { raw.parameter_hash },
             file_hash,
+            is_self_contained: false,
             trial_step_count: if raw.parameter_hash == 0 { 0 } else { DEFAULT_TRIAL_STEP_COUNT },
             initialize_state: raw.initialize_state,
             step: raw.step.ok_or("step is NULL")?,
@@ -57,7 +59,12 @@ impl ErasedController for LibraryController {
     }
 
     fn get_trial_settings(&self) -> TrialSettings {
-        TrialSettings { step_count: self.trial_step_count, first_step_count: 0, typical_readings: Vec::new() }
+        TrialSettings {
+            step_count: self.trial_step_count,
+            first_step_count: 0,
+            is_self_contained: self.is_self_contained,
+            typical_readings: Vec::new(),
+        }
     }
 
     fn hash_code_file(&self) -> std::io::Result<u64> {

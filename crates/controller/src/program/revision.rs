@@ -82,6 +82,11 @@ impl Program {
         Self { assumed_revision: Some(create_revision(&self.law, fingerprint).into()), ..self.clone() }
     }
 
+    /// True if the file of the controller's code determines all its results, so that no trial run need confirm the fingerprint of an equal file.
+    pub fn is_self_contained(&self) -> bool {
+        self.law.controller.get_trial_settings().is_self_contained
+    }
+
     /// Returns a hash of the file that holds the controller's code, its description and its parameters. Processes in
     /// which it is equal compute the same fingerprint, but it takes at most 16 steps.
     pub fn compute_build_hash(&self) -> Result<u64, TrialError> {

@@ -87,3 +87,18 @@ fn the_fingerprint_of_a_leaking_step_does_not_depend_on_the_limit_on_open_files(
     }
     assert!(load_program(10, "return").compute_revision().is_err());
 }
+
+#[test]
+fn only_a_library_that_cannot_read_its_host_is_self_contained() {
+    let headers = "#include <math.h>\n#include <stdio.h>\n#include <stdlib.h>\nextern char **environ;";
+    for (expression, expected) in [
+        ("sinf(input->values[0]) + sqrtf(input->values[0])", true),
+        ("!getenv(\"LIMIT\")", false),
+        ("!environ[0]", false),
+        ("!fopen(\"limit\", \"r\")", false),
+    ] {
+        let program = load_hashed_program(headers, &format!("setpoints[0] = {expression}; return;"));
+        assert_eq!(program.is_self_contained(), expected, "{expression}");
+    }
+    assert!(!create_program(|_, _, _| {}).is_self_contained());
+}

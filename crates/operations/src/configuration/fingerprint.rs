@@ -3,7 +3,7 @@
 //! The trial run starts on a thread. If it takes long, the fingerprint comes from 2 running replicas of the same build,
 //! of which at least one is correct. The run then goes on, to confirm it. Until then, the node passes it to no other,
 //! and `status --safe-to-stop` does not count on the node. Such a replica may run another control law, so a shard has at
-//! most one: its 3 peers must all have confirmed their fingerprints.
+//! most one: its 3 peers must all have confirmed their fingerprints. A self-contained library needs no confirmation.
 
 use super::{Configuration, RootTable, read_text};
 use crate::management::{Handlers, Request, send_request};
@@ -143,7 +143,9 @@ fn determine_fingerprint(
     }
     let configuration = Arc::new(create_configuration()?);
     let shards = &configuration.cluster.shards;
-    let own_id = node_name.and_then(|name| Some(configuration.get_node_by_name(name).ok()?.id));
+    let needs_confirmation = !program.is_self_contained();
+    let own_id =
+        node_name.filter(|_| needs_confirmation).and_then(|name| Some(configuration.get_node_by_name(name).ok()?.id));
     let own_shards = shards.iter().filter(|shard| own_id.is_some_and(|id| shard.replicas.contains(&id)));
     let peers: BTreeSet<_> = own_shards.flat_map(|shard| &shard.replicas).filter(|&&id| Some(id) != own_id).collect();
     let trial = Arc::new(trial);
@@ -183,8 +185,10 @@ fn determine_fingerprint(
             builds.clone().find(|build| builds.clone().filter(|other| other == build).count() >= WEAK_QUORUM_SIZE)
         });
         if let Some(&Build { fingerprint, .. }) = agreed.filter(|_| peers.iter().all(|id| builds.contains_key(id))) {
-            UNCONFIRMED_FINGERPRINT_COUNT.fetch_add(1, Relaxed);
-            thread::Builder::new().spawn(move || confirm_fingerprint(&events, fingerprint))?;
+            if needs_confirmation {
+                UNCONFIRMED_FINGERPRINT_COUNT.fetch_add(1, Relaxed);
+                thread::Builder::new().spawn(move || confirm_fingerprint(&events, fingerprint))?;
+            }
             return Ok(fingerprint);
         }
     }
