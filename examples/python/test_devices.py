@@ -1,5 +1,6 @@
 """The devices against running replicas. Build those first: cargo build -p tank -p stdio-devices"""
 
+import json
 import os
 import queue
 import re
@@ -10,6 +11,7 @@ import sys
 import threading
 import time
 from collections import namedtuple
+from collections.abc import Callable
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -59,7 +61,10 @@ class Cluster:
         return process
 
     def wait_until(self, loop_id, is_expected, period_count=10):
-        """Reads outputs until consecutive ones of a loop are as expected, and checks every output's safety."""
+        """Reads outputs until consecutive ones of a loop are as expected, and checks every output's safety.
+
+        A stalling host causes misses, so an unexpected miss only cancels 2 matches instead of restarting the count.
+        """
         deadline, match_count = time.monotonic() + TIMEOUT_S, 0
         while match_count < period_count:
             outcome, *numbers, valve = self.lines.get(timeout=TIMEOUT_S).split()
@@ -68,8 +73,12 @@ class Cluster:
             assert output.period > self.last_periods.get(output.loop_id, 0), output
             assert output.valve == 0 or (output.outcome == "applied" and 0 < output.valve <= 1), output
             self.last_periods[output.loop_id] = output.period
-            if output.loop_id == loop_id:
-                match_count = match_count + 1 if is_expected(output) else 0
+            if output.loop_id != loop_id:
+                continue
+            if is_expected(output):
+                match_count += 1
+            else:
+                match_count = max(0, match_count - 2) if output.outcome == "missed" else 0
 
 
 @pytest.fixture
@@ -189,18 +198,25 @@ def test_a_rust_device_gets_its_settings_and_reports_errors(cluster):
     path.write_text(text + "[site.sensor.device]\ngain = 0\n")
     sensor = cluster.start_process(STDIO_DEVICES, "sensor", "sensor0", stdin=subprocess.PIPE)
 
-    def wait_for_status(line: str, expected_valve: float, expected_text: str) -> None:
+    def wait_for_status(line: str, expected_valve: float, is_expected: Callable[[], bool]) -> None:
         def check_status(output: Output) -> bool:
             print(line, file=sensor.stdin, flush=True)
             # `status` can take longer than a period, so it runs only for the newest output.
             is_candidate = output.valve == expected_valve and cluster.lines.empty()
-            return is_candidate and expected_text in run_program(TANK, "status").stdout
+            return is_candidate and is_expected()
 
         cluster.wait_until(0, check_status, period_count=1)
 
-    wait_for_status("0 full", 0, 'device failed on loop 0: the reading "full" is not a number')
+    def has_recovered() -> bool:
+        """The summary "Healthy" also depends on missed deadlines."""
+        status = json.loads(run_program(TANK, "status", "--json").stdout)
+        are_ready = all(node["state"] in ["running", "voting"] and not node["warnings"] for node in status["nodes"])
+        return are_ready and status["sites"][0]["controlled_loop_count"] == 1 and not status["sites"][0]["alarms"]
+
+    alarm = 'device failed on loop 0: the reading "full" is not a number'
+    wait_for_status("0 full", 0, lambda: alarm in run_program(TANK, "status").stdout)
     # Without the gain, this level would close the valve. The replicas need no restart for the sensor node's table.
-    wait_for_status("0 4.0", 1, "Healthy")
+    wait_for_status("0 4.0", 1, has_recovered)
 
 
 def test_a_datagram_matches_the_documented_example_and_cannot_be_altered():

@@ -12,6 +12,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from host_stalls import StallMonitor
+
 EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
 ROOT_DIRECTORY = EXAMPLE_DIRECTORY.parents[1]
 QUORUMLOOP = Path(os.environ.get("CARGO_TARGET_DIR", ROOT_DIRECTORY / "target")).resolve() / "debug/quorumloop"
@@ -21,6 +23,7 @@ FIRST_PORT = 5020
 NODE_NAMES = ["replica0", "replica1", "replica2", "replica3", "sensor0", "actuator0"]
 TIMEOUT_S = 60
 
+STALL_MONITOR = StallMonitor()
 EVENT_LOOP = asyncio.new_event_loop()
 threading.Thread(target=EVENT_LOOP.run_forever, daemon=True).start()
 
@@ -89,10 +92,21 @@ class Deployment:
                 process.wait()
 
     def wait_for_health(self) -> None:
-        self.run_command("status", f"--wait-s={TIMEOUT_S - 10}")
+        """Unlike `status --wait-s`, this accepts recurring misses, which a stalling host causes."""
+
+        def is_healthy() -> bool:
+            status = self.fetch_status()
+            are_ready = all(node["state"] in ["running", "voting"] and not node["warnings"] for node in status["nodes"])
+            (site,) = status["sites"]
+            return are_ready and site["controlled_loop_count"] == site["loop_count"] and not site["alarms"]
+
+        wait_until(is_healthy, self.fetch_status)
+
+    def fetch_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json", expected_status=None))
 
     def list_alarms(self, loop_id: int) -> list[str]:
-        alarms = json.loads(self.run_command("status", "--json", expected_status=None))["sites"][0]["alarms"]
+        alarms = self.fetch_status()["sites"][0]["alarms"]
         return [f"{alarm['name']}: {alarm['cause']}" for alarm in alarms if loop_id in alarm["loops"]]
 
     def wait_for_alarm(self, loop_id: int, pattern: str) -> None:

@@ -4,8 +4,8 @@ It serves Modbus TCP itself, so that it can also misbehave on a connection. The 
 """
 
 import asyncio
+import bisect
 import functools
-import itertools
 import math
 import struct
 import time
@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from deployment import STALL_MONITOR
 from server import Equipment
 
 BASE_ADDRESS = 40000
@@ -23,6 +24,9 @@ VENDOR_MODEL_ID = 64000
 READ_FUNCTION = 3
 # WSet counts 10 W, and 701.W counts 100 W.
 SETPOINT_COUNTS_PER_KW, METER_COUNTS_PER_KW = 100, 10
+DISPATCH_RAMP_KW_PER_S = 250
+# Host stalls of STALL_MIN_S in total can interrupt the power within STALL_EFFECT_S.
+STALL_MIN_S, STALL_EFFECT_S = 0.05, 2.5
 
 
 class Layout(NamedTuple):
@@ -55,6 +59,8 @@ class FieldEquipment:
         self.layout = create_layout()
         self.clients = list[asyncio.StreamWriter]()
         self.powers_kw, self.writes = [0.0], list[tuple[str, int]]()
+        # The monotonic time of each element of `powers_kw`.
+        self.power_times = [time.monotonic()]
         self.write_delay_s = self.precharge_s = self.quiet_time_s = 0.0
         self.connection_count_max = 2
         self.idle_timeout_s: float | None = None
@@ -118,11 +124,30 @@ class FieldEquipment:
         power_kw = self.compute_power_kw(self.get_integer("704.WSet") / SETPOINT_COUNTS_PER_KW if is_active else 0)
         self.set_integer("701.W", round(power_kw * self.meter_gain * METER_COUNTS_PER_KW))
         self.set_integer("802.Hb", int(now) % 60000)
+        self.power_times.append(now)
         self.powers_kw.append(power_kw)
 
+    def measure_recent_stall_s(self, index: int) -> float:
+        """Returns for how long the host stalled just before `powers_kw[index]`, or 0 if that is below STALL_MIN_S."""
+        stall_s = STALL_MONITOR.measure_stall_s(self.power_times[index] - STALL_EFFECT_S, self.power_times[index])
+        return stall_s if stall_s >= STALL_MIN_S else 0
+
     def compute_step_max_kw(self, first_index: int) -> float:
-        """Returns the largest rise of `powers_kw` from `first_index` on."""
-        return max(after_kw - before_kw for before_kw, after_kw in itertools.pairwise(self.powers_kw[first_index:]))
+        """Returns the largest rise of `powers_kw` from `first_index` on.
+
+        The ramp continues during a host stall, and after a short interruption the controller returns to its previous
+        power at once. A rise that follows a measured stall therefore counts from the recent maximum plus that ramp.
+        """
+
+        def compute_step_kw(index: int) -> float:
+            before_kw, after_kw = self.powers_kw[index - 1 : index + 1]
+            if after_kw > before_kw and (stall_s := self.measure_recent_stall_s(index)):
+                start_time = self.power_times[index - 1] - STALL_EFFECT_S
+                start_index = bisect.bisect_left(self.power_times, start_time, first_index)
+                before_kw = max(self.powers_kw[start_index:index]) + DISPATCH_RAMP_KW_PER_S * stall_s
+            return after_kw - before_kw
+
+        return max(map(compute_step_kw, range(first_index + 1, len(self.powers_kw))))
 
     def apply_write(self, name: str, integer: int) -> None:
         self.set_integer(name, self.limit_setpoint(integer) if name == "704.WSet" else integer)

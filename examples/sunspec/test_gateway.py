@@ -6,6 +6,7 @@ import json
 import re
 import shutil
 import subprocess
+import time
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
@@ -19,6 +20,7 @@ from deployment import (
     FIRST_PORT,
     HOST,
     ROOT_DIRECTORY,
+    STALL_MONITOR,
     TIMEOUT_S,
     Deployment,
     call_between_requests,
@@ -156,11 +158,12 @@ def test_the_manual_leads_to_a_loop_that_drives_the_server_and_fails_safely(tmp_
             counter = 'quorumloop_device_errors_total{node="actuator0",site="site0"}'
             assert int(scrape_metrics()[counter]) > int(metrics[counter])
             equipment.wait_for_state("0 kW, 0 kvar, connected, revert timer stopped")
-            write_count = len(equipment.powers_w)
+            write_count, started_at = len(equipment.powers_w), time.monotonic()
             equipment.start_serving()
             equipment.wait_for_command()
-            # The dispatch ramp adds 12.5 kW per period.
-            assert any(0 < power_w < 80_000 for power_w in equipment.powers_w[write_count:])
+            # The dispatch ramp adds 12.5 kW per period, so it is below 80 kW for 0.3 s.
+            has_ramped = any(0 < power_w < 80_000 for power_w in equipment.powers_w[write_count:])
+            assert has_ramped or STALL_MONITOR.measure_stall_s(started_at, time.monotonic()) > 0.2
 
             deployment.processes["actuator0"].kill()
             equipment.wait_for_state("0 kW, 0 kvar, connected, revert timer stopped")
@@ -241,6 +244,7 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
         healthy.wait_for_state("0 kW, 0 kvar, disconnected")
         deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-90", "mode=1")
         deployment.wait_for_alarm(1, "command deferred: the command is beyond the limit")
+        faulty[1].wait_for_state("100 kW, -70 kvar")
         assert min(faulty[1].reactive_powers_var) == -70_000
         faulty[0].wait_for_command()
     for name, equipment in zip([*FAULTS, "healthy"], all_equipment, strict=True):

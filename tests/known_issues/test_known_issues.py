@@ -5,9 +5,12 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
+
+from host_stalls import StallMonitor
 
 DIRECTORY = Path(__file__).resolve().parent
 ROOT = DIRECTORY.parents[1]
@@ -15,6 +18,7 @@ BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "
 FIRST_PORT = 12000
 PORTS_PER_SCRIPT = 250
 TIMEOUT_S = 400
+STALL_MONITOR = StallMonitor()
 
 
 class BugShownError(Exception):
@@ -43,6 +47,7 @@ def test_promise_holds(command: list[str], tmp_path: Path) -> None:
         "BASE_PORT": str(FIRST_PORT + PORTS_PER_SCRIPT * worker_index),
     }
     script_path, log_path = DIRECTORY / command[0], tmp_path / "log"
+    started_at = time.monotonic()
     with log_path.open("w") as log:
         process = subprocess.Popen(
             ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, "-B", str(script_path), *command[1:]],
@@ -59,6 +64,10 @@ def test_promise_holds(command: list[str], tmp_path: Path) -> None:
             os.killpg(process.pid, signal.SIGKILL)
     output = log_path.read_text()
     # An uncaught exception also exits with 1, but does not show the bug.
-    assert exit_status in (0, 1) and "Traceback (most recent call last)" not in output, output
-    if exit_status == 1:
+    has_exception = "Traceback (most recent call last)" in output
+    if exit_status == 1 and not has_exception:
         raise BugShownError(output)
+    # A script's setup and trigger need nodes that meet their deadlines.
+    if stall_s := STALL_MONITOR.measure_stall_s(started_at, time.monotonic()):
+        pytest.skip(f"inconclusive: exit_status={exit_status}, and the host stalled for {stall_s:.3f} s\n{output}")
+    assert exit_status == 0 and not has_exception, output

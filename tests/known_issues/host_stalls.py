@@ -1,0 +1,1 @@
+../../examples/sunspec/host_stalls.py
