@@ -3,7 +3,7 @@
 
 use quorumloop::{Channel, CommandField, Controller, Description, Input, NoisePlant, Registry, Setpoint, Source, math};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::fs;
 use std::hint::black_box;
 use std::path::Path;
@@ -139,7 +139,18 @@ fn run_test() {
         let mut command = create_command(directory, &format!("{} {name}", name.trim_end_matches(char::is_numeric)));
         Node(command.stderr(fs::File::create(directory.join(format!("{name}.log"))).unwrap()).spawn().unwrap())
     });
-    run_command(directory, "status --wait-s 60");
+    let fetch_status = || serde_json::from_str::<Value>(&read_output(directory, "status --json")).unwrap();
+    // The exit status of `status` also depends on missed deadlines.
+    wait_until("all nodes are ready, and all loops are controlled without an alarm", || {
+        let status = fetch_status();
+        let is_ready = |node: &Value| {
+            matches!(node["state"].as_str(), Some("running" | "voting")) && node["warnings"] == json!([])
+        };
+        let site = &status["sites"][0];
+        status["nodes"].as_array().unwrap().iter().all(is_ready)
+            && site["controlled_loop_count"] == 7
+            && site["alarms"] == json!([])
+    });
     let read_log = || fs::read_to_string(directory.join("replica0.log")).unwrap();
     assert!(!read_log().contains("step failed"), "{}", read_log());
 
@@ -173,8 +184,7 @@ fn run_test() {
     }
     assert!(read_log().contains("the solver has not converged"));
     wait_until("all loops but the one that panics are controlled", || {
-        let status: Value = serde_json::from_str(&read_output(directory, "status --json")).unwrap();
-        status["sites"][0]["controlled_loop_count"] == 6
+        fetch_status()["sites"][0]["controlled_loop_count"] == 6
     });
     assert!(!has_failed(0, ""), "{}", read_log());
 

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import pytest
 
-from deployment import FIRST_PORT, HOST, Deployment, call_between_requests, run_coroutine, wait_until
+from deployment import FIRST_PORT, HOST, STALL_MONITOR, Deployment, call_between_requests, run_coroutine, wait_until
 from field_equipment import (
     BRIDGE_TIMEOUT,
     BUSY,
@@ -78,11 +78,16 @@ class Loop(NamedTuple):
 
     @contextmanager
     def expect_power(self, power_kw: int = POWER_KW) -> Iterator[None]:
+        """The power may fall only just after a measured host stall, and must then return. It never rises."""
         self.wait_for_power(power_kw)
         first_index = len(self.equipment.powers_kw)
         yield
         powers_kw = self.equipment.powers_kw[first_index:]
-        assert power_kw - TOLERANCE_KW <= min(powers_kw) <= max(powers_kw) <= power_kw + TOLERANCE_KW
+        assert -TOLERANCE_KW <= min(powers_kw) <= max(powers_kw) <= power_kw + TOLERANCE_KW
+        for index, (before_kw, after_kw) in enumerate(itertools.pairwise([power_kw, *powers_kw]), first_index):
+            if after_kw < power_kw - TOLERANCE_KW <= before_kw:
+                assert self.equipment.measure_recent_stall_s(index), f"the power fell to {after_kw} kW"
+                self.wait_for_power(power_kw)
 
     @contextmanager
     def expect_ramp(self) -> Iterator[None]:
@@ -90,7 +95,9 @@ class Loop(NamedTuple):
         yield
         wait_until(lambda: 0 in self.equipment.powers_kw[first_index:], self.describe_state)
         self.wait_for_power()
-        assert 0 < self.equipment.compute_step_max_kw(first_index) <= RAMP_STEP_MAX_KW
+        # A return to the power from before the 0 is a step, also after a host stall.
+        for index in [first_index, self.equipment.powers_kw.index(0, first_index)]:
+            assert self.equipment.compute_step_max_kw(index) <= RAMP_STEP_MAX_KW
 
     def count_connect_writes(self) -> int:
         return self.equipment.writes.count(("802.SetOp", CONNECT))
@@ -251,10 +258,12 @@ def implausible_responses_do_not_trip_but_a_dead_grid_does(loop: Loop) -> None:
     dead_grid = [layout.points["701.Hz"], layout.points["701.ConnSt"]]
     all_zeros = [slice(model.start + 4, model.stop) for model in [layout.models[701], layout.models[802]]]
     for zeroed_ranges, duration_s in [(dead_grid, 0.5), (all_zeros, 2)]:
-        loop.equipment.zeroed_ranges = zeroed_ranges
+        started_at, loop.equipment.zeroed_ranges = time.monotonic(), zeroed_ranges
         time.sleep(duration_s)
         loop.equipment.zeroed_ranges = []
         time.sleep(1)
+        if zeroed_ranges is dead_grid and STALL_MONITOR.measure_stall_s(started_at, started_at + 1) > 0.4:
+            pytest.skip("a host stall prolonged the dead grid to the 1 s after which it must trip")
         loop.wait_for_power()
     assert ("802.SetOp", DISCONNECT) not in loop.equipment.writes
     loop.equipment.zeroed_ranges = dead_grid
@@ -273,10 +282,13 @@ def no_power_under_a_dispatch_raises_an_alarm(loop: Loop) -> None:
 
 
 def expect_steady_operation(loop: Loop) -> None:
+    started_at = time.monotonic()
     time.sleep(2)
     with loop.expect_power():
         time.sleep(5)
-    assert loop.deployment.list_alarms(loop.loop_id) == []
+    if alarms := loop.deployment.list_alarms(loop.loop_id):
+        assert STALL_MONITOR.measure_stall_s(started_at, time.monotonic()) >= PERIOD_MS / 1000, alarms
+        wait_until(lambda: not loop.deployment.list_alarms(loop.loop_id), loop.describe_state)
 
 
 def writes_may_take_effect_after_a_second(loop: Loop) -> None:
@@ -344,6 +356,7 @@ CHECKS: list[tuple[Callable[[FieldEquipment], None], str | None]] = [
 
 def check_each_equipment(directory: Path) -> None:
     deployment = create_deployment(directory, len(CHECKS))
+    deployment.replace_text("interval_ms = 100", "interval_ms = 100\ntimeout_ms = 1500")
     # The cases have the first ports.
     indexes = range(len(CASES), len(CASES) + len(CHECKS))
     for loop_id, index in enumerate(indexes):

@@ -242,7 +242,8 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
         call_between_requests(faulty[0].set_value, "802.Evt1", 1 << 4)
         call_between_requests(healthy.set_value, "802.Evt1", 1 << 1)
         healthy.wait_for_state("0 kW, 0 kvar, disconnected")
-        deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-90", "mode=1")
+        # The ramp must not reach the command in one step, which is longer after a miss.
+        deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-900", "mode=1")
         deployment.wait_for_alarm(1, "command deferred: the command is beyond the limit")
         faulty[1].wait_for_state("100 kW, -70 kvar")
         assert min(faulty[1].reactive_powers_var) == -70_000
@@ -293,7 +294,7 @@ def test_every_point_is_decoded_as_pysunspec2_encodes_it(tmp_path: Path) -> None
 
 
 def test_check_sunspec_writes_nothing_and_reports_equipment_that_is_too_slow(tmp_path: Path) -> None:
-    deployment = Deployment(tmp_path, period_ms=1000, loop_count=1)
+    deployment = Deployment(tmp_path, period_ms=1000, loop_count=1, settings="timeout_ms = 1500")
     assert "cannot connect" in deployment.run_command("check-sunspec", expected_status=1)
     with serve_equipment() as equipment:
         assert re.search(r"frequency +60 Hz", deployment.run_command("check-sunspec"))

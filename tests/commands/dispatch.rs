@@ -6,6 +6,7 @@ use quorumloop::operations::dispatch::{Outcome, SignedCommand, dispatch_command,
 use quorumloop::operations::keys::read_key_file;
 use quorumloop::{Command as OperatorCommand, Registry};
 use quorumloop_operations::keys::draw_secret_key;
+use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Stdio};
@@ -128,10 +129,10 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
     assert!(matches!(outcome, Outcome::InEffect { period } if period >= activation_period), "{outcome:?}");
 
     // The nodes' own recordings must be enough to re-execute the steps with both commands.
-    // Replicas stop first, and each node has time to write, so that no recorded decision lacks its frames.
-    for remaining_count in [2, 0] {
-        std::thread::sleep(Duration::from_millis(500));
-        processes.truncate(remaining_count);
+    // Replicas stop first, and each node writes its records on SIGTERM, so that no recorded decision lacks its frames.
+    while let Some(mut process) = processes.pop() {
+        kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+        assert!(process.0.wait().unwrap().success());
     }
     run_binary(directory, "check data --controller-library libpressure.so", 0);
     let replay = run_binary(directory, "replay data --loop 0 --controller-library libpressure.so", 0);

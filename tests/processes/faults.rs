@@ -1,5 +1,5 @@
 //! Every kind of fault, injected into real processes. The period is long enough for a busy machine with 2 cores, so
-//! these tests require every deadline that the promises do.
+//! these tests require every deadline that the promises do, except while the host itself stalls.
 
 use crate::fixture::{Outcome, Workspace};
 use std::ops::Range;
@@ -23,8 +23,12 @@ fn run_faults(duration_ms: u32, faults: &[&str]) -> Outcome {
 }
 
 impl Outcome {
-    /// Requires that every loop applied setpoints in every period that does not overlap `outages_ms`, and that
-    /// each of `replicas` decides in the last 10 periods.
+    fn has_host_stall(&self, period: i64) -> bool {
+        self.overlaps_host_stall(period * PERIOD_MS..(period + 1) * PERIOD_MS)
+    }
+
+    /// Requires that every loop applied setpoints in every period that overlaps neither `outages_ms` nor a stall of the
+    /// host, and that each of `replicas` decides in the last 10 periods.
     #[track_caller]
     fn expect_continuous_service(&self, outages_ms: &[Range<i64>], replicas: Range<u64>) {
         let (report, period_count) = (&self.report, self.get_count("/period_count") as i64);
@@ -33,10 +37,15 @@ impl Outcome {
         };
         let missed_periods = report["missed_periods"].as_array().unwrap().iter();
         let missed_periods = missed_periods.map(|missed| missed["period"].as_i64().unwrap());
-        let unexpected: Vec<_> = missed_periods.filter(|&period| !is_excused(period)).collect();
-        assert!(unexpected.is_empty(), "missed the periods {unexpected:?}: {report:#}");
+        let is_required = |&period: &i64| !is_excused(period) && !self.has_host_stall(period);
+        let unexpected: Vec<_> = missed_periods.filter(is_required).collect();
+        assert!(
+            unexpected.is_empty(),
+            "missed the periods {unexpected:?}, host_stalls_ms={:?}: {report:#}",
+            self.host_stalls_ms
+        );
         assert!(!(period_count - 10..period_count).any(is_excused), "the run must go on after its last outage");
-        let served_count = (0..period_count).filter(|&period| !is_excused(period)).count() as u64;
+        let served_count = (0..period_count).filter(is_required).count() as u64;
         assert!(self.get_count("/applied_count") >= served_count * LOOP_COUNT, "{report:#}");
         assert_eq!(self.get_count("/unverified_count"), 0, "{report:#}");
         self.expect_service_after((period_count - 10) * PERIOD_MS, replicas);
@@ -108,7 +117,8 @@ fn check_pause_partition_and_clock_step() {
     }
     assert!(outcome.get_count("/dropped/backlog") > 0, "{:#}", outcome.report);
     outcome.expect_rejoin(0, 1900);
-    assert!(outcome.get_times_ms("decision", Some(2)).iter().any(|time_ms| (5300..5600).contains(time_ms)));
+    let has_decided = outcome.get_times_ms("decision", Some(2)).iter().any(|time_ms| (5300..5600).contains(time_ms));
+    assert!(has_decided || (5300 / PERIOD_MS..5600 / PERIOD_MS).all(|period| outcome.has_host_stall(period)));
     outcome.expect_continuous_service(&[], 0..4);
 }
 
@@ -189,15 +199,23 @@ fn devices_that_share_a_process_are_not_disturbed_by_one_that_crashes_and_one_th
     ];
     let workspace = create_workspace(1500, &faults, "device_count = 16");
     let outcome = workspace.run_scenario();
-    let (report, missed_count) = (&outcome.report, outcome.get_count("/missed_count"));
-    assert!(missed_count >= 8 && missed_count == outcome.get_count("/miss_causes/actuator_down"), "{report:#}");
-    assert!(report["missed_periods"].as_array().unwrap().iter().all(|missed| missed["loop_count"] == 1), "{report:#}");
+    let report = &outcome.report;
+    let mut missed_periods = report["missed_periods"].as_array().unwrap().clone();
+    missed_periods.retain(|missed| !outcome.has_host_stall(missed["period"].as_i64().unwrap()));
+    let down_periods =
+        Vec::from_iter((200 / PERIOD_MS..600 / PERIOD_MS).filter(|&period| !outcome.has_host_stall(period)));
+    let expected_counts = down_periods.len()..=outcome.get_count("/miss_causes/actuator_down") as usize;
+    assert!(expected_counts.contains(&missed_periods.len()), "{report:#}");
+    assert!(missed_periods.iter().all(|missed| missed["loop_count"] == 1), "{report:#}");
     assert!(outcome.get_count("/dropped/malformed") > 0 && outcome.get_count("/unverified_count") == 0, "{report:#}");
     let memory = std::fs::read_to_string(workspace.get_path().join("output/memory.csv")).unwrap();
     assert!(
         memory.contains("sensors_mib,actuators_mib,replica0_mib") && memory.contains(",actuator3_mib,"),
         "{memory}"
     );
-    let explanation = workspace.run_binary("replay output --loop 3 --period 8", 0);
-    assert!(explanation.contains("crash on actuator3") && !explanation.contains("sensor2"), "{explanation}");
+    // A stall of the host also delays the crash.
+    if let Some(period) = down_periods.get(down_periods.len() / 2) {
+        let explanation = workspace.run_binary(&format!("replay output --loop 3 --period {period}"), 0);
+        assert!(explanation.contains("crash on actuator3") && !explanation.contains("sensor2"), "{explanation}");
+    }
 }

@@ -1,6 +1,12 @@
 //! Runs the binary in a temporary directory.
 
+use crate::host_stalls;
+use quorumloop_analysis::manifest::Setup;
+use quorumloop_controller::Registry;
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::RecordingReader;
 use serde_json::Value;
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Output};
 use tempfile::TempDir;
@@ -10,6 +16,9 @@ pub const RUN_COMMAND: &str = "run scenario.toml --output-directory output";
 /// 100 periods per second, on sleeping workers.
 const LIGHT_LOAD: &str =
     "loop_count = 2\nperiod_us = 10000\ndelay_bound_us = 1250\nworker_count = 1\npolling = 'sleep'";
+/// The nodes may recover from a stall of the host for this multiple of its duration, up to [`RECOVERY_MS_MAX`].
+const RECOVERY_FACTOR: i64 = 4;
+const RECOVERY_MS_MAX: i64 = 1200;
 
 pub struct Workspace(TempDir);
 
@@ -29,6 +38,7 @@ impl Workspace {
 
     /// `keys` are the scenario's other top-level keys, one per line.
     pub fn with_keys(keys: &str, duration_ms: u32, faults: &[&str]) -> Self {
+        host_stalls::start_monitor();
         let workspace = Self(tempfile::tempdir().unwrap());
         let faults: String = faults.iter().map(|fault| format!("  {{ {fault} }},\n")).collect();
         workspace.write_file("scenario.toml", format!("{keys}\nduration_ms = {duration_ms}\nfault = [\n{faults}]\n"));
@@ -70,14 +80,37 @@ impl Workspace {
         let report = self.read_json("output/report.json");
         assert!(report["violation_count"] == 0 && report["is_complete"] == true, "{report:#}");
         let export = self.run_binary("export output --loops 1", 0);
-        Outcome { report, lines: export.lines().map(|line| serde_json::from_str(line).unwrap()).collect() }
+        let lines = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+
+        let (directory, mut registry) = (self.get_path().join("output"), Registry::default());
+        quorumloop_inverter::register_controllers(&mut registry);
+        let Setup { manifest, scenario, .. } = Setup::read_from(&directory, &registry).unwrap();
+        let origin = scenario.timing.get_tick(read_first_period(&directory)) - manifest.monotonic_offset.unwrap();
+        let duration_ms = scenario.get_period_count() * scenario.timing.period_ns / 1_000_000;
+        Outcome { report, lines, duration_ms, host_stalls_ms: host_stalls::list_stalls_ms(origin) }
     }
+}
+
+fn read_first_period(directory: &Path) -> i64 {
+    let (mut reader, mut result) = (RecordingReader::open(directory).unwrap(), None);
+    while result.is_none() {
+        let has_chunk = reader.read_chunk(|entry| {
+            if let Entry::Start { first_period } = entry {
+                result = Some(first_period);
+            }
+            Ok(())
+        });
+        assert!(has_chunk.unwrap(), "the recording has no start entry");
+    }
+    result.unwrap()
 }
 
 pub struct Outcome {
     pub report: Value,
     /// The export of loop 1.
     pub lines: Vec<Value>,
+    duration_ms: i64,
+    pub host_stalls_ms: Vec<Range<i64>>,
 }
 
 impl Outcome {
@@ -92,9 +125,22 @@ impl Outcome {
         lines.map(|line| line["time_us"].as_f64().unwrap() as i64 / 1000).collect()
     }
 
-    /// Requires that setpoints are applied, and that each of `replicas` decides, after `time_ms`.
+    /// True if `interval_ms` overlaps a stall of the host, or the time in which the nodes process its backlog.
+    pub fn overlaps_host_stall(&self, interval_ms: Range<i64>) -> bool {
+        self.host_stalls_ms.iter().any(|stall| {
+            let recovery_ms = RECOVERY_MS_MAX.min(RECOVERY_FACTOR * (stall.end - stall.start));
+            stall.start < interval_ms.end && interval_ms.start < stall.end + recovery_ms
+        })
+    }
+
+    /// Requires that setpoints are applied, and that each of `replicas` decides, after `time_ms`. If the host stalled
+    /// after `time_ms`, the interval starts that much earlier, but in the run's second half.
     #[track_caller]
-    pub fn expect_service_after(&self, time_ms: i64, replicas: std::ops::Range<u64>) {
+    pub fn expect_service_after(&self, time_ms: i64, replicas: Range<u64>) {
+        let earliest_ms = time_ms.min(self.duration_ms / 2);
+        let mut times_ms =
+            (earliest_ms..=self.duration_ms).filter(|&time_ms| !self.overlaps_host_stall(time_ms..time_ms + 1));
+        let time_ms = times_ms.nth_back((self.duration_ms - time_ms) as usize).unwrap_or(earliest_ms);
         for (line_type, replica) in replicas.map(|replica| ("decision", Some(replica))).chain([("applied", None)]) {
             let last_time_ms = self.get_times_ms(line_type, replica).into_iter().max();
             assert!(

@@ -1,6 +1,7 @@
 //! How a run shares its machine: signals, other runs, few cores and no privileges.
 
 use crate::fixture::{BINARY, RUN_COMMAND, Workspace, expect_status};
+use crate::host_stalls::list_allowed_cores;
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
@@ -93,9 +94,7 @@ fn the_default_run_works_unprivileged_on_two_cores_and_says_how() {
     // The build directory may be closed to other users. A child copies, so that no thread here holds the file open.
     assert!(Command::new("cp").arg(BINARY).arg(workspace.get_path()).status().unwrap().success());
     std::fs::set_permissions(workspace.get_path(), PermissionsExt::from_mode(0o777)).unwrap();
-    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
-    let cores = (0..rustix::thread::CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(2);
-    let cores: Vec<_> = cores.map(|core| core.to_string()).collect();
+    let cores: Vec<_> = list_allowed_cores().iter().rev().take(2).map(|core| core.to_string()).collect();
 
     let mut command = Command::new("taskset");
     command.args(["-c", &cores.join(","), "./quorumloop", "run", "--output-directory", "output"]);

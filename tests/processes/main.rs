@@ -5,5 +5,6 @@ mod benchmark;
 mod commands;
 mod faults;
 mod fixture;
+mod host_stalls;
 mod lifecycle;
 mod stalls;
