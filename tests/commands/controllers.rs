@@ -39,7 +39,12 @@ fn a_c_controller_runs_on_real_processes_with_a_lying_replica() {
     assert!(!setpoints.is_empty() && setpoints.values().all(|speeds| (0.0..=1.0).contains(&speeds[0])));
     assert!(setpoints.values().any(|speeds| speeds[0] > 0.3), "{setpoints:?}");
     run_binary(site, "check ../output --controller-library libpressure.so", 0);
-    let replay = run_binary(site, "replay ../output --loop 0 --period 9 --controller-library libpressure.so", 0);
+    let period = setpoints.range(9..).next().unwrap().0;
+    let replay = run_binary(
+        site,
+        &format!("replay ../output --loop 0 --period {period} --controller-library libpressure.so"),
+        0,
+    );
     assert!(replay.contains(" UTC): ") && replay.contains("bit for bit, 0 differ"), "{replay}");
     let page = std::fs::read_to_string(directory.join("output/report.html")).unwrap();
     assert!(page.contains("Loop 0, measured pressure"), "the page does not plot the first channel");
