@@ -1,0 +1,26 @@
+# Tests outside tests/deployment failed when the host stalled
+
+**Found by** a run of CI that failed on a virtual machine with steal time, and then by running each stage beside a real-time
+process that occupies its cores for 20 to 80 ms about once a second, and now and then for up to 700 ms.
+
+**How it showed.** 12 of the 88 tests of `examples/sunspec` and 3 of the 5 in `tests/processes/faults.rs` failed. Two tests of
+`examples/python` took about 40 s, with waits that time out after 60 s.
+
+**Cause.** The tests required deadlines that no node can meet while its core does not run: every period applied, a power without a
+dip, a bounded rise between two writes, or the status "Healthy", which needs 10 s with at most one miss.
+
+**Fix.**
+
+- `tests/processes/host_stalls.rs` and `examples/sunspec/host_stalls.py` run a thread on each core, above the nodes' priority, and
+  record its late wake-ups. A miss or a dip is accepted only just after such a stall, and the service must return. A node that
+  blocks itself causes no such record. The checker's verdict and the upper limits of the power always apply.
+- Waits for health read the nodes' states, the controlled loops and the alarms from `status --json`.
+- A script of `tests/known_issues` that does not show its bug during a measured stall is skipped as inconclusive.
+- The test of signed commands stops its nodes with SIGTERM instead of sleeping until they have written their records.
+
+**Rejected.** Accepting every miss that the checker attributes to `node_stall` would also accept a worker that blocks on a slow
+disk, which these tests exist to find.
+
+**Cost.** A stall of any core counts, so on a host that stalls all the time these tests check few deadlines and ramps. The
+simulations check them in virtual time on every host. One test showed an inconsistent alarm: if one step of the dispatch ramp reaches
+a command beyond the mapping's `limit`, the gateway raises `device_failed` in place of the condition `command deferred`.
