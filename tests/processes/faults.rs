@@ -202,8 +202,8 @@ fn devices_that_share_a_process_are_not_disturbed_by_one_that_crashes_and_one_th
     let report = &outcome.report;
     let mut missed_periods = report["missed_periods"].as_array().unwrap().clone();
     missed_periods.retain(|missed| !outcome.has_host_stall(missed["period"].as_i64().unwrap()));
-    let down_periods =
-        Vec::from_iter((200 / PERIOD_MS..600 / PERIOD_MS).filter(|&period| !outcome.has_host_stall(period)));
+    // The node can still apply period 4, in which it crashes, and skips period 12, in which it starts.
+    let down_periods = Vec::from_iter((5..=12).filter(|&period| !outcome.has_host_stall(period)));
     let expected_counts = down_periods.len()..=outcome.get_count("/miss_causes/actuator_down") as usize;
     assert!(expected_counts.contains(&missed_periods.len()), "{report:#}");
     assert!(missed_periods.iter().all(|missed| missed["loop_count"] == 1), "{report:#}");

@@ -9,6 +9,7 @@ use serde_json::Value;
 use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::sync::{PoisonError, RwLock};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorumloop");
@@ -19,6 +20,9 @@ const LIGHT_LOAD: &str =
 /// The nodes may recover from a stall of the host for this multiple of its duration, up to [`RECOVERY_MS_MAX`].
 const RECOVERY_FACTOR: i64 = 4;
 const RECOVERY_MS_MAX: i64 = 1200;
+
+/// A run whose real-time workers spin holds the write lock, because it takes the cores from the nodes of other runs.
+pub static CORE_LOCK: RwLock<()> = RwLock::new(());
 
 pub struct Workspace(TempDir);
 
@@ -71,6 +75,7 @@ impl Workspace {
     /// Runs the scenario, and requires that it is checked to its end without a violation.
     #[track_caller]
     pub fn run_scenario(&self) -> Outcome {
+        let _guard = CORE_LOCK.read().unwrap_or_else(PoisonError::into_inner);
         self.run_binary(RUN_COMMAND, 0);
         self.read_outcome()
     }
