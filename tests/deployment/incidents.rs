@@ -53,22 +53,28 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
         time
     });
     site.send_signal("replica2", Signal::CONT);
-    // A stall of the host leaves a period without a frame.
+
+    // No node is stopped or asked. The sensor node sees no miss, and replica2 was paused when the notices were sent.
+    // A stall of the host leaves a period without a frame, and its incident may join this one with records of replica1.
     let mut time = None;
-    wait_until("a period of the outage has a frame", || {
+    wait_until("five nodes have saved a period of the outage that has a frame", || {
         time = times.iter().find(|time| {
             let output = site.create_command(&format!("replay data --loop 1 --time {time}")).output().unwrap();
-            String::from_utf8_lossy(&output.stdout).contains("sent ac=")
+            let text = String::from_utf8_lossy(&output.stdout);
+            let has_major_incident =
+                |name| site.read_incidents(name).iter().any(|file| file.severity == Severity::Major);
+            text.contains("sent ac=") && site.processes.keys().copied().all(has_major_incident)
         });
         time.is_some()
     });
     let time = time.unwrap();
 
-    // No node is stopped or asked. The sensor node sees no miss, and replica2 was paused when the notices were sent.
     let explanation = site.wait_for_output(
         &format!("replay data --loop 1 --time {time}"),
-        &["5 nodes; saved at", "missed its deadline", "cause     fault_limit", "sent ac=", "0 differ"],
+        &[" nodes; saved at", "missed its deadline", "cause     fault_limit", "sent ac=", "0 differ"],
     );
+    let node_count = 5 + usize::from(!site.read_incidents("replica1").is_empty());
+    assert!((5..=node_count).any(|count| explanation.contains(&format!("{count} nodes; saved at"))), "{explanation}");
     assert!(explanation.contains("replica1   has no records of this time"), "{explanation}");
     assert!(site.run_command("check data", 0).contains("violations 0"));
     let error = site.run_command("replay data --loop 1 --time 2001-01-01T00:00Z", 2);
