@@ -242,6 +242,12 @@ impl Site {
 impl Drop for Site {
     fn drop(&mut self) {
         self.processes.values_mut().for_each(|process| _ = process.kill().and_then(|()| process.wait()));
+        for name in NODE_NAMES.into_iter().filter(|_| std::thread::panicking()) {
+            // A test may have replaced the log by a pipe.
+            let path = Some(self.get_path(&format!("{name}.log"))).filter(|path| path.is_file());
+            let log = path.and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
+            log.lines().skip(log.lines().count().saturating_sub(4)).for_each(|line| println!("{name}: {line}"));
+        }
     }
 }
 
