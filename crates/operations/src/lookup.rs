@@ -43,6 +43,10 @@ pub fn get_address_class(ip: IpAddr) -> (bool, bool) {
     (ip.is_loopback(), ip.is_ipv6())
 }
 
+fn select_preferred_ip(earlier_ip: Option<IpAddr>, ip: Option<IpAddr>) -> Option<IpAddr> {
+    earlier_ip.filter(|&earlier| Some(get_address_class(earlier)) < ip.map(get_address_class))
+}
+
 /// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
 fn resolve_name(name: &str) -> Result<IpAddr> {
     let addresses = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
@@ -58,10 +62,7 @@ fn resolve_queued_names() {
         state = STATE.lock();
         let lookup = state.lookups.entry(name).or_default();
         let ip = result.clone().ok().or(lookup.ip);
-        let preferred_ip = lookup
-            .preferred_ip
-            .or(lookup.ip)
-            .filter(|&earlier| Some(get_address_class(earlier)) < ip.map(get_address_class));
+        let preferred_ip = select_preferred_ip(lookup.preferred_ip.or(lookup.ip), ip);
         let valid_until = Some(
             Instant::now() + if ip.is_some() && preferred_ip.is_none() { LOOKUP_INTERVAL } else { RETRY_INTERVAL },
         );
@@ -114,9 +115,12 @@ pub fn expire_lookups() {
     STATE.lock().lookups.values_mut().for_each(|lookup| lookup.valid_until = None);
 }
 
-/// Gives `name` an address until a lookup finds another.
+/// Gives `name` an address until a lookup finds another. It counts as earlier than any lookup of this process.
 pub fn add_known_address(name: &str, ip: IpAddr) {
-    STATE.lock().lookups.entry(name.into()).or_default().ip.get_or_insert(ip);
+    let mut state = STATE.lock();
+    let lookup = state.lookups.entry(name.into()).or_default();
+    lookup.preferred_ip = lookup.preferred_ip.or(select_preferred_ip(Some(ip), lookup.ip));
+    lookup.ip.get_or_insert(ip);
 }
 
 /// Removes the address that `name` has kept through failed lookups.
@@ -129,4 +133,18 @@ pub fn list_known_addresses() -> BTreeMap<String, IpAddr> {
     let state = STATE.lock();
     let lookups = state.lookups.iter().filter(|(_, lookup)| lookup.is_pending || lookup.result.is_some());
     lookups.filter_map(|(name, lookup)| Some((name.clone(), lookup.ip?))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_address_is_preferred_to_an_earlier_loopback_answer() {
+        // The resolver reads this short form as 127.0.0.1, but it is no `IpAddr`.
+        let (name, saved_ip) = ("127.1", IpAddr::from([192, 0, 2, 1]));
+        assert!(resolve_host_within(name, Duration::from_secs(60)).unwrap().is_loopback());
+        add_known_address(name, saved_ip);
+        assert_eq!(poll_lookup(name).preferred_ip, Some(saved_ip));
+    }
 }
