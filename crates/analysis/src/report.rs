@@ -146,7 +146,7 @@ pub enum MissCause {
     NodeStall,
     Dropped,
     SlowStep,
-    /// Only in virtual time. It is a violation unless the scenario's steps or floods occupy the workers.
+    /// It is a violation unless the scenario's steps or floods, or other loops' slow steps, occupy the workers.
     Overload,
     LateHop,
     SensorDown,
@@ -172,7 +172,7 @@ impl MissCause {
             Self::Recovery => "the loop was recovering from more faults than it tolerates",
             Self::NodeStall => "a correct node was stalled or starting",
             Self::Dropped => "a correct node dropped datagrams",
-            Self::SlowStep => "the control step took too long or waited for a busy worker",
+            Self::SlowStep => "the control step took too long",
             Self::Overload => "correct nodes were overloaded, and delayed or dropped their work",
             Self::LateHop => "a datagram between correct nodes was handled later than the delay bound",
             Self::SensorDown => "the sensor node was stopped",

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
-const VERSION: u32 = 4;
-/// Earlier versions have the encoded entries as they are. Versions 2 and 4 only add types of records.
+const VERSION: u32 = 5;
+/// Earlier versions have the encoded entries as they are. Versions 2, 4 and 5 only add types of records.
 const FIRST_COMPRESSED_VERSION: u32 = 3;
 /// The stream of [`RecordingWriter::push_entry`].
 pub const MAIN_STREAM: u16 = 0;

@@ -31,6 +31,11 @@ pub fn is_slow_step(timing: Timing, period: Period, decided_at: Time, executed_a
     decided_at == 0 || executed_at - decided_at > timing.get_hop_time(period + 1, -1) - timely_decided_at
 }
 
+/// Returns the documented time of a step.
+pub fn get_step_time_max(timing: Timing, has_recovery_ballot: bool) -> Time {
+    timing.period_ns - timing.get_hop_time(0, if has_recovery_ballot { 8 } else { 4 })
+}
+
 /// Finds the stage and the node that were last or absent in each of one loop's missed periods.
 #[derive(Default)]
 pub struct Attributor {

@@ -1,9 +1,10 @@
 //! The delays that a scenario itself causes. In virtual time every other delay is the product's, and excuses nothing.
 
+use super::attribution::get_step_time_max;
 use super::faults::FaultCursor;
 use super::roles::{find_role, select_replicas};
 use super::timing_evidence::{Delay, TimingEvidence};
-use crate::manifest::Setup;
+use crate::manifest::{Driver, Setup};
 use quorumloop_engine::{Shard, StepFailure};
 use quorumloop_scenario::{Fault, FaultKind, Load, SIMULATED_HOP_TIME, Scenario};
 use quorumloop_wire::{LoopId, NodeId, ReplicaSet, Time};
@@ -55,7 +56,7 @@ fn compute_hop_time<'a>(faults: impl Iterator<Item = &'a Fault>, ends: [NodeId; 
 impl InjectedDelays {
     #[inline]
     pub fn get_evidence(&self, loop_index: usize) -> TimingEvidence {
-        self.loops[loop_index]
+        self.loops.get(loop_index).copied().unwrap_or_default()
     }
 
     /// `faults` must have been advanced to `period`, which is in times from time 0. `shard` must have one device.
@@ -92,6 +93,11 @@ impl InjectedDelays {
         }
         let intervals = self.active_loads.iter().map(|&index| &scenario.loads[index].interval);
         let times: Vec<_> = intervals.map(|interval| tick.clamp(interval.start, interval.end - 1)).collect();
+        // The default of `run` depends on the machine.
+        let worker_count_min = match setup.manifest.driver {
+            Driver::Run => scenario.worker_count.unwrap_or(1),
+            Driver::Simulate => scenario.get_simulated_worker_count(),
+        };
         for (replica, &node) in shard.replicas.iter().enumerate() {
             let get_step_time = |loop_id: LoopId| {
                 let is_hung = |fault: &&Fault| fault.node.is_none_or(|id| id == node) && fault.loops.contains(loop_id);
@@ -107,13 +113,12 @@ impl InjectedDelays {
             // A step of a period or more is suspended after one time slice. Its rest competes only with slow steps.
             let slice = |&time: &Time| if time < timing.period_ns { time } else { timing.delay_bound_ns / 2 };
             let [quick_wait_time, slow_wait_time] = [step_times.iter().map(slice).collect(), step_times]
-                .map(|step_times| compute_wait_time(step_times, scenario.get_simulated_worker_count()));
+                .map(|step_times| compute_wait_time(step_times, worker_count_min));
             let involved = ReplicaSet::from_replica(replica);
             for (evidence, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
                 let is_covered = runs_all_candidates && faults.has_one_divergent_source(scenario, loop_id);
-                let hop_count = if faults.has_inconsistent_sources(scenario, loop_id) && !is_covered { 8 } else { 4 };
-                let (step_time, step_time_max) =
-                    (get_step_time(loop_id), timing.period_ns - timing.get_hop_time(0, hop_count));
+                let has_ballot = faults.has_inconsistent_sources(scenario, loop_id) && !is_covered;
+                let (step_time, step_time_max) = (get_step_time(loop_id), get_step_time_max(timing, has_ballot));
                 let wait_time = if step_time == 0 { quick_wait_time } else { slow_wait_time };
                 if step_time > step_time_max {
                     evidence.add_delay(Delay::SlowStep, involved);

@@ -13,7 +13,7 @@ use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEv
 use crate::manifest::{Driver, Setup};
 use crate::report::{Check, MissCause};
 use quorumloop_engine::Shard;
-use quorumloop_scenario::{Scenario, ScheduledCommand};
+use quorumloop_scenario::{Load, Scenario, ScheduledCommand};
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 
 /// A replica that is cut off raises the stall alarm too, while its peers serve the loop. So an alarm counts for
@@ -25,7 +25,7 @@ struct LoopState {
     has_inconsistent_sources: bool,
     recovery: Recovery,
     evidence: EvidenceWindow,
-    /// In virtual time: the last delay among correct nodes that the scenario did not inject, with its period.
+    /// The last delay among correct nodes that the scenario must inject to excuse a miss, with its period.
     overload: Option<(Period, MissCause)>,
     consecutive_miss_count: u64,
     /// The last period of the current series of misses that a failed step explains.
@@ -47,11 +47,11 @@ pub struct Liveness {
     sensor_down_until: Period,
 }
 
-/// True if a step that starts in `period`, from time 0, takes longer than a period. Its record may never come.
-fn has_overlong_step(scenario: &Scenario, period: Period) -> bool {
+/// The loads under which a step that starts in `period`, from time 0, takes longer than a period. Its record may never come.
+fn select_overlong_loads(scenario: &Scenario, period: Period) -> impl Iterator<Item = &Load> + Clone {
     let (tick, period_ns) = (scenario.timing.get_tick(period), scenario.timing.period_ns);
-    let mut loads = scenario.loads.iter().filter(|load| load.extra_step_time > period_ns);
-    loads.any(|load| load.interval.start < tick + period_ns && tick - load.extra_step_time < load.interval.end)
+    let loads = scenario.loads.iter().filter(move |load| load.extra_step_time > period_ns);
+    loads.filter(move |load| load.interval.start < tick + period_ns && tick - load.extra_step_time < load.interval.end)
 }
 
 fn misses_a_replica(command: &ScheduledCommand, shard: &Shard) -> bool {
@@ -99,7 +99,7 @@ impl Liveness {
         let interval = tick..tick + timing.period_ns;
         let has_other_faults =
             self.faults.enter_interval(scenario, interval.clone()).is_some() || period == self.first_period;
-        if setup.manifest.driver == Driver::Simulate {
+        if setup.manifest.driver == Driver::Simulate || !scenario.loads.is_empty() {
             self.injected_delays.update_delays(setup, shard, &self.faults, interval, has_other_faults);
         }
         if has_other_faults || is_down != self.is_down {
@@ -129,7 +129,8 @@ impl Liveness {
     ) {
         self.update_conditions(setup, shard, period, facts);
         let mut evidence = facts.timing_evidence.unite_evidence(facts.device_evidence[self.device_index]);
-        if has_overlong_step(&setup.scenario, period - self.first_period) {
+        let overlong_loads = select_overlong_loads(&setup.scenario, period - self.first_period);
+        if overlong_loads.clone().next().is_some() {
             evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
         let has_delay = evidence != TimingEvidence::default();
@@ -140,11 +141,23 @@ impl Liveness {
             let select = |sets| select_loop(sets, shard_index);
             let mut condition = self.loops[index].condition;
             select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
-            let (recorded, mut evidence) = (evidence, evidence);
+            let (mut recorded, mut evidence) = (evidence, evidence);
             if needs_injection {
                 let is_recorded = recorded.find_cause(condition.suspects).is_some();
                 evidence =
                     if is_recorded { self.injected_delays.get_evidence(index) } else { TimingEvidence::default() };
+            } else if has_delay {
+                // A real machine can cause any other delay, but the scheduler decides which step waits.
+                (recorded, evidence) = (evidence.select_delay(Delay::Overload), evidence.remove_delay(Delay::Overload));
+                if !facts.slow_steps.contains(shard_index)
+                    && !overlong_loads.clone().any(|load| load.loops.contains(loop_id))
+                {
+                    evidence = evidence.convert_slow_steps();
+                }
+                if recorded.find_cause(condition.suspects).is_some() {
+                    evidence =
+                        evidence.unite_evidence(self.injected_delays.get_evidence(index).select_delay(Delay::Overload));
+                }
             }
             let loop_period = LoopPeriod {
                 period,
@@ -163,7 +176,9 @@ impl Liveness {
             state.recovery.check_period(shard, &loop_period, context);
             let suspects = state.recovery.get_suspects(condition);
             state.evidence.push_period(period, evidence, suspects);
-            if needs_injection && let Some(cause) = recorded.find_cause(suspects) {
+            let is_redundant = loop_period.outputs.add_replicas(condition.faulty).len() >= shard.replicas.len();
+            state.evidence.note_service(period, is_redundant && !loop_period.is_missed);
+            if has_delay && let Some(cause) = recorded.find_cause(suspects) {
                 state.overload = Some((period, cause));
             }
             let late_cause = late_hops.and_then(|hops| hops.find_cause(suspects));

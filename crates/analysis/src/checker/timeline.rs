@@ -28,6 +28,8 @@ pub struct PeriodFacts {
     pub failed_steps: [LoopSet; REPLICA_COUNT],
     /// One of the failures is a crash or a timeout, after which the replica restarts the loop.
     pub aborted_steps: LoopSet,
+    /// The loop's own step exceeded its time on some replica.
+    pub slow_steps: LoopSet,
     pub corruptions: [LoopSet; REPLICA_COUNT],
     /// Bit `i`: the node of role `i` was stopped during some of the period.
     down_roles: u128,
@@ -52,6 +54,7 @@ impl Default for PeriodFacts {
             restarts: [LoopSet::EMPTY; _],
             failed_steps: [LoopSet::EMPTY; _],
             aborted_steps: LoopSet::EMPTY,
+            slow_steps: LoopSet::EMPTY,
             corruptions: [LoopSet::EMPTY; _],
             down_roles: 0,
             device_evidence: [TimingEvidence::default(); _],

@@ -5,6 +5,8 @@ use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 
 /// Periods that a loop may miss after asynchrony has ended.
 pub const ASYNCHRONY_PERIODS: Period = 24;
+/// That allowance ends after this many periods in a row without a delay, in which the loop was served by all correct replicas.
+const RECOVERED_PERIODS: Period = 4;
 
 /// From the most specific to the least.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -12,7 +14,7 @@ pub enum Delay {
     NodeStall,
     Dropped,
     SlowStep,
-    /// Only a scenario shows this one: its steps occupy all workers.
+    /// A step that fits its time waits for a worker.
     Overload,
     LateHop,
 }
@@ -38,7 +40,21 @@ impl TimingEvidence {
 
     /// Keeps the evidence that a hop exceeded the delay bound.
     pub fn remove_slow_steps(self) -> Self {
-        Self(self.0 & !(0xff << (8 * Delay::SlowStep as usize)))
+        self.remove_delay(Delay::SlowStep).remove_delay(Delay::Overload)
+    }
+
+    pub fn select_delay(self, delay: Delay) -> Self {
+        Self(self.0 & 0xff << (8 * delay as usize))
+    }
+
+    pub fn remove_delay(self, delay: Delay) -> Self {
+        Self(self.0 ^ self.select_delay(delay).0)
+    }
+
+    /// To a loop whose own step fits, the slow steps of others are an overload.
+    pub fn convert_slow_steps(self) -> Self {
+        let bits = self.select_delay(Delay::SlowStep).0 >> (8 * Delay::SlowStep as usize);
+        Self(self.remove_delay(Delay::SlowStep).0 | bits << (8 * Delay::Overload as usize))
     }
 
     /// Returns a cause if there is one whichever of `suspects` is the faulty replica. All or none of the replicas as
@@ -59,6 +75,8 @@ pub struct EvidenceWindow {
     periods: [TimingEvidence; ASYNCHRONY_PERIODS as usize],
     /// From this period on, all of `periods` are empty.
     empty_from: Period,
+    /// The last period with a delay, a miss, or a correct replica without an output.
+    disturbed_period: Period,
 }
 
 impl EvidenceWindow {
@@ -69,6 +87,16 @@ impl EvidenceWindow {
         earlier.iter().copied().fold(current, TimingEvidence::unite_evidence)
     }
 
+    /// Call after [`Self::push_period`]. `is_complete` tells that `period` was applied, and that each correct replica had its output.
+    #[inline]
+    pub fn note_service(&mut self, period: Period, is_complete: bool) {
+        if !is_complete {
+            self.disturbed_period = period;
+        } else if period < self.empty_from && period >= self.disturbed_period + RECOVERED_PERIODS {
+            *self = Self::default();
+        }
+    }
+
     /// Call once for each period, in order. Delays that the replica which is faulty in `period` accounts for are not
     /// kept, so they explain no miss after its repair.
     #[inline]
@@ -76,6 +104,7 @@ impl EvidenceWindow {
         let is_kept = evidence != TimingEvidence::default() && evidence.find_cause(suspects).is_some();
         if is_kept {
             self.empty_from = period + ASYNCHRONY_PERIODS + 1;
+            self.disturbed_period = period;
         }
         if period < self.empty_from {
             self.periods[period as usize % self.periods.len()] =

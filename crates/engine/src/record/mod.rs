@@ -82,6 +82,12 @@ pub enum Record<'a> {
         /// UTF-8 text for the operator.
         cause: &'a [u8],
     },
+    /// A replica's step for `period` ended too late for the hop to the actuator node. It ran for `duration`, without its waits.
+    LateStep {
+        loop_id: LoopId,
+        period: Period,
+        duration: Time,
+    },
     /// A datagram was handled, at the block's time, more than the delay bound after what caused it.
     LateHop {
         peer: NodeId,

@@ -107,6 +107,11 @@ impl<'a> Block<'a> {
                 failure: StepFailure::ALL[reader.read_index("failure", StepFailure::ALL.len())?],
                 cause: reader.read_sized_bytes()?,
             },
+            41 => Record::LateStep {
+                loop_id: reader.read_u32()?,
+                period: reader.read_number("period")?,
+                duration: reader.read_number("duration")?,
+            },
             19 => Record::CommandSaved {
                 loop_id: reader.read_u32()?,
                 effect_period: reader.read_number("effect_period")?,

@@ -125,6 +125,9 @@ impl BlockWriter {
             Record::CommandSaved { loop_id, effect_period, sequence } => {
                 self.put([19]).put(loop_id.to_le_bytes()).put(effect_period.to_le_bytes()).put(sequence.to_le_bytes())
             }
+            Record::LateStep { loop_id, period, duration } => {
+                self.put([41]).put(loop_id.to_le_bytes()).put(period.to_le_bytes()).put(duration.to_le_bytes())
+            }
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
             Record::Health { loop_id, supporters, liars, ages } => {

@@ -218,7 +218,7 @@ fn find_record_layout(record_type: u8) -> Option<(usize, bool)> {
         11 => (7, false),
         12 => (0, false),
         14 => (2, false),
-        19 => (20, false),
+        19 | 41 => (20, false),
         40 => (13, true),
         255 => (8, false),
         _ => return None,

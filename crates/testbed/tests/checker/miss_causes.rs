@@ -4,7 +4,7 @@ use crate::fixture::{PERIOD_NS, Trace, format_scenario};
 use quorumloop_analysis::manifest::Driver;
 use quorumloop_analysis::monitor::Monitor;
 use quorumloop_analysis::report::{Check, MissCause, MissedPeriod, Report, Stage};
-use quorumloop_engine::{Clock, DropReason, Record};
+use quorumloop_engine::{Clock, Decision, DropReason, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_wire::{Period, decode_floats, encode_floats};
@@ -85,13 +85,29 @@ fn nothing_within_the_fault_limit_explains_a_miss() {
 }
 
 #[test]
-fn a_late_hop_explains_its_own_periods_and_the_next_24() {
-    let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(200, &[])));
-    for (period, delay) in [(MISSED_PERIOD - 24, 201_000), (MISSED_PERIOD + 30, 30 * PERIOD_NS)] {
-        assert_eq!(get_causes(&plant_late_hop(&trace, period, 1, delay).expect_clean()), [MissCause::LateHop]);
-    }
-    for (period, delay) in [(MISSED_PERIOD - 25, 201_000), (MISSED_PERIOD + 30, 29 * PERIOD_NS)] {
-        plant_late_hop(&trace, period, 1, delay).expect_violations(&[Check::UnexplainedMiss]);
+fn a_late_hop_explains_its_own_periods_and_the_next_24_unless_all_replicas_serve_4() {
+    let complete = relabel_as_real_run(&plant_miss(&Trace::simulate(200, &[])));
+    let incomplete = complete.rewrite_records(|origin, record, writer| match record {
+        Record::Decision(decision)
+            if origin.node == get_replica_node(3)
+                && (30..MISSED_PERIOD).contains(&origin.period)
+                && origin.period % 3 == 0 =>
+        {
+            writer.push_record(&Record::Decision(Decision { is_output: false, ..decision }))
+        }
+        _ => writer.push_record(&record),
+    });
+    for (trace, age_max) in [(complete, 4), (incomplete, 24)] {
+        for (period, delay, cause) in [
+            (MISSED_PERIOD - age_max, 201_000, MissCause::LateHop),
+            (MISSED_PERIOD + 30, 30 * PERIOD_NS, MissCause::LateHop),
+            (MISSED_PERIOD - age_max - 1, 201_000, MissCause::Unexplained),
+            (MISSED_PERIOD + 30, 29 * PERIOD_NS, MissCause::Unexplained),
+        ] {
+            let report = plant_late_hop(&trace, period, 1, delay).create_report();
+            let is_violation = report.violations.iter().any(|violation| violation.check == Check::UnexplainedMiss);
+            assert_eq!((get_causes(&report), is_violation), (vec![cause], cause == MissCause::Unexplained), "{report}");
+        }
     }
 }
 
@@ -197,12 +213,31 @@ fn a_stall_that_lasts_until_the_end_explains_misses_only_on_a_real_machine() {
 }
 
 #[test]
-#[should_panic(expected = "each step takes 600 of its 1200 us")]
-fn known_issue_a_step_that_waits_for_a_worker_counts_as_slow_on_a_real_machine() {
-    let trace =
-        Trace::simulate_text(&(format_scenario(40, 16, &[]) + "worker_count = 1\nload = [{ extra_step_us = 600 }]"));
-    let report = trace.edit_manifest(|manifest| manifest.driver = Driver::Run).create_report();
-    assert!(!get_causes(&report).contains(&MissCause::SlowStep), "each step takes 600 of its 1200 us: {report}");
+fn on_a_real_machine_only_a_step_that_exceeds_its_time_is_slow() {
+    // The overload causes recovery ballots, after which a step has 400 us.
+    for (loop_count, step_us, cause) in [(24, 390, MissCause::Overload), (1, 1950, MissCause::SlowStep)] {
+        let keys = format!("worker_count = 1\nload = [{{ extra_step_us = {step_us} }}]");
+        let trace = Trace::simulate_text(&(format_scenario(40, loop_count, &[]) + &keys));
+        let report = relabel_as_real_run(&trace).expect_clean();
+        let step_causes: Vec<_> =
+            get_causes(&report).into_iter().filter(|&cause| cause != MissCause::LateHop).collect();
+        assert_eq!(step_causes, [cause], "{report}");
+    }
+}
+
+#[test]
+fn on_a_real_machine_a_short_step_that_waits_without_a_load_is_a_violation() {
+    let load = "load = [{ extra_step_us = 1950 }]";
+    let trace = Trace::simulate_text(&(format_scenario(40, 1, &[]) + load));
+    let trace = trace.rewrite_records(|_, record, writer| match record {
+        Record::LateStep { loop_id, period, .. } => {
+            writer.push_record(&Record::LateStep { loop_id, period, duration: 1000 })
+        }
+        Record::LateHop { .. } => {}
+        _ => writer.push_record(&record),
+    });
+    let trace = trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace(load, ""));
+    assert_eq!(get_causes(&relabel_as_real_run(&trace).expect_violations(&[Check::Overload])), [MissCause::Overload]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A replica's decisions. What the loops of a run have in common is evaluated once.
 
 use super::{LoopState, ShardChecker, Visit};
-use crate::checker::attribution::{get_early_lead, get_stage_durations, is_slow_step};
+use crate::checker::attribution::{get_early_lead, get_stage_durations, get_step_time_max, is_slow_step};
 use crate::checker::outcome::Outcome;
 use crate::checker::statistics::Statistics;
 use crate::checker::timing_evidence::Delay;
@@ -103,8 +103,16 @@ impl ShardChecker {
             }
         }
         if is_slow_step(self.timing, period, milestones.decided_at, executed_at) {
-            for _ in loops {
-                self.mark_delay(Delay::SlowStep, [visit.role; 2], period - visit.period_shift..=visit.period);
+            let duration_max = get_step_time_max(self.timing, milestones.needed_recovery);
+            for index in loops {
+                // Recordings up to version 4 have no durations, and neither has an unreplicated node.
+                let late_step = self.loops[index].late_steps[visit.role].filter(|step| step.0 == period);
+                let periods = period - visit.period_shift..=visit.period;
+                if late_step.is_none_or(|(_, duration)| duration > duration_max) {
+                    self.mark_slow_step(visit, index, periods);
+                } else {
+                    self.mark_delay(Delay::Overload, [visit.role; 2], periods);
+                }
             }
         }
     }

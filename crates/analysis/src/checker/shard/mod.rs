@@ -43,6 +43,8 @@ struct LoopState {
     replicas: [ReplicaState; REPLICA_COUNT],
     actuation: Actuation,
     commands: CommandDurability,
+    /// By replica: the period and the duration of its last [`Record::LateStep`].
+    late_steps: [Option<(Period, Time)>; REPLICA_COUNT],
     /// `None` if a fault of the scenario alters the frames, or separates their periods from the actuator's.
     feedback: Option<FeedbackCheck>,
 }
@@ -131,6 +133,7 @@ impl ShardChecker {
                 history: History::new(cluster, loop_id, scenario.loop_count, has_healthy_sensors),
                 replicas: Default::default(),
                 commands: CommandDurability::default(),
+                late_steps: Default::default(),
                 actuation: Actuation::new(cluster),
                 feedback: FeedbackCheck::for_loop(scenario, loop_id),
             }

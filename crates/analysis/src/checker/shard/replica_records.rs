@@ -12,6 +12,7 @@ use anyhow::{Result, bail};
 use quorumloop_engine::{Record, RestartCause, StepFailure};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{Certificate, LoopId, Period};
+use std::ops::RangeInclusive;
 
 impl ShardChecker {
     #[inline]
@@ -48,6 +49,10 @@ impl ShardChecker {
             Record::Restarted { loop_id, cause } => self.note_restart(visit, loop_id, cause, statistics)?,
             Record::StepFailed { loop_id, period, failure, .. } => {
                 self.note_failed_step(visit, loop_id, period, failure)?
+            }
+            Record::LateStep { loop_id, period, duration } => {
+                let index = self.get_loop_index(loop_id)?;
+                self.loops[index].late_steps[visit.role] = Some((period, duration));
             }
             Record::Stalled { loop_id, .. } => {
                 let index = self.get_loop_index(loop_id)?;
@@ -119,9 +124,14 @@ impl ShardChecker {
             }
         });
         if failure == StepFailure::Timeout {
-            self.mark_delay(Delay::SlowStep, [visit.role; 2], period..=last_period);
+            self.mark_slow_step(visit, index, period..=last_period);
         }
         Ok(())
+    }
+
+    pub(super) fn mark_slow_step(&mut self, visit: &Visit, index: usize, periods: RangeInclusive<Period>) {
+        self.timeline.update_periods(periods.clone(), |facts| facts.slow_steps.add_member(index));
+        self.mark_delay(Delay::SlowStep, [visit.role; 2], periods);
     }
 
     fn note_restart(

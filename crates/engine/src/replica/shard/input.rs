@@ -8,9 +8,9 @@ use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use crate::visit_log::Choices;
-use crate::{DropReason, Host, Role, Work};
+use crate::{DropReason, Host, Record, Role, Work};
 use quorumloop_protocol::Clock;
-use quorumloop_wire::{Kind, MessageGroup, Reader, Sample};
+use quorumloop_wire::{Kind, LoopId, MessageGroup, Reader, Sample};
 
 impl ReplicaShard {
     /// Takes what the worker computed without the lock.
@@ -25,6 +25,10 @@ impl ReplicaShard {
             self.update_estimate(step, clock.monotonic);
             if step.job.failure.is_some() {
                 self.note_failed_step(step, effects);
+            }
+            if clock.now > self.timing.get_hop_time(step.job.period + 1, -1) {
+                let (loop_id, period) = (self.first_loop_id + step.loop_index as LoopId, step.job.period);
+                effects.push_record(&Record::LateStep { loop_id, period, duration: step.duration });
             }
             self.replica.complete_step(&mut step.job);
         }
