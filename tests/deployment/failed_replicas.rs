@@ -67,3 +67,14 @@ fn check_names_a_replica_that_computes_wrong_results_and_finds_no_violation() {
     let text = site.run_command("check data --controller-library libpressure.so", 0);
     assert!(text.contains("replica1 was faulty, and the promises held") && text.contains("violations 0"), "{text}");
 }
+
+/// One site needs far fewer than 1,024 descriptors, so only the reservation at the start grows the table that far.
+#[test]
+fn a_replica_reserves_the_descriptors_of_many_sites() {
+    let mut site = Site::new(1);
+    site.start_node("replica0");
+    site.wait_for_log("replica0", "is running");
+    let status = fs::read_to_string(format!("/proc/{}/status", site.processes["replica0"].id())).unwrap();
+    let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:")?.trim().parse::<usize>().ok());
+    assert!(table_size >= Some(1024), "table_size={table_size:?}");
+}

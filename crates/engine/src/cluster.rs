@@ -1,6 +1,8 @@
 //! What all nodes must agree on: the controller, the timing, the keys and the placement.
 
 use crate::challenges::Challenges;
+use crate::constants::THREAD_KEY_COUNT;
+use crate::parallel::map_in_parallel;
 use crate::reply_pacer::ReplyPacer;
 use crate::simulation_guard::DeviceKind;
 use crate::{CommandMailbox, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
@@ -231,8 +233,12 @@ impl Node {
     ) -> Result<Self, ClusterError> {
         let peers = cluster.get_shards_of(node_id).flat_map(|shard| shard.get_peers(node_id));
         let node_ids: std::collections::BTreeSet<NodeId> = peers.chain([node_id]).collect();
-        let public_keys = node_ids.into_iter().map(|id| (id, cluster.public_keys[usize::from(id)]));
-        let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
+        let public_keys: Vec<_> = node_ids.into_iter().map(|id| (id, cluster.public_keys[usize::from(id)])).collect();
+        let chunks: Vec<_> = public_keys.chunks(THREAD_KEY_COUNT).collect();
+        let create_keyring = |keys: &&[_]| Keyring::new(cluster.id, node_id, secret_key, keys.iter().copied());
+        let keyrings: Vec<_> =
+            map_in_parallel(&chunks, chunks.len(), create_keyring).into_iter().collect::<Result<_, _>>()?;
+        let keyring = Arc::new(keyrings.into_iter().reduce(Keyring::merge_peers).expect("node_ids has the node"));
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
         let timelines = cluster.shards.iter().map(|_| Arc::default()).collect();
         // The nonces disclose most of their seed, but nobody else can sign it.

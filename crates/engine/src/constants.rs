@@ -67,6 +67,8 @@ pub const UNSPECULATED_PERIODS: Period = 30_000;
 
 // Catching up
 
+/// The peers whose keys one thread derives at the start. That takes about 5 ms of the rejoin.
+pub const THREAD_KEY_COUNT: usize = 110;
 /// Loops that are answered at once. They share their groups.
 pub const REPLY_LOOP_COUNT: usize = 64;
 

@@ -15,6 +15,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// The sockets of a replica of about 1,300 sites that each have a shard.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 8192;
+
 #[derive(Debug, thiserror::Error)]
 pub enum StartupError {
     #[error(transparent)]
@@ -55,6 +58,17 @@ pub fn raise_descriptor_limit() {
     let limit = getrlimit(Resource::Nofile);
     // If the limit stays too low, opening a socket reports that.
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Grows the process's table of descriptors. Call it before any thread starts: from then on, each doubling of that table waits
+/// for an RCU grace period of the kernel, which can take 20 ms of a rejoin.
+pub fn reserve_descriptors() {
+    let limit = getrlimit(Resource::Nofile);
+    raise_descriptor_limit();
+    let descriptor_count = limit.maximum.unwrap_or(u64::MAX).min(RESERVED_DESCRIPTOR_COUNT);
+    // A failure only costs time.
+    _ = std::fs::File::open("/").map(|file| rustix::io::fcntl_dupfd_cloexec(file, descriptor_count as i32 - 1));
+    _ = setrlimit(Resource::Nofile, limit);
 }
 
 impl OpenNode {

@@ -130,6 +130,13 @@ impl Keyring {
         Ok(Self { cluster_id, node_id, signing: secret_key.derive_signing_key(), peers })
     }
 
+    /// Adds the peers of `other`, which must be a keyring of the same node.
+    pub fn merge_peers(mut self, other: Self) -> Self {
+        self.peers.resize_with(self.peers.len().max(other.peers.len()), || None);
+        self.peers.iter_mut().zip(other.peers).for_each(|(peer, other)| *peer = peer.take().or(other));
+        self
+    }
+
     /// Peer ids come from the configuration, never from a message.
     fn get_peer(&self, peer_id: NodeId) -> &Peer {
         let mut peer = self.peers[usize::from(peer_id)].as_ref().expect("the keyring holds every configured peer");

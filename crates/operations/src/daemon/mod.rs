@@ -50,7 +50,7 @@ use quorumloop_engine::{
 };
 use quorumloop_node::{
     AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores,
-    count_cores, lock_memory, read_system_clock,
+    count_cores, lock_memory, read_system_clock, reserve_descriptors,
 };
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
@@ -104,6 +104,7 @@ pub struct Daemon {
 impl Daemon {
     /// An error is a [`TransientError`] if another attempt can succeed without an operator.
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
+        reserve_descriptors();
         let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
         let configuration = Arc::new(
             Configuration::read_file_for_node(&options.configuration_path, registry, &options.name)
