@@ -78,3 +78,16 @@ fn a_replica_reserves_the_descriptors_of_many_sites() {
     let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:")?.trim().parse::<usize>().ok());
     assert!(table_size >= Some(1024), "table_size={table_size:?}");
 }
+
+#[test]
+fn a_node_and_preflight_refuse_a_shard_that_is_too_large_for_the_period() {
+    let site = Site::new(1);
+    let text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    for (key, value) in [("period_us", "2000"), ("delay_bound_us", "200"), ("loop_count", "512\nshard_size = 512")] {
+        site.edit_configuration(text.lines().find(|line| line.starts_with(key)).unwrap(), &format!("{key} = {value}"));
+    }
+    for command in ["preflight replica0 --wait-s 1 --duration-s 1", "replica replica0"] {
+        let output = site.run_command(command, 2);
+        assert!(output.contains("set shard_size to at most 128 or period_us to at least 8000"), "{output}");
+    }
+}

@@ -88,6 +88,12 @@ impl Configuration {
         Ok(Self { registration, ..self.clone() }.parse_revision(text)?.cluster.id)
     }
 
+    /// Refuses a shard that is too large for the period. Only a start and `preflight` do, so that the other commands work with
+    /// the nodes of an earlier version.
+    pub fn check_shard_sizes(&self) -> Result<()> {
+        placement::check_shard_sizes(&self.cluster).with_context(|| self.path.display().to_string())
+    }
+
     /// Names the first setting that keeps nodes with `other` from working with these. Keys and addresses may differ.
     pub fn find_incompatibility(&self, other: &Self) -> Option<&'static str> {
         let (left, right) = (&self.cluster, &other.cluster);

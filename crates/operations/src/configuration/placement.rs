@@ -5,14 +5,17 @@ use super::nodes::{NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Description;
 use quorumloop_engine::{
-    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, SHARD_SIZE_MAX, Shard, Sites, place_devices,
+    Cluster, DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, SHARD_SIZE_MAX, Shard, Sites,
+    place_devices,
 };
 use quorumloop_files::toml_file::check_range;
-use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 const LOOP_COUNT_MAX: usize = 100_000;
+/// The part of the period that each loop of a shard needs: 2 ms for 128 loops.
+const LOOP_PERIOD_MIN: Time = 15_625;
 
 /// Loops that share their sensor and actuator nodes.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,6 +43,20 @@ pub fn check_site_names(root: &RootTable) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// One worker runs a shard's recovery ballots, so a larger shard misses deadlines beside one liar on any number of cores.
+pub fn check_shard_sizes(cluster: &Cluster) -> Result<()> {
+    let period_ns = cluster.settings.timing.period_ns;
+    let size_max = ((period_ns / LOOP_PERIOD_MIN) as usize).max(DEFAULT_SHARD_SIZE);
+    let Some(shard) = cluster.shards.iter().find(|shard| shard.loops.len() > size_max) else { return Ok(()) };
+    bail!(
+        "a shard of site {} has {} loops, which miss deadlines beside a faulty replica: set shard_size to at most {size_max} or \
+         period_us to at least {}",
+        cluster.get_loop_name(shard.loops.start).site_id,
+        shard.loops.len(),
+        (shard.loops.len() * LOOP_PERIOD_MIN as usize).div_ceil(1000)
+    )
 }
 
 pub fn list_site_loops(sites: &[Site]) -> Sites {

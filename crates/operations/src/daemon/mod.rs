@@ -110,6 +110,7 @@ impl Daemon {
             Configuration::read_file_for_node(&options.configuration_path, registry, &options.name)
                 .map_err(classify_read_error)?,
         );
+        configuration.check_shard_sizes()?;
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
         // Before the key is read and threads start, so that step processes get neither the key nor a held lock.

@@ -9,6 +9,10 @@ use std::fmt;
 
 /// Agreement, signatures and datagrams of one loop and period on one node, besides the control step.
 const LOOP_OVERHEAD: Time = 3_000;
+/// The signature and the 14 datagrams of one shard and period on a replica.
+const SHARD_OVERHEAD: Time = 30_000;
+/// The longest time of one signature on the processor to which both overheads apply. A slower one scales them.
+const REFERENCE_SIGNING_TIME: Time = 12_000;
 /// A fault-free period has 4 hops. Steps and stalls must fit in the rest.
 const HOP_COUNT: Time = 4;
 /// A link has the first of these outcomes whose share of lost probes it exceeds. A probe crosses the link twice.
@@ -40,7 +44,12 @@ pub struct HostMeasurements {
     pub worker_count: usize,
     pub polling: Polling,
     pub loop_count: usize,
+    /// 0 for a device node.
+    pub shard_count: usize,
+    /// The replica nodes that share the cores, or 1 if this node has its own.
+    pub sharing_node_count: usize,
     pub step_time: Time,
+    pub signing_time: Time,
     pub stalls: Vec<Time>,
     pub socket_buffer_size: Option<usize>,
 }
@@ -51,7 +60,7 @@ pub struct LinkMeasurements {
     pub samples: Vec<ProbeSample>,
 }
 
-fn compute_percentiles<const COUNT: usize>(mut times: Vec<Time>, percents: [f64; COUNT]) -> [Time; COUNT] {
+pub(super) fn compute_percentiles<const COUNT: usize>(mut times: Vec<Time>, percents: [f64; COUNT]) -> [Time; COUNT] {
     times.sort_unstable();
     let get_index = |percent: f64| (times.len().saturating_sub(1) as f64 * percent / 100.0).ceil() as usize;
     percents.map(|percent| times.get(get_index(percent)).copied().unwrap_or(0))
@@ -71,15 +80,22 @@ pub(super) fn create_finding(subject: &str, measurement: String, problem: Option
 pub fn evaluate_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
     let HostMeasurements { core_count, worker_count, polling, loop_count, .. } = host;
     let hop_time = timing.sensor_delay_ns + HOP_COUNT * timing.delay_bound_ns;
-    let work_time = (host.step_time + LOOP_OVERHEAD) * loop_count.div_ceil(worker_count.min(core_count)) as Time;
+    let scale_time = |time: Time| time * host.signing_time.max(REFERENCE_SIGNING_TIME) / REFERENCE_SIGNING_TIME;
+    let count_per_core =
+        |count: usize| count.div_ceil(worker_count).max((count * host.sharing_node_count).div_ceil(core_count)) as Time;
+    let loop_time = (host.step_time + scale_time(LOOP_OVERHEAD)) * count_per_core(loop_count);
+    let shard_time = scale_time(SHARD_OVERHEAD) * count_per_core(host.shard_count);
+    // The hops include the time for sending and receiving.
+    let period_min = hop_time.max(shard_time) + loop_time;
 
-    let work = format!("{loop_count} loops take about {} us per period", work_time / 1000);
+    let work = format!(
+        "{loop_count} loops take about {} us per period, and a signature {} us",
+        (loop_time + shard_time) / 1000,
+        host.signing_time / 1000
+    );
     let cores = format!("{core_count} cores, {worker_count} workers, {polling} polling; {work}");
-    let overload = (hop_time + work_time > timing.period_ns).then(|| {
-        (
-            Outcome::Fail,
-            format!("add cores or hosts, or set period_us to at least {}", round_up_us(hop_time + work_time)),
-        )
+    let overload = (period_min > timing.period_ns).then(|| {
+        (Outcome::Fail, format!("add cores or hosts, or set period_us to at least {}", round_up_us(period_min)))
     });
     let oversubscription = (polling == Polling::Busy && worker_count > core_count).then(|| {
         (Outcome::Fail, format!("each polling worker needs a core: set worker_count to at most {core_count}"))

@@ -11,12 +11,12 @@ use crate::daemon::plan_workers;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result};
-use findings::create_finding;
+use findings::{compute_percentiles, create_finding};
 use probe::{Prober, get_probe_address, start_responder};
 use quorumloop_controller::{ClosedLoop, PlantSettings};
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};
-use quorumloop_wire::Time;
+use quorumloop_wire::{Keyring, SecretKey, Time};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -27,6 +27,7 @@ const WAKE_INTERVAL: Duration = Duration::from_micros(500);
 /// A peer that has sent no probe for this long has finished.
 const PEER_IDLE_TIMEOUT: Time = 1_000_000_000;
 const TIMED_STEP_COUNT: u32 = 500;
+const TIMED_SIGNATURE_COUNT: u32 = 2000;
 
 pub struct PreflightOptions {
     /// How long to wait for the peers to answer.
@@ -74,6 +75,17 @@ fn measure_step(configuration: &Configuration) -> Result<Time> {
     Ok((started_at.elapsed() / TIMED_STEP_COUNT).as_nanos() as Time)
 }
 
+/// Returns the median time of a signature, which stands for the processor's speed.
+fn measure_signing() -> Result<Time> {
+    let keyring = Keyring::new([0; _], 0, &SecretKey([0; _]), [])?;
+    let measure_signature = |index: u32| {
+        let started_at = Instant::now();
+        std::hint::black_box(keyring.sign_bytes(&index.to_le_bytes()));
+        started_at.elapsed().as_nanos() as Time
+    };
+    Ok(compute_percentiles((0..TIMED_SIGNATURE_COUNT).map(measure_signature).collect(), [50.0])[0])
+}
+
 fn read_socket_limit(name: &str) -> Option<usize> {
     std::fs::read_to_string(format!("/proc/sys/net/core/{name}")).ok()?.trim().parse().ok()
 }
@@ -85,13 +97,20 @@ fn measure_host(
     scheduling: &Scheduling,
     duration: Duration,
 ) -> Result<HostMeasurements> {
+    let is_replica = node.kind == NodeKind::Replica;
+    let is_sharing = |other: &&NodeConfiguration| {
+        other.kind == NodeKind::Replica && other.address.is_same_host(&node.address) && node.cores.is_empty()
+    };
     Ok(HostMeasurements {
         // Pinned cores may be isolated, and so outside the affinity of this process.
         core_count: count_cores().max(node.cores.len()),
         worker_count,
         polling: scheduling.polling,
         loop_count: configuration.cluster.count_loops_of(node.id),
-        step_time: if node.kind == NodeKind::Replica { measure_step(configuration)? } else { 0 },
+        shard_count: if is_replica { configuration.cluster.get_shards_of(node.id).count() } else { 0 },
+        sharing_node_count: configuration.nodes.iter().filter(is_sharing).count().max(1),
+        step_time: if is_replica { measure_step(configuration)? } else { 0 },
+        signing_time: measure_signing()?,
         stalls: measure_worker_stalls(scheduling, duration),
         socket_buffer_size: read_socket_limit("rmem_max").min(read_socket_limit("wmem_max")),
     })
@@ -149,6 +168,7 @@ pub fn run_preflight(
     node: &NodeConfiguration,
     options: &PreflightOptions,
 ) -> Result<Findings> {
+    configuration.check_shard_sizes()?;
     let resolve_probe_address = |node: &NodeConfiguration| {
         node.address.resolve_host().map(|address| get_probe_address(configuration, node, address.ip()))
     };

@@ -139,6 +139,22 @@ fn a_site_has_shards_of_up_to_64_loops_unless_it_sets_shard_size() {
 }
 
 #[test]
+fn a_shard_may_have_128_loops_per_2_ms_of_period() {
+    let (_directory, configuration) = initialize_directory(&create_blueprint(4, 1, 512));
+    let edit_text = |shard_size: usize, period_us: u32| {
+        let text =
+            configuration.text.replacen("loop_count = 512", &format!("loop_count = 512\nshard_size = {shard_size}"), 1);
+        text.replacen("period_us = 2000", &format!("period_us = {period_us}"), 1)
+    };
+    for (shard_size, period_us, is_accepted) in
+        [(128, 2000, true), (171, 2000, false), (512, 7999, false), (512, 8000, true)]
+    {
+        let result = configuration.parse_revision(&edit_text(shard_size, period_us)).unwrap().check_shard_sizes();
+        assert_eq!(result.is_ok(), is_accepted, "shard_size={shard_size}, period_us={period_us}");
+    }
+}
+
+#[test]
 fn consecutive_small_sites_share_shards_up_to_sites_per_shard() {
     let (_directory, configuration) = initialize_directory(&create_blueprint(4, 10, 1));
     let list_site_counts = |key: &str, edits: &[(&str, &str)]| {

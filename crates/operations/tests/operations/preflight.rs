@@ -6,6 +6,38 @@ use quorumloop_operations::preflight::{
 
 const TIMING: Timing = Timing::new(2_000_000, 200_000);
 
+fn create_host() -> HostMeasurements {
+    HostMeasurements {
+        core_count: 4,
+        worker_count: 2,
+        polling: Polling::Busy,
+        loop_count: 200,
+        shard_count: 4,
+        sharing_node_count: 1,
+        step_time: 1000,
+        signing_time: 10_000,
+        stalls: Vec::new(),
+        socket_buffer_size: None,
+    }
+}
+
+#[test]
+fn a_slow_processor_shared_cores_and_many_shards_each_overload_a_host() {
+    let timing = Timing { sensor_delay_ns: 300_000, ..TIMING };
+    for (host, outcome) in [
+        (create_host(), Outcome::Pass),
+        (HostMeasurements { signing_time: 18_000, ..create_host() }, Outcome::Pass),
+        (HostMeasurements { sharing_node_count: 4, ..create_host() }, Outcome::Pass),
+        (HostMeasurements { signing_time: 18_000, sharing_node_count: 4, ..create_host() }, Outcome::Fail),
+        (HostMeasurements { signing_time: 36_000, ..create_host() }, Outcome::Fail),
+        (HostMeasurements { core_count: 2, sharing_node_count: 4, ..create_host() }, Outcome::Fail),
+        (HostMeasurements { shard_count: 200, ..create_host() }, Outcome::Fail),
+    ] {
+        let finding = &evaluate_host(timing, host)[0];
+        assert_eq!(finding.outcome, outcome, "{finding:?}");
+    }
+}
+
 #[test]
 fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {
     for (round_trip, clock_offset, answer_count, outcome, advice) in [
@@ -30,8 +62,16 @@ fn a_host_is_judged_by_its_cores_stalls_and_buffers() {
     let judge = |loop_count, stall_count, socket_buffer_size| {
         let stalls = [vec![5_000_000; stall_count], vec![0; 5000]].concat();
         let (core_count, worker_count, polling, step_time) = (4, 2, Polling::Busy, 2000);
-        let host =
-            HostMeasurements { core_count, worker_count, polling, loop_count, step_time, stalls, socket_buffer_size };
+        let host = HostMeasurements {
+            core_count,
+            worker_count,
+            polling,
+            loop_count,
+            step_time,
+            stalls,
+            socket_buffer_size,
+            ..create_host()
+        };
         evaluate_host(TIMING, host).into_iter().map(|finding| finding.outcome).collect::<Vec<_>>()
     };
     assert_eq!(judge(200, 0, Some(1 << 20)), [Outcome::Pass; 3]);
@@ -44,8 +84,16 @@ fn more_polling_workers_than_cores_fail() {
     let judge = |polling| {
         let (core_count, worker_count, loop_count, step_time, socket_buffer_size) = (2, 3, 1, 0, None);
         let stalls = Vec::new();
-        let host =
-            HostMeasurements { core_count, worker_count, polling, loop_count, step_time, stalls, socket_buffer_size };
+        let host = HostMeasurements {
+            core_count,
+            worker_count,
+            polling,
+            loop_count,
+            step_time,
+            stalls,
+            socket_buffer_size,
+            ..create_host()
+        };
         evaluate_host(TIMING, host)[0].outcome
     };
     assert_eq!([Polling::Busy, Polling::Sleep].map(judge), [Outcome::Fail, Outcome::Pass]);
