@@ -1,7 +1,10 @@
 //! Recordings on hosts whose wall clock is wrong.
 
 use super::virtual_hosts::HostFault;
-use super::{NODE_NAMES, Site};
+use super::{NODE_NAMES, Site, wait_until};
+use quorumloop_engine::Block;
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::RecordingReader;
 use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -63,4 +66,49 @@ fn an_actuator_node_that_starts_with_a_wrong_clock_saves_only_true_periods() {
         assert!(file.interval_s.start >= started_at_s, "{file:?}");
         assert!(site.run_command("replay data --loop 0", 0).contains("0 differ"));
     }
+}
+
+/// Returns by how many seconds each block on the actuator node's disk differs from the true time.
+fn read_time_errors_s(site: &Site) -> Vec<i64> {
+    let (mut errors_s, now) = (Vec::new(), quorumloop_node::read_system_clock().now);
+    let mut visit_entry = |entry: Entry| {
+        if let Entry::Block { bytes, .. } = entry {
+            errors_s.push((Block::parse(bytes)?.clock.now - now).abs() / SECOND_NS);
+        }
+        Ok(())
+    };
+    let segments = find_node_recordings(&site.get_path("data/actuator0")).concat();
+    // The node may be creating, extending or deleting a segment.
+    for mut reader in segments.iter().flat_map(|segment| RecordingReader::open(segment)) {
+        while reader.read_chunk(&mut visit_entry).unwrap_or(false) {}
+    }
+    errors_s
+}
+
+fn check_continuous_recording(offset_s: i64, has_early_request: bool) {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    site.set_host_fault(HostFault::WallOffsetNs, offset_s * SECOND_NS);
+    site.start_virtual_host("actuator0");
+    wait_until("a block with the wrong time", || read_time_errors_s(&site).iter().any(|&error_s| error_s > 1800));
+    if has_early_request {
+        site.run_command("save-recording", 1);
+    }
+    NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
+    wait_until("20 blocks with the true time", || {
+        read_time_errors_s(&site).iter().filter(|&&error_s| error_s < 1800).count() >= 20
+    });
+    let error_max_s = read_time_errors_s(&site).into_iter().max().unwrap_or(0);
+    assert!(error_max_s < 1800, "a block has a wrong time: error_max_s={error_max_s}");
+}
+
+#[test]
+fn a_continuous_recording_has_no_period_of_a_wrong_starting_clock() {
+    [-3600, 3600].into_iter().for_each(|offset_s| check_continuous_recording(offset_s, false));
+}
+
+#[test]
+#[should_panic(expected = "a block has a wrong time")]
+fn known_issue_records_that_are_saved_before_the_correction_of_a_clock_keep_wrong_periods() {
+    check_continuous_recording(3600, true);
 }

@@ -51,7 +51,7 @@ struct Drain {
     clock: RecordingClock,
     /// The monotonic time of the process's creation.
     created_at: Time,
-    /// The offset of `clock`, until the replicas have confirmed the time. A continuous recording cannot start again.
+    /// The offset of `clock`, until the replicas have confirmed the time.
     tentative_offset: Option<Time>,
     observer: SharedObserver,
     recorder: Option<SyncSender<RecorderInput>>,
@@ -217,7 +217,7 @@ impl Telemetry {
             host: host.clone(),
             clock: clock.clone(),
             created_at: created_at - read_system_clock().get_offset(),
-            tentative_offset: (!configuration.flight_recorder.continuous).then(|| read_system_clock().get_offset()),
+            tentative_offset: Some(read_system_clock().get_offset()),
             observer: observer.clone(),
             recorder: recorder.clone(),
             lost_counts: vec![0; node.get_shards().count()],

@@ -50,6 +50,8 @@ pub struct Recorder {
     /// The bytes that minor incidents have written. It falls at the rate that [`MINOR_BUDGET_SHARE`] allows.
     minor_size: f64,
     is_ignoring_minor_triggers: bool,
+    /// An operator has been told that the records are saved, so no correction of the time deletes them.
+    has_confirmed_request: bool,
     /// Why the disk cannot be written, or a continuous recording has a gap.
     disk_failure: Option<String>,
     /// The most severe incident that waits in memory, and why it does.
@@ -66,6 +68,7 @@ impl Recorder {
             now_s: 0,
             minor_size: 0.0,
             is_ignoring_minor_triggers: false,
+            has_confirmed_request: false,
             disk_failure: None,
             unsaved_incident: None,
             failed_at: None,
@@ -104,6 +107,9 @@ impl Recorder {
                     self.save_pending_seconds();
                 }
             }
+            RecorderInput::TimeCorrection if is_continuous && !self.has_confirmed_request => {
+                self.writer.delete_open_segment()
+            }
             RecorderInput::TimeCorrection => self.history.discard_seconds(),
             RecorderInput::Configuration(configuration) => {
                 self.history.close_second();
@@ -113,6 +119,7 @@ impl Recorder {
             RecorderInput::Trigger { trigger, .. } if !is_continuous => return self.start_incident(trigger),
             RecorderInput::Trigger { .. } => {}
             RecorderInput::Confirmation(sender) => {
+                self.has_confirmed_request = true;
                 self.history.close_second();
                 self.save_pending_seconds();
                 let unsaved_request =

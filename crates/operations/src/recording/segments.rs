@@ -150,6 +150,15 @@ impl SegmentWriter {
         Ok(())
     }
 
+    /// The next write starts a new segment, even if the deletion fails.
+    pub fn delete_open_segment(&mut self) {
+        if let Some(Segment { directory, .. }) = self.segment.take()
+            && let Err(error) = fs::remove_dir_all(&directory)
+        {
+            tracing::warn!("cannot delete {}: {error}", directory.display());
+        }
+    }
+
     /// Writes the pending `seconds` of `incident`, or raises the severity of the segments that have them already. A second
     /// counts as saved only once it is synchronized. `future_count` further seconds of the incident are still to come.
     pub fn save_seconds(
