@@ -7,8 +7,7 @@ deadline was missed, and `check` reported 187 violations.
 
 **Fix.** It takes the first violation, finds the one replica without which that is gone, and repeats this for the next. At any
 time only one replica is left out, so overlapping faults remain violations. Each shard has its own sequence of
-faulty replicas, and all shards share the passes. **Still open:** on real processes, a step that waits for a busy worker counts as
-`slow_step`, because no record has the step's own duration (`known_issue_a_step_that_waits_for_a_worker_counts_as_slow_on_a_real_machine`).
+faulty replicas, and all shards share the passes. [A later fix](deadline-12-checker-allowances.md) corrected `slow_step`.
 
 **Test.** `successive_faulty_replicas_are_named_and_overlapping_ones_remain_violations`, `each_shard_may_have_its_own_faulty_replica`.
 

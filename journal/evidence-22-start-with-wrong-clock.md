@@ -7,8 +7,11 @@ violations; with the clock ahead, it skipped the incident.
 clock.
 
 **Fix.** If the starting time is corrected by over 0.5 s, the flight recorder starts again. Process changes are on the timeline.
-Records that were written before the correction, as in a continuous recording, keep their wrong periods.
+A continuous recording deletes its open segment. Holding its records in memory until the confirmation was tried, but a crash would lose them.
 
-**Test.** `an_actuator_node_that_starts_with_a_wrong_clock_saves_only_true_periods`.
+**Still open.** An incident or a request that was saved before the correction keeps its wrong periods, and so does a continuous segment that was already closed
+(`known_issue_records_that_are_saved_before_the_correction_of_a_clock_keep_wrong_periods`).
+
+**Test.** `an_actuator_node_that_starts_with_a_wrong_clock_saves_only_true_periods`, `a_continuous_recording_has_no_period_of_a_wrong_starting_clock`.
 
 **Cost.** Such a node's misses before the correction are `unrecorded`.
