@@ -20,10 +20,11 @@ VARIABLES
     offset,     \* By replica: that of its timeline.
     clock,      \* By replica: that of its wall clock at its last boot.
     tentative,  \* Sets of replicas.
+    resumed,    \* Tentative, with the offset from before a restart without a boot.
     booted
-variables == <<offset, clock, tentative, booted>>
+variables == <<offset, clock, tentative, resumed, booted>>
 
-Init == offset = [r \in Replicas |-> 0] /\ clock = offset /\ tentative = {} /\ booted = {}
+Init == offset = [r \in Replicas |-> 0] /\ clock = offset /\ tentative = {} /\ resumed = {} /\ booted = {}
 
 Established == Replicas \ tentative
 \* The answer of an earlier liar is not fresh.
@@ -33,30 +34,40 @@ HasTwoAnswers(r, senders) == Cardinality(senders \ {r}) + FalseAnswerCount >= 2
 Boot(r, t) ==
     /\ Cardinality(booted \cup {r}) <= BootCountMax
     /\ offset' = [offset EXCEPT ![r] = t] /\ clock' = [clock EXCEPT ![r] = t]
-    /\ tentative' = tentative \cup {r} /\ booted' = booted \cup {r}
+    /\ tentative' = tentative \cup {r} /\ booted' = booted \cup {r} /\ resumed' = resumed \ {r}
+
+\* Beside a liar, a restart is no better than a boot with a correct clock.
+Restart(r) ==
+    /\ ~HasLiar /\ r \in Established
+    /\ tentative' = tentative \cup {r} /\ resumed' = resumed \cup {r}
+    /\ UNCHANGED <<offset, clock, booted>>
+
+\* A resumed replica prevails only over wall clocks.
+IsContradicted(r) == \E p \in Established \cup resumed : offset[p] # offset[r]
+NeedsEstablishedPeers(r) == r \in Established \/ (r \in resumed /\ ~IsContradicted(r))
 
 MayFollowPair(r, t) ==
-    LET senders == IF r \in tentative THEN Replicas ELSE Established
+    LET senders == IF ~NeedsEstablishedPeers(r) THEN Replicas ELSE Established
     IN  \/ t > offset[r] /\ HasTwoAnswers(r, {p \in senders : offset[p] >= t})
-        \/ t < offset[r] /\ HasTwoAnswers(r, {p \in Replicas : offset[p] <= t})
+        \/ t < offset[r] /\ HasTwoAnswers(r, {p \in (IF r \in resumed THEN Established ELSE Replicas) : offset[p] <= t})
 
 \* The wall clock may have been corrected since the boot.
 MayFollowSinglePeer(r, t) ==
-    /\ r \in tentative
+    /\ r \in tentative \ resumed
     /\ \/ t > offset[r] /\ (clock[r] < 0 \/ t \in {0, clock[r]}) /\ (HasLiar \/ \E p \in Replicas : offset[p] = t)
-       \/ t < offset[r] /\ (HasLiar \/ \E p \in Established : offset[p] = t)
+       \/ t < offset[r] /\ (HasLiar \/ \E p \in Established \cup resumed : offset[p] = t)
 
 Move(r, t) ==
     /\ MayFollowPair(r, t) \/ MayFollowSinglePeer(r, t)
-    /\ offset' = [offset EXCEPT ![r] = t]
+    /\ offset' = [offset EXCEPT ![r] = t] /\ resumed' = resumed \ {r}
     /\ UNCHANGED <<clock, tentative, booted>>
 
 Establish(r) ==
     /\ HasTwoAnswers(r, {p \in Replicas : offset[p] = offset[r]})
-    /\ tentative' = tentative \ {r}
+    /\ tentative' = tentative \ {r} /\ resumed' = resumed \ {r}
     /\ UNCHANGED <<offset, clock, booted>>
 
-Next == \E r \in Replicas : Establish(r) \/ \E t \in Offsets : Boot(r, t) \/ Move(r, t)
+Next == \E r \in Replicas : Establish(r) \/ Restart(r) \/ \E t \in Offsets : Boot(r, t) \/ Move(r, t)
 
 NeverAhead == \A r \in Established : offset[r] <= 0
 ==============================================================================

@@ -15,6 +15,8 @@ pub struct ClockMessage {
     pub timeline_id: u32,
     /// The sender's time is only a proposal, which no other replicas have confirmed.
     pub is_tentative: bool,
+    /// The tentative time continues a confirmed one exactly, because the sender's host has not booted since.
+    pub is_resumed: bool,
 }
 
 impl ClockMessage {
@@ -24,7 +26,7 @@ impl ClockMessage {
 
     pub fn encode_in_buffer(&self, buffer: &mut DatagramBuffer) {
         let [time, token] = [self.time, self.token].map(|number| number.clamp(0, NUMBER_MAX));
-        let status = i64::from(self.timeline_id) | i64::from(self.is_tentative) << 32;
+        let status = i64::from(self.timeline_id) | i64::from(self.is_tentative) << (32 + u32::from(self.is_resumed));
         buffer.push_datagram(Kind::Clock, [time, token, self.shift, status].map(i64::to_le_bytes).as_flattened());
     }
 
@@ -35,11 +37,12 @@ impl ClockMessage {
             token: reader.read_number("token")?,
             shift: Time::from_le_bytes(reader.read_array()?),
             timeline_id: reader.read_u32()?,
-            is_tentative: match reader.read_u32()? {
-                value @ 2.. => return Err(DecodeError::InvalidField { name: "tentative", value: value.into() }),
-                value => value == 1,
-            },
+            ..Self::default()
         };
-        reader.check_end().map(|()| message)
+        let (is_tentative, is_resumed) = match reader.read_u32()? {
+            value @ 3.. => return Err(DecodeError::InvalidField { name: "tentative", value: value.into() }),
+            value => (value != 0, value == 2),
+        };
+        reader.check_end().map(|()| Self { is_tentative, is_resumed, ..message })
     }
 }

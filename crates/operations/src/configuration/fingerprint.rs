@@ -17,13 +17,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The replicas are asked after this many of the 50 periods of a rejoin, or after [`TRIAL_WAIT_MAX`].
 const TRIAL_WAIT_PERIODS: i64 = 5;
 const TRIAL_WAIT_MAX: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// A shorter wait for the trial run needs no explanation.
+const LOG_DELAY: Duration = Duration::from_secs(3);
 
 /// The fingerprints that this process took from replicas, and that its trial runs have not confirmed.
 static UNCONFIRMED_FINGERPRINT_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -165,13 +167,18 @@ fn determine_fingerprint(
     let hashed_program = program.clone();
     start_task(&sender, move || hashed_program.compute_build_hash().ok().map(Event::OwnBuildHash))?;
     drop(sender);
+    let started_at = Instant::now();
     let (mut own_hash, mut builds, mut unlogged_peers) = (None, BTreeMap::new(), peers.clone());
     loop {
         match events.recv().context("the thread of the trial run has panicked")? {
             Event::TrialEnded(result) => return Ok(result?),
             Event::OwnBuildHash(hash) => own_hash = Some(hash),
             Event::Response(node_id, build) => _ = builds.insert(node_id, build),
-            Event::RequestFailed(node_id) if unlogged_peers.remove(&node_id) => {
+            Event::RequestFailed(node_id)
+                if builds.len() >= WEAK_QUORUM_SIZE
+                    && started_at.elapsed() > LOG_DELAY
+                    && unlogged_peers.remove(&node_id) =>
+            {
                 let name = &configuration.get_node(node_id).name;
                 tracing::info!(
                     "waiting for the controller's trial run, because {name} has not confirmed a fingerprint"

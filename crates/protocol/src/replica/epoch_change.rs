@@ -128,8 +128,7 @@ impl Replica {
         self.count_deadlock_period(index, proposal);
     }
 
-    /// True if one peer is silent, one has restarted, and the third has another open slot or commit. No attempt can then leave out a
-    /// commit or a state that one of the two cannot verify.
+    /// True during attempts if a peer has restarted, and one that has not has another open slot or commit.
     fn may_be_deadlocked(&self, index: usize) -> bool {
         let reports = self.get_reports(index);
         let open_slot = self.log.heads[index].get_open_slot_id();
@@ -138,13 +137,18 @@ impl Replica {
             let commit = report.decode_history().and_then(|history| history.commit);
             report.open_slot != open_slot || commit.map(|(_, value)| value) != own_commit
         };
-        self.minimal_quorum_loops.contains(index)
+        self.recoveries[index].epoch_change.attempt_periods > 0
             && !self.has_forgotten_votes(index)
-            && reports.select_peers(|report| report.has_restarted).len() == 1
-            && reports.select_peers(|report| !report.has_restarted && has_other_votes(report)).len() == 1
+            && !reports.select_peers(|report| report.has_restarted).is_empty()
+            && !reports.select_peers(|report| !report.has_restarted && has_other_votes(report)).is_empty()
     }
 
-    /// Counts the consecutive periods in which [`Self::may_be_deadlocked`] holds and the two proposals differ. Equal
+    /// True if only one reporting peer remembers its votes, so that no third replica can confirm a commit or a state.
+    fn has_single_witness(&self, index: usize) -> bool {
+        self.get_reports(index).select_peers(|report| !report.has_restarted).len() == 1
+    }
+
+    /// Counts the periods with a single witness for as long as [`Self::may_be_deadlocked`] holds and the proposals differ. Equal
     /// proposals do not end a deadlock, because they may be its result.
     fn count_deadlock_period(&mut self, index: usize, proposal: Option<EpochProposal>) {
         let has_same_state = |report: &StoredReport| {
@@ -153,12 +157,13 @@ impl Replica {
         };
         let is_counted = self.may_be_deadlocked(index)
             && (self.is_deadlocked(index) || self.get_reports(index).select_peers(has_same_state).is_empty());
+        let increment = Period::from(self.has_single_witness(index));
         let period_count = &mut self.recoveries[index].epoch_change.deadlock_periods;
-        *period_count = if is_counted { *period_count + 1 } else { 0 };
+        *period_count = if is_counted { *period_count + increment } else { 0 };
     }
 
     fn is_deadlocked(&self, index: usize) -> bool {
-        self.recoveries[index].epoch_change.deadlock_periods > DEADLOCK_PERIODS
+        self.recoveries[index].epoch_change.deadlock_periods > DEADLOCK_PERIODS && self.has_single_witness(index)
     }
 
     fn raise_stall_alarm(&mut self, index: usize, effects: &mut impl Effects) {
@@ -253,8 +258,8 @@ impl Replica {
             exclusion,
             is_log_lost,
             is_deadlocked: self.is_deadlocked(index),
-            is_log_abandoned: self.recoveries[index].epoch_change.deadlock_periods
-                > DEADLOCK_PERIODS + ROTATION_PERIODS,
+            is_log_abandoned: self.is_deadlocked(index)
+                && self.recoveries[index].epoch_change.deadlock_periods > DEADLOCK_PERIODS + ROTATION_PERIODS,
         })
     }
 

@@ -12,11 +12,19 @@ pub struct Answer {
     pub lowest: Time,
     pub highest: Time,
     pub is_tentative: bool,
+    pub is_resumed: bool,
     pub timeline_id: u32,
     pub shift: Time,
     /// The monotonic time of the request.
     sent_at: Time,
     received_at: Time,
+}
+
+impl Answer {
+    /// True if the time may be only that of a wrong wall clock.
+    pub fn is_from_wall_clock(&self) -> bool {
+        self.is_tentative && !self.is_resumed
+    }
 }
 
 /// Times are monotonic.
@@ -175,11 +183,12 @@ impl ReplicaBounds {
         if !is_awaited || !(sent_at_min..=peer.requested_at).contains(&sent_at) || message.time > ANSWER_TIME_MAX {
             return false;
         }
-        let ClockMessage { time, shift, timeline_id, is_tentative, .. } = *message;
+        let ClockMessage { time, shift, timeline_id, is_tentative, is_resumed, .. } = *message;
         let mut answer = Answer {
             lowest: time - now,
             highest: time - sent_at,
             is_tentative,
+            is_resumed,
             timeline_id,
             shift,
             sent_at,

@@ -39,6 +39,8 @@ pub struct Timeline {
     /// See [`ClockMessage::timeline_id`].
     id: u32,
     is_tentative: bool,
+    /// See [`ClockMessage::is_resumed`].
+    is_resumed: bool,
     /// The offset is not one that the wall clock gave. Only then can that clock replace it, so that no step has an effect.
     is_estimate: bool,
     needs_announcement: bool,
@@ -61,6 +63,7 @@ impl Timeline {
             wall_offset: wall.get_offset(),
             id: (seed >> 40).max(1) as u32,
             is_tentative: !replicas.is_empty(),
+            is_resumed: false,
             is_estimate: true,
             needs_announcement: true,
             bounds: ReplicaBounds::new(settings.timing, replicas, wall.monotonic, seed, phase),
@@ -104,7 +107,7 @@ impl Timeline {
     fn set_offset(&mut self, offset: Time, is_tentative: bool) {
         if (offset, is_tentative) != (self.offset, self.is_tentative) {
             (self.offset, self.is_tentative, self.needs_announcement) = (offset, is_tentative, true);
-            self.id = self.id % (1 << 24) + 1;
+            (self.id, self.is_resumed) = (self.id % (1 << 24) + 1, false);
         }
     }
 
@@ -133,6 +136,7 @@ impl Timeline {
             shift: self.offset - self.wall_offset,
             timeline_id: self.id,
             is_tentative: self.is_tentative,
+            is_resumed: self.is_resumed,
         }
     }
 

@@ -1,6 +1,7 @@
 //! How the replicas agree on their timeline. Only 2 peers together, or a certified period, move an established one.
 
 use super::Timeline;
+use super::bounds::Answer;
 use crate::{BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock};
 use quorumloop_wire::{Period, Time};
 
@@ -47,6 +48,7 @@ impl Timeline {
             Some(offset) => {
                 self.offset = if self.timing.is_same_offset(offset, self.offset) { self.offset } else { offset };
                 self.replica.unused_time = wall.monotonic + self.offset;
+                self.is_resumed = self.is_tentative;
             }
             None if saved.period == 0 => {}
             None => {
@@ -112,6 +114,7 @@ impl Timeline {
     /// lie, so they go back only to an unused time, and forward only if their own clock is no evidence against it.
     fn find_single_peer_offset(&self, now: Time, used_period: Period) -> Option<Time> {
         if !self.is_tentative
+            || self.is_resumed
             || self.replica.has_followed_single_peer
             || self.bounds.select_supporters(self.offset).count() >= self.bounds.get_weak_quorum()
         {
@@ -127,7 +130,8 @@ impl Timeline {
                 return (wall_offset.is_some() || self.replica.is_clock_behind).then_some(offset);
             }
             let offset_min = self.replica.unused_time.max(self.timing.get_tick(used_period)) - now;
-            (!answer.is_tentative && self.offset - offset > self.get_unused_time(0)).then_some(offset.max(offset_min))
+            (!answer.is_from_wall_clock() && self.offset - offset > self.get_unused_time(0))
+                .then_some(offset.max(offset_min))
         })
     }
 
@@ -152,10 +156,13 @@ impl Timeline {
         }
         // Tentative peers may share a clock error, which would end timed commands. Only a certificate proves their time.
         let is_certified = timing.get_period(now + self.offset) + 1 < used.logged.max(used.offered.unwrap_or(0));
-        let has_established_peer = self.bounds.get_answers().any(|answer| {
-            !answer.is_tentative && answer.lowest.abs_diff(self.offset) <= self.get_boot_lead_max() as u64
-        });
-        let needs_established_peers = (!self.is_tentative || has_established_peer)
+        let is_near = |answer: &&Answer| answer.lowest.abs_diff(self.offset) <= self.get_boot_lead_max() as u64;
+        let has_established_peer = self.bounds.get_answers().filter(is_near).any(|answer| !answer.is_tentative);
+        // A resumed replica may have missed a move, so it prevails only over wall clocks.
+        let is_resumed_time = (self.is_resumed
+            || self.bounds.get_answers().filter(is_near).any(|answer| answer.is_resumed))
+            && self.bounds.get_answers().all(|answer| is_near(&answer) || answer.is_from_wall_clock());
+        let needs_established_peers = (!self.is_tentative || is_resumed_time || has_established_peer)
             && !is_certified
             && target - self.offset > self.get_boot_lead_max();
         if target != self.offset

@@ -243,13 +243,18 @@ fn no_answers_move_a_node_to_the_end_of_the_time_range() {
 
 #[test]
 fn two_replicas_that_boot_with_one_wrong_clock_follow_the_only_established_one() {
-    for error in [HOUR, 10 * SECOND, -HOUR] {
+    for (error, is_restarted) in
+        [HOUR, 10 * SECOND, -HOUR].into_iter().flat_map(|error| [(error, false), (error, true)])
+    {
         let mut shard = Shard::start();
-        let saved = shard.save_timeline(1);
+        let (saved, offset) = (shard.save_timeline(1), Some(shard.read_wall_clock(0).get_offset()));
         shard.now += 5 * SECOND;
         shard.timelines[3] = None;
         shard.wall_errors[1..3].fill(error);
         (1..3).for_each(|replica| shard.restart_node(replica, saved));
+        if is_restarted {
+            shard.restart_node(0, SavedTimeline { offset, ..saved });
+        }
         shard.run_periods(150);
         let errors = shard.get_errors();
         assert!(errors[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{error}: {errors:?}");

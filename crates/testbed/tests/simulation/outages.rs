@@ -188,6 +188,21 @@ fn three_replicas_resume_after_a_pause_a_crash_and_a_restart() {
     assert!(run.report.discontinuities.iter().all(|epoch| epoch.lost_periods <= 16), "{run}");
 }
 
+/// Each process of replica 3 reports, and ends before it can sign.
+#[test]
+fn three_replicas_resume_beside_one_that_keeps_crashing() {
+    let mut faults = vec![
+        "kind = 'pause', node = 'replica2', at_ms = 20, duration_ms = 200".to_owned(),
+        "kind = 'restart', node = 'replica0', at_ms = 219".to_owned(),
+    ];
+    let crash_times = (219..720).step_by(128);
+    faults.extend(
+        crash_times.map(|at_ms| format!("kind = 'crash', node = 'replica3', at_ms = {at_ms}, duration_ms = 100")),
+    );
+    let run = Run::simulate("duration_ms = 760; loop_count = 2; shard_count = 1", &faults);
+    assert!(run.get_setpoints(0).contains_key(&(110 + RECOVERY_PERIODS_MAX)), "{run}");
+}
+
 /// Only replica 1 has the newest certificates, and they do not all fit in a peer's buffers at once.
 #[test]
 fn three_replicas_of_a_large_shard_resume_from_the_only_copy_of_their_state() {
