@@ -83,8 +83,8 @@ pub struct Executor {
     pool: Vec<Box<Candidate>>,
     spare_count: usize,
     last_candidate_id: u64,
-    /// The loops with a waiting step: of any priority, of at least [`Priority::Likely`], and of a decided value.
-    waiting_loops: [LoopSet; 3],
+    /// By [`Priority`]: the loops with a waiting step of at least that.
+    waiting_loops: [LoopSet; 4],
 }
 
 impl Clone for Executor {
@@ -133,16 +133,18 @@ impl Executor {
     /// The loops that have a waiting step of at least `priority_min`.
     #[inline]
     pub fn get_waiting_loops(&self, priority_min: Priority) -> LoopSet {
-        self.waiting_loops
-            [usize::from(priority_min >= Priority::Likely) + usize::from(priority_min == Priority::Decided)]
+        self.waiting_loops[priority_min as usize]
     }
 
     #[inline(always)]
     fn update_waiting_loops(&mut self, index: usize) {
         let priority = self.loops[index].find_waiting_candidate().map(|candidate| candidate.priority);
-        for (loops, priority_min) in
-            self.waiting_loops.iter_mut().zip([Priority::Alternative, Priority::Likely, Priority::Decided])
-        {
+        for (loops, priority_min) in self.waiting_loops.iter_mut().zip([
+            Priority::Alternative,
+            Priority::Likely,
+            Priority::Carried,
+            Priority::Decided,
+        ]) {
             loops.set_member(index, priority >= Some(priority_min));
         }
     }

@@ -41,6 +41,12 @@ impl Replica {
         (self.executor.get_waiting_loops(priority_min) | recomputing_loops) - self.backlog.skipping_loops
     }
 
+    /// The loops in which a step of rule L waits. [`Self::get_waiting_loops`] counts it as an alternative, but a new epoch needs it.
+    #[inline]
+    pub fn get_recomputing_loops(&self) -> LoopSet {
+        self.recomputing_loops & self.get_waiting_loops(Priority::Alternative)
+    }
+
     /// Copies the loop's best waiting step into `job`. Returns false if there is none, or if its readings are gone.
     #[inline]
     pub fn claim_step(&mut self, index: usize, job: &mut StepJob) -> bool {

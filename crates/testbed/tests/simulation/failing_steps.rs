@@ -304,3 +304,21 @@ fn a_loop_resumes_after_failures_in_different_periods_have_split_its_states() {
         assert!(last_miss < Some(24 + RECOVERY_PERIODS_MAX), "{failure_counts:?}: {last_miss:?}\n{run}");
     }
 }
+
+/// Replica 0 restarts between its prepare and its commit, so only a new epoch that carries the value forward ends the stall.
+#[test]
+fn a_carried_step_runs_where_no_candidate_may() {
+    let faults = [
+        "kind = 'crash', node = 'replica3', at_ms = 290",
+        "kind = 'link', loss = 1, from = ['replica1', 'replica2'], to = ['replica0'], at_ms = 299.9, duration_ms = 1.1",
+        "kind = 'restart', node = 'replica0', at_ms = 300.5",
+    ];
+    let earlier_crash = ["kind = 'fail_step', failure = 'crash', at_ms = 10, duration_ms = 2"];
+    for (keys, step_faults) in
+        [("worker_count = 1; load = [{ extra_step_us = 100 }]", &[][..]), ("worker_count = 3", &earlier_crash)]
+    {
+        let run = Run::simulate(&format!("duration_ms = 840; {keys}"), &[&faults, step_faults].concat());
+        let last_miss = list_missed_periods(&run, 0).pop().unwrap();
+        assert!((200..150 + RECOVERY_PERIODS_MAX).contains(&last_miss), "last_miss={last_miss}\n{run}");
+    }
+}

@@ -47,3 +47,15 @@ fn steps_that_started_under_a_load_explain_misses_until_they_have_finished() {
     let run = Run::simulate(keys, NO_FAULT).expect_misses(quorumloop_analysis::report::MissCause::SlowStep, 10..70);
     assert!(run.report.missed_periods.iter().any(|missed| missed.period > 45), "{run}");
 }
+
+/// Hops of 600 us, as in an overloaded shard, suffice for ballot 0. A recovery ballot takes 1.3 periods, and each tick restarts it.
+#[test]
+#[should_panic(expected = "the misses outlast their cause")]
+fn known_issue_a_ballot_that_takes_longer_than_a_period_prolongs_an_overload() {
+    let replicas = "['replica0', 'replica1', 'replica2']";
+    let link = format!("kind = 'link', from = {replicas}, to = {replicas}, delay_us = 600, at_ms = 20");
+    let faults = ["kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", &link, "kind = 'crash', node = 'replica3'"];
+    Run::simulate("duration_ms = 100", &faults[1..]).expect_no_miss();
+    let run = Run::simulate("duration_ms = 100", &faults);
+    assert!(run.report.missed_count <= 3, "the misses outlast their cause\n{run}");
+}

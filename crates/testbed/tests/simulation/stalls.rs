@@ -52,3 +52,14 @@ fn frequent_stalls_leave_both_copies_of_the_state_identical() {
     };
     run.expect_rejoin(1, 101..140);
 }
+
+#[test]
+#[should_panic(expected = "one stalled worker stopped a shard")]
+fn known_issue_a_stall_under_an_actuator_nodes_lock_stops_its_shard() {
+    // A stall hits the lock with about every second seed.
+    for seed in 2..20 {
+        let keys = format!("duration_ms = 600; loop_count = 64; shard_count = 1; worker_count = 4; seed = {seed}");
+        let run = Run::simulate(&keys, &["kind = 'stall', node = 'actuators', share = 0.1"]);
+        assert!(run.report.missed_count < 64, "one stalled worker stopped a shard\n{run}");
+    }
+}

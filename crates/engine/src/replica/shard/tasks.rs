@@ -17,7 +17,10 @@ impl ReplicaShard {
     pub(super) fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> LoopSet {
         let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops;
         let speculating = speculating - self.started_loops.0.keep_if(priority_min == Priority::Likely);
-        let loops = (speculating | self.replica.get_waiting_loops(Priority::Decided)) - self.held_loops;
+        // The steps for a new epoch are no speculation: no decision would ever follow. Idle time suffices for quick recomputations.
+        let recomputing =
+            self.replica.get_recomputing_loops().keep_if(is_slow || priority_min == Priority::Alternative);
+        let loops = (speculating | self.replica.get_waiting_loops(Priority::Carried) | recomputing) - self.held_loops;
         if is_slow { loops - self.get_quick_loops() } else { loops & self.get_quick_loops() }
     }
 
