@@ -43,12 +43,30 @@ fn is_start_refused(site: &mut Site, name: &'static str) -> bool {
 
 #[test]
 #[should_panic(expected = "the node accepts moved loop numbers")]
-fn known_issue_a_device_node_with_an_empty_disk_accepts_moved_numbers() {
+fn known_issue_a_device_node_without_its_disk_and_replicas_accepts_moved_numbers() {
     let mut site = create_two_sites();
     run_device_node(&mut site, "actuator1", false);
     add_loop_to_first_site(&site);
     fs::remove_dir_all(site.get_path("data/actuator1")).unwrap();
     assert!(is_start_refused(&mut site, "actuator1"), "the node accepts moved loop numbers");
+}
+
+#[test]
+fn a_device_node_with_an_empty_disk_learns_of_moved_numbers_from_the_replicas() {
+    let mut site = create_two_sites();
+    for _ in 0..2 {
+        site.stop_all_nodes(Signal::TERM);
+        for name in &NODE_NAMES[2..] {
+            fs::write(site.get_path(&format!("{name}.log")), "").unwrap();
+            site.start_node(name);
+        }
+        NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "is running"));
+        add_loop_to_first_site(&site);
+    }
+    fs::write(site.get_path("actuator1.log"), "").unwrap();
+    assert!(is_start_refused(&mut site, "actuator1"));
+    site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");
+    run_device_node(&mut site, "actuator0", false);
 }
 
 #[test]

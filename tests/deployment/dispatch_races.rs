@@ -1,6 +1,7 @@
 //! What `dispatch` reports when other commands are pending, and when responses are delayed.
 
 use crate::Site;
+use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -57,8 +58,8 @@ fn a_command_whose_first_responses_are_delayed_is_confirmed_and_sent_only_once()
     assert_eq!(fs::read_to_string(site.get_path("replica0.log")).unwrap().matches("accepted a").count(), 1);
 }
 
-#[test]
-fn restarted_replicas_recover_a_pending_command_and_refuse_an_outdated_sequence() {
+/// Returns a site with a pending command of sequence 10, whose client has ended.
+fn start_site_with_pending_command() -> Site {
     let mut site = Site::new(1);
     site.start_nodes();
     let mut client = site.create_command(&format_dispatch("--all --sequence 10 --delay-ms 60000", 0)).spawn().unwrap();
@@ -67,8 +68,33 @@ fn restarted_replicas_recover_a_pending_command_and_refuse_an_outdated_sequence(
     // A running client resubmits its command to a restarted replica within a second.
     client.kill().unwrap();
     client.wait().unwrap();
-    for name in replicas {
-        site.stop_node(name, rustix::process::Signal::KILL);
+    site
+}
+
+#[test]
+#[should_panic(expected = "the outdated sequence was accepted")]
+fn known_issue_a_replica_that_restarts_beside_silent_peers_accepts_an_outdated_sequence() {
+    let mut site = start_site_with_pending_command();
+    for name in ["replica2", "replica3"] {
+        kill_process(Pid::from_child(&site.processes[name]), Signal::STOP).unwrap();
+    }
+    ["replica0", "replica1"].into_iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    fs::write(site.get_path("replica0.log"), "").unwrap();
+    ["replica0", "replica1"].into_iter().for_each(|name| site.start_node(name));
+    site.wait_for_log("replica0", "is running");
+    let client = site.create_command(&format_dispatch("--all --sequence 9 --delay-ms 9000", 100)).spawn().unwrap();
+    let log_path = site.get_path("replica0.log");
+    let is_accepted = || fs::read_to_string(&log_path).unwrap().contains("sequence 9,");
+    let client = site.processes.entry("dispatch").or_insert(client);
+    crate::wait_until("replica0 answers", || is_accepted() || client.try_wait().unwrap().is_some());
+    assert!(!is_accepted(), "the outdated sequence was accepted");
+}
+
+#[test]
+fn restarted_replicas_recover_a_pending_command_and_refuse_an_outdated_sequence() {
+    let mut site = start_site_with_pending_command();
+    for name in &crate::NODE_NAMES[2..] {
+        site.stop_node(name, Signal::KILL);
         site.start_node(name);
         site.wait_for_log(name, "recovered a pending command");
     }

@@ -77,6 +77,9 @@ pub struct CheckpointFile {
     pub discard_counts: BTreeMap<String, u32>,
     /// By loop name: the time of the checkpoint that the operator has last discarded.
     pub discarded_times: BTreeMap<String, Time>,
+    /// By site id: the number of its first loop before the last change of that number.
+    #[serde(default)]
+    pub former_first_loops: BTreeMap<String, LoopId>,
     /// The newest encoded certificate of each loop.
     #[serde(skip)]
     pub certificates: BTreeMap<LoopId, Vec<u8>>,

@@ -311,8 +311,10 @@ fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> 
     loader.check_import_counts(&mut refusals);
     refusals.into_result()?;
     loader.drop_discarded_candidates();
-    log_renumbered_sites(&loader.own.writer.layout, current);
-    Ok(loader.merge_sources())
+    let mut stored = loader.merge_sources();
+    stored.file.former_first_loops.clone_from(&file.former_first_loops);
+    note_renumbered_sites(&loader.own.writer.layout, current, &mut stored.file);
+    Ok(stored)
 }
 
 /// Reads the data directory of a replica node, and gives `node` its saved timelines and the earlier layouts that its
@@ -380,10 +382,11 @@ pub fn load_stored_state(
     Ok(StoredState { writer, ..stored })
 }
 
-fn log_renumbered_sites(earlier: &Layout, current: &Layout) {
+fn note_renumbered_sites(earlier: &Layout, current: &Layout, file: &mut CheckpointFile) {
     let first_loops: std::collections::BTreeMap<_, _> = earlier.sites.0.iter().cloned().collect();
     for (site_id, loops) in &current.sites.0 {
         if let Some(earlier) = first_loops.get(site_id).filter(|earlier| earlier.start != loops.start) {
+            file.former_first_loops.insert(site_id.clone(), earlier.start);
             tracing::info!(
                 "the loops of {site_id} keep their state, and are numbered from {} instead of {}",
                 loops.start,

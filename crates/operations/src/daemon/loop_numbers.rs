@@ -1,18 +1,57 @@
 //! Keeps device code that selects its hardware by loop number from driving another loop's, once the numbers have moved.
 
+use crate::management::{Handlers, Request, send_requests};
 use crate::recording::list_version_1_layouts;
 use crate::{Configuration, NodeConfiguration};
 use quorumloop_engine::hash_state;
 use quorumloop_node::sync_parent_directory;
-use quorumloop_wire::LoopId;
+use quorumloop_wire::{LoopId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 const FILE_NAME: &str = "first_loop";
 /// Names the format and its version. The number of the site's first loop follows.
 const FILE_HEADER: &str = "quorumloop-first-loop-1 ";
 /// Holds the last [`Run`] with each number, as JSON.
 const RUNS_FILE_NAME: &str = "first_loop_runs";
+/// How long a node without a stored number waits for the replicas' answers.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+
+/// For a site id. The response is the number of the site's first loop before it last moved.
+#[derive(Serialize, Deserialize)]
+struct FormerNumberRequest(String);
+
+impl Request for FormerNumberRequest {
+    const NAME: &'static str = "former_first_loop";
+    type Response = Option<LoopId>;
+}
+
+pub fn add_former_number_handler(handlers: &mut Handlers, former_first_loops: BTreeMap<String, LoopId>) {
+    handlers.add_handler(move |FormerNumberRequest(site_id)| Ok(former_first_loops.get(&site_id).copied()));
+}
+
+/// Returns the former number of `first_loop` that 2 of its replicas report.
+fn request_former_number(configuration: &Configuration, first_loop: LoopId) -> Option<LoopId> {
+    let (cluster, deadline) = (&configuration.cluster, Instant::now() + REPLICA_TIMEOUT);
+    let replicas =
+        Vec::from_iter(cluster.find_shard(first_loop)?.replicas.iter().map(|&id| configuration.get_node(id)));
+    let request = FormerNumberRequest(cluster.get_loop_name(first_loop).site_id.into());
+    loop {
+        let responses =
+            Vec::from_iter(send_requests(configuration, &replicas, &request, REPLICA_TIMEOUT).into_iter().flatten());
+        let numbers = responses.iter().flatten().copied();
+        let agreed = numbers
+            .clone()
+            .find(|&number| numbers.clone().filter(|&other| other == number).count() >= WEAK_QUORUM_SIZE);
+        if agreed.is_some() || responses.len() >= QUORUM_SIZE || Instant::now() >= deadline {
+            return agreed;
+        }
+        std::thread::sleep(REQUEST_INTERVAL);
+    }
+}
 
 /// A site's loops have other numbers than in its device node's last run. A restart does not end this error.
 #[derive(Debug, thiserror::Error)]
@@ -61,8 +100,14 @@ pub struct LoopNumbers {
 }
 
 impl LoopNumbers {
-    /// Without a valid file, the recording of version 0.1.0 gives the earlier number.
-    pub fn read_from_directory(configuration: &Configuration, first_loop: LoopId, data_directory: &Path) -> Self {
+    /// Without a valid file, the recording of version 0.1.0 gives the earlier number, or else the replicas do if the node
+    /// `uses_numbers`.
+    pub fn read_from_directory(
+        configuration: &Configuration,
+        first_loop: LoopId,
+        data_directory: &Path,
+        uses_numbers: bool,
+    ) -> Self {
         let (path, site_id) = (data_directory.join(FILE_NAME), configuration.cluster.get_loop_name(first_loop).site_id);
         let text = std::fs::read_to_string(&path).unwrap_or_default();
         let stored_first_loop = text.strip_prefix(FILE_HEADER).and_then(|number| number.trim().parse().ok());
@@ -71,6 +116,7 @@ impl LoopNumbers {
             layouts.first()?.sites.find_loop(configuration.cluster.get_loop_name(first_loop))
         });
         let unconfirmed_change = earlier_first_loop
+            .or_else(|| uses_numbers.then(|| request_former_number(configuration, first_loop))?)
             .filter(|&earlier| earlier != first_loop)
             .map(|earlier_first_loop| RenumberedLoops { site_id: site_id.into(), earlier_first_loop, first_loop })
             .filter(|change| !configuration.cluster.carry_over.contains_key(&change.format_change_id()));

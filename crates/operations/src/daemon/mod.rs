@@ -299,11 +299,9 @@ impl Daemon {
         mut create_device: Create,
     ) -> Result<impl FnMut(LoopId) -> Device + use<Device, Create>> {
         let first_loop = self.get_loops().min().context("the node has no loop")?;
-        LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory).accept_numbers(
-            &self.configuration,
-            &self.node,
-            !self.is_simulated && !self.uses_loop_names,
-        )?;
+        let uses_numbers = !self.is_simulated && !self.uses_loop_names;
+        LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory, uses_numbers)
+            .accept_numbers(&self.configuration, &self.node, uses_numbers)?;
         let create_entry = |id| Ok((id, create_device(id).with_context(|| format!("the device of loop {id}"))?));
         let mut devices = self.get_loops().map(create_entry).collect::<Result<std::collections::HashMap<_, _>>>()?;
         Ok(move |loop_id| devices.remove(&loop_id).expect("the engine asks once for each of the node's loops"))
@@ -326,6 +324,7 @@ impl Daemon {
         };
         if is_replica {
             let (file, configuration) = (&open_node.stored.file, &self.reloader.current_configuration);
+            loop_numbers::add_former_number_handler(&mut handlers, file.former_first_loops.clone());
             reported_changes::start_exchange(&mut handlers, host.get_node(), file, configuration, &telemetry.observer)?;
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);

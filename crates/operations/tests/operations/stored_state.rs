@@ -6,7 +6,7 @@ mod imports;
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_controller::{COMMAND_SOURCE, Command, StepContext};
 use quorumloop_engine::{CertificateOpener, DropReason, Node, OpenError, ReportedChange};
-use quorumloop_node::{CheckpointFile, StateLoss, StoredState, load_stored_state};
+use quorumloop_node::{AppliedPeriods, CheckpointFile, StateLoss, StoredState, load_stored_state};
 use quorumloop_operations::keys::{get_key_path, read_key_file};
 use quorumloop_operations::{Configuration, replace_node};
 use quorumloop_wire::{
@@ -463,4 +463,19 @@ fn a_replica_with_a_new_disk_does_not_apply_a_remaining_line_when_its_change_rec
     deployment.edit_configuration("loop_count = 2", "loop_count = 1");
     let [refusal, expected] = names.map(|name| deployment.expect_refusal(name, "the stored loops site0/1"));
     assert_eq!(refusal, expected);
+}
+
+#[test]
+#[should_panic(expected = "the node would apply periods again")]
+fn known_issue_an_actuator_node_forgets_the_periods_that_it_applied_beside_a_failed_disk() {
+    let deployment = Deployment::new(4, 1, 1);
+    let (node, directory) = (&mut deployment.create_node("actuator0"), &deployment.get_data_directory("actuator0"));
+    fs::create_dir(directory).unwrap();
+    let mut file = AppliedPeriods::read_from_directory(node, directory, 0);
+    file.save_periods(node, &[PERIOD]).unwrap();
+    fs::rename(directory, directory.with_extension("unmounted")).unwrap();
+    file.save_periods(node, &[PERIOD + 5000]).unwrap_err();
+    fs::rename(directory.with_extension("unmounted"), directory).unwrap();
+    AppliedPeriods::read_from_directory(node, directory, (PERIOD + 5001) * 2_000_000);
+    assert!(node.saved_timelines[&0].period >= PERIOD + 5000, "the node would apply periods again");
 }
