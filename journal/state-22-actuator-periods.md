@@ -5,7 +5,7 @@ and a restarted actuator node followed it.
 
 **Cause.** The last applied period was only in memory.
 
-**Fix.** The node saves it after its first application, every 500 ms and when it stops, with the timeline's offset from
+**Fix.** The node saves it as soon as its time is confirmed, every 500 ms and when it stops, with the timeline's offset from
 the monotonic clock. The next process refuses all periods that the former timeline has reached by its start, up to 2 s
 after the saved one. An ordinary restart so loses nothing. After a boot the offset is void, and the full 2 s count. The
 alarm `periods_reused` names the cause of the misses.
@@ -14,8 +14,10 @@ The first fix added the 2 s only after a vote for a saved period. An independent
 starts within the unsaved periods escaped that. What remains needs a failed disk on the actuator host too, or a crash
 before the first write of a process.
 
-**Test.** `a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline`,
-`an_actuator_node_saves_its_last_period_when_it_stops`,
+Another test showed that the bound aged during misses, so the node saves missed periods too.
+
+**Test.** `the_saved_period_of_an_actuator_node_advances_during_misses`,
+`a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline`,
 `an_actuator_node_counts_the_periods_that_it_may_have_applied_after_the_saved_one`,
 `a_restart_applies_nothing_up_to_the_saved_period`.
 

@@ -16,6 +16,7 @@ use std::io::{Write, stderr, stdout};
 use std::process::ExitCode;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{Builder, Scope};
+use std::time::Instant;
 
 /// A replica must have the command before the period of its activation starts.
 const DELAY_PERIODS_MIN: Period = 4;
@@ -266,6 +267,7 @@ struct Dispatcher<'a> {
     template: Command,
     /// One per attempt.
     delays_ms: Vec<u32>,
+    started_at: Instant,
     results: Mutex<Results>,
 }
 
@@ -308,6 +310,27 @@ impl Dispatcher<'_> {
         }
     }
 
+    /// Returns the attempt after `previous` for a loop whose time is `now`. After a long wait for the clocks, the first one
+    /// counts from the start of that wait, so that it does not pass a command that was issued meanwhile.
+    fn create_attempt(&self, previous: &[Command], now: Time) -> Command {
+        const DEFAULT_DELAY: Time = DEFAULT_DELAY_MS as Time * 1_000_000;
+        let (timing, delay_ms) = (self.cluster.settings.timing, self.delays_ms[previous.len()]);
+        let create_command = |previous: Option<&Command>, time, delay_ms| {
+            self.arguments.create_command(&self.template, previous, timing, time, delay_ms)
+        };
+        let elapsed = self.started_at.elapsed().as_nanos() as Time;
+        if !previous.is_empty() || elapsed < DEFAULT_DELAY {
+            return create_command(previous.last(), now, delay_ms);
+        }
+        let first = create_command(None, now - elapsed, delay_ms);
+        match self.arguments.activation_period.is_some()
+            || first.activation_period > timing.get_period(now + DEFAULT_DELAY)
+        {
+            true => first,
+            false => create_command(Some(&first), now, DEFAULT_DELAY_MS),
+        }
+    }
+
     /// Sends the next attempt to each loop, and removes the loop from `batch` once that has ended.
     fn send_attempts<'scope>(
         &'scope self,
@@ -315,17 +338,12 @@ impl Dispatcher<'_> {
         clocks: &LoopClocks,
         batch: &mut Batch,
     ) -> Result<()> {
-        let Self { arguments, cluster, template, delays_ms, .. } = self;
+        let Self { arguments, cluster, delays_ms, .. } = self;
         self.lock_results().omissions.extend(arguments.describe_omitted_loops(self.configuration, clocks)?);
         let (loops, mut commands) = (Vec::from_iter(batch.keys().copied()), Vec::new());
         for (&loop_id, time) in loops.iter().zip(read_loop_times(clocks, &loops)) {
             match time {
-                Ok(now) => {
-                    let (previous, timing) = (&batch[&loop_id].commands, cluster.settings.timing);
-                    let command =
-                        arguments.create_command(template, previous.last(), timing, now, delays_ms[previous.len()]);
-                    commands.push((loop_id, command, now));
-                }
+                Ok(now) => commands.push((loop_id, self.create_attempt(&batch[&loop_id].commands, now), now)),
                 Err(replies) => {
                     self.lock_results().add_failure(loop_id, &batch.remove(&loop_id).unwrap_or_default(), replies)
                 }
@@ -354,6 +372,7 @@ impl DispatchArguments {
     /// Sends the command to `loops`. Where it arrives late, it is sent again with each of [`RETRY_DELAYS_MS`]. After an
     /// error, nothing has been sent.
     fn send_commands(&self, configuration: &Configuration, key: &SecretKey, loops: Vec<LoopId>) -> Result<Results> {
+        let started_at = Instant::now();
         let (clocks, delayed_loops) = LoopClocks::read_available_times(configuration, &loops)?;
         let controller = clocks.get_running_controller();
         let retry_delays_ms = RETRY_DELAYS_MS.into_iter().filter(|_| self.activation_period.is_none());
@@ -364,6 +383,7 @@ impl DispatchArguments {
             cluster: configuration.cluster.bind_to_controller(controller.fingerprint),
             template: self.create_template(configuration, &controller)?,
             delays_ms: [self.delay_ms].into_iter().chain(retry_delays_ms).collect(),
+            started_at,
             results: Mutex::default(),
         };
         let batch = loops.into_iter().map(|loop_id| (loop_id, Attempts::default())).collect();

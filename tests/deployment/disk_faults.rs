@@ -174,16 +174,20 @@ fn a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline() {
     wait_until("an application", || has_applied(&site));
 }
 
-#[test]
-fn an_actuator_node_saves_its_last_period_when_it_stops() {
-    let mut site = create_site();
-    site.stop_node("actuator0", Signal::TERM);
-    let last_period = site.list_applications("data/actuator0").last().unwrap()["absolute_period"].as_i64().unwrap();
-    let bytes = fs::read(site.get_path("data/actuator0/periods")).unwrap();
+/// Returns 0 if the actuator node has no file.
+fn read_saved_period(site: &Site) -> i64 {
+    let bytes = fs::read(site.get_path("data/actuator0/periods")).unwrap_or_default();
     // The time of the first entry is at offset 64 of each copy.
-    let times = bytes.chunks(bytes.len() / 2).map(|copy| i64::from_le_bytes(*copy[64..].first_chunk().unwrap()));
-    let saved_period = times.max().unwrap() / 20_000_000 - 1;
-    assert!(saved_period >= last_period, "saved_period={saved_period}, last_period={last_period}");
+    let times = bytes.chunks(4096).map(|copy| i64::from_le_bytes(*copy[64..].first_chunk().unwrap()));
+    times.max().map_or(0, |time| time / 20_000_000 - 1)
+}
+
+#[test]
+fn the_saved_period_of_an_actuator_node_advances_during_misses() {
+    let mut site = create_site();
+    site.stop_node("replica1", Signal::KILL);
+    let expected_min = quorumloop_node::read_system_clock().now / 20_000_000 + 50;
+    wait_until("a period after the last application is saved", || read_saved_period(&site) >= expected_min);
 }
 
 fn read_timeline_shift_s(site: &Site) -> f64 {

@@ -273,3 +273,16 @@ fn a_site_without_a_quorum_does_not_delay_the_repetition_of_a_trip_on_another() 
     site.processes.insert("dispatch", process);
     site.wait_for_log("replica0", "accepted a command for loop 0");
 }
+
+#[test]
+fn a_command_that_waits_for_the_clocks_does_not_end_a_trip_that_was_confirmed_meanwhile() {
+    let site = start_site(1);
+    let (trip, once) =
+        (Mutex::new(site.create_command(&format_dispatch("--all --delay-ms 500", 0, TRIP))), Once::new());
+    site.start_proxies(move |request| {
+        once.call_once(|| assert!(trip.lock().unwrap().output().unwrap().status.success()));
+        request.forward_to_replica()
+    });
+    site.run_command(&format_dispatch("--config proxied.toml --all", 900, RUN), 1);
+    wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
+}

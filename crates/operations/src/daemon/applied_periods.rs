@@ -9,7 +9,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
-/// The interval until the first application, because the saved period of an earlier process may be of any age.
+/// The interval until the first write, because the saved period of an earlier process may be of any age.
 const FIRST_SAVE_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a node that stops waits for the last write.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,12 +33,9 @@ impl Drop for SavingThread {
     }
 }
 
-/// `applied_period` is the last one of this process.
-fn is_behind_saved_period(node: &Node, shard: &Shard, applied_period: Period) -> bool {
-    let timeline = &node.timelines[usize::from(shard.id)];
-    let period = node.cluster.settings.timing.get_period(read_system_clock().monotonic + timeline.get_offset());
-    let saved_period = node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period);
-    timeline.is_confirmed() && period + ALARM_PERIOD_COUNT_MIN <= saved_period.max(applied_period)
+fn read_confirmed_period(node: &Node, shard: &Shard) -> Option<Period> {
+    let (timeline, timing) = (&node.timelines[usize::from(shard.id)], node.cluster.settings.timing);
+    timeline.is_confirmed().then(|| timing.get_period(read_system_clock().monotonic + timeline.get_offset()))
 }
 
 pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserver) -> io::Result<SavingThread> {
@@ -48,9 +45,16 @@ pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserv
         while !is_last {
             is_last = stop_receiver.recv_timeout(interval) != Err(RecvTimeoutError::Timeout);
             let mut observer = observer.lock_observer();
-            let applied_periods = observer.list_applied_periods();
-            for (shard, &applied_period) in node.get_shards().zip(&applied_periods) {
-                let cause = is_behind_saved_period(&node, shard, applied_period).then_some(ALARM_CAUSE);
+            let mut applied_periods = observer.list_applied_periods();
+            for (shard, applied_period) in node.get_shards().zip(&mut applied_periods) {
+                let Some(period) = read_confirmed_period(&node, shard) else { continue };
+                let used_period =
+                    node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period).max(*applied_period);
+                // Control can resume before the next write, so missed periods count too.
+                if period > used_period {
+                    *applied_period = period;
+                }
+                let cause = (period + ALARM_PERIOD_COUNT_MIN <= used_period).then_some(ALARM_CAUSE);
                 for loop_id in shard.loops.clone() {
                     observer.alarms.set_loop_alarm(AlarmKind::PeriodsReused, loop_id, cause.map(String::from));
                 }
