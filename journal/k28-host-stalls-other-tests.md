@@ -17,6 +17,8 @@ dip, a bounded rise between two writes, or the status "Healthy", which needs 10 
 - Waits for health read the nodes' states, the controlled loops and the alarms from `status --json`.
 - A script of `tests/known_issues` that does not show its bug during a measured stall is skipped as inconclusive.
 - The test of signed commands stops its nodes with SIGTERM instead of sleeping until they have written their records.
+- The test of the fault `stall` runs alone, because its spinning real-time workers took the cores from other runs.
+- The default run on 2 shared cores reported a truncated recording, from which its test read the recovery. It then reads the report.
 
 **Rejected.** Accepting every miss that the checker attributes to `node_stall` would also accept a worker that blocks on a slow
 disk, which these tests exist to find.

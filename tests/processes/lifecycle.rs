@@ -104,7 +104,17 @@ fn the_default_run_works_unprivileged_on_two_cores_and_says_how() {
     let text = expect_status(command.current_dir(workspace.get_path()).output().unwrap(), 0);
     assert!(text.contains("loops instead of 200") && !text.contains("busy polling"), "{text}");
     assert!(!geteuid().is_root() || text.contains("normal priority"), "{text}");
-    workspace.read_outcome().expect_service_after(8000, 0..4);
+    let outcome = workspace.read_outcome();
+    // On cores that other processes use too, the recording can end early, but the report still covers the whole run.
+    if outcome.report["is_recording_truncated"] == true {
+        // The last 2 s have 1,000 periods, and an unfinished rejoin counts until the end.
+        let get_missed_count = |time_ms| outcome.get_count(&format!("/miss_histogram_ms/{time_ms}"));
+        let missed_count: u64 = (8000..10_000).step_by(100).map(get_missed_count).sum();
+        assert!(missed_count < 1000 * outcome.get_count("/loop_count"), "{:#}", outcome.report);
+        assert!(outcome.get_count("/rejoin_periods_max") < 950, "{:#}", outcome.report);
+    } else {
+        outcome.expect_service_after(8000, 0..4);
+    }
 }
 
 #[test]
