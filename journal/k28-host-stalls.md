@@ -8,7 +8,7 @@ every 0.7 s, and rarely up to 0.7 s, gave four of the seven, one at the same lin
 
 **Causes and fixes.**
 
-- Since evidence-2, `status` exits with 1 after two interruptions in 10 s. So each wait for its exit status 0 had become an assertion about
+- Since evidence-6, `status` exits with 1 after two interruptions in 10 s. So each wait for its exit status 0 had become an assertion about
   deadlines. `wait_for_recovery` requires everything else of a healthy site, as those waits did in 0.3.0, and checks the exit status in each poll.
 - Two tests assumed that every replica had finished its own trial run before they slowed it.
 - The simulated `fdatasync` failure also dropped bytes that the incident of an earlier miss had synchronized.
