@@ -72,3 +72,10 @@ fn no_replica_gives_up_its_votes_for_a_lasting_link_failure() {
         run_schedule(&get_scenario(scenario), seed, false).unwrap();
     }
 }
+
+/// The `clock*` scenarios give a replica its wall clock, without the timeline and the `FenceGuard` of a node.
+#[test]
+#[should_panic(expected = "agreement")]
+fn known_issue_a_replica_without_a_timeline_observes_twice_after_a_restart_with_its_clock_behind() {
+    run_schedule(&get_scenario("clock-async"), 5370, false).unwrap();
+}

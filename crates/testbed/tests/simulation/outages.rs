@@ -195,9 +195,9 @@ fn three_replicas_resume_beside_one_that_keeps_crashing() {
         "kind = 'pause', node = 'replica2', at_ms = 20, duration_ms = 200".to_owned(),
         "kind = 'restart', node = 'replica0', at_ms = 219".to_owned(),
     ];
-    let crash_times = (219..720).step_by(128);
+    let crash_times = (219..760).step_by(108);
     faults.extend(
-        crash_times.map(|at_ms| format!("kind = 'crash', node = 'replica3', at_ms = {at_ms}, duration_ms = 100")),
+        crash_times.map(|at_ms| format!("kind = 'crash', node = 'replica3', at_ms = {at_ms}, duration_ms = 80")),
     );
     let run = Run::simulate("duration_ms = 760; loop_count = 2; shard_count = 1", &faults);
     assert!(run.get_setpoints(0).contains_key(&(110 + RECOVERY_PERIODS_MAX)), "{run}");
