@@ -24,7 +24,7 @@ explains it. Earlier recordings and `unreplicated` runs have no durations, and k
 | b03e271: evidence against a replica that a wrong clock let vote twice | **Kept.** That evidence is true, and the scenario injects the wrong clock |
 | The sweep of rejoins and the long SunSpec test do not run in CI | Unchanged, because each takes minutes. CI runs the sweep's extremes |
 
-These verdicts come from reading the code; only the first was tested by removing it.
+The verdicts to keep an allowance come from reading the code, not from runs without it.
 
 **Tests.** `on_a_real_machine_only_a_step_that_exceeds_its_time_is_slow`, `on_a_real_machine_a_short_step_that_waits_without_a_load_is_a_violation`,
 `a_late_hop_explains_its_own_periods_and_the_next_24_unless_all_replicas_serve_4`. In 24 runs on real processes, half of them with stalled cores, about 8,000

@@ -240,6 +240,17 @@ fn on_a_real_machine_a_short_step_that_waits_without_a_load_is_a_violation() {
     assert_eq!(get_causes(&relabel_as_real_run(&trace).expect_violations(&[Check::Overload])), [MissCause::Overload]);
 }
 
+/// The simulator's hops take at most 60 us, so only the workers' own load makes them late.
+#[test]
+#[should_panic(expected = "no delay came from outside the nodes")]
+fn known_issue_a_late_hop_of_a_busy_worker_excuses_a_miss_on_a_real_machine() {
+    let keys = "worker_count = 1\nshard_count = 1\nshard_size = 512";
+    let faults = ["kind = 'divergent_sensor'", "kind = 'equivocate', node = 'replica3'"];
+    let trace = Trace::simulate_text(&(format_scenario(6, 256, &faults) + keys));
+    let report = relabel_as_real_run(&trace).create_report();
+    assert!(!get_causes(&report).contains(&MissCause::LateHop), "no delay came from outside the nodes: {report}");
+}
+
 #[test]
 fn a_long_time_without_entries_counts_as_unrecorded() {
     let trace = Trace::simulate(100, &[]);
