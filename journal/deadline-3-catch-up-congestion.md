@@ -9,9 +9,10 @@ requester took them as lost and asked again. Loops that had caught up lagged by 
 **Fix.** A replica sends replies in bursts, with one pacer per peer for all shards. The next burst waits until the socket has no unsent
 datagram, and three times as long again, because three peers share the requester's link. A burst starts at the size of one period's
 readings or one datagram, grows while it leaves within Δ/4, and may split a certificate. The requester keeps its window while parts arrive,
-halves it while replies wait for a period, and meanwhile asks for no certificate outside it.
+halves it while replies wait for a period, and meanwhile asks for no certificate outside it. After two copies of all large states, a peer gets one
+more per 32 periods, so that a queue which the sender cannot see drains.
 
-**Failed attempts.** Pacing alone kept the deadlines, but the replica never rejoined if the queue was in the switch. With split certificates,
+**Failed attempts.** Pacing alone kept the deadlines, but the replica never rejoined if the queue was in the switch. The window then repaired that only for one shard. With split certificates,
 a newer checkpoint restarted each reply for ever at 1 to 5 Mbit/s; a reply now sends more parts at once after its second restart.
 
 **Tests.** `a_catch_up_on_slow_links_costs_no_deadline` and `a_replica_catches_up_behind_a_queue_that_its_peers_cannot_see`, for which the
@@ -22,5 +23,6 @@ simulator has links of limited speed. On real nodes in network namespaces, the c
 periods in the case, and 106 at 25 Mbit/s, in simulation and without a miss.
 
 **Still open.** A sender sees only its own host's queue. Behind a slower link elsewhere, each shard has its own window, so several shards
-can keep that link full (`known_issue_several_shards_do_not_catch_up_behind_a_queue_that_their_peers_cannot_see`), and other traffic on it waits.
+overfill that link. They rejoined within 100 periods on real nodes, and after about 125 in simulation, where no queue overflows. If three copies take over 32 periods, they may never
+(`known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_cannot_see`), and other traffic on it waits.
 At 1 Mbit/s, one state of 16 kB cost one deadline, and 4 shards had not rejoined after 129 periods.

@@ -245,11 +245,10 @@ impl Node {
         let process_secret = keyring.sign_bytes(&[&b"quorumloop challenge"[..], &nonce_seed.to_le_bytes()].concat());
         let challenges = cluster.shards.iter().map(|shard| Challenges::new(&process_secret, shard.id)).collect();
         let (settings, shards) = (&cluster.settings, cluster.get_shards_of(node_id));
-        let readings_size =
-            shards.clone().map(|shard| shard.loops.len() * settings.frame_layout.get_total_size()).sum();
+        let loop_count = cluster.count_loops_of(node_id);
         let mut reply_pacers = BTreeMap::new();
         for &peer in shards.flat_map(|shard| &shard.replicas) {
-            reply_pacers.entry(peer).or_insert_with(|| Arc::new(ReplyPacer::new(peer, settings.timing, readings_size)));
+            reply_pacers.entry(peer).or_insert_with(|| Arc::new(ReplyPacer::new(peer, settings, loop_count)));
         }
         let (device_kind, is_stopping) = (DeviceKind::default(), Arc::default());
         Ok(Self {

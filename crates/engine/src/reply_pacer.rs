@@ -4,9 +4,10 @@
 //! while it leaves within a quarter of Δ. All lanes share the pacer of a peer. Times are monotonic.
 
 use crate::Host;
-use crate::constants::LOCK_RETRY_DELAY;
-use quorumloop_protocol::{CHECKPOINT_PERIODS, Timing};
-use quorumloop_wire::{CHECKPOINT_PART_SIZE, NodeId, REPLICA_COUNT, ShardId, Time};
+use crate::budget::Budget;
+use crate::constants::{COPY_PERIODS, LOCK_RETRY_DELAY};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Settings, TRANSFER_COUNT_MAX, Timing};
+use quorumloop_wire::{CHECKPOINT_PART_SIZE, Certificate, NodeId, REPLICA_COUNT, ShardId, Time};
 use spin::mutex::SpinMutex;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
@@ -28,6 +29,8 @@ pub struct ReplyPacer {
     peer: NodeId,
     timing: Timing,
     size_min: usize,
+    /// In parts of certificates; `None` for small states. See [`COPY_PERIODS`].
+    copy_budget: Option<Budget>,
     burst: SpinMutex<Burst>,
     ready_at: AtomicI64,
     /// Until then one worker may have replies that it has not sent, which no socket shows.
@@ -35,16 +38,23 @@ pub struct ReplyPacer {
 }
 
 impl ReplyPacer {
-    /// `readings_size` is the bytes of the frames of one period, which the link must carry within Δ in any case.
-    pub fn new(peer: NodeId, timing: Timing, readings_size: usize) -> Self {
+    /// `loop_count` counts the loops of all shards of this node.
+    pub fn new(peer: NodeId, settings: &Settings, loop_count: usize) -> Self {
         let [ready_at, claimed_until] = [Time::MIN; 2].map(AtomicI64::new);
-        let size_min = readings_size.max(CHECKPOINT_PART_SIZE);
-        Self { peer, timing, size_min, burst: SpinMutex::default(), ready_at, claimed_until }
+        let (timing, readings_size) = (settings.timing, settings.frame_layout.get_total_size());
+        // The link must carry the frames of one period within Δ in any case.
+        let size_min = (loop_count * readings_size).max(CHECKPOINT_PART_SIZE);
+        let loop_size = Certificate::get_size_max(settings.state_size) + 2 * COPY_PERIODS as usize * readings_size;
+        let part_count = (loop_count.max(TRANSFER_COUNT_MAX) * loop_size).div_ceil(CHECKPOINT_PART_SIZE);
+        let copy_budget = (settings.state_size > CHECKPOINT_PART_SIZE)
+            .then(|| Budget::new(part_count, COPY_PERIODS * timing.period_ns, 2 * part_count));
+        Self { peer, timing, size_min, copy_budget, burst: SpinMutex::default(), ready_at, claimed_until }
     }
 
     /// The time at which to call [`Self::claim_allowance`].
     pub fn get_ready_time(&self, now: Time) -> Time {
-        if now < self.claimed_until.load(Relaxed) { now + LOCK_RETRY_DELAY } else { self.ready_at.load(Relaxed) }
+        let ready_at = self.copy_budget.iter().map(Budget::get_ready_time).fold(self.ready_at.load(Relaxed), Time::max);
+        if now < self.claimed_until.load(Relaxed) { now + LOCK_RETRY_DELAY } else { ready_at }
     }
 
     /// Returns the bytes that the caller may send. Unless that is 0, it must then call [`Self::release_allowance`].
@@ -97,6 +107,7 @@ impl ReplyPacer {
         {
             (burst.size, burst.shard, burst.sent_at) = (burst.size + size, shard, now);
         }
+        self.copy_budget.iter().for_each(|budget| budget.spend_tokens(size / CHECKPOINT_PART_SIZE, now));
         self.claimed_until.store(Time::MIN, Relaxed);
     }
 }

@@ -173,9 +173,16 @@ fn a_replica_catches_up_behind_a_queue_that_its_peers_cannot_see() {
     expect_timely_rejoin(simulate_slow_links("loop_count = 64; shard_count = 1", 20, 100, false, false));
 }
 
+/// The run ends 198 periods after the pause.
+#[test]
+fn several_shards_catch_up_eventually_behind_a_queue_that_their_peers_cannot_see() {
+    let run = simulate_slow_links("loop_count = 32; shard_count = 4; duration_ms = 4600", 20, 50, false, false);
+    assert!(run.report.missed_count == 0 && (1..190).contains(&run.report.rejoin_periods_max), "{run}");
+}
+
 #[test]
 #[should_panic(expected = "Rejoins over 50 periods")]
-fn known_issue_several_shards_do_not_catch_up_behind_a_queue_that_their_peers_cannot_see() {
+fn known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_cannot_see() {
     expect_timely_rejoin(simulate_slow_links("loop_count = 8; shard_count = 8", 20, 12, false, false));
 }
 
