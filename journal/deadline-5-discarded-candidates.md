@@ -11,9 +11,12 @@ decided, likely, alternative. Once the replica has prepared a value in a recover
 A discarded step gives up its worker after its current slice. Its process is killed unless the step can finish in idle time. Killing each would take
 thousands of forks per second at 2 ms, and would lose the tables that steps compute on first use.
 
+The first version also killed each discarded step that had exceeded its estimate. An independent test showed that such a step may be computing a table: its replacement started that
+again, and on scarce cores 544 of 1,200 deadlines were missed instead of 53. Up to 4 such steps per worker now go on in idle time. If one hangs, none does for 1,000 periods.
+
 A decided step is never discarded, even if a checkpoint replaces its result, because its timeout must still raise the alarm.
 
-**Tests.** `discarded_candidates_cost_no_deadline_that_sequential_execution_meets`. In `a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_state`
+**Tests.** `a_discarded_step_that_exceeds_its_estimate_finishes_in_idle_time`, `discarded_candidates_cost_no_deadline_that_sequential_execution_meets`. In `a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_state`
 the hung step must now end before its timeout.
 
 **Cost.** A decided step can wait for one slice: Δ/4, or 100 us at the default Δ. Each slice pauses the step process, so below a Δ of 2 ms a candidate runs

@@ -39,4 +39,10 @@ continue past the tick, and sends readings only on request; its version of this 
 4,225 to 7,885, and `loops/1000` from 72 to 4,196 to 200 to 800. Inconsistent sources gained nothing.
 
 **It is not in the product,** because the swarm's `delayed-async` misses 12 periods with the seeds 2923 and 3393, which is over its limit. That is 2 of 2,500 schedules, against none of 6,000 before.
-Both pass without the continuation. Finding the cause is the next step.
+Both pass without the continuation. The cause: a replica that continues a ballot starts the next only after a peer's status. A liar sends that after the ballot's timeouts, so the
+correct replicas choose from different vectors. That ballot fails, and is continued in turn.
+
+Not continuing a ballot that has replaced a continued one removed that: `delayed-async` passed 6,000 schedules, and the test below missed 3 periods instead of 40. **That is not in the product either,**
+because `overload-byzantine` 459 and `overload-2000` 18 then decide nothing for over 130 periods. That is 2 of their 660 schedules, against none of 1,320 without the continuation. Those two were not traced.
+
+`known_issue_a_ballot_that_takes_longer_than_a_period_prolongs_an_overload` shows the bug.

@@ -58,6 +58,10 @@ pub const CANDIDATE_SLICE_MIN: Time = 100_000;
 pub const CHEAP_SLICE_MIN: Time = 500_000;
 /// About the processor time of killing a step process, forking another and touching its pages. A discarded step that needs less may finish.
 pub const PROCESS_REPLACEMENT_DURATION: Time = 1_500_000;
+/// Per worker: the discarded steps that go on beyond their estimate, because they may be computing a table on first use.
+pub const RETAINED_STEP_COUNT_MAX: usize = 4;
+/// After such a step has hung or crashed instead, none is retained for this long.
+pub const UNRETAINED_PERIODS: Period = 1_000;
 /// The part of Δ that a worker needs per loop in a round of a recovery ballot: 50 loops at the default Δ.
 pub const LOOP_ROUND_DURATION: Time = 4_000;
 /// The default processor time of a step. One that needs more is of no use, and only delays the recovery of its loop.

@@ -6,7 +6,7 @@ use crate::Host;
 use crate::constants::{CHEAP_SLICE_MIN, LOOP_ROUND_DURATION};
 use crate::schedule::{Service, WorkerContext};
 use crossbeam_utils::CachePadded;
-use quorumloop_protocol::{Clock, DECISION_HOP_COUNT, Priority};
+use quorumloop_protocol::{Clock, DECISION_HOP_COUNT, Priority, StepFailure};
 use quorumloop_wire::Time;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 
@@ -167,7 +167,7 @@ impl ReplicaService {
         let mut step = self.suspended_steps.held_step.take().expect("the worker holds a step");
         let is_uninterrupted = rank.is_within_estimate && is_finished && node.worker_count > 1;
         let (time_slice, keeps_lease) = match rank.urgency {
-            Urgency::Expired => return,
+            Urgency::Expired => return self.suspended_steps.expire_step(step, node.worker_count, now),
             Urgency::Timely(Priority::Decided) if is_uninterrupted => (step.get_remaining_time(timing), false),
             Urgency::Timely(Priority::Decided) => (get_default_slice(timing), !is_dispensable),
             Urgency::Timely(_) | Urgency::Discarded => (get_candidate_slice(timing), false),
@@ -192,6 +192,8 @@ impl ReplicaService {
         } else if rank.urgency != Urgency::Discarded {
             self.unfinished_lane = Some(step.lane_index);
             self.visit.steps.set_result(step.step);
+        } else if step.step.job.failure.is_some_and(StepFailure::is_abort) {
+            self.suspended_steps.suspend_retention(timing, now);
         }
     }
 
@@ -215,7 +217,9 @@ impl ReplicaService {
             }
         });
         rank.filter(|rank| {
-            rank.urgency == Urgency::Late || self.start_slow_step(Priority::Alternative, node.worker_count)
+            rank.urgency == Urgency::Late
+                || node.worker_count == 1
+                || self.start_slow_step(Priority::Alternative, node.worker_count)
         })
         .ok_or(wake_at)
     }

@@ -2,7 +2,9 @@
 //! a slow step nor a hung one holds up other loops, and a decided step waits for a candidate for one short slice at most.
 
 use super::steps::{ClaimedStep, compute_allowance};
-use crate::constants::{CANDIDATE_SLICE_MIN, PROCESS_REPLACEMENT_DURATION};
+use crate::constants::{
+    CANDIDATE_SLICE_MIN, PROCESS_REPLACEMENT_DURATION, RETAINED_STEP_COUNT_MAX, UNRETAINED_PERIODS,
+};
 use crate::{Host, Node};
 use quorumloop_protocol::{Priority, Timing};
 use quorumloop_wire::Time;
@@ -73,7 +75,7 @@ pub enum Urgency {
     /// It has no deadline to meet.
     Late,
     Timely(Priority),
-    /// It is discarded, and may be hung or cannot finish in idle time. It must be dropped.
+    /// It is discarded, and may be hung or cannot finish in idle time. It must be dropped or retained.
     Expired,
 }
 
@@ -101,11 +103,13 @@ pub struct SuspendedStep {
     run_time: Time,
     /// The monotonic time one period after its first slice.
     late_at: Time,
+    /// Present if it is retained. See [`SuspendedSteps::expire_step`].
+    retention_permit: Option<Arc<()>>,
 }
 
 impl SuspendedStep {
     pub fn new(step: ClaimedStep, token: Arc<SuspensionToken>, lane_index: usize, run_time: Time) -> Self {
-        Self { step, lane_index, worker_index: 0, token, run_time, late_at: Time::MAX }
+        Self { step, lane_index, worker_index: 0, token, run_time, late_at: Time::MAX, retention_permit: None }
     }
 
     /// The loop's step before this one was aborted, so this one will probably be too.
@@ -129,7 +133,7 @@ impl SuspendedStep {
             remaining_time => now + remaining_time < self.late_at - timing.period_ns / 5,
         };
         let urgency = match self.token.find_priority() {
-            None if may_be_hung || !can_finish => Urgency::Expired,
+            None if (may_be_hung || !can_finish) && self.retention_permit.is_none() => Urgency::Expired,
             None => Urgency::Discarded,
             Some(Priority::Carried) => Urgency::Late,
             Some(_) if is_late || self.is_retry() && may_be_hung => Urgency::Late,
@@ -151,6 +155,10 @@ impl SuspendedStep {
 pub struct OfferedSteps {
     steps: SpinMutex<Vec<SuspendedStep>>,
     has_steps: AtomicBool,
+    /// Each retained step has a clone.
+    retention_permit: Arc<()>,
+    /// The monotonic time before which no step is retained.
+    unretained_until: AtomicI64,
 }
 
 impl OfferedSteps {
@@ -210,6 +218,24 @@ impl SuspendedSteps {
             self.unoffered_steps.extend(self.held_step.take());
             self.offered_steps.update_steps(&mut self.unoffered_steps, |_| ());
         }
+    }
+
+    /// Drops `step`, which has [expired](Urgency::Expired), unless it is retained until it ends. If it is computing a table, the
+    /// process that replaces its own would start that again, and be killed in turn.
+    pub fn expire_step(&mut self, step: SuspendedStep, worker_count: usize, now: Time) {
+        let OfferedSteps { retention_permit, unretained_until, .. } = &*self.offered_steps;
+        if step.step.estimate.duration - step.run_time <= PROCESS_REPLACEMENT_DURATION
+            && Arc::strong_count(retention_permit) <= RETAINED_STEP_COUNT_MAX * worker_count
+            && now >= unretained_until.load(Relaxed)
+        {
+            self.held_step = Some(SuspendedStep { retention_permit: Some(retention_permit.clone()), ..step });
+            self.offer_steps();
+        }
+    }
+
+    /// Call when a discarded step has crashed or timed out. A liar could otherwise fill all idle time with hung steps.
+    pub fn suspend_retention(&self, timing: Timing, now: Time) {
+        self.offered_steps.unretained_until.store(now + UNRETAINED_PERIODS * timing.period_ns, Relaxed);
     }
 
     /// True if this worker must poll again soon, because it could not lock the offered steps.

@@ -131,7 +131,7 @@ fn discarded_candidates_cost_no_deadline_that_sequential_execution_meets() {
 
 #[test]
 fn steps_that_turn_slow_together_miss_nothing() {
-    for (loop_count, worker_count, step_us) in [(40, 3, 300), (100, 4, 200), (6, 7, 5990), (12, 13, 5990)] {
+    for (loop_count, worker_count, step_us) in [(40, 3, 450), (100, 4, 200), (6, 7, 5990), (12, 13, 5990)] {
         let keys = format!(
             "period_us = 10000; delay_bound_us = 1000; sensor_delay_us = 0; shard_count = 1; loop_count = {loop_count}; \
              worker_count = {worker_count}; load = [{{ extra_step_us = {step_us}, at_ms = 50, duration_ms = 100 }}]"
@@ -147,4 +147,15 @@ fn the_timer_of_a_slow_steps_output_wakes_the_worker_of_its_shard() {
                 worker_count = 21; load = [{ extra_step_us = 5391, loops = [6, 12, 13, 19] }]";
     let faults = ["kind = 'link', delay_us = 828", "kind = 'divergent_sensor', sources = ['ac']", CRASH];
     Run::simulate(&format_keys(0, keys), &faults).expect_no_miss();
+}
+
+/// Only the steps that start in the first 150 us of one period, the observations, take 5 ms, as with a table on first use.
+#[test]
+fn a_discarded_step_that_exceeds_its_estimate_finishes_in_idle_time() {
+    let [usual_ms, extended_ms] = [0, 5000].map(|step_us| {
+        let load = format!("load = [{{ extra_step_us = {step_us}, at_ms = 10, duration_ms = 0.15 }}]");
+        let run = Run::simulate(&format_keys(0, &format!("duration_ms = 40; {load}")), &["kind = 'divergent_sensor'"]);
+        40.0 * run.expect_no_miss().report.cpu_core_count
+    });
+    assert!(extended_ms - usual_ms > 10.0, "the processor time went from {usual_ms} to {extended_ms} ms");
 }
