@@ -605,6 +605,13 @@ def test_a_starting_node_does_not_trust_a_frozen_heartbeat(loop: Loop) -> None:
         loop.wait_for_alarm("802.Hb has not changed")
 
 
+def test_a_restarted_sensor_node_reads_the_models_behind_an_unreadable_one(loop: Loop) -> None:
+    loop.equipment.model_exceptions = {701: BRIDGE_TIMEOUT}
+    restart_node(loop.deployment, "sensor0")
+    loop.set_integer("802.Evt1", OVER_TEMPERATURE)
+    loop.wait_for_integer("802.SetOp", DISCONNECT)
+
+
 def test_slow_equipment_gets_the_safe_value_on_sigterm(loop: Loop) -> None:
     signal_before_writes(loop, signal.SIGTERM, delay_s=0.6)
     assert loop.deployment.processes["actuator0"].wait(TIMEOUT_S) == 0

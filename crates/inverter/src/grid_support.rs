@@ -177,13 +177,11 @@ impl GridSupport {
         let active_pu = active_limits.clamp(base_pu + self.frequency_response_pu);
         let allowed_pu = battery_limits.clamp(command.active_pu);
         let tolerance_pu = if allowed_pu == command.active_pu { 0.0 } else { TRACKING_ERROR_MAX_PU };
-        let is_short_of_command = |delivery: Delivery| {
-            let (Delivery { setpoints, latest_output, .. }, dispatch) = (delivery, self.dispatch.power);
-            // The tracker's correction can reach a limit that equals the command before the dispatch does.
+        let is_short_of_command = |Delivery { setpoints, latest_output, .. }| {
+            // The tracker's correction can exceed a limit that the command does not.
             let is_short = |get_component: fn(Power) -> f64| {
-                let [applied, output, dispatch, command] =
-                    [setpoints, latest_output, dispatch, command].map(get_component);
-                applied != output && dispatch != command && applied != command
+                let [applied, output, command] = [setpoints, latest_output, command].map(get_component);
+                (output - applied) * (command - applied) > 0.0
             };
             is_short(|power| power.active_pu) || is_short(|power| power.reactive_pu)
         };

@@ -116,6 +116,8 @@ pub struct Connection {
     marker_address: u16,
     /// By model id: the address of the model's id. Each read of a model confirms it.
     model_addresses: HashMap<u16, u16>,
+    /// By model id: an address from an earlier process, which is tried once if no scan finds the model.
+    fallback_addresses: HashMap<u16, u16>,
     /// By the id of each model that was ever listed: how often it was last listed.
     instance_counts: HashMap<u16, usize>,
     scan_at: Instant,
@@ -153,6 +155,7 @@ impl Connection {
             remaining_refusal_count: 0,
             marker_address: BASE_ADDRESSES[0],
             model_addresses: HashMap::new(),
+            fallback_addresses: HashMap::new(),
             instance_counts: HashMap::new(),
             scan_at: now,
             scan_error: Some("the list of models has not been read".into()),
@@ -193,6 +196,15 @@ impl Connection {
 
     pub fn set_preemption(&mut self, preemption: Option<Preemption>) {
         self.preemption = preemption;
+    }
+
+    /// Only for a connection without writes, because a write does not confirm its model's address.
+    pub fn set_fallback_addresses(&mut self, addresses: &HashMap<u16, u16>) {
+        self.fallback_addresses.clone_from(addresses);
+    }
+
+    pub fn get_model_addresses(&self) -> &HashMap<u16, u16> {
+        &self.model_addresses
     }
 
     pub fn get_response_time(&self) -> Duration {
@@ -418,6 +430,11 @@ impl Connection {
         if !is_usable && self.scan_at <= Instant::now() {
             self.scan_error = self.scan_models().await.err().map(|error| format!("{error:#}"));
             self.scan_at = Instant::now() + RETRY_INTERVAL;
+        }
+        // The check of `list_end` scans again once the list is readable, and then finds a repeated model.
+        if let Some(address) = self.list_end.and_then(|_| self.fallback_addresses.remove(&model_id)) {
+            self.model_addresses.entry(model_id).or_insert(address);
+            self.instance_counts.entry(model_id).or_insert(1);
         }
         let Some(&address) = self.model_addresses.get(&model_id) else {
             bail!("{}", self.scan_error.as_deref().unwrap_or("the equipment does not have it"));

@@ -18,6 +18,7 @@ mod points;
 mod poller;
 mod position;
 mod response_filter;
+mod saved_addresses;
 mod scheduler;
 mod sensor;
 mod setpoints;

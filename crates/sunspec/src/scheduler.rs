@@ -2,9 +2,11 @@
 
 use crate::configuration::EquipmentGroup;
 use crate::connection::{Connection, Preemption};
+use crate::saved_addresses::SavedAddresses;
 use anyhow::Result;
 use quorumloop_engine::LoopName;
-use quorumloop_operations::{Daemon, DeviceHealth};
+use quorumloop_operations::{Daemon, DeviceHealth, NodeKind};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -76,6 +78,8 @@ async fn await_with_watchdog<F: Future>(
 pub struct Scheduler {
     runtime: Runtime,
     health: DeviceHealth,
+    /// `None` on an actuator node.
+    sensor_data_directory: Option<PathBuf>,
     /// Each task holds a receiver, and finishes after a message.
     stop_sender: watch::Sender<()>,
 }
@@ -83,13 +87,22 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(daemon: &Daemon) -> Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("sunspec").enable_all().build()?;
-        Ok(Self { runtime, health: daemon.device_health.clone(), stop_sender: watch::Sender::new(()) })
+        let sensor_data_directory = (daemon.node.kind == NodeKind::Sensor).then(|| daemon.get_data_directory().into());
+        Ok(Self {
+            runtime,
+            sensor_data_directory,
+            health: daemon.device_health.clone(),
+            stop_sender: watch::Sender::new(()),
+        })
     }
 
     pub fn start_cycles(&self, group: &EquipmentGroup, name: LoopName, mut cycle: impl Cycle) {
         let (mut connection, interval) = (group.create_connection(name.index as usize), group.interval);
         let (reporter, mut stop_receiver) = (self.health.create_reporter(name), self.stop_sender.subscribe());
         connection.set_preemption(cycle.create_preemption());
+        let mut saved_addresses = (self.sensor_data_directory.as_ref())
+            .map(|directory| SavedAddresses::read_from_directory(directory, &connection.endpoint));
+        saved_addresses.iter().for_each(|saved| connection.set_fallback_addresses(saved.get_addresses()));
         self.runtime.spawn(async move {
             let (mut start_at, mut is_stopping) = (Instant::now(), false);
             let (watchdog, endpoint) = (cycle.create_watchdog(), connection.endpoint.to_string());
@@ -101,6 +114,7 @@ impl Scheduler {
                     Ok(()) => reporter.report_success(),
                     Err(error) => report_error(error),
                 }
+                saved_addresses.iter_mut().for_each(|saved| saved.save_addresses(&connection));
                 // Repeating a cycle that has lost the connection keeps the readings within their age limits.
                 let is_repeated = was_connected && !connection.is_connected();
                 start_at = Instant::now().max(if is_repeated { start_at } else { start_at + interval });

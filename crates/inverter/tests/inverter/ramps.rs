@@ -74,9 +74,12 @@ fn the_dispatch_stops_at_the_limit_to_which_the_actuator_clamps_it() {
 
 #[test]
 fn a_command_that_equals_the_limit_of_the_actuator_is_not_deferred() {
-    for (command_kvar, expected) in [(600.0, false), (601.0, true)] {
+    // In the last case, one step of the ramp goes from below the limit to the command.
+    for (period_ns, command_kvar, expected) in
+        [(LONG_PERIOD_NS, 600.0, false), (LONG_PERIOD_NS, 601.0, true), (500_000_000, 620.0, true)]
+    {
         let site = &mut create_deployed_loop("droop");
-        (site.context.period_ns, site.command) = (LONG_PERIOD_NS, Some(vec![0.0, command_kvar, Mode::Run.to_value()]));
+        (site.context.period_ns, site.command) = (period_ns, Some(vec![0.0, command_kvar, Mode::Run.to_value()]));
         for _ in 0..count_periods(site, 8.0) {
             site.sample_plant();
             site.readings[channel::REACTIVE_POWER] *= 0.95;

@@ -174,6 +174,11 @@ impl Daemon {
         })
     }
 
+    /// Returns the directory in which the node keeps its files.
+    pub fn get_data_directory(&self) -> &std::path::Path {
+        &self.data_directory
+    }
+
     fn get_engine_node(&self) -> &Node {
         self.open_node.host.get_node()
     }
