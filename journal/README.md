@@ -150,9 +150,15 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [state-27](state-27-failed-replace.md): A failed `replace` left a mismatched key
 - [state-28](state-28-site-names.md): Site names were not validated
 - [state-29](state-29-unlisted-import.md): An import directory that could not be listed was ignored
-- [state-30](state-30-empty-disks-after-change.md): Replicas with empty disks cannot use a state from before a change (partly open)
+- [state-30](state-30-empty-disks-after-change.md): Replicas with empty disks could not use a state from before a change (partly open)
 - [state-31](state-31-discarded-state.md): A removed loop got a superseded command back
 - [state-32](state-32-replace-link.md): `replace` detached a symbolic link and reset the mode
+- [state-33](state-33-replaced-actuator-keeps-writing.md): The replacement of a host left the old actuator node running
+- [state-34](state-34-undo-without-backup.md): A replica without a backup defeated an undo
+- [state-35](state-35-imported-clock-error.md): One former replica's clock moved the timeline of all importers
+- [state-36](state-36-discarded-command-returns.md): A move to former hosts brought back a discarded command
+- [state-37](state-37-stale-shifts.md): Two saved shifts moved the timeline although all clocks were right
+- [state-38](state-38-remaining-line.md): A new disk applied a remaining `carry_over` line
 
 ### Commands
 
@@ -174,6 +180,16 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [command-16](command-16-restart-before-activation.md): Replicas that restarted just before the activation never got the command
 - [command-17](command-17-longest-delay.md): `--delay-ms 60000` was refused with some periods
 - [command-18](command-18-lost-responses.md): Lost responses made a command take effect twice
+- [command-19](command-19-repetition-after-scheduled-trip.md): A repetition ended a scheduled trip
+- [command-20](command-20-latching-entry.md): A scheduled trip kept an immediate one out of a full queue
+- [command-21](command-21-new-numbering-dropped.md): A pending command of a new numbering was dropped
+- [command-22](command-22-failed-site-delays-trip.md): A failed site delayed the trip of the others
+- [command-23](command-23-status-2-after-sending.md): `dispatch` could exit with 2 after it had sent the command
+- [command-24](command-24-future-timestamp.md): A timestamp from the future locked out all later ones
+- [command-25](command-25-covered-fallback.md): A fallback trip ended before it had been in force
+- [command-26](command-26-stored-highest-sequence.md): An outdated sequence ended a trip after the upgrade
+- [command-27](command-27-replaced-command-unsaved.md): A replaced command was reported as not saved
+- [command-28](command-28-delayed-issue.md): A command that waited for the clocks ended a newer trip
 
 ### Agreement, the timeline and links
 
@@ -196,6 +212,12 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [protocol-17](protocol-17-python-actuator.md): The Python actuator node sent feedback after a crash, and SIGHUP ended it with the valve open
 - [protocol-18](protocol-18-correct-clock-follows-wrong-pair.md): A replica that booted with a correct clock followed two with wrong ones
 - [protocol-19](protocol-19-clocks-that-stood-still.md): Clocks that continued from their shutdown time stalled three replicas, or revived a command
+- [protocol-20](protocol-20-starved-certificates.md): Three replicas of a large shard needed over 300 periods to resume
+- [protocol-21](protocol-21-crash-loop-hides-deadlock.md): A replica that kept crashing kept the other three deadlocked
+- [protocol-22](protocol-22-carried-step-never-runs.md): The step that a new epoch carries was scheduled as speculation
+- [protocol-23](protocol-23-restart-beside-wrong-clocks.md): Two wrong clocks moved a replica that had restarted without a boot
+- [protocol-24](protocol-24-swarm-without-fence-guard.md): The swarm violates agreement in `clock-async` 5370
+- [protocol-29](protocol-29-saved-address-after-early-lookup.md): A slow start ignored the node's saved address
 
 ### The inverter and ride-through
 
@@ -224,6 +246,9 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-23](trip-23-refused-change-trips.md): A refused or undone change tripped the site
 - [trip-24](trip-24-command-at-limit.md): A command equal to `limit` was reported as deferred
 - [trip-25](trip-25-latched-zero-limit.md): The latch blocked a trip to a limit of 0%
+- [trip-26](trip-26-restart-ends-held-trip.md): A restart of the actuator node ended a user's trip
+- [trip-27](trip-27-stepwise-safe-setpoints-on-sigterm.md): SIGTERM left 1,900 of 2,000 kW
+- [trip-28](trip-28-deferral-after-one-step.md): A command beyond `limit` was not reported as deferred
 
 ### The SunSpec gateway
 
@@ -258,6 +283,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-29](gateway-29-disabled-function-after-restart.md): A restart enabled a function that was disabled at the panel
 - [gateway-30](gateway-30-refused-connections.md): A silent battery delayed a trip by seconds on equipment with 2 connections
 - [gateway-31](gateway-31-unanswered-list-check.md): The check of the list of models stopped the power once a minute
+- [gateway-32](gateway-32-slow-table.md): A table with a long interval turned each trip into a lockout
+- [gateway-33](gateway-33-models-behind-unreadable-one.md): A restarted sensor node missed a battery alarm
 
 ### Users' controllers
 
@@ -280,6 +307,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [step-17](step-17-recurring-condition.md): A condition that returned within 30 s was not logged
 - [step-18](step-18-static-cpp-runtime.md): The loader refused a library with a static C++ runtime
 - [step-19](step-19-unconfirmed-fingerprint.md): A guarded rolling restart stopped three replicas
+- [step-20](step-20-finite-double-as-nan.md): `check-controller` took a finite sum for NaN
+- [step-21](step-21-fingerprint-and-file-limit.md): A fingerprint depended on `ulimit -n`
 
 ### Recordings, status and alerts
 
@@ -305,15 +334,31 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [evidence-20](evidence-20-second-trip.md): `check` named only the first of overlapping trips
 - [evidence-21](evidence-21-state-in-incident.md): At long periods an incident held no state
 - [evidence-22](evidence-22-start-with-wrong-clock.md): A start with a wrong clock gave false violations
+- [evidence-23](evidence-23-request-blocks-trip.md): A request that filled the budget kept the next trip from being saved
+- [evidence-24](evidence-24-trip-under-latch-is-no-incident.md): A trip under the latch was saved only as a miss
 
 ### Deadlines
 
 - [deadline-1](deadline-1-worker-livelock.md): Two real-time workers on one core livelocked
 - [deadline-2](deadline-2-stalled-sleeper.md): A worker that stalled in its sleep cost most deadlines
+- [deadline-3](deadline-3-catch-up-congestion.md): One replica's catch-up made every loop miss on slow links
+- [deadline-4](deadline-4-serial-slow-steps.md): Steps that turned slow together ran on one worker
+- [deadline-5](deadline-5-discarded-candidates.md): Discarded candidates kept their workers
+- [deadline-6](deadline-6-no-finished-worker.md): No worker took a slow candidate while every shard was contested
+- [deadline-7](deadline-7-occasional-slow-step.md): A step that was slow only sometimes had no candidates
 - [deadline-8](deadline-8-clock-error-of-the-start.md): A replica kept the clock error of its start
+- [deadline-9](deadline-9-stalled-lock-holder.md): One stalled worker stopped a shard
+- [deadline-10](deadline-10-many-sites-rejoin.md): A replica of 200 sites could take over 50 periods to rejoin
+- [deadline-11](deadline-11-flood-beside-liar.md): A flooding replica costs deadlines in the loops of another liar
+- [deadline-12](deadline-12-checker-allowances.md): The checker excused misses that the product caused
+- [deadline-13](deadline-13-oversized-shards.md): Nodes accepted shards that miss deadlines beside one liar
+- [deadline-14](deadline-14-preflight-speed.md): `preflight` passed hosts that cannot hold the period
 
 ### Tests and costs
 
 - [changed-tests](changed-tests.md): Review of the tests that the bug fixes changed
 - [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost the main job
 - [intermittent-tests](intermittent-tests.md): Tests that failed now and then
+- [contradictions](contradictions.md): Where the documents contradicted each other or promised less than the brief
+- [k28-host-stalls-other-tests](k28-host-stalls-other-tests.md): Tests outside tests/deployment failed when the host stalled
+- [k28-host-stalls](k28-host-stalls.md): Seven tests of real nodes failed in CI and passed everywhere else

@@ -10,5 +10,17 @@ times each, on an idle virtual machine with 32 AMD EPYC cores. No run had a viol
 | p99, us | 503, 369, 437 | 369, 361, 362 |
 | Longest rejoin, periods | 11, 11, 14 | 11, 11, 12 |
 
-No cost shows. The old commit's runs vary too much to claim a gain. Later fixes are not measured, among them those of sleeping
-workers. A comparison of `latency/200`, `machine/4-cores` and `steps/process-200` reached its timeout on both commits, and gave no figures.
+No cost shows. The old commit's runs vary too much to claim a gain. A comparison of `latency/200`, `machine/4-cores` and `steps/process-200` reached its timeout on both commits, and gave no figures.
+
+After the fixes of scheduling, catch-up and sleeping workers, four alternating runs each on another such machine gave:
+
+| | 392cc06 | 28534f3 |
+|---|---|---|
+| Missed deadlines per million | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| p50, us | 330, 343, 331, 313 | 381, 348, 348, 325 |
+| p99, us | 469, 467, 440, 429 | 510, 479, 455, 443 |
+| Loop periods beyond the delay bound, % | 14.9, 13.3, 9.9, 8.2 | 31.2, 19.1, 14.3, 12.1 |
+| Longest rejoin, periods | 13, 15, 12, 12 | 16, 14, 10, 12 |
+
+The median latency is 5% higher, and no run had a violation. An independent test saw 35 to 45% more on 13 loaded cores, but its new build had no
+link-time optimization; equal builds were not compared on so few cores.
