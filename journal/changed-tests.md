@@ -58,3 +58,52 @@ so the replacements are untested. No existing seed, mutation, swarm scenario or 
 | `a_continuous_recording_is_split_at_a_stop_of_8_days` | It loads `host_faults.c`, which has x86-64 code | Done: `#[cfg(target_arch = "x86_64")]` |
 
 gateway (9887660): rows `expect_ramp`, `expect_power` and `the_contactor_closes_only_at_the_safe_value` are done. The controller has its 2-period minimum again, like the gateway and the observer; expect_ramp is strict; the contactor test asserts WSet == 0.
+
+# Second review: from 5f07cf1 to 4fa787d
+
+Another model that wrote none of the changes read those to existing tests, the swarm, the checker and the mutations. It ran the two
+tests that it tightened, but no test on real processes and no mutation. The replacements above for the swarm, the unverifiable
+commits, `UnverifiableCommit` and the undo are in place, except as listed here.
+
+## Weaker because [the host stalls](k28-host-stalls-other-tests.md)
+
+The checker's verdict and the upper limits of the SunSpec power still always apply. A stall of any core counts, so the excuses are
+widest on a host with many cores, and no test limits the share of its run that they cover.
+
+| Test | What it now accepts | Coverage in virtual time |
+|---|---|---|
+| Every wait for health in `tests/deployment`, `user_binary` and the examples | Recurring misses, with or without a stall. Only scripts of known issues still use `status --wait-s` without `--safe-to-stop` | The verdict, in `operations/status.rs`, and the engine's deadlines. None for misses that the daemon's own threads cause |
+| `tests/processes/faults.rs` | Misses during a stall of over 5 ms, and for 4 times its length after it, up to 1.2 s. The last decision may be that much earlier. One replay and one interval of decisions go unchecked if all their periods stalled | The same kinds of fault. None for a real thread that blocks on a disk |
+| `the_default_run_works_unprivileged_…` | With a truncated recording, one application of any loop in the last 2 s and rejoins under 950 periods, instead of a decision by each replica | Service and rejoins, but not the truncation |
+| Python `wait_until` | Up to almost one miss in three periods, with or without a stall | None for the Python devices |
+| SunSpec `expect_power`, `compute_step_max_kw`, `expect_steady_operation` | Within 2.5 s after 50 ms of stalls: a dip of any depth, and a step back to the recent maximum plus the ramp during the stalls. After 200 ms of stalls: an alarm that clears. So `expect_ramp` is strict only without stalls | The controller's ramps, in `ramps.rs` and `random_faults.rs`. The gateway has only unit tests |
+| SunSpec `test_the_manual_leads_…`, `implausible_responses_…` | No write below 80 kW after 0.2 s of stalls. After 0.4 s the second is skipped, including its trip on a dead grid | The same |
+| `test_known_issues.py` | Exit status 0 or an exception is a skip after one stall of 15 ms in the whole script. On such a host, a broken script or a fixed bug goes unnoticed | None |
+| `a_loop_stands_by_before_its_first_command_…` | -320 instead of -310 kW after the first miss | `a_setpoint_leads_its_reference_by_at_most_20_kw` |
+| `records_whose_synchronization_failed_…` | `save-recording` may report the injected failure, and the fault drops only unsynchronized bytes. The replay and the check are unchanged | None needed |
+| `a_double_fault_is_saved_…`, `missing_records_are_neither_…`, `a_c_controller_runs_…` | One of five times, a sixth node's earlier incident, an undecided period on an untruncated replica, a later period | None needed: the assertions on their subjects are unchanged |
+
+## Weaker for other reasons
+
+| Test or promise | What it now accepts |
+|---|---|
+| `the_age_limit_holds_at_a_period_that_is_longer` | It is an expected failure, because that part of [trip-20](trip-20-stale-readings.md) was undone |
+| `a_trip_passes_the_latch_without_the_power_…` | A mode that is both ramped and kept must declare its trip. Otherwise the latch blocks it, which is a known issue without an expected failure |
+| Swarm, "no decided slot lost" and "bounded misses" | Lost slots and 250 misses after three correct replicas have held an unverifiable commit for 88 periods. That is narrower than at 5f07cf1. Tightened: the loss was excused for the rest of the schedule, and now only at the end of the deadlocked epoch |
+| Mutations `no-alarm` and `later-state-ignored` | The swarm's pinned schedules no longer catch them, since rule Y ends those stalls. Scripted tests replace them, and the seed `restart-down 68` is gone |
+| `docs/promises.md`, a restart beside a silent replica | Control resumes without the unverifiable commits, where it stalled and kept them. The page does not say that a false claim of a restart suffices; the README does. Tightened: `an_unverifiable_commit_raises_an_alarm_…` allows at most 16 lost periods |
+| `docs/promises.md`, liars | A replica that lost its disk with the others and starts with its clock behind counts as one. At 392cc06 only the protocol's README said so |
+| `docs/promises.md`, rejoins and reused periods | A rejoin gets about a quarter of a slow link. A restart of the actuator node no longer ends its refusal of reused periods. Both are costs of fixes |
+
+## As strict or stricter
+
+| Test | Change |
+|---|---|
+| Checker and `a_late_hop_explains_…` | A delay's excuse ends after 4 complete periods, another loop's slow step is an overload, and only a liar excuses a stall. One new allowance: after 32,768 periods without any entry, the rest is unrecorded instead of missed |
+| Swarm, campaign, `dispatch_model` | No restart is excused, ended loops are still checked, accomplices need no gap of 36 periods, and fewer repetitions may win |
+| `Protocol.tla` | The former instances keep all invariants. Only the new ones with rule Y omit `NoLostSlot` |
+| `standby`, `failing_steps`, SunSpec alarm texts, `test_curtailment.c`, the revert timer of 0 s | They follow a required change of behaviour. The hang in `failing_steps` leaves no record now, so only its crash variant proves that the step ran |
+| `a_restart_applies_nothing_up_to_the_saved_period` | The margin of 2 s moved to `saved_periods.rs`, with its test |
+| `a_trip_is_reported_and_outlasts_a_crash_…` | It deletes the newly saved trip to keep its premise. A new test keeps the file |
+| `device_nodes`, `wall_clock`, `controllers`, `commands/dispatch`, `stalls`, `check-sunspec` with 1,500 ms, other fixtures | Conditions replace sleeps and races; the same assertions |
+| `test_each_fault_stops_only_…` | -900 instead of -90 kvar, with the same clamp. That avoids, and does not fix, the wrong alarm when one ramp step reaches the command |

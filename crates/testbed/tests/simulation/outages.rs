@@ -173,6 +173,7 @@ fn an_unverifiable_commit_raises_an_alarm_and_ends_without_the_fourth_replica() 
     let run = Run::simulate("duration_ms = 1378; loop_count = 2; shard_count = 1", &faults)
         .expect_misses(MissCause::Recovery, 10..270);
     assert_eq!(run.report.alarms.stalled_loops, [0, 1]);
+    assert!(run.report.discontinuities.iter().all(|epoch| epoch.lost_periods <= 16), "{run}");
     assert_eq!(run.report.epoch_change_count, 2, "{run}");
 }
 

@@ -89,7 +89,8 @@ impl<'a> ControlLoop<'a> {
         let may_stall = has_unverifiable_commit && self.adversary.is_some();
         self.deadlock_periods = if has_unverifiable_commit && !may_stall { self.deadlock_periods + 1 } else { 0 };
         if self.deadlock_periods > RESUMED_STALL_PERIODS + DEADLOCK_PERIODS {
-            (self.liveness.has_deadlocked, self.safety.epochs.has_deadlocked) = (true, true);
+            self.liveness.has_deadlocked = true;
+            self.safety.epochs.record_deadlock();
         }
         // A loop that has ended can still deadlock, and is still checked for safety.
         if self.ending.is_none() {

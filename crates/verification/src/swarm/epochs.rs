@@ -8,7 +8,7 @@ use crate::violation::check_property;
 use quorumloop_wire::{
     Body, Checkpoint, CheckpointId, Digest, Epoch, Message, REPLICA_COUNT, ReplicaSet, SlotId, Value,
 };
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// One replica's votes since it last forgot them.
 #[derive(Default)]
@@ -29,8 +29,8 @@ pub struct EpochChecker<'a> {
     votes: [Votes; REPLICA_COUNT],
     /// The replicas that have forgotten their votes at some time.
     restarted: ReplicaSet,
-    /// Three correct replicas could resume only without a commit that one of them cannot verify.
-    pub has_deadlocked: bool,
+    /// The epochs that three correct replicas could end only without a commit that one of them cannot verify.
+    deadlocked_epochs: BTreeSet<Epoch>,
 }
 
 impl<'a> EpochChecker<'a> {
@@ -42,7 +42,7 @@ impl<'a> EpochChecker<'a> {
             ends: BTreeMap::new(),
             votes: Default::default(),
             restarted: ReplicaSet::EMPTY,
-            has_deadlocked: false,
+            deadlocked_epochs: BTreeSet::new(),
         }
     }
 
@@ -54,6 +54,10 @@ impl<'a> EpochChecker<'a> {
 
     pub fn record_restart(&mut self, replica: usize) {
         (self.votes[replica], self.restarted) = (Votes::default(), self.restarted.add_replica(replica));
+    }
+
+    pub fn record_deadlock(&mut self) {
+        self.deadlocked_epochs.extend(self.ends.keys().next_back());
     }
 
     pub fn record_message(&mut self, sender: usize, message: &Message) {
@@ -100,11 +104,11 @@ impl<'a> EpochChecker<'a> {
     /// executed, or from the slot after it.
     fn check_origins(&self) -> Result<(), Violation> {
         let faulty = self.schedule.find_byzantine_replica().into_iter().fold(self.restarted, ReplicaSet::add_replica);
-        for (epoch, state_hash) in self.origins.iter().filter(|_| faulty.len() <= 1 && !self.has_deadlocked) {
+        for (epoch, state_hash) in self.origins.iter().filter(|_| faulty.len() <= 1) {
             let Some((_, &(end, end_hash))) = self.ends.range(..epoch).next_back() else { continue };
             let origin = self.states[state_hash];
             check_property!(
-                *state_hash == end_hash || origin > end,
+                *state_hash == end_hash || origin > end || self.deadlocked_epochs.contains(&end.epoch),
                 "no decided slot lost",
                 "epoch={epoch}, {origin:?}, {end:?}"
             );
