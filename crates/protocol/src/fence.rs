@@ -5,7 +5,7 @@ use quorumloop_wire::{Period, Time};
 
 #[derive(Clone, Copy)]
 pub struct Fence {
-    /// The middle of a period on the monotonic clock. It moves with every clock step, because the clock may have been wrong.
+    /// The middle of a period on the monotonic clock. It moves with a clock step, because the clock may have been wrong.
     restart_at: Time,
     /// That of the last `RESET`. No clock step moves it, because the signature stays valid.
     reset_period: Period,
@@ -38,6 +38,11 @@ impl Fence {
 
     pub fn raise_voting_fence(&mut self, period: Period) {
         self.reset_period = self.reset_period.max(period);
+    }
+
+    /// Keeps the fence's period across a negative `step` that leads to `clock`, but not above that of a start at `clock`.
+    pub fn exclude_backward_step(&mut self, step: Time, timing: Timing, clock: Clock) {
+        self.restart_at = (self.restart_at - step).min(Self::new(timing, clock).restart_at);
     }
 
     /// Keeps the fence's period across a forward step of the clock by `step`.

@@ -73,9 +73,8 @@ fn no_replica_gives_up_its_votes_for_a_lasting_link_failure() {
     }
 }
 
-/// The `clock*` scenarios give a replica its wall clock, without the timeline and the `FenceGuard` of a node.
+/// A replica restarts in a stalled slot in which it has observed, with its wall clock 4 periods behind.
 #[test]
-#[should_panic(expected = "agreement")]
-fn known_issue_a_replica_without_a_timeline_observes_twice_after_a_restart_with_its_clock_behind() {
+fn a_restart_with_the_clock_behind_keeps_agreement() {
     run_schedule(&get_scenario("clock-async"), 5370, false).unwrap();
 }

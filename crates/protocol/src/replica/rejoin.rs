@@ -264,8 +264,17 @@ impl Replica {
     /// Call before [`Self::set_clock`] with the first reading after the clock's offset has changed. A fence moves with
     /// a step in case that the clock was wrong at the start. That no longer concerns a loop that votes and is not among
     /// `guarded_loops`, and a jump of the timeline beyond the age of the processes would fence them all.
+    ///
+    /// Late answers can move a correct clock back, so a backward step lowers a fenced loop's fence only to that of a
+    /// start at `clock`.
     pub fn keep_fences(&mut self, clock: Clock, guarded_loops: LoopSet) {
-        let step = (clock.get_offset() - self.clock.get_offset()).max(0);
+        let step = clock.get_offset() - self.clock.get_offset();
+        if step < 0 {
+            for index in self.loops & self.get_fenced_loops() {
+                self.recoveries[index].fence.exclude_backward_step(step, self.settings.timing, clock);
+            }
+            return;
+        }
         for index in self.get_voting_loops() - guarded_loops {
             self.recoveries[index].fence.exclude_step(step);
         }

@@ -634,3 +634,34 @@ fn a_loop_that_has_not_voted_is_fenced_again_while_the_log_is_ahead() {
         assert_eq!([0, 1].map(|index| node.replica.is_voting(index)), [true, !is_log_ahead]);
     }
 }
+
+/// Replica 0 restarts in a stalled slot, with its wall clock 4 periods behind. Its peers confirm the true time. Then their
+/// answers expire, and the next ones are so late that their bounds include the wall clock, to which the timeline moves.
+#[test]
+fn a_backward_move_of_a_confirmed_timeline_lifts_no_restart_fence() {
+    for has_saved_offset in [true, false] {
+        let mut shard = Shard::start();
+        let offset = has_saved_offset.then_some(shard.read_wall_clock(0).get_offset());
+        shard.wall_errors[0] = -4 * PERIOD;
+        shard.restart_node(0, SavedTimeline { offset, ..SavedTimeline::default() });
+        let fixture_shift = TIMING.get_tick(EPOCH + 1) - shard.now;
+        let read_clock = |shard: &mut Shard| {
+            let wall = shard.read_wall_clock(0);
+            Clock { now: shard.get_timeline(0).convert_clock(wall).now + fixture_shift, ..wall }
+        };
+        let clock = read_clock(&mut shard);
+        let (mut node, mut guard) = (Node::start_shard(0..1, 0, clock), FenceGuard::new(shard.get_timeline(0), clock));
+        for (delay, period_count, expected_error) in [(HOP / 4, 4, 0), (HOUR, 160, 0), (4 * PERIOD, 100, -4)] {
+            shard.delays[0] = delay;
+            for _ in 0..period_count {
+                shard.run_periods(1);
+                let clock = read_clock(&mut shard);
+                guard.set_clock(shard.get_timeline(0), clock, &mut node.replica, &mut node.recorder);
+                node.replica.apply_rules(&mut node.recorder);
+                assert!(node.replica.has_forgotten_votes(0), "has_saved_offset={has_saved_offset}, delay={delay}");
+            }
+            assert_eq!(shard.get_errors()[0].map(|error| TIMING.round_to_periods(error)), Some(expected_error));
+        }
+        assert_eq!((node.replica.get_head(0).1, node.replica.is_voting(0)), (EPOCH, false));
+    }
+}

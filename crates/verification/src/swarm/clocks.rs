@@ -1,6 +1,6 @@
 //! The nodes' wall clocks, and the production timeline on top of them.
 //!
-//! Clock messages flow only in the scenarios that step several clocks. In the others a replica uses its wall clock, which
+//! Clock messages flow only if `Scenario::has_timeline` is true. Otherwise a replica uses its wall clock, which
 //! stands for a timeline that moves in any way, and the actuator the monotonic clock.
 
 use super::process::Process;

@@ -120,8 +120,8 @@ impl<'a> ControlLoop<'a> {
         Ok(())
     }
 
-    /// Applies to each packet that a correct replica sends. `clock_error` is that of the sender.
-    pub fn check_packet(&mut self, packet: &Packet, clock_error: Time) -> Result<(), Violation> {
+    /// Applies to each packet that a correct replica sends. `has_true_clock` is false if the sender's time may be wrong.
+    pub fn check_packet(&mut self, packet: &Packet, has_true_clock: bool) -> Result<(), Violation> {
         let (sender, node_fault) = (packet.sender, self.schedule.scenario.node_fault);
         match packet.class {
             Some(Class::Signature) => self.safety.check_signature(sender, packet.decode_checkpoint())?,
@@ -134,7 +134,6 @@ impl<'a> ControlLoop<'a> {
                 let message = packet.expand_message();
                 self.safety.epochs.record_message(sender, &message);
                 if let Body::Prepare(0, value) = message.body {
-                    let has_true_clock = matches!(node_fault, NodeFault::CommonClockStep(_)) || clock_error == 0;
                     self.safety.check_observation(sender, message.slot, value, has_true_clock)?;
                 }
             }

@@ -114,7 +114,7 @@ impl<'a> LivenessChecker<'a> {
     pub fn check_device_call(&mut self, now: Time, period: Period) -> Result<(), Violation> {
         let Some((called_at, last_period)) = self.last_call.replace((now, period)) else { return Ok(()) };
         // A slow answer takes the actuator's timeline ahead and back, so the number of a miss can repeat.
-        let is_ordered = period > last_period || self.schedule.scenario.has_timeline();
+        let is_ordered = period > last_period || self.schedule.scenario.has_multiple_clock_steps();
         let is_regular = now - called_at <= 2 * self.schedule.get_period_ns() && is_ordered;
         check_property!(
             is_regular,
@@ -152,7 +152,7 @@ impl<'a> LivenessChecker<'a> {
         let (schedule, record) = (self.schedule, self.periods.remove(&period).unwrap_or_default());
         let elapsed = period - self.period_shift - schedule.settings.timing.get_period(schedule.faults_end_at);
         if !matches!(schedule.scenario.node_fault, NodeFault::Actuator | NodeFault::ClockSkew)
-            && !schedule.scenario.has_timeline()
+            && !schedule.scenario.has_multiple_clock_steps()
         {
             let is_exclusive = record.applied_at.is_some() != record.is_signalled;
             check_property!(is_exclusive, "applied or signalled", "period={period}, signalled={}", record.is_signalled);

@@ -152,7 +152,15 @@ impl Scenario {
     }
 
     /// True if the nodes exchange clock messages.
+    ///
+    /// A network fault can keep a slot open across a restart with a wrong clock, which is safe only with the `FenceGuard`.
     pub fn has_timeline(&self) -> bool {
+        self.has_multiple_clock_steps()
+            || self.node_fault == NodeFault::ClockStepAndRestart && self.network_fault != NetworkFault::None
+    }
+
+    /// True if the clocks of several nodes may step.
+    pub fn has_multiple_clock_steps(&self) -> bool {
         matches!(self.node_fault, NodeFault::AnyClockSteps | NodeFault::CommonClockStep(_))
     }
 

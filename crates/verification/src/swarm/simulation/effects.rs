@@ -3,6 +3,7 @@
 use super::{Event, Simulation, trace};
 use crate::swarm::outbox::Effect;
 use crate::swarm::packet::Packet;
+use crate::swarm::scenario::NodeFault;
 use crate::swarm::schedule::{ACTUATOR, HOP, NODE_COUNT};
 use crate::violation::{Violation, check_property};
 use quorumloop_wire::Time;
@@ -20,7 +21,9 @@ impl Simulation<'_> {
         match effect {
             Effect::Send(recipients, packet) => {
                 trace!(self, "send to={recipients:?} {packet:?}");
-                control_loop.check_packet(&packet, self.clocks.errors[replica])?;
+                let scenario = self.schedule.scenario;
+                let has_true_timeline = scenario.has_timeline() && scenario.node_fault != NodeFault::AnyClockSteps;
+                control_loop.check_packet(&packet, has_true_timeline || self.clocks.errors[replica] == 0)?;
                 let paused_until = self.processes[replica].as_ref().map_or(0, |process| process.paused_until);
                 for recipient in recipients.iter() {
                     self.send_packet(
