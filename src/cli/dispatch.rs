@@ -181,8 +181,8 @@ fn count_periods(timing: Timing, time_ms: u64) -> Period {
 
 /// Returns the time of each of `loops`. Loops whose times differ by less than [`CLOCK_TOLERANCE`] get the same one, and
 /// so the same activation.
-fn read_loop_times(clocks: &LoopClocks, loops: &[LoopId]) -> Vec<Result<Time, Vec<String>>> {
-    let mut times: Vec<_> = loops.iter().map(|&loop_id| clocks.read_time(loop_id)).collect();
+fn read_loop_times<E>(loops: &[LoopId], read_time: impl Fn(LoopId) -> Result<Time, E>) -> Vec<Result<Time, E>> {
+    let mut times: Vec<_> = loops.iter().copied().map(read_time).collect();
     let mut known: Vec<_> = times.iter_mut().flatten().collect();
     known.sort_unstable_by_key(|time| Reverse(**time));
     let mut common_time = Time::MAX;
@@ -311,8 +311,8 @@ impl Dispatcher<'_> {
     }
 
     /// Returns the attempt after `previous` for a loop whose time is `now`. After a long wait for the clocks, the first one
-    /// counts from the start of that wait, so that it does not pass a command that was issued meanwhile.
-    fn create_attempt(&self, previous: &[Command], now: Time) -> Command {
+    /// counts from `start_time`, so that it does not pass a command that was issued meanwhile.
+    fn create_attempt(&self, previous: &[Command], start_time: Time, now: Time) -> Command {
         const DEFAULT_DELAY: Time = DEFAULT_DELAY_MS as Time * 1_000_000;
         let (timing, delay_ms) = (self.cluster.settings.timing, self.delays_ms[previous.len()]);
         let create_command = |previous: Option<&Command>, time, delay_ms| {
@@ -322,7 +322,7 @@ impl Dispatcher<'_> {
         if !previous.is_empty() || elapsed < DEFAULT_DELAY {
             return create_command(previous.last(), now, delay_ms);
         }
-        let first = create_command(None, now - elapsed, delay_ms);
+        let first = create_command(None, start_time.min(now), delay_ms);
         match self.arguments.activation_period.is_some()
             || first.activation_period > timing.get_period(now + DEFAULT_DELAY)
         {
@@ -341,9 +341,13 @@ impl Dispatcher<'_> {
         let Self { arguments, cluster, delays_ms, .. } = self;
         self.lock_results().omissions.extend(arguments.describe_omitted_loops(self.configuration, clocks)?);
         let (loops, mut commands) = (Vec::from_iter(batch.keys().copied()), Vec::new());
-        for (&loop_id, time) in loops.iter().zip(read_loop_times(clocks, &loops)) {
-            match time {
-                Ok(now) => commands.push((loop_id, self.create_attempt(&batch[&loop_id].commands, now), now)),
+        let start_times = read_loop_times(&loops, |loop_id| clocks.estimate_past_time(loop_id, self.started_at));
+        let times = read_loop_times(&loops, |loop_id| clocks.read_time(loop_id));
+        for ((&loop_id, start_time), time) in loops.iter().zip(start_times).zip(times) {
+            match time.and_then(|now| Ok((start_time?, now))) {
+                Ok((start_time, now)) => {
+                    commands.push((loop_id, self.create_attempt(&batch[&loop_id].commands, start_time, now), now))
+                }
                 Err(replies) => {
                     self.lock_results().add_failure(loop_id, &batch.remove(&loop_id).unwrap_or_default(), replies)
                 }

@@ -286,3 +286,21 @@ fn a_command_that_waits_for_the_clocks_does_not_end_a_trip_that_was_confirmed_me
     site.run_command(&format_dispatch("--config proxied.toml --all", 900, RUN), 1);
     wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
 }
+
+#[test]
+fn delayed_clock_responses_do_not_date_a_command_before_a_confirmed_one() {
+    let site = start_site(1);
+    site.start_proxies(|request| {
+        let response = request.forward_to_replica();
+        if request.is_clock_request() {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        response
+    });
+    site.run_command(&format_dispatch("--all --sequence 20", 0, TRIP), 0);
+    let outdated_dispatch = format_dispatch("--config proxied.toml --all --sequence 19 --delay-ms 4000", 900, RUN);
+    let output = site.run_command(&outdated_dispatch, 1);
+    assert!(output.contains("was refused"), "{output}");
+    site.run_command(&format_dispatch("--all", 900, RUN), 0);
+    site.run_command(&format_dispatch("--config proxied.toml --all", 0, RUN), 0);
+}

@@ -134,9 +134,14 @@ pub(crate) fn repeat_request_while_busy<R: Request>(
     timeout: Duration,
     busy_timeout: Duration,
 ) -> Result<R::Response> {
+    repeat_call_while_busy(busy_timeout, || send_request(configuration, node, request, timeout))
+}
+
+/// Repeats `call` for `busy_timeout` while [`is_busy`] holds for its error.
+pub(crate) fn repeat_call_while_busy<T>(busy_timeout: Duration, call: impl Fn() -> Result<T>) -> Result<T> {
     let (deadline, mut backoff) = (Instant::now() + busy_timeout, Backoff::default());
     loop {
-        match send_request(configuration, node, request, timeout) {
+        match call() {
             Err(error) if is_busy(&error) && Instant::now() < deadline => backoff.wait_for_next_attempt(true),
             result => return result,
         }

@@ -2,19 +2,24 @@
 
 use super::messages::{ClockRequest, ClockResponse, RunningController};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT};
-use crate::management::repeat_request_while_busy;
+use crate::management::{repeat_call_while_busy, send_request};
 use crate::{Configuration, Site};
 use anyhow::{Result, anyhow};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
-type Response = Result<(ClockResponse, Instant)>;
+/// A request with a longer round trip is repeated once, because the round trip bounds the error of the time.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
 
-/// The answers of the replicas of some loops, each with the time of its arrival.
+/// The range is from the sending of the request to the arrival of the response.
+type Response = Result<(ClockResponse, Range<Instant>)>;
+
+/// The answers of the replicas of some loops.
 pub struct LoopClocks {
     pub(super) configuration: Arc<Configuration>,
     responses: BTreeMap<NodeId, Response>,
@@ -58,7 +63,7 @@ impl LoopClocks {
                 Err(RecvTimeoutError::Disconnected) => shards.clear(),
                 Err(RecvTimeoutError::Timeout) => break,
             }
-            shards.retain(|shard| clocks.list_times(shard).len() < QUORUM_SIZE);
+            shards.retain(|shard| clocks.list_times(shard, |_| 0).len() < QUORUM_SIZE);
             answered_at = answered_at.or((shards.len() < shard_count).then(Instant::now));
         }
         let delayed_loops = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.loops.clone()));
@@ -94,11 +99,11 @@ impl LoopClocks {
             .unwrap_or(configured)
     }
 
-    /// Returns the current time on each replica of `shard` that has answered, in ascending order.
-    fn list_times(&self, shard: &Shard) -> Vec<Time> {
+    /// Returns the time of each replica of `shard` that has answered, plus `get_offset` of its round trip, in ascending order.
+    fn list_times(&self, shard: &Shard, get_offset: impl Fn(&Range<Instant>) -> Time) -> Vec<Time> {
         let find_time = |node_id| {
-            let (ClockResponse { times, .. }, received_at) = self.responses.get(node_id)?.as_ref().ok()?;
-            Some((*times.get(&shard.id)?).clamp(0, NUMBER_MAX) + received_at.elapsed().as_nanos() as Time)
+            let (ClockResponse { times, .. }, round_trip) = self.responses.get(node_id)?.as_ref().ok()?;
+            Some((*times.get(&shard.id)?).clamp(0, NUMBER_MAX) + get_offset(round_trip))
         };
         let mut times: Vec<_> = shard.replicas.iter().filter_map(find_time).collect();
         times.sort_unstable();
@@ -110,8 +115,17 @@ impl LoopClocks {
     /// The second highest of 3 or 4 answers lies between those of correct replicas. With 2 answers, a false one can
     /// only make a command late, which the replicas refuse.
     pub fn read_time(&self, loop_id: LoopId) -> Result<Time, Vec<String>> {
+        self.select_time(loop_id, |round_trip| round_trip.end.elapsed().as_nanos() as Time)
+    }
+
+    /// As [`Self::read_time`], but returns an upper bound for the loop's time at `instant`, which precedes the requests.
+    pub fn estimate_past_time(&self, loop_id: LoopId, instant: Instant) -> Result<Time, Vec<String>> {
+        self.select_time(loop_id, |round_trip| -(round_trip.start.duration_since(instant).as_nanos() as Time))
+    }
+
+    fn select_time(&self, loop_id: LoopId, get_offset: impl Fn(&Range<Instant>) -> Time) -> Result<Time, Vec<String>> {
         let shard = find_shard(&self.configuration, loop_id).map_err(|error| vec![error.to_string()])?;
-        let times = self.list_times(shard);
+        let times = self.list_times(shard, get_offset);
         times.get(times.len().saturating_sub(2)).copied().ok_or_else(|| {
             let describe_failure = |node_id: &NodeId| {
                 let error = self.responses.get(node_id).and_then(|response| response.as_ref().err());
@@ -132,8 +146,17 @@ pub(super) fn find_shard(configuration: &Configuration, loop_id: LoopId) -> Resu
 
 fn request_times(configuration: &Configuration, node_id: NodeId) -> Response {
     let node = configuration.get_node(node_id);
-    let response = repeat_request_while_busy(configuration, node, &ClockRequest, REQUEST_TIMEOUT, BUSY_TIMEOUT)?;
-    Ok((response, Instant::now()))
+    let send_timed_request = || -> Response {
+        let sent_at = Instant::now();
+        Ok((send_request(configuration, node, &ClockRequest, REQUEST_TIMEOUT)?, sent_at..Instant::now()))
+    };
+    let get_duration = |round_trip: &Range<Instant>| round_trip.end - round_trip.start;
+    let first = repeat_call_while_busy(BUSY_TIMEOUT, send_timed_request)?;
+    if get_duration(&first.1) <= ROUND_TRIP_MAX {
+        return Ok(first);
+    }
+    let second = repeat_call_while_busy(ROUND_TRIP_MAX, send_timed_request).ok();
+    Ok(second.filter(|second| get_duration(&second.1) < get_duration(&first.1)).unwrap_or(first))
 }
 
 /// Returns the current period of a loop, from its replicas.
