@@ -14,9 +14,10 @@ The first fix added the 2 s only after a vote for a saved period. An independent
 starts within the unsaved periods escaped that. What remains needs a failed disk on the actuator host too, or a crash
 before the first write of a process.
 
-Another test showed that the bound aged during misses, so the node saves missed periods too.
+Another test showed that the bound aged during misses, so the node also saves the first application after an outage
+at once ([state-39](state-39-missed-periods.md)).
 
-**Test.** `the_saved_period_of_an_actuator_node_advances_during_misses`,
+**Test.** `the_first_application_after_an_outage_of_one_shard_is_saved_at_once`,
 `a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline`,
 `an_actuator_node_counts_the_periods_that_it_may_have_applied_after_the_saved_one`,
 `a_restart_applies_nothing_up_to_the_saved_period`.

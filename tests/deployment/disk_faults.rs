@@ -183,11 +183,18 @@ fn read_saved_period(site: &Site) -> i64 {
 }
 
 #[test]
-fn the_saved_period_of_an_actuator_node_advances_during_misses() {
+fn an_actuator_node_saves_its_applied_periods_but_not_those_of_an_outage() {
     let mut site = create_site();
-    site.stop_node("replica1", Signal::KILL);
-    let expected_min = quorumloop_node::read_system_clock().now / 20_000_000 + 50;
-    wait_until("a period after the last application is saved", || read_saved_period(&site) >= expected_min);
+    wait_until("a period is saved", || read_saved_period(&site) > 0);
+    ["replica1", "replica2", "replica3"].into_iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    let read_period = || quorumloop_node::read_system_clock().now / 20_000_000;
+    let expected_max = read_period() + 50;
+    wait_until("the outage has lasted 100 periods", || read_period() > expected_max + 50);
+    site.stop_node("actuator0", Signal::TERM);
+    let applications = site.list_applications("data/actuator0");
+    let expected_min = applications.last().map_or(1, |row| row["absolute_period"].as_i64().unwrap());
+    let (saved_period, expected) = (read_saved_period(&site), expected_min..=expected_max);
+    assert!(expected.contains(&saved_period), "saved_period={saved_period}, expected {expected:?}");
 }
 
 fn read_timeline_shift_s(site: &Site) -> f64 {

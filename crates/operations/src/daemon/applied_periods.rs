@@ -4,13 +4,13 @@ use super::telemetry::SharedObserver;
 use crate::alarm::AlarmKind;
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::{AppliedPeriods, PERIOD_SAVE_INTERVAL, read_system_clock};
-use quorumloop_wire::Period;
+use quorumloop_wire::{Period, Time};
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// The interval until the first write, because the saved period of an earlier process may be of any age.
-const FIRST_SAVE_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval of the checks whether a write is due.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a node that stops waits for the last write.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// An ordinary correction of the timeline moves it back by fewer periods.
@@ -33,37 +33,59 @@ impl Drop for SavingThread {
     }
 }
 
+/// Returns the last period that an earlier process may have applied, or 0.
+fn get_restored_period(node: &Node, shard: &Shard) -> Period {
+    node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period)
+}
+
 fn read_confirmed_period(node: &Node, shard: &Shard) -> Option<Period> {
     let (timeline, timing) = (&node.timelines[usize::from(shard.id)], node.cluster.settings.timing);
     timeline.is_confirmed().then(|| timing.get_period(read_system_clock().monotonic + timeline.get_offset()))
 }
 
+/// True if a shard has advanced by [`PERIOD_SAVE_INTERVAL`] since the last write, as it has at its first application after
+/// an outage. The next process only allows for a short time after the saved period.
+fn has_outdated_period(saved_periods: &[Period], applied_periods: &[Period], period_ns: Time) -> bool {
+    let interval_ns = PERIOD_SAVE_INTERVAL.as_nanos() as Time;
+    saved_periods.iter().zip(applied_periods).any(|(saved, applied)| (applied - saved) * period_ns >= interval_ns)
+}
+
 pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserver) -> io::Result<SavingThread> {
     let ((stop, stop_receiver), (exit_sender, exit)) = (channel(), channel());
-    let (mut interval, mut has_failed, mut is_last) = (FIRST_SAVE_INTERVAL, false, false);
+    let (mut saved_at, mut has_failed, mut is_last) = (Instant::now(), false, false);
+    let mut saved_periods = vec![0; node.get_shards().count()];
     std::thread::Builder::new().name("periods".into()).spawn(move || {
         while !is_last {
-            is_last = stop_receiver.recv_timeout(interval) != Err(RecvTimeoutError::Timeout);
+            is_last = stop_receiver.recv_timeout(POLL_INTERVAL) != Err(RecvTimeoutError::Timeout);
             let mut observer = observer.lock_observer();
             let mut applied_periods = observer.list_applied_periods();
-            for (shard, applied_period) in node.get_shards().zip(&mut applied_periods) {
-                let Some(period) = read_confirmed_period(&node, shard) else { continue };
-                let used_period =
-                    node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period).max(*applied_period);
-                // Control can resume before the next write, so missed periods count too.
-                if period > used_period {
-                    *applied_period = period;
+            for ((shard, applied_period), &saved_period) in
+                node.get_shards().zip(&mut applied_periods).zip(&saved_periods)
+            {
+                // The period of an earlier process may be of any age, so the first confirmed one replaces it. Later missed
+                // periods are not saved: replicas that boot with clocks behind use their numbers.
+                let first_period = read_confirmed_period(&node, shard)
+                    .filter(|&period| saved_period == 0 && period > get_restored_period(&node, shard));
+                if *applied_period == 0 {
+                    *applied_period = first_period.unwrap_or(saved_period);
                 }
+            }
+            let is_outdated =
+                has_outdated_period(&saved_periods, &applied_periods, node.cluster.settings.timing.period_ns);
+            if !is_last && !is_outdated && saved_at.elapsed() < PERIOD_SAVE_INTERVAL {
+                continue;
+            }
+            for (shard, &applied_period) in node.get_shards().zip(&observer.list_applied_periods()) {
+                let Some(period) = read_confirmed_period(&node, shard) else { continue };
+                let used_period = get_restored_period(&node, shard).max(applied_period);
                 let cause = (period + ALARM_PERIOD_COUNT_MIN <= used_period).then_some(ALARM_CAUSE);
                 for loop_id in shard.loops.clone() {
                     observer.alarms.set_loop_alarm(AlarmKind::PeriodsReused, loop_id, cause.map(String::from));
                 }
             }
             drop(observer);
-            if applied_periods.iter().any(|&period| period > 0) {
-                interval = PERIOD_SAVE_INTERVAL;
-            }
             let result = file.save_periods(&node, &applied_periods);
+            (saved_periods, saved_at) = (applied_periods, Instant::now());
             if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
                 tracing::warn!("cannot save the applied periods: {error}");
             }
@@ -71,4 +93,16 @@ pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserv
         _ = exit_sender.send(());
     })?;
     Ok(SavingThread { stop, exit })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_outdated_period;
+
+    #[test]
+    fn the_first_application_after_an_outage_of_one_shard_is_saved_at_once() {
+        let (saved_periods, period_ns) = ([5000, 3000], 2_000_000);
+        assert!(!has_outdated_period(&saved_periods, &[5010, 3000], period_ns));
+        assert!(has_outdated_period(&saved_periods, &[5010, 5010], period_ns));
+    }
 }
