@@ -16,7 +16,7 @@ written without a successful read.
 other models on a second connection. On the actuator node, a trip ends the wait for any response that is 250 ms and 4 intervals later than
 usual. The test is `test_a_trip_does_not_wait_for_the_first_timeout_of_another_model`.
 
-**Cost.** The opening write can precede the write of 0 kW. A trip that ends the wait for a status locks out, as after a timeout.
+**Cost.** The opening write can precede the write of 0 kW. A trip that ends the wait for a status and for its repeat locks out, as after a timeout.
 
 **Open.** Without a spare connection, the sensor node still waits (`silent_model_delays_trip.py`). It could only abandon the request, and a
 model that is merely slow, with its alarms, would then never be read. Safe values without a trip also wait for the timeout.

@@ -663,6 +663,30 @@ def test_a_trip_does_not_wait_for_the_first_timeout_of_another_model(tmp_path: P
         assert time.monotonic() - silent_at < 60
 
 
+def assert_disconnection_without_lockout(loop: Loop) -> None:
+    loop.wait_for_integer("802.SetOp", DISCONNECT)
+    write_count = len(loop.equipment.writes)
+    wait_until(lambda: loop.equipment.writes[write_count:].count(("704.WSet", 0)) > 15, loop.describe_state)
+    assert LOCKOUT_ALARM not in "".join(loop.deployment.list_alarms(0))
+
+
+def test_one_preempted_status_read_does_not_lock_out_a_trip(tmp_path: Path) -> None:
+    with run_loop(tmp_path, "interval_ms = 200\ntimeout_ms = 60000\nrevert_timeout_s = 70") as loop:
+        equipment, writer_tasks, has_ignored_read = loop.equipment, set[object](), threading.Event()
+
+        def ignore_one_status_read(model_id: int, name: str) -> None:
+            equipment.model_delays_s = {}
+            if name:
+                writer_tasks.add(asyncio.current_task())
+            elif model_id == 802 and asyncio.current_task() in writer_tasks and not has_ignored_read.is_set():
+                equipment.model_delays_s = {802: math.inf}
+                set_phase_voltages(equipment, 5179)
+                has_ignored_read.set()
+
+        equipment.connection_count_max, equipment.observe_request = 4, ignore_one_status_read
+        assert_disconnection_without_lockout(loop)
+
+
 def test_a_table_with_a_long_interval_neither_delays_a_trip_nor_locks_out(tmp_path: Path) -> None:
     deployment, equipment = create_deployment(tmp_path, 1), FieldEquipment()
     table = f'[[site.sunspec]]\naddresses = ["{HOST}:{FIRST_PORT + 1}"]\ninterval_ms = 60000\ntimeout_ms = 5000\n'
@@ -672,10 +696,7 @@ def test_a_table_with_a_long_interval_neither_delays_a_trip_nor_locks_out(tmp_pa
     with serve_equipment(equipment), serve_equipment(FieldEquipment(), 1), deployment.run_nodes():
         loop = Loop(deployment, 0, equipment)
         loop.dispatch_power(0, mode=3)
-        loop.wait_for_integer("802.SetOp", DISCONNECT)
-        write_count = len(equipment.writes)
-        wait_until(lambda: equipment.writes[write_count:].count(("704.WSet", 0)) > 15, loop.describe_state)
-        assert LOCKOUT_ALARM not in "".join(deployment.list_alarms(0))
+        assert_disconnection_without_lockout(loop)
 
 
 def test_a_write_cycle_that_outlasts_the_revert_timer_is_refused(loop: Loop) -> None:

@@ -42,6 +42,8 @@ const LIST_CHECK_MARGIN: Duration = Duration::from_millis(10);
 /// Once the reads or the writes of a model have cost this many connections in a row, each further loss suspends them for
 /// as many request timeouts.
 const BACKOFF_LOSS_COUNT: u32 = 2;
+/// Divides [`Preemption::delay_max`] for the repeat of a preempted read.
+const REPEATED_READ_DELAY_DIVISOR: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Endpoint {
@@ -82,6 +84,8 @@ pub struct Preemption {
     /// A response is late this long after twice the usual time, and at once if its model has not responded before.
     pub delay_max: Duration,
     pub is_due: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Takes a model id. The urgent requests depend on such a model, so a preempted read of it is repeated once.
+    pub is_model_required: fn(u16) -> bool,
 }
 
 /// Returns `None` if `preemption` is due after `wait_min` and before `future` completes.
@@ -134,6 +138,9 @@ pub struct Connection {
     /// The current access has cost the connection when it was last tried.
     is_retrying_loss: bool,
     preemption: Option<Preemption>,
+    /// `preemption` has ended the wait for the last request's response.
+    was_preempted: bool,
+    is_repeating_preempted_read: bool,
     /// The longest time that a recent response has taken.
     response_time: Duration,
     /// The start of the cycle or of its last request.
@@ -167,6 +174,8 @@ impl Connection {
             backoffs: HashMap::new(),
             is_retrying_loss: false,
             preemption: None,
+            was_preempted: false,
+            is_repeating_preempted_read: false,
             response_time: Duration::ZERO,
             active_at: now,
             was_paused: false,
@@ -316,11 +325,13 @@ impl Connection {
         // Abandoning a connection's first request would add a quiet time to the next connection.
         let is_preemptible = self.is_retrying_loss || self.silent_connection_count == 0;
         let (preemption, sent_at) = (self.preemption.as_ref().filter(|_| is_preemptible), Instant::now());
+        let divisor = if self.is_repeating_preempted_read { REPEATED_READ_DELAY_DIVISOR } else { 1 };
         let wait_min = preemption
             .filter(|_| !self.is_retrying_loss)
-            .map_or(Duration::ZERO, |preemption| preemption.delay_max + 2 * self.response_time);
+            .map_or(Duration::ZERO, |preemption| preemption.delay_max / divisor + 2 * self.response_time);
         let result =
             await_unless_preempted(timeout(self.request_timeout, client.call(request)), preemption, wait_min).await;
+        self.was_preempted = result.is_none();
         let cause = match result.and_then(Result::ok) {
             Some(Ok(Ok(response))) => {
                 (self.silent_connection_count, self.remaining_refusal_count) = (0, REFUSAL_COUNT_MAX);
@@ -499,9 +510,14 @@ impl Connection {
             let result = async {
                 self.start_access(model_id, Access::Read).await?;
                 let mut result = self.fetch_model(model_id).await;
-                if self.was_closed_by_equipment() {
+                let is_required =
+                    self.preemption.as_ref().is_some_and(|preemption| (preemption.is_model_required)(model_id));
+                let needs_repeat = self.was_preempted && is_required && !self.is_retrying_loss;
+                if needs_repeat || self.was_closed_by_equipment() {
                     self.restore_connection().await;
+                    self.is_repeating_preempted_read = needs_repeat;
                     result = self.fetch_model(model_id).await;
+                    self.is_repeating_preempted_read = false;
                 }
                 self.finish_access(model_id, Access::Read);
                 result

@@ -282,6 +282,8 @@ impl Cycle for Writer {
             interval: self.group.interval,
             delay_max,
             is_due: Box::new(move || state.lock().is_opening_pending()),
+            // Without its indicators, the opening locks the loop out.
+            is_model_required: |model_id| INDICATORS.iter().any(|&(id, _)| id == model_id),
         })
     }
 
