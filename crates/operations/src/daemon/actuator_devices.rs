@@ -106,7 +106,7 @@ pub struct ActuatorDevices {
 
 impl ActuatorDevices {
     pub fn new(cluster: &Arc<Cluster>, first_period: Period, data_directory: &Path) -> Self {
-        let mut stop_marker = StopMarker::take_from_directory(data_directory, cluster.program.get_description());
+        let mut stop_marker = StopMarker::take_from_directory(data_directory, &cluster.program);
         stop_marker.start_saving_trips(&cluster.program);
         Self { cluster: cluster.clone(), stop_marker, first_period, latches: Vec::new(), released_states: channel() }
     }
