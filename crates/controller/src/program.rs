@@ -250,19 +250,23 @@ impl Program {
     }
 
     /// Replaces `held` with the values at which repeated misses end, for a device that gets no further call. A setpoint that
-    /// still changes after `MISS_COUNT_MAX` misses gets its declared safe value.
+    /// still changes after `MISS_COUNT_MAX` misses gets its declared safe value, and the others continue from there.
     pub fn write_final_safe_setpoints(&self, held: &mut [f32]) {
         const MISS_COUNT_MAX: usize = 256;
         let mut previous = held.to_vec();
-        for _ in 0..MISS_COUNT_MAX {
-            previous.copy_from_slice(held);
-            self.write_safe_setpoints(held);
-            if previous == held {
-                return;
+        let mut replaced_indexes = Vec::<usize>::new();
+        // Each pass that does not return adds an index to `replaced_indexes`.
+        for _ in 0..held.len() {
+            for _ in 0..MISS_COUNT_MAX {
+                previous.copy_from_slice(held);
+                self.write_safe_setpoints(held);
+                replaced_indexes.iter().for_each(|&index| held[index] = previous[index]);
+                if previous == held {
+                    return;
+                }
             }
-        }
-        for (index, value) in held.iter_mut().enumerate().filter(|(index, value)| **value != previous[*index]) {
-            *value = self.law.safe_values[index];
+            replaced_indexes.extend((0..held.len()).filter(|&index| held[index] != previous[index]));
+            replaced_indexes.iter().for_each(|&index| held[index] = self.law.safe_values[index]);
         }
     }
 

@@ -167,7 +167,12 @@ impl HeldSetpoints {
         let Self { program, policy, values, agreed, safe, .. } = self;
         for (index, held) in values.iter_mut().enumerate() {
             let (value, is_ramped) = (agreed[index], policy.is_some_and(|policy| policy.is_ramped(index)));
-            let is_raised_limit = held.abs() < value.abs() && value.abs() < program.law.safe_values[index].abs();
+            let is_untripped_mode = !is_ramped
+                && program.get_description().setpoints[index].unit.is_empty()
+                && program.is_declared_trip(index, *held) == Some(false)
+                && value.fract() == 0.0;
+            let is_raised_limit =
+                !is_untripped_mode && held.abs() < value.abs() && value.abs() < program.law.safe_values[index].abs();
             if value != *held && !is_raised_limit && program.is_trip(agreed, index, is_ramped, safe) {
                 *held = value;
             }

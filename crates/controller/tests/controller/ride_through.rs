@@ -111,6 +111,36 @@ fn the_final_safe_setpoints_are_the_end_of_their_steps() {
     }
 }
 
+/// Lowers the power by 1 kW per miss, and gives the safe mode only once the power is 0.
+struct SlowRamp;
+
+impl Controller for SlowRamp {
+    type State = ();
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        if held[0] >= 1.0 {
+            held[0] -= 1.0;
+        } else {
+            held.copy_from_slice(declared);
+        }
+    }
+
+    fn get_description(&self) -> Description {
+        Follower.get_description()
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) {}
+
+    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+}
+
+#[test]
+fn the_final_safe_setpoints_include_the_steps_after_a_long_ramp() {
+    let mut held = [1000.0, 1.0];
+    Program::new(SlowRamp).unwrap().write_final_safe_setpoints(&mut held);
+    assert_eq!(held, [0.0, 0.0]);
+}
+
 #[test]
 fn a_trip_passes_the_latch_without_the_power_whatever_is_kept_or_ramped() {
     for names in [&[][..], &["power"], &["power", "mode"]] {
@@ -263,6 +293,19 @@ fn a_declared_trip_range_replaces_the_inference() {
     assert_eq!(contactor.list_latched_values(false, &[1.0]), [0.0]);
     let limit = RangeKeeper { trip_range: Some(0.0..=30.0), ..RangeKeeper::new("%", 100.0, UNLIMITED_RANGE) };
     assert_eq!(limit.list_latched_values(true, &[40.0, 30.0]), [100.0, 30.0]);
+}
+
+#[test]
+fn a_declared_trip_replaces_a_lower_kept_mode_but_no_lower_limit() {
+    for (unit, expected) in [("", 2.0), ("%", 1.0)] {
+        let controller = RangeKeeper { trip_range: Some(2.0..=2.0), ..RangeKeeper::new(unit, 3.0, UNLIMITED_RANGE) };
+        let policy = RideThrough::new(&Default::default(), &controller.get_description()).unwrap();
+        let mut held = HeldSetpoints::new(&Program::new(controller).unwrap(), Some(policy));
+        assert!(held.apply_setpoints([1.0].into_iter()));
+        held.note_misses(i64::MAX);
+        held.apply_setpoints([2.0].into_iter());
+        assert_eq!(held.get_values(), [expected], "unit={unit:?}");
+    }
 }
 
 #[test]
