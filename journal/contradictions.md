@@ -12,7 +12,7 @@ An independent reading of 0.3.0's documents listed 19 such places. This is what 
 | 6 | A step's time beside a recovery ballot | Fixed for one inconsistent source (deadline-5 to 7). Too few workers are a known issue |
 | 7 | Skipped and lost steps; the cost of early votes | The configuration page names that cost. Lost steps are a known issue |
 | 8 | Repeated period numbers | Fixed (state-22), except beside a failed disk of the actuator node, which is a known issue |
-| 9 | Who counts as a liar | The promises page now has the protocol's case of a lost disk and a clock behind |
+| 9 | Who counts as a liar | The protocol's case of a lost disk and a clock behind is a known issue |
 | 10 | Successive liars | Bounded in time (protocol-3, protocol-5). The remaining 80 periods are a known issue |
 | 11 | A failing step "affects only its own loop" | The sentence names the delay. Dozens of hung steps and wild writes are known issues |
 | 12 | Shards beyond the sizing are accepted | Nodes refuse them (deadline-13) |
