@@ -159,6 +159,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [state-36](state-36-discarded-command-returns.md): A move to former hosts brought back a discarded command
 - [state-37](state-37-stale-shifts.md): Two saved shifts moved the timeline although all clocks were right
 - [state-38](state-38-remaining-line.md): A new disk applied a remaining `carry_over` line
+- [state-39](state-39-missed-periods.md): A restarted actuator node refused periods that it had only missed
 
 ### Commands
 
@@ -190,6 +191,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [command-26](command-26-stored-highest-sequence.md): An outdated sequence ended a trip after the upgrade
 - [command-27](command-27-replaced-command-unsaved.md): A replaced command was reported as not saved
 - [command-28](command-28-delayed-issue.md): A command that waited for the clocks ended a newer trip
+- [command-29](command-29-backdated-issue.md): A delayed clock response backdated a command
 
 ### Agreement, the timeline and links
 
@@ -217,6 +219,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [protocol-22](protocol-22-carried-step-never-runs.md): The step that a new epoch carries was scheduled as speculation
 - [protocol-23](protocol-23-restart-beside-wrong-clocks.md): Two wrong clocks moved a replica that had restarted without a boot
 - [protocol-24](protocol-24-swarm-without-fence-guard.md): The swarm violates agreement in `clock-async` 5370
+- [protocol-25](protocol-25-missed-backward-move.md): A replica that missed a backward move of the timeline stalls three correct ones (open)
 - [protocol-29](protocol-29-saved-address-after-early-lookup.md): A slow start ignored the node's saved address
 
 ### The inverter and ride-through

@@ -262,6 +262,24 @@ fn two_replicas_that_boot_with_one_wrong_clock_follow_the_only_established_one()
 }
 
 #[test]
+#[should_panic(expected = "three correct replicas have no common timeline")]
+fn known_issue_a_replica_that_missed_a_backward_move_stays_apart_from_a_restarted_peer() {
+    let mut shard = Shard::start();
+    shard.timelines[0] = None;
+    // Replica 3 stopped an hour ago, and the others have since counted that hour as 2 s.
+    for (replica, lead) in [(1, 0), (3, HOUR)] {
+        let (saved, offset) = (shard.save_timeline(replica), Some(shard.read_wall_clock(replica).get_offset() + lead));
+        shard.wall_errors[replica] = HOUR;
+        shard.restart_node(replica, SavedTimeline { offset, shift: lead - HOUR, ..saved });
+    }
+    shard.wall_errors[2] = HOUR;
+    shard.run_periods(250);
+    let errors = shard.get_errors();
+    let is_common = errors[1..4].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP));
+    assert!(is_common, "three correct replicas have no common timeline: {errors:?}");
+}
+
+#[test]
 fn two_replicas_that_boot_with_clocks_behind_follow_one_that_restarted_without_a_boot() {
     let mut shard = Shard::start();
     let (saved, offset) = (shard.save_timeline(0), Some(shard.read_wall_clock(0).get_offset()));
