@@ -252,6 +252,9 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-26](trip-26-restart-ends-held-trip.md): A restart of the actuator node ended a user's trip
 - [trip-27](trip-27-stepwise-safe-setpoints-on-sigterm.md): SIGTERM left 1,900 of 2,000 kW
 - [trip-28](trip-28-deferral-after-one-step.md): A command beyond `limit` was not reported as deferred
+- [trip-29](trip-29-unsaved-second-trip.md): A crash ended a loop's second trip, and two crashes ended any
+- [trip-30](trip-30-steps-after-a-long-ramp.md): A stop omitted the safe steps that follow a long ramp
+- [trip-31](trip-31-latch-blocks-higher-mode.md): The latch blocked a declared trip between a kept mode and the safe one
 
 ### The SunSpec gateway
 
@@ -288,6 +291,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-31](gateway-31-unanswered-list-check.md): The check of the list of models stopped the power once a minute
 - [gateway-32](gateway-32-slow-table.md): A table with a long interval turned each trip into a lockout
 - [gateway-33](gateway-33-models-behind-unreadable-one.md): A restarted sensor node missed a battery alarm
+- [gateway-34](gateway-34-preempted-status-read.md): One late response made the gateway's own trip a lockout
 
 ### Users' controllers
 

@@ -92,7 +92,7 @@ widest on a host with many cores, and no test limits the share of its run that t
 | Swarm, "no decided slot lost" and "bounded misses" | Lost slots and 250 misses after three correct replicas have held an unverifiable commit for 88 periods. That is narrower than at 5f07cf1. Tightened: the loss was excused for the rest of the schedule, and now only at the end of the deadlocked epoch |
 | Mutations `no-alarm` and `later-state-ignored` | The swarm's pinned schedules no longer catch them, since rule Y ends those stalls. Scripted tests replace them, and the seed `restart-down 68` is gone |
 | `docs/promises.md`, a restart beside a silent replica | Control resumes without the unverifiable commits, where it stalled and kept them. The page does not say that a false claim of a restart suffices; the README does. Tightened: `an_unverifiable_commit_raises_an_alarm_…` allows at most 16 lost periods |
-| `docs/promises.md`, liars | A replica that lost its disk with the others and starts with its clock behind counts as one. At 392cc06 only the protocol's README said so |
+| `docs/promises.md`, liars | A replica that lost its disk with the others and starts with its clock behind counts as one. At 392cc06 only the protocol's README said so. Undone after this review: it is a known issue |
 | `docs/promises.md`, rejoins and reused periods | A rejoin gets about a quarter of a slow link. A restart of the actuator node no longer ends its refusal of reused periods. Both are costs of fixes |
 
 ## As strict or stricter
@@ -106,4 +106,4 @@ widest on a host with many cores, and no test limits the share of its run that t
 | `a_restart_applies_nothing_up_to_the_saved_period` | The margin of 2 s moved to `saved_periods.rs`, with its test |
 | `a_trip_is_reported_and_outlasts_a_crash_…` | It deletes the newly saved trip to keep its premise. A new test keeps the file |
 | `device_nodes`, `wall_clock`, `controllers`, `commands/dispatch`, `stalls`, `check-sunspec` with 1,500 ms, other fixtures | Conditions replace sleeps and races; the same assertions |
-| `test_each_fault_stops_only_…` | -900 instead of -90 kvar, with the same clamp. That avoids, and does not fix, the wrong alarm when one ramp step reaches the command |
+| `test_each_fault_stops_only_…` | -900 instead of -90 kvar, with the same clamp. That avoids, and does not fix, the wrong alarm when one ramp step reaches the command. That was fixed separately (trip-28) |

@@ -287,14 +287,19 @@ def only_a_command_enables_a_function_that_was_disabled_locally(loop: Loop) -> N
 def a_write_with_an_outdated_scale_factor_lasts_two_cycles(loop: Loop) -> None:
     wrong_read_count = 0
 
-    def change_before_write(model_id: int, name: str) -> None:
+    def count_wrong_reads(model_id: int, name: str) -> None:
         nonlocal wrong_read_count
         is_wrong = loop.equipment.get_integer("704.WSet_SF") == 2 and loop.equipment.get_integer("704.WSet") > 40_000
         wrong_read_count += is_wrong and (model_id, name) == (704, "")
-        if name == "704.WSet":
-            loop.equipment.set_integer("704.WSet_SF", 2)
 
-    loop.equipment.observe_request = change_before_write
+    def change_before_write(name: str, integer: int) -> None:
+        # The 0 of a missed period is right with any scale factor.
+        if name == "704.WSet" and integer > 40_000:
+            loop.equipment.set_integer("704.WSet_SF", 2)
+            loop.equipment.set_integer("704.WSet", integer)
+
+    loop.equipment.observe_request, loop.equipment.find_exception = count_wrong_reads, change_before_write
+    loop.wait_for_integer("704.WSet_SF", 2)
     loop.wait_for_integer("704.WSet", 0)
     assert 1 <= wrong_read_count <= 2
 
