@@ -26,3 +26,6 @@ disk, which these tests exist to find.
 **Cost.** A stall of any core counts, so on a host that stalls all the time these tests check few deadlines and ramps. The
 simulations check them in virtual time on every host. One test showed an inconsistent alarm: if one step of the dispatch ramp reaches
 a command beyond the mapping's `limit`, the gateway raises `device_failed` in place of the condition `command deferred`.
+
+A later run of CI failed `a_write_with_an_outdated_scale_factor_lasts_two_cycles` without any wrong write. By its code, a dip to 0 had
+ended its wait early. It now changes the scale factor only at a write of power, and waits for that; its bounds are unchanged.
