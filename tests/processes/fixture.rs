@@ -90,13 +90,20 @@ impl Workspace {
         let (directory, mut registry) = (self.get_path().join("output"), Registry::default());
         quorumloop_inverter::register_controllers(&mut registry);
         let Setup { manifest, scenario, .. } = Setup::read_from(&directory, &registry).unwrap();
-        let origin = scenario.timing.get_tick(read_first_period(&directory)) - manifest.monotonic_offset.unwrap();
+        let first_period = read_first_period(&directory);
+        assert!(first_period.is_some() || report["is_recording_truncated"] == true, "no start entry: {report:#}");
+        let origin = first_period.map(|period| scenario.timing.get_tick(period) - manifest.monotonic_offset.unwrap());
         let duration_ms = scenario.get_period_count() * scenario.timing.period_ns / 1_000_000;
-        Outcome { report, lines, duration_ms, host_stalls_ms: host_stalls::list_stalls_ms(origin) }
+        Outcome {
+            report,
+            lines,
+            duration_ms,
+            host_stalls_ms: origin.map(host_stalls::list_stalls_ms).unwrap_or_default(),
+        }
     }
 }
 
-fn read_first_period(directory: &Path) -> i64 {
+fn read_first_period(directory: &Path) -> Option<i64> {
     let (mut reader, mut result) = (RecordingReader::open(directory).unwrap(), None);
     while result.is_none() {
         let has_chunk = reader.read_chunk(|entry| {
@@ -105,9 +112,11 @@ fn read_first_period(directory: &Path) -> i64 {
             }
             Ok(())
         });
-        assert!(has_chunk.unwrap(), "the recording has no start entry");
+        if !has_chunk.unwrap() {
+            break;
+        }
     }
-    result.unwrap()
+    result
 }
 
 pub struct Outcome {
