@@ -40,6 +40,8 @@ mod real_devices;
 mod reloads;
 #[path = "deployment/shared_shard.rs"]
 mod shared_shard;
+#[path = "deployment/state_claims.rs"]
+mod state_claims;
 #[path = "deployment/stored_state.rs"]
 mod stored_state;
 #[path = "deployment/throttled_replica.rs"]

@@ -209,6 +209,7 @@ pub struct Node {
     pub command_mailbox: Arc<CommandMailbox>,
     /// [`Self::new`] gives none.
     pub earlier_layouts: Arc<EarlierLayouts>,
+    pub start_conditions: Arc<crate::StartConditions>,
     /// What the disk held of each shard's timeline at the start. [`Self::new`] gives none.
     pub saved_timelines: Arc<BTreeMap<ShardId, crate::SavedTimeline>>,
     /// Set it some periods before an orderly stop. The node's replicas then stop voting, and certify their last slots.
@@ -252,6 +253,7 @@ impl Node {
         }
         let (device_kind, is_stopping) = (DeviceKind::default(), Arc::default());
         Ok(Self {
+            start_conditions: crate::StartConditions::new(cluster.get_loop_count()).into(),
             cluster,
             keyring,
             timelines,

@@ -25,6 +25,7 @@ mod roots;
 mod schedule;
 mod sensor;
 mod simulation_guard;
+mod start_conditions;
 mod timeline;
 mod unused_votes;
 mod visit_log;
@@ -54,6 +55,7 @@ pub use record::{
 pub use replica::{classify_step_error, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;
+pub use start_conditions::StartConditions;
 pub use timeline::PublishedTimeline;
 
 /// The parts of which the roles are built, for a role that is defined outside this crate.

@@ -123,6 +123,7 @@ impl LayoutTracker {
                 && opener.is_of_present_layout(node, loop_id, &file.certificates[&loop_id])
             {
                 node.earlier_layouts.retire_for(loop_id);
+                file.unconfirmed_imports.remove(&loop_id);
                 file.earlier_layouts.iter_mut().for_each(|earlier| _ = earlier.loops.remove(&loop_id));
             }
         }

@@ -1,7 +1,7 @@
 //! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
 
 use crate::SavedPeriods;
-use quorumloop_engine::{EarlierLayout, Layout, ReportedChange};
+use quorumloop_engine::{Cluster, EarlierLayout, Layout, ReportedChange};
 use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, NodeId, Reader, Time};
 use serde::{Deserialize, Serialize};
 use spin::mutex::SpinMutex;
@@ -54,6 +54,23 @@ pub struct InitialStart {
     pub is_state_lost: bool,
 }
 
+/// A loop's state is from the file of one former replica, which may have missed a command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnconfirmedImport {
+    /// The key in `carry_over` that accepts the file.
+    pub decision_id: String,
+    /// The signing keys of the other former replicas.
+    pub witness_keys: BTreeSet<[u8; 32]>,
+}
+
+impl UnconfirmedImport {
+    /// Returns the other former replicas that are still in the configuration.
+    pub fn list_witnesses(&self, cluster: &Cluster) -> Vec<NodeId> {
+        let keys = (0..).zip(&cluster.public_keys);
+        keys.filter(|(_, key)| self.witness_keys.contains(&key.signing)).map(|(node_id, _)| node_id).collect()
+    }
+}
+
 /// The contents of a replica's checkpoint file. The crate's README has the format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointFile {
@@ -80,6 +97,12 @@ pub struct CheckpointFile {
     /// By site id: the number of its first loop before the last change of that number.
     #[serde(default)]
     pub former_first_loops: BTreeMap<String, LoopId>,
+    /// By loop name: when the newest command in the writer's state took effect, or 0, as of the loop's last move.
+    #[serde(default)]
+    pub former_command_times: BTreeMap<String, Time>,
+    /// Until the loop has a new certificate.
+    #[serde(default)]
+    pub unconfirmed_imports: BTreeMap<LoopId, UnconfirmedImport>,
     /// The newest encoded certificate of each loop.
     #[serde(skip)]
     pub certificates: BTreeMap<LoopId, Vec<u8>>,

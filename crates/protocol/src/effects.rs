@@ -1,13 +1,20 @@
 //! What a replica reports to its caller.
 
 use crate::{LoopSet, StepFailure};
-use quorumloop_wire::{CheckpointId, Input, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, Time, Value};
+use quorumloop_wire::{
+    Checkpoint, CheckpointId, Input, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, Time, Value,
+};
 
 pub trait Effects {
     /// `recipients` never includes the sender. Consecutive messages usually fit in one group.
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message);
     fn report_execution(&mut self, execution: &Execution);
     fn report_event(&mut self, loop_id: LoopId, event: Event);
+    /// False keeps the replica from proposing the certified or initial state `base` for a new epoch, because the caller
+    /// knows of a later one. The replica still signs what 2 peers propose.
+    fn may_start_epoch(&self, _base: &Checkpoint) -> bool {
+        true
+    }
 }
 
 /// A decided slot that has been applied to the state.

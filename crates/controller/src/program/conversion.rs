@@ -26,6 +26,14 @@ fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision, is_versi
     Some(StoredParts { channels, controller, commands: &rest[failed_steps_size..][..command_size] })
 }
 
+impl ControllerRevision {
+    /// Returns the effect period of the newest command in `stored`, a state that this revision has written.
+    pub fn find_newest_effect_period(&self, stored: &[u8]) -> Option<i64> {
+        let newest = command_state::decode_records(split_stored_state(stored, self, false)?.commands).next()?;
+        Some(newest.effect_period)
+    }
+}
+
 impl Program {
     /// True if the controller may give other results with the first of a pair of `loop_ids` than with the second. See
     /// [`Controller::uses_loop_id`](crate::Controller::uses_loop_id).

@@ -331,7 +331,7 @@ impl ShardCopies {
         // False if this worker has stalled for so long that the other copy has skipped the visit.
         let is_next = || self.recorded_count.load(Acquire) == number;
         if let Some(mut commands) = self.commands.try_lock().filter(|_| is_next()) {
-            let effects = &mut VisitEffects::new(&mut visit.outbox, block, &lane.shard, &node.cluster);
+            let effects = &mut VisitEffects::new(&mut visit.outbox, block, &lane.shard, node);
             commands.record_saved_commands(effects);
             copy.state.replica.save_certificates(|index, bytes| {
                 effects.record_certificate(lane.shard.loops.start + index as u32, bytes);

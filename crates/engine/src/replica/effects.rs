@@ -2,7 +2,7 @@
 
 use super::outbox::Outbox;
 use crate::constants::RECORDED_CHECKPOINT_STRIDE;
-use crate::{BlockWriter, Cluster, Decision, Record, Shard, hash_state};
+use crate::{BlockWriter, Cluster, Decision, Node, Record, Shard, StartConditions, hash_state};
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet};
 use quorumloop_wire::{
     Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats, hash_frame, truncate_digest,
@@ -16,13 +16,21 @@ pub struct VisitEffects<'a> {
     block: &'a mut BlockWriter,
     shard: &'a Shard,
     cluster: &'a Cluster,
+    start_conditions: &'a StartConditions,
     /// Loops that have executed a slot whose setpoints must be signed.
     pub outputs: LoopSet,
 }
 
 impl<'a> VisitEffects<'a> {
-    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard, cluster: &'a Cluster) -> Self {
-        Self { outbox, block, shard, cluster, outputs: LoopSet::EMPTY }
+    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard, node: &'a Node) -> Self {
+        Self {
+            outbox,
+            block,
+            shard,
+            cluster: &node.cluster,
+            start_conditions: &node.start_conditions,
+            outputs: LoopSet::EMPTY,
+        }
     }
 
     pub fn push_record(&mut self, record: &Record) {
@@ -96,6 +104,10 @@ impl Effects for VisitEffects<'_> {
         }
     }
 
+    fn may_start_epoch(&self, base: &Checkpoint) -> bool {
+        self.start_conditions.check_base(base)
+    }
+
     fn report_event(&mut self, loop_id: LoopId, event: Event) {
         self.block.push_record(&match event {
             // Its numbers are those of another configuration. The certificate of the next epoch has the converted state.
@@ -105,7 +117,10 @@ impl Effects for VisitEffects<'_> {
                 frames: value.frames.each_ref().map(truncate_digest),
                 ..describe_execution(execution, &mut self.outbox.scratch)
             }),
-            Event::Rejoined { checkpoint_period, signers } => Record::Rejoined { loop_id, checkpoint_period, signers },
+            Event::Rejoined { checkpoint_period, signers } => {
+                self.start_conditions.note_start(loop_id);
+                Record::Rejoined { loop_id, checkpoint_period, signers }
+            }
             Event::Restarted(cause) => Record::Restarted { loop_id, cause },
             Event::Stalled { last_period, voters } => Record::Stalled { loop_id, last_period, voters },
         });

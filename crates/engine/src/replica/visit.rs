@@ -149,7 +149,7 @@ impl Visit {
             block.push_record(&Record::Repeated);
         }
         outbox.sender = state.replica_index;
-        let effects = &mut VisitEffects::new(outbox, block, &lane.shard, &node.cluster);
+        let effects = &mut VisitEffects::new(outbox, block, &lane.shard, node);
         state.set_clock(clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams((lane, inbox), clock, effects, choices, host);

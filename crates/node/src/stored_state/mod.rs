@@ -9,7 +9,7 @@ mod version_2;
 
 use crate::checkpoint_writer::Preparation;
 use crate::saved_periods::TimelineCollector;
-use crate::{CheckpointFile, CheckpointWriter, SavedPeriods, StorageError, read_system_clock};
+use crate::{CheckpointFile, CheckpointWriter, SavedPeriods, StorageError, UnconfirmedImport, read_system_clock};
 use quorumloop_controller::Retention;
 use quorumloop_engine::{EarlierLayout, EarlierLayouts, Layout, Node};
 use quorumloop_wire::{Certificate, LoopId, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
@@ -188,27 +188,60 @@ impl Loader<'_> {
         }
     }
 
-    /// A confirmed command is on 3 of 4 disks. So the files of 2 former replicas have it, and so does that of one which
-    /// stopped together with the loop.
-    fn check_import_counts(&self, refusals: &mut Refusals) {
+    /// A confirmed command is on 3 of 4 disks, so the files of 2 former replicas have it. That of one which stopped
+    /// together with the loop usually does. Returns the loops for which a second former replica has to confirm that.
+    fn check_import_counts(&self, refusals: &mut Refusals) -> BTreeMap<LoopId, UnconfirmedImport> {
+        let mut unconfirmed_imports = BTreeMap::new();
         for loop_id in self.list_loops() {
             let imports: Vec<_> = self.list_imports_of(loop_id).collect();
-            let Some((import, source)) = imports.first() else { continue };
+            let Some((import, source)) = imports.first() else {
+                let stored = self.own.stored_ids.get(&loop_id).and_then(|id| self.own.file.unconfirmed_imports.get(id));
+                let is_open = |stored: &&UnconfirmedImport| {
+                    self.own.candidates.contains_key(&loop_id) && !is_accepted(self.node, &stored.decision_id)
+                };
+                unconfirmed_imports.extend(stored.filter(is_open).map(|stored| (loop_id, stored.clone())));
+                continue;
+            };
             let writers = imports.iter().map(|(import, _)| import.file.writer_id.ok_or(&import.path));
             let has_own_copy = self.own.candidates.contains_key(&loop_id) && self.was_replica_of(source, loop_id);
             let (stored_id, decision_id) = (source.stored_ids[&loop_id], format!("import-{:08x}", import.hash as u32));
-            if BTreeSet::from_iter(writers).len() + usize::from(has_own_copy) < WEAK_QUORUM_SIZE
-                && !import.file.stopped_loops.contains(&stored_id)
-                && !has_common_quorum(&source.writer.layout, stored_id, self.current, loop_id)
-                && !is_accepted(self.node, &decision_id)
+            let layout = &source.writer.layout;
+            if BTreeSet::from_iter(writers).len() + usize::from(has_own_copy) >= WEAK_QUORUM_SIZE
+                || has_common_quorum(layout, stored_id, self.current, loop_id)
+                || is_accepted(self.node, &decision_id)
             {
-                refusals.refuse_import(
-                    &import.path,
-                    ImportObstacle::SingleFile(decision_id),
-                    self.format_name(loop_id),
-                );
+                continue;
             }
+            let writer_key = import.file.writer_id.and_then(|node_id| layout.signing_keys.get(&node_id));
+            let mut witness_keys = list_loop_keys(layout, stored_id);
+            witness_keys.retain(|key| Some(key) != writer_key);
+            let unconfirmed = UnconfirmedImport { decision_id, witness_keys };
+            let witnesses = unconfirmed.list_witnesses(&self.node.cluster);
+            let obstacle = if !import.file.stopped_loops.contains(&stored_id) {
+                ImportObstacle::SingleFile(unconfirmed.decision_id)
+            } else if witnesses.iter().all(|&witness| witness == self.node.get_id()) {
+                ImportObstacle::NoWitness(unconfirmed.decision_id)
+            } else {
+                unconfirmed_imports.insert(loop_id, unconfirmed);
+                continue;
+            };
+            refusals.refuse_import(&import.path, obstacle, self.format_name(loop_id));
         }
+        unconfirmed_imports
+    }
+
+    /// Returns [`CheckpointFile::former_command_times`] after the change from the own file's layout.
+    fn list_former_command_times(&self) -> BTreeMap<String, Time> {
+        let Source { file, writer: EarlierLayout { layout, .. }, .. } = &self.own;
+        let times = file.certificates.iter().filter(|_| layout != self.current).filter_map(|(&stored_id, bytes)| {
+            let (name, state) = (layout.sites.find_name(stored_id)?, Certificate::parse(bytes).ok()?.state);
+            // A certificate of an earlier layout can count in other periods.
+            let has_binding = state.ends_with(&layout.find_binding(name)?.to_le_bytes());
+            let period = layout.controller.revision?.find_newest_effect_period(state).unwrap_or(0);
+            let is_moved = !has_common_quorum(layout, stored_id, self.current, self.current.sites.find_loop(name)?);
+            (has_binding && is_moved).then(|| (name.to_string(), period.saturating_mul(layout.period_ns)))
+        });
+        file.former_command_times.clone().into_iter().chain(times).collect()
     }
 
     /// A replica that was down during a change still has the states that the change has discarded.
@@ -308,10 +341,12 @@ fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> 
             refusals.refuse_import(&import.path, obstacle, loader.format_name(loop_id));
         }
     }
-    loader.check_import_counts(&mut refusals);
+    let unconfirmed_imports = loader.check_import_counts(&mut refusals);
     refusals.into_result()?;
     loader.drop_discarded_candidates();
     let mut stored = loader.merge_sources();
+    stored.file.unconfirmed_imports = unconfirmed_imports;
+    stored.file.former_command_times = loader.list_former_command_times();
     stored.file.former_first_loops.clone_from(&file.former_first_loops);
     note_renumbered_sites(&loader.own.writer.layout, current, &mut stored.file);
     Ok(stored)

@@ -26,6 +26,7 @@ pub enum ImportObstacle {
     InvalidCertificate,
     UnknownKeys(String),
     SingleFile(String),
+    NoWitness(String),
 }
 
 /// Keeps the first refusal of a start. The others are reported at the next one.
@@ -61,6 +62,11 @@ impl<'a> Refusals<'a> {
             ImportObstacle::SingleFile(id) => format!(
                 "its replica did not stop together with the others, so it may lack the last command of {loop_name}. Copy \
                  the file of a second former replica into {IMPORT_DIRECTORY}/ too. If no other is left, {}",
+                format_remedy(id)
+            ),
+            ImportObstacle::NoWitness(id) => format!(
+                "it may lack the last command of {loop_name}, and no other former replica is in the configuration to \
+                 confirm it. Copy the file of a second former replica into {IMPORT_DIRECTORY}/ too. If no other is left, {}",
                 format_remedy(id)
             ),
         };

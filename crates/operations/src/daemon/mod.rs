@@ -14,6 +14,7 @@ mod peers;
 mod reload;
 mod reported_changes;
 mod scheduling;
+mod state_claims;
 mod stop_marker;
 mod stored_state;
 mod supervisor;
@@ -331,6 +332,7 @@ impl Daemon {
             let (file, configuration) = (&open_node.stored.file, &self.reloader.current_configuration);
             loop_numbers::add_former_number_handler(&mut handlers, file.former_first_loops.clone());
             reported_changes::start_exchange(&mut handlers, host.get_node(), file, configuration, &telemetry.observer)?;
+            state_claims::start_exchange(&mut handlers, host.get_node(), file, configuration)?;
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;

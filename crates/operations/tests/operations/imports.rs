@@ -64,6 +64,9 @@ fn an_import_from_hosts_that_left_the_configuration_needs_a_decision() {
     let refusal = deployment.start_replica("replica0").err().unwrap();
     assert!(refusal.contains("keys that are not in the configuration") && path.exists(), "{refusal}");
     deployment.carry_over(&refusal, "everything");
+    let refusal = deployment.start_replica("replica0").err().unwrap();
+    assert!(refusal.contains("no other former replica is in the configuration") && path.exists(), "{refusal}");
+    deployment.carry_over(&refusal, "everything");
     for _ in 0..2 {
         assert_eq!(deployment.list_commands("replica0"), ["site0/0 100"]);
     }
@@ -94,14 +97,20 @@ fn an_import_directory_that_cannot_be_listed_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the import lacks the last command")]
-fn known_issue_a_single_import_lacks_a_command_from_a_later_run() {
-    let deployment = move_loop(|deployment| {
-        ["replica5", "replica6", "replica7"].into_iter().for_each(|name| deployment.write_file(name, PERIOD + 999, 2.0))
-    });
+fn a_single_import_stays_unconfirmed_through_a_restart_until_a_decision() {
+    let mut deployment = move_loop(|deployment| deployment.write_file("replica5", PERIOD + 999, 2.0));
     deployment.import_file("replica4", "replica0");
-    let is_refused = deployment.start_replica("replica0").is_err();
-    assert!(is_refused || deployment.list_commands("replica0")[2] == "site0/2 6", "the import lacks the last command");
+    let [first, second] = [(); 2].map(|()| deployment.start_replica("replica0").unwrap().1.file.unconfirmed_imports);
+    assert_eq!(first, second);
+    let witnesses = first[&2].list_witnesses(&deployment.configuration.cluster);
+    let names = Vec::from_iter(witnesses.iter().map(|&node_id| &*deployment.configuration.get_node(node_id).name));
+    assert_eq!(names, ["replica5", "replica6", "replica7"]);
+    for _ in 0..2 {
+        let times = deployment.start_replica("replica5").unwrap().1.file.former_command_times;
+        assert_eq!(times, [("site0/2".into(), (PERIOD + 999) * 2_000_000)].into());
+    }
+    deployment.carry_over(&format!("carry_over.{}", first[&2].decision_id), "everything");
+    assert!(deployment.start_replica("replica0").unwrap().1.file.unconfirmed_imports.is_empty());
 }
 
 #[test]

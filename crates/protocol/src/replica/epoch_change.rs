@@ -272,7 +272,7 @@ impl Replica {
         effects: &mut impl Effects,
     ) -> Option<EpochProposal> {
         if attempt.is_log_lost || attempt.is_log_abandoned {
-            return self.find_certified_proposal(index, attempt);
+            return self.find_certified_proposal(index, attempt, effects);
         }
         let head = self.log.heads[index].position;
         if self.executor.loops[index].position != head || self.recoveries[index].checkpoints.certified.id > head {
@@ -330,7 +330,7 @@ impl Replica {
     }
 
     /// Only a restarted or deadlocked replica takes a certificate on the word of one peer, because no second replica may hold it.
-    fn find_certified_proposal(&self, index: usize, attempt: Attempt) -> Option<EpochProposal> {
+    fn find_certified_proposal(&self, index: usize, attempt: Attempt, effects: &impl Effects) -> Option<EpochProposal> {
         let checkpoints = &self.recoveries[index].checkpoints;
         let mut newest = checkpoints.certified;
         if attempt.restarted.contains(self.replica_index) || attempt.is_log_abandoned {
@@ -346,7 +346,7 @@ impl Replica {
                 return None;
             }
         }
-        Some(EpochProposal { base: newest.id, state_digest: newest.state_digest })
+        effects.may_start_epoch(&newest).then_some(EpochProposal { base: newest.id, state_digest: newest.state_digest })
     }
 
     fn send_report(
