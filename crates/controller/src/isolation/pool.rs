@@ -249,8 +249,7 @@ impl Suspension for SuspendedStep {
 }
 
 enum BatchEnd {
-    /// With the number of steps that have a result.
-    Finished(usize),
+    Finished,
     Crashed,
     /// With the time for which the unfinished step has run.
     Paused(i64),
@@ -261,7 +260,6 @@ enum BatchEnd {
 #[inline]
 fn run_steps(
     process: &mut Process,
-    mut step_count: usize,
     (time_slice, timer_delay): (i64, i64),
     Range { start: requested_at, end: ends_at }: Range<i64>,
 ) -> BatchEnd {
@@ -271,9 +269,10 @@ fn run_steps(
     let mut initial_run_time = None;
     loop {
         if let Some(result) = process.run_batch(pause_delays, timeout) {
-            return result.map_or(BatchEnd::Crashed, |()| BatchEnd::Finished(step_count));
+            return result.map_or(BatchEnd::Crashed, |()| BatchEnd::Finished);
         }
         (pause_delays, timeout) = (time_slice / 2..=time_slice / 2, time_slice);
+        let step_count = process.get_step_count();
         let (index, time) = (process.get_step_index().min(step_count - 1), process.read_processor_time());
         let now = read_monotonic_time();
         if step_index.is_none() && step_count == 1 {
@@ -281,7 +280,6 @@ fn run_steps(
         }
         if now >= ends_at {
             process.truncate_batch(index);
-            step_count = index + 1;
         }
         let is_blocked = process.is_blocked && Some(index) == step_index;
         if Some(index) > step_index {
@@ -323,11 +321,12 @@ pub fn execute_batch(
             start = end;
             continue;
         };
-        let step_count = process.write_batch(function, batch);
+        process.write_batch(function, batch);
         let now = read_monotonic_time();
         let ends_at = *ends_at.get_or_insert(now.saturating_add(limits.batch_duration));
-        let result = run_steps(&mut process, step_count, (limits.time_slice, timer_delay), now..ends_at);
-        if let BatchEnd::Finished(step_count) = result {
+        let result = run_steps(&mut process, (limits.time_slice, timer_delay), now..ends_at);
+        if let BatchEnd::Finished = result {
+            let step_count = process.get_step_count();
             process.read_results(0, &mut batch[..step_count]);
             let mut locked_pool = lock_mutex(pool);
             if process.is_retired {
@@ -339,8 +338,7 @@ pub fn execute_batch(
         }
         // Where one step hangs, more may follow.
         timer_delay = 0;
-        let index = process.get_step_index().min(step_count - 1);
-        process.truncate_batch(index);
+        let index = process.truncate_batch(process.get_step_index());
         let offset = batch[..index].iter().map(get_slot_size).sum();
         let execution = match result {
             BatchEnd::Paused(run_time) => Some(Execution::new(process, index, offset, run_time)),

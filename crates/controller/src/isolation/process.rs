@@ -34,6 +34,8 @@ pub struct Process {
     exchange: Exchange,
     /// The thread whose cores and priority the process has.
     caller: Option<libc::pthread_t>,
+    /// The steps of the batch that the process must execute. Nothing raises it, since the process may have ended the batch.
+    step_count: usize,
     /// The process has not answered the last request.
     pub is_running: bool,
     /// Its last answer was [`BLOCKED`].
@@ -75,6 +77,7 @@ impl Spare {
             pidfd,
             exchange: Exchange::map_file(file.as_fd())?,
             caller: None,
+            step_count: 0,
             is_running: false,
             is_blocked: false,
             is_retired: false,
@@ -83,16 +86,19 @@ impl Spare {
 }
 
 impl Process {
-    /// Stores as many of `steps` as fit, and returns their number.
-    pub fn write_batch(&mut self, function: Function, steps: &[Step]) -> usize {
+    /// Stores as many of `steps` as fit.
+    pub fn write_batch(&mut self, function: Function, steps: &[Step]) {
         self.copy_scheduling();
         // SAFETY: the process waits for a request.
-        let step_count = write_arguments(unsafe { self.exchange.get_slots() }, steps);
+        self.step_count = write_arguments(unsafe { self.exchange.get_slots() }, steps);
         let control = self.exchange.get_control();
         control.function.store(function as u8, Relaxed);
-        control.step_count.store(step_count, Relaxed);
+        control.step_count.store(self.step_count, Relaxed);
         control.step_index.store(0, Relaxed);
-        step_count
+    }
+
+    pub fn get_step_count(&self) -> usize {
+        self.step_count
     }
 
     /// Starts or continues the batch. Returns `None` if the process has paused, which it does after a time within
@@ -112,7 +118,7 @@ impl Process {
         let cause = FAULT_SIGNALS.iter().find(|(signal, _)| *signal == answer[0].into()).map(|(_, cause)| *cause);
         (self.is_retired, self.is_blocked) = (answer == [RETIRED], answer == [BLOCKED]);
         match answer {
-            [FINISHED | RETIRED] => Some(Ok(())),
+            [FINISHED | RETIRED] if self.get_step_index() >= self.step_count => Some(Ok(())),
             [EXHAUSTED] => Some(Err(EXHAUSTION_ERROR)),
             [PAUSED | BLOCKED] => None,
             _ => Some(Err(StepError::Crash { signal: cause.unwrap_or("a call of exit, or SIGKILL") })),
@@ -130,9 +136,12 @@ impl Process {
         self.exchange.get_control().step_index.load(Relaxed)
     }
 
-    /// Makes the step at `step_index` the last of the batch, unless a later one has started.
-    pub fn truncate_batch(&self, step_index: usize) {
-        self.exchange.get_control().step_count.store(step_index + 1, Relaxed);
+    /// Makes the step at `step_index` the last of the batch, unless an earlier one already is. Returns the index of the last.
+    /// The process still finishes a later step that it has started.
+    pub fn truncate_batch(&mut self, step_index: usize) -> usize {
+        self.step_count = step_index.min(self.step_count - 1) + 1;
+        self.exchange.get_control().step_count.store(self.step_count, Relaxed);
+        self.step_count - 1
     }
 
     /// Unlike a pause, this also holds the threads of a step, and a step that blocks signals.

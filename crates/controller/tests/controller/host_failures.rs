@@ -167,3 +167,36 @@ fn a_batch_ends_by_elapsed_time_although_each_step_fits_its_time_slice() {
         assert_eq!(setpoints, Vec::from_iter((1..=48 - suspended_count - deferred_count).map(|value| value as f32)));
     }
 }
+
+/// The first step returns after its first pause, which ends the batch. Its process then answers 0.5 s late, as if preempted.
+#[test]
+fn a_step_behind_the_end_of_a_batch_does_not_count_as_finished() {
+    let declarations = "#include <pthread.h>\n#include <sys/socket.h>\n#include <unistd.h>
+        static int caller_socket, pair[2];
+        static void *relay_answer(void *result) {
+            char answer; read(pair[1], &answer, 1); usleep(500000); write(caller_socket, &answer, 1); return result;
+        }
+        static void delay_answer(void) {
+            int descriptor = 3; pthread_t thread;
+            while (getsockname(descriptor, &(struct sockaddr){0}, &(socklen_t){2}) != 0) descriptor++;
+            caller_socket = dup(descriptor); socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair); dup2(pair[0], descriptor);
+            pthread_create(&thread, NULL, relay_answer, NULL);
+        }";
+    let statements = "if (input->period == 7 && input->loop_id == 0) { usleep(1000000); delay_answer(); }
+        setpoints[0] = 7; return;";
+    let program = load_source(&create_source(declarations, statements)).unwrap().program;
+    let mut buffers = [(); 2].map(|()| (vec![0; program.get_state_size()], program.get_default_setpoints()));
+    let mut steps = Vec::from_iter(buffers.iter_mut().zip(0..).map(|((state, setpoints), loop_id)| {
+        let context = StepContext { loop_id, period: PERIOD, ..StepContext::default() };
+        Step::new(context, Default::default(), state, setpoints)
+    }));
+    let limits = StepLimits { time_slice: 20_000_000, batch_duration: 0, ..LONG_LIMITS };
+    StepRunner::new(&program).unwrap().execute_steps(&limits, &mut steps);
+    for step in &mut steps {
+        while let Some(suspension) = step.suspension.take() {
+            suspension.resume_step(step, limits.time_slice);
+        }
+    }
+    let results = Vec::from_iter(steps.iter().map(|step| (!step.is_deferred).then_some(step.setpoints[0])));
+    assert_eq!(results, [Some(7.0), None]);
+}
