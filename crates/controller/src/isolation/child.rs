@@ -15,15 +15,16 @@ use zerocopy::TryFromBytes;
 
 use super::exchange::{Control, Exchange, execute_slot};
 use super::function::Function;
-use super::resources::{AllocationLimit, detect_exhaustion};
+use super::resources::{ALLOCATION_MARGIN, AllocationLimit, detect_exhaustion};
 use super::system::{FAULT_SIGNALS, read_monotonic_time};
+use crate::StepError;
 use crate::control_law::ControlLaw;
 
 pub const FINISHED: u8 = 0;
 pub const PAUSED: u8 = TIMER_SIGNAL as u8;
 /// The batch has finished, and the process has leaked too much to execute another.
 pub const RETIRED: u8 = 0x80;
-/// The running step has met a limit on memory, threads or descriptors.
+/// The running step has met a limit on memory, threads or descriptors, or may have failed because of an earlier step's panic.
 pub const EXHAUSTED: u8 = 0x81;
 /// As [`PAUSED`], and the step has waited in a system call since the previous pause.
 pub const BLOCKED: u8 = 0x82;
@@ -52,39 +53,46 @@ pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file
     CONTROL.store(std::ptr::from_ref(exchange.get_control()).cast_mut(), Relaxed);
     mask_timer_signal(libc::SIG_BLOCK);
     install_handlers()?;
-    let mut allocation_limit = AllocationLimit::apply_limit();
+    let (allocation_limit, mut panic_location) = (AllocationLimit::apply_limit(), None);
     send(&socket, &getpid().as_raw_pid().to_ne_bytes(), SendFlags::NOSIGNAL)?;
     while retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::empty()))?.1 > 0 {
         WAIT_COUNT.store(i64::MAX, Relaxed);
         start_timer();
         mask_timer_signal(libc::SIG_UNBLOCK);
-        let result = execute_batch(law, &mut exchange);
+        let result = execute_batch(law, &mut exchange, &mut panic_location);
         mask_timer_signal(libc::SIG_BLOCK);
-        let answer = match result {
-            None => EXHAUSTED,
-            Some(()) if allocation_limit.as_mut().is_some_and(AllocationLimit::is_exceeded) => RETIRED,
-            Some(()) => FINISHED,
+        let answer = match result.map(|()| allocation_limit.as_ref().map_or(0, AllocationLimit::read_excess_size)) {
+            Some(0) => FINISHED,
+            Some(..=ALLOCATION_MARGIN) => RETIRED,
+            Some(_) | None => EXHAUSTED,
         };
         send(&socket, &[answer], SendFlags::NOSIGNAL)?;
     }
     Ok(())
 }
 
-/// Returns `None` after a step that has exhausted a resource.
-fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) -> Option<()> {
+/// Returns `None` after a step that has exhausted a resource, or has panicked at another location than the process's
+/// first panic, which may have poisoned a lock.
+fn execute_batch(law: &ControlLaw, exchange: &mut Exchange, panic_location: &mut Option<String>) -> Option<()> {
     let function = [exchange.get_control().function.load(Relaxed)];
     let function = Function::try_read_from_bytes(&function).expect("the caller has stored a function");
     let (mut index, mut offset, mut started_at) = (0, 0, read_monotonic_time());
     while index < exchange.get_control().step_count.load(Relaxed) {
         // SAFETY: the caller does not access the slots until this process has answered.
         let slots = &mut unsafe { exchange.get_slots() }[offset..];
+        let mut has_further_panic = false;
         offset += detect_exhaustion(|| {
             execute_slot(slots, |step| {
                 function.call_directly(law, step);
+                if let Err(StepError::Panic { message }) = &step.result {
+                    let location = message.split_once(": ").map_or(&message[..], |(location, _)| location);
+                    has_further_panic = panic_location.get_or_insert_with(|| location.to_owned()) != location;
+                }
                 let ended_at = read_monotonic_time();
                 step.duration = Some(ended_at - std::mem::replace(&mut started_at, ended_at));
             })
-        })?;
+        })
+        .filter(|_| !has_further_panic)?;
         index += 1;
         exchange.get_control().step_index.store(index, Relaxed);
     }

@@ -9,14 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{Resource, Rlimit, setrlimit};
 
-use super::system::read_monotonic_time;
-
 /// A step process that keeps this much allocated is retired.
 const ALLOCATION_SIZE_MAX: u64 = 512 << 20;
-/// Allocations fail this far above [`ALLOCATION_SIZE_MAX`], so that a quick leak cannot exhaust the host's memory.
-const ALLOCATION_MARGIN: u64 = 64 << 20;
-/// Reading the size takes a system call, so it is not done after every batch.
-const SIZE_CHECK_INTERVAL: i64 = 5_000_000;
+/// A batch that ends further above [`ALLOCATION_SIZE_MAX`] has no results. Allocations fail [`ALLOCATION_SIZE_MAX`] above
+/// that, so each step of any other batch could allocate its full share, and a quick leak cannot exhaust the host's memory.
+pub const ALLOCATION_MARGIN: u64 = 64 << 20;
 
 fn open_statistics() -> Option<File> {
     File::open("/proc/self/statm").ok()
@@ -32,7 +29,6 @@ fn read_data_size(statistics: &File) -> Option<u64> {
 pub struct AllocationLimit {
     statistics: File,
     data_size_max: u64,
-    checked_at: i64,
 }
 
 impl AllocationLimit {
@@ -40,19 +36,15 @@ impl AllocationLimit {
     pub fn apply_limit() -> Option<Self> {
         let statistics = open_statistics()?;
         let data_size_max = read_data_size(&statistics)? + ALLOCATION_SIZE_MAX;
-        let limit = Some(data_size_max + ALLOCATION_MARGIN);
+        let limit = Some(data_size_max + ALLOCATION_MARGIN + ALLOCATION_SIZE_MAX);
         // It fails only if the limit is already lower.
         _ = setrlimit(Resource::Data, Rlimit { current: limit, maximum: limit });
-        Some(Self { statistics, data_size_max, checked_at: 0 })
+        Some(Self { statistics, data_size_max })
     }
 
-    pub fn is_exceeded(&mut self) -> bool {
-        let now = read_monotonic_time();
-        if now - self.checked_at < SIZE_CHECK_INTERVAL {
-            return false;
-        }
-        self.checked_at = now;
-        read_data_size(&self.statistics).is_some_and(|size| size > self.data_size_max)
+    /// Returns by how much the allocated size exceeds [`ALLOCATION_SIZE_MAX`].
+    pub fn read_excess_size(&self) -> u64 {
+        read_data_size(&self.statistics).map_or(0, |size| size.saturating_sub(self.data_size_max))
     }
 }
 

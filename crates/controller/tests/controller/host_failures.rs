@@ -113,17 +113,28 @@ fn a_leaking_step_that_overwrites_errno_keeps_its_results() {
         "(memory = malloc(1), memory = realloc(memory, size)) != NULL",
         "(memory = aligned_alloc(64, size)) != NULL",
         "posix_memalign(&block, 64, size) == 0 && (memory = block)",
+        "mmap(NULL, size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED",
+        "mmap(NULL, 5 * size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED",
     ] {
         assert_eq!(execute_leaking_steps(has_allocated), [1.0; 40], "{has_allocated}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a leak changed the setpoints")]
-fn known_issue_a_step_that_leaks_mappings_and_overwrites_errno_gives_wrong_results() {
-    let setpoints =
-        execute_leaking_steps("mmap(NULL, size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED");
-    crate::assert_promise(setpoints == [1.0; 40], "a leak changed the setpoints");
+fn a_panic_that_poisons_a_lock_fails_no_other_step() {
+    static TABLE: std::sync::Mutex<[f32; 2]> = std::sync::Mutex::new([3.0; 2]);
+    let program = create_program(|_, input, setpoints| {
+        setpoints[0] = TABLE.lock().unwrap()[if input.period == PERIOD { input.loop_id as usize } else { 0 }];
+    });
+    let runner = StepRunner::new(&program).unwrap();
+    for loop_ids in [[0, 2, 1, 3, 0], [0, 1, 0, 1, 0]] {
+        for (loop_id, outcome) in loop_ids.iter().zip(execute_batch(&runner, &program, &LONG_LIMITS, &loop_ids)) {
+            match outcome {
+                Ok((_, setpoints)) => assert_eq!((*loop_id < 2, setpoints[0]), (true, 3.0)),
+                Err(error) => assert!(error.to_string().contains(&format!("the index is {loop_id}")), "{error}"),
+            }
+        }
+    }
 }
 
 /// Executes a batch of 48 steps with a `batch_duration` of 5 ms. Returns the first setpoint of each finished step, the number of
