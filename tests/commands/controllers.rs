@@ -123,6 +123,18 @@ fn check_controller_fails_what_differs_in_a_new_process_or_fails_outside_the_ste
 }
 
 #[test]
+#[should_panic(expected = "the state holds NaN")]
+fn known_issue_check_controller_takes_a_constant_double_for_nan() {
+    let start = "controller_state *state = state_bytes;";
+    let source = EXAMPLE
+        .replace(start, &format!("{start} ((double *)state)[4] = 2147483647;"))
+        .replace("sizeof(controller_state)", "64");
+    let directory = tempfile::tempdir().unwrap();
+    compile_library(directory.path(), &source);
+    run_binary(directory.path(), "check-controller libpressure.so --period-count 50 --budget-us 100000", 0);
+}
+
+#[test]
 fn a_50_hz_trace_gives_dynamic_containment_and_the_same_setpoints_with_a_lying_replica() {
     let temporary = tempfile::tempdir().unwrap();
     let directory = temporary.path();
