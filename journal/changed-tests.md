@@ -76,7 +76,7 @@ widest on a host with many cores, and no test limits the share of its run that t
 | `tests/processes/faults.rs` | Misses during a stall of over 5 ms, and for 4 times its length after it, up to 1.2 s. The last decision may be that much earlier. One replay and one interval of decisions go unchecked if all their periods stalled | The same kinds of fault. None for a real thread that blocks on a disk |
 | `the_default_run_works_unprivileged_…` | With a truncated recording, one application of any loop in the last 2 s and rejoins under 950 periods, instead of a decision by each replica | Service and rejoins, but not the truncation |
 | Python `wait_until` | Up to almost one miss in three periods, with or without a stall | None for the Python devices |
-| SunSpec `expect_power`, `compute_step_max_kw`, `expect_steady_operation` | Within 2.5 s after 50 ms of stalls: a dip of any depth, and a step back to the recent maximum plus the ramp during the stalls. After 200 ms of stalls: an alarm that clears. So `expect_ramp` is strict only without stalls | The controller's ramps, in `ramps.rs` and `random_faults.rs`. The gateway has only unit tests |
+| SunSpec `expect_power`, `compute_step_max_kw`, `expect_steady_operation` | Within 2.5 s after 50 ms of stalls: a dip of any depth, and a step back to the recent maximum plus the ramp during the stalls. After 200 ms of stalls: an alarm that clears. So `expect_ramp` is strict only without stalls | The gateway with the controller, without any excuse, in `crates/sunspec/src/simulation` |
 | SunSpec `test_the_manual_leads_…`, `implausible_responses_…` | No write below 80 kW after 0.2 s of stalls. After 0.4 s the second is skipped, including its trip on a dead grid | The same |
 | `test_known_issues.py` | Exit status 0 or an exception is a skip after one stall of 15 ms in the whole script. On such a host, a broken script or a fixed bug goes unnoticed | None |
 | `a_loop_stands_by_before_its_first_command_…` | -320 instead of -310 kW after the first miss | `a_setpoint_leads_its_reference_by_at_most_20_kw` |
@@ -106,4 +106,4 @@ widest on a host with many cores, and no test limits the share of its run that t
 | `a_restart_applies_nothing_up_to_the_saved_period` | The margin of 2 s moved to `saved_periods.rs`, with its test |
 | `a_trip_is_reported_and_outlasts_a_crash_…` | It deletes the newly saved trip to keep its premise. A new test keeps the file |
 | `device_nodes`, `wall_clock`, `controllers`, `commands/dispatch`, `stalls`, `check-sunspec` with 1,500 ms, other fixtures | Conditions replace sleeps and races; the same assertions |
-| `test_each_fault_stops_only_…` | -900 instead of -90 kvar, with the same clamp. That avoids, and does not fix, the wrong alarm when one ramp step reaches the command. That was fixed separately (trip-28) |
+| `test_each_fault_stops_only_…` | -900 instead of -90 kvar, with the same clamp. That avoids, and does not fix, the wrong alarm when one ramp step reaches the command. That was fixed separately (trip-28), and the test has -90 again |

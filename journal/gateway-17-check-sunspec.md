@@ -16,5 +16,8 @@ resolved addresses.
 **Later.** Sites that share an address are counted and timed together (`test_check_sunspec_counts_the_connections_of_sites_that_share_a_bridge`),
 and one serial number at two addresses is an error (`test_check_sunspec_compares_serial_numbers`).
 
-**Open.** Without a serial number, or with a placeholder, only a write could tell one device from two equal ones, and the check writes nothing
+Without a serial number, equal lifetime energy counters of model 701 are an error too
+(`test_check_sunspec_compares_energy_counters_without_a_serial_number`).
+
+**Open.** If the counters are missing, near 0 or running, only a write could tell one device from two equal ones, and the check writes nothing
 (`two_addresses_of_one_device.py`).

@@ -13,5 +13,10 @@ Found by an independent test of the gateway's fixes. With `revert_timeout_s = 0`
 **In percent.** `WSetPct` and `WMaxLimPct` have no mode that differs from a reset register, so the gateway still enabled them again. Their value
 is now the evidence: one that a restart does not give locks out (`test_only_a_command_enables_a_power_limit_without_a_revert_timer`).
 
-**Open.** At 0, or a limit of 100%, all the function's registers equal those after a restart, whose settings the gateway must restore
-(`function_disabled_at_reset_value.py`).
+**At the reset value.** At 0, or a limit of 100%, all the function's registers equalled those after a restart. The gateway now writes a revert
+value one count from the safe value, which has no effect without a timer, and takes only its loss as a restart
+(`a_power_limit_that_is_disabled_at_its_reset_value_waits_for_a_command`). Equipment that restarts disabled but keeps that value needs a `dispatch`.
+
+**Open.** Equipment without a revert value has no register for that evidence
+(`known_issue_a_power_limit_without_a_revert_value_that_is_disabled_at_its_reset_value_waits_for_a_command`). Locking out all the same would
+leave each restart of such equipment without its limit.

@@ -11,5 +11,13 @@ only standby.
 
 **Cost.** One small file per piece of equipment.
 
-**Open.** A node with an empty disk has no address. An actuator node uses none, because it writes a trip even if the read fails, and an outdated
-address could change another point. After its restart it writes nothing until the list is readable (`actuator_restart_with_unreadable_model.py`).
+**An actuator node, and an empty disk.** Neither had an address, so a trip did not reach the battery. A scan now continues after an unreadable
+header: at a saved address, or after the length of a standard model, if the header there has the expected id. The skipped model gets no write
+until a read confirms its id, so an outdated address changes no other point. The tests are `nodes_with_empty_disks_trip_behind_an_unreadable_standard_model`,
+`restarted_nodes_trip_behind_any_unreadable_models`, `an_outdated_address_gets_no_write` and
+`test_restarted_nodes_with_empty_disks_trip_behind_an_unreadable_model`. A scan takes up to 8 more reads and one per saved address, of which one
+may time out.
+
+**Open.** With an empty disk, nothing gives the length of an unreadable model that has no fixed one, or of two in a row
+(`known_issue_nodes_with_empty_disks_trip_behind_an_unreadable_vendor_model`). Trying every address was rejected: each try of a silent model costs a
+timeout and a connection, and among hundreds of tries a measurement can look like a header, behind which the node would write.

@@ -14,4 +14,11 @@ previous read lost the connection too. Never preempting these reads would again 
 **Test.** `test_one_preempted_status_read_does_not_lock_out_a_trip`.
 
 **Cost.** A status model that has just become silent delays a trip by that quarter too (63 ms by default, rounded up to whole intervals).
-If the repeat is also late, the trip still locks out.
+
+**Unreachable equipment.** A trip also locked out while no switch had a connection, as when the equipment refused the one for the repeat. Nothing
+can be written then, so the decision now waits for the next connection's reads
+(`a_trip_of_unreachable_equipment_locks_out_only_after_a_disconnection_at_the_panel`).
+
+**Open.** If the repeat fails too while a switch can be written, the trip locks out (`known_issue_two_late_status_reads_do_not_lock_out_a_trip`).
+After the opening write, no response shows whether a person had disconnected first. Waiting would delay the trip, and trusting the last earlier read
+would reconnect after a disconnection at the panel that caused the trip.

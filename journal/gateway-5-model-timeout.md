@@ -18,5 +18,11 @@ usual. The test is `test_a_trip_does_not_wait_for_the_first_timeout_of_another_m
 
 **Cost.** The opening write can precede the write of 0 kW. A trip that ends the wait for a status and for its repeat locks out, as after a timeout.
 
-**Open.** Without a spare connection, the sensor node still waits (`silent_model_delays_trip.py`). It could only abandon the request, and a
-model that is merely slow, with its alarms, would then never be read. Safe values without a trip also wait for the timeout.
+**No spare connection.** The sensor node still waited. It now pipelines the reads of the other models behind the late request, with other
+transaction ids, so a model that is merely slow is still read. The tests are `a_silent_model_does_not_delay_a_trip_without_a_spare_connection`,
+`a_slow_model_is_still_read_without_a_spare_connection`, and the test above with 2 connections. Equipment that closes the connection on a
+pipelined request gets the late one again, alone. Equipment that silently drops the earlier request has that model unread while it is slow.
+
+**Open.** Equipment without a spare connection that answers strictly in order holds the other reads back
+(`known_issue_a_model_that_blocks_its_connection_does_not_delay_a_trip_without_a_spare_connection`). The node could only abandon the request,
+and a slow model, with its alarms, would then never be read. Safe values without a trip also wait for the timeout.

@@ -27,5 +27,10 @@ period, and the inverter also reports `command deferred`.
 has no lag. An ignored write then limits the next one and the feedback at once, without a dip (`a_short_clamp_ends_without_a_step`). If such
 equipment begins to lag later, its power rises more slowly.
 
-**Open.** With a lagging read-back, a short clamp gives the same responses as the lag until it ends (`short_clamp_ends_in_a_step.py`). Limiting
-the writes all the same would slow every ramp of such equipment to 3% of `limit` per lag.
+**With a lag.** That rule needed 8 changes and no lag. The gateway now learns the lag itself, in cycles, and takes a write as ignored after twice
+that lag. Until it has 8 samples it only stops raising the value, since lowering it would make lagging equipment oscillate. The tests are
+`a_clamp_ends_in_no_larger_step_than_the_lag_explains` and `equipment_whose_writes_lag_ramps_and_keeps_its_power`. After a node's start, the first
+ramp of lagging equipment is slower until 3 changes have shown the lag.
+
+**Open.** A clamp that is shorter than the lag gives the same responses as none until it has ended, and the writes lead by twice the lag
+before they stop (`known_issue_a_clamp_that_is_shorter_than_the_lag_ends_without_a_step`). A smaller lead would slow every ramp of such equipment.

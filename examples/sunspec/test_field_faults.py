@@ -617,6 +617,15 @@ def test_a_restarted_sensor_node_reads_the_models_behind_an_unreadable_one(loop:
     loop.wait_for_integer("802.SetOp", DISCONNECT)
 
 
+def test_restarted_nodes_with_empty_disks_trip_behind_an_unreadable_model(loop: Loop) -> None:
+    loop.equipment.model_exceptions = {701: BRIDGE_TIMEOUT}
+    for name in ["sensor0", "actuator0"]:
+        shutil.rmtree(loop.deployment.directory / "data" / name / "sunspec_models")
+        restart_node(loop.deployment, name)
+    loop.set_integer("802.Evt1", OVER_TEMPERATURE)
+    loop.wait_for_integer("802.SetOp", DISCONNECT)
+
+
 def test_slow_equipment_gets_the_safe_value_on_sigterm(loop: Loop) -> None:
     signal_before_writes(loop, signal.SIGTERM, delay_s=0.6)
     assert loop.deployment.processes["actuator0"].wait(TIMEOUT_S) == 0
@@ -651,7 +660,8 @@ def test_the_feedback_ends_while_a_request_waits_for_a_long_timeout(tmp_path: Pa
         loop.wait_for_alarm("stale_input: .*applied_active_power")
 
 
-def test_a_trip_does_not_wait_for_the_first_timeout_of_another_model(tmp_path: Path) -> None:
+@pytest.mark.parametrize("connection_count_max", [2, 4])
+def test_a_trip_does_not_wait_for_the_first_timeout_of_another_model(tmp_path: Path, connection_count_max: int) -> None:
     with run_loop(tmp_path, "timeout_ms = 60000\nrevert_timeout_s = 70") as loop:
         equipment, waiting_tasks = loop.equipment, set[object]()
 
@@ -661,7 +671,7 @@ def test_a_trip_does_not_wait_for_the_first_timeout_of_another_model(tmp_path: P
                 waiting_tasks.add(asyncio.current_task())
 
         silent_at = time.monotonic()
-        equipment.connection_count_max, equipment.observe_request = 4, ignore_battery_reads
+        equipment.connection_count_max, equipment.observe_request = connection_count_max, ignore_battery_reads
         wait_until(lambda: len(waiting_tasks) >= 2, loop.describe_state)
         call_between_requests(set_phase_voltages, equipment, 5179)
         loop.wait_for_integer("802.SetOp", DISCONNECT)
@@ -835,3 +845,15 @@ def test_check_sunspec_compares_serial_numbers(tmp_path: Path, serial_numbers: t
         output = create_deployment(tmp_path, 2).run_command("check-sunspec", expected_status=None)
     assert "site0/1 at" in output
     assert ("has the same 1.SN" in output) == (serial_numbers == (b"A17", b"A17"))
+
+
+@pytest.mark.parametrize("counts", [(4711, 4711), (4711, 4712), (3, 3)])
+def test_check_sunspec_compares_energy_counters_without_a_serial_number(
+    tmp_path: Path, counts: tuple[int, int]
+) -> None:
+    with serve_equipment(FieldEquipment(), 0) as first, serve_equipment(FieldEquipment(), 1) as second:
+        for equipment, count in zip([first, second], counts, strict=True):
+            equipment.set_integer("701.TotWhInj", count)
+        output = create_deployment(tmp_path, 2).run_command("check-sunspec", expected_status=None)
+    assert "site0/1 at" in output
+    assert ("has the same energy counters" in output) == (counts == (4711, 4711))

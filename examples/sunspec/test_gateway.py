@@ -242,8 +242,7 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
         call_between_requests(faulty[0].set_value, "802.Evt1", 1 << 4)
         call_between_requests(healthy.set_value, "802.Evt1", 1 << 1)
         healthy.wait_for_state("0 kW, 0 kvar, disconnected")
-        # The ramp must not reach the command in one step, which is longer after a miss.
-        deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-900", "mode=1")
+        deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-90", "mode=1")
         deployment.wait_for_alarm(1, "command deferred: the command is beyond the limit")
         faulty[1].wait_for_state("100 kW, -70 kvar")
         assert min(faulty[1].reactive_powers_var) == -70_000

@@ -7,7 +7,7 @@ use quorumloop_wire::Period;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::time::Instant;
+use tokio::time::Instant;
 use triple_buffer::{Input, Output, triple_buffer};
 
 #[derive(Clone)]

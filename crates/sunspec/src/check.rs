@@ -1,7 +1,7 @@
 //! Reads each piece of equipment without writing to it, and shows what the gateway makes of it.
 
 use crate::configuration::{EquipmentGroup, check_resolved_writers};
-use crate::connection::{Connection, Endpoint};
+use crate::connection::{Connection, Endpoint, Identity};
 use crate::load_test::{Client, list_clients, measure_polls};
 use crate::points::POINTS;
 use crate::writer::decode_local_control;
@@ -25,7 +25,7 @@ struct Checker<'a> {
     /// Those of the current sites, which share addresses.
     clients: Vec<Client>,
     /// By the identity of a piece of equipment, its unit id and a point: where a setpoint is written to it.
-    writers: BTreeMap<(Vec<u16>, u8, String), Endpoint>,
+    writers: BTreeMap<(Identity, u8, String), Endpoint>,
 }
 
 /// Opens the connections that the nodes keep open to one piece of equipment. `held` has those that are checked so far,
@@ -121,12 +121,15 @@ impl Checker<'_> {
     /// Fails if another address leads to the same equipment, and takes a setpoint for the same point.
     async fn check_identity(&mut self, group: &EquipmentGroup, connection: &mut Connection) -> Result<()> {
         let Some(identity) = connection.read_identity().await else { return Ok(()) };
-        let endpoint = &connection.endpoint;
+        let (endpoint, evidence) =
+            (&connection.endpoint, if identity.1.is_some() { "energy counters" } else { "1.SN" });
         for point in group.setpoints.iter().map(|mapping| mapping.get_exclusive_point()) {
             if let Some(other) =
                 self.writers.insert((identity.clone(), endpoint.unit_id, point.to_string()), endpoint.clone())
             {
-                bail!("{other} has the same 1.SN, so two loops or setpoints would write {point}: check addresses");
+                bail!(
+                    "{other} has the same {evidence}, so two loops or setpoints would write {point}: check addresses"
+                );
             }
         }
         Ok(())

@@ -8,7 +8,8 @@ use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -97,6 +98,11 @@ impl CommandMonitor {
                 self.0.lock().commands.extend(group.loops.iter().map(|&id| (id, command.clone())));
             }
         }
+    }
+
+    #[cfg(test)]
+    pub fn set_command(&self, loop_id: LoopId, command: CommandTimes) {
+        self.0.lock().commands.insert(loop_id, command);
     }
 
     /// Returns the command that 2 replicas last reported, and requests a new query.

@@ -1,13 +1,14 @@
 //! The Modbus TCP connection to one piece of equipment: it connects, finds the models, and reads and writes points.
 
-use crate::points::{Point, count_model_registers};
+use crate::model_gaps::{END_MODEL_ID, Gap, list_gaps};
+use crate::points::{Point, count_model_registers, get_point};
+use crate::socket::{Socket, SocketHandle};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumloop_operations::Address;
 use std::collections::{HashMap, HashSet};
 use std::fmt;
-use std::time::{Duration, Instant};
-use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_modbus::client::{self, Client};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
@@ -17,7 +18,10 @@ const BASE_ADDRESSES: [u16; 3] = [40000, 0, 50000];
 const MARKER: [u16; 2] = [0x5375, 0x6e53];
 /// `1.SN`, after the model's header. One without two different digits, such as "1", "0000" or "n/a", is a placeholder.
 const SERIAL_NUMBER_REGISTERS: std::ops::Range<usize> = 48..64;
-const END_MODEL_ID: u16 = 0xffff;
+/// The lifetime counters of model 701.
+const ENERGY_COUNTERS: [&str; 4] = ["TotWhInj", "TotWhAbs", "TotVarhInj", "TotVarhAbs"];
+/// Below this sum, two new pieces of equipment may have equal [`ENERGY_COUNTERS`].
+const ENERGY_COUNT_MIN: i128 = 1000;
 /// Bounds the scan of equipment whose list does not end.
 const MODEL_COUNT_MAX: usize = 256;
 /// The least time between two attempts to connect, or two scans for a missing model.
@@ -44,6 +48,9 @@ const LIST_CHECK_MARGIN: Duration = Duration::from_millis(10);
 const BACKOFF_LOSS_COUNT: u32 = 2;
 /// Divides [`Preemption::delay_max`] for the repeat of a preempted read.
 const REPEATED_READ_DELAY_DIVISOR: u32 = 4;
+
+/// See [`Connection::read_identity`].
+pub type Identity = (Vec<u16>, Option<[i128; 4]>);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Endpoint {
@@ -109,7 +116,14 @@ pub struct Connection {
     request_timeout: Duration,
     /// The error is why the last connection ended or failed.
     client: Result<client::Context, String>,
+    /// That of `client`.
+    socket: SocketHandle,
     connect_at: Instant,
+    /// See [`Self::clone_unconnected`].
+    is_spare: bool,
+    /// See [`Self::attach_to_socket`].
+    is_pipelined: bool,
+    evicted_at: Option<Instant>,
     /// The last connection worked until one request failed, so the other requests need not wait for `connect_at`.
     may_restore: bool,
     /// The connections since the last response.
@@ -120,8 +134,14 @@ pub struct Connection {
     marker_address: u16,
     /// By model id: the address of the model's id. Each read of a model confirms it.
     model_addresses: HashMap<u16, u16>,
-    /// By model id: an address from an earlier process, which is tried once if no scan finds the model.
+    /// By model id: an address from an earlier process, at which a scan may continue after an unreadable model.
     fallback_addresses: HashMap<u16, u16>,
+    /// The models whose address is from a [`Gap`]. They get no write until a read confirms it.
+    unconfirmed_model_ids: HashSet<u16>,
+    /// The models that only a [`Gap`] has named. A scan without a gap forgets them.
+    guessed_model_ids: HashSet<u16>,
+    /// The ends of the gaps whose read has cost the connection. The other gaps are tried first.
+    silent_gap_addresses: HashSet<u16>,
     /// By the id of each model that was ever listed: how often it was last listed.
     instance_counts: HashMap<u16, usize>,
     scan_at: Instant,
@@ -156,13 +176,20 @@ impl Connection {
             endpoint,
             request_timeout,
             client: Err("not connected".into()),
+            socket: SocketHandle::default(),
             connect_at: now,
+            is_spare: false,
+            is_pipelined: false,
+            evicted_at: None,
             may_restore: false,
             silent_connection_count: 0,
             remaining_refusal_count: 0,
             marker_address: BASE_ADDRESSES[0],
             model_addresses: HashMap::new(),
             fallback_addresses: HashMap::new(),
+            unconfirmed_model_ids: HashSet::new(),
+            guessed_model_ids: HashSet::new(),
+            silent_gap_addresses: HashSet::new(),
             instance_counts: HashMap::new(),
             scan_at: now,
             scan_error: Some("the list of models has not been read".into()),
@@ -182,15 +209,44 @@ impl Connection {
         }
     }
 
-    /// Returns another connection to the equipment, not yet open, that needs no scan for the known models.
+    /// Returns another connection to the equipment, not yet open, that needs no scan for the known models. It is only
+    /// for reads, and stays closed once it has [`Self::get_eviction_time`].
     pub fn clone_unconnected(&self) -> Self {
         let (model_addresses, instance_counts) = (self.model_addresses.clone(), self.instance_counts.clone());
         Self {
             marker_address: self.marker_address,
             model_addresses,
             instance_counts,
+            is_spare: true,
             ..Self::new(self.endpoint.clone(), self.request_timeout)
         }
+    }
+
+    pub fn get_socket(&self) -> SocketHandle {
+        self.socket.clone()
+    }
+
+    /// Sends this spare connection's requests on `socket`, behind the one that waits there for its response.
+    pub fn attach_to_socket(&mut self, socket: &SocketHandle) -> Result<()> {
+        let socket = socket.create_pipelined_socket().context(CLOSED_CAUSE)?;
+        self.client = Ok(client::tcp::attach_slave(socket, Slave(self.endpoint.unit_id)));
+        (self.is_pipelined, self.may_restore) = (true, false);
+        Ok(())
+    }
+
+    /// Returns when the equipment last closed this connection after a response. At its connection limit, some
+    /// equipment closes the oldest connection for a new one.
+    pub fn get_eviction_time(&self) -> Option<Instant> {
+        self.evicted_at
+    }
+
+    /// Returns whether the model's last read has cost the connection.
+    pub fn has_lost_read(&self, model_id: u16) -> bool {
+        self.backoffs.contains_key(&(model_id, Access::Read))
+    }
+
+    pub fn has_model_address(&self, model_id: u16) -> bool {
+        self.model_addresses.contains_key(&model_id) && self.instance_counts[&model_id] == 1
     }
 
     /// Fails with the cause if there is no connection.
@@ -207,7 +263,6 @@ impl Connection {
         self.preemption = preemption;
     }
 
-    /// Only for a connection without writes, because a write does not confirm its model's address.
     pub fn set_fallback_addresses(&mut self, addresses: &HashMap<u16, u16>) {
         self.fallback_addresses.clone_from(addresses);
     }
@@ -290,16 +345,15 @@ impl Connection {
     }
 
     async fn connect_client(&mut self) -> Result<client::Context> {
+        ensure!(!(self.is_pipelined || self.is_spare && self.evicted_at.is_some()), CLOSED_CAUSE);
         let Endpoint { address, unit_id } = &self.endpoint;
-        let connect = timeout(self.request_timeout, TcpStream::connect((&*address.host, address.port)));
-        let stream = connect.await.with_context(|| self.describe_timeout())??;
-        stream.set_nodelay(true)?;
-        // Otherwise the kernel would retransmit a write after its timeout, and could deliver an old setpoint.
-        stream.set_zero_linger()?;
+        let connect = timeout(self.request_timeout, Socket::connect_to_address(address));
+        let socket = connect.await.with_context(|| self.describe_timeout())??;
+        self.socket.set_socket(&socket);
         let quiet_time = QUIET_TIMES[self.silent_connection_count % QUIET_TIMES.len()];
         self.silent_connection_count += 1;
         sleep(quiet_time).await;
-        Ok(client::tcp::attach_slave(stream, Slave(*unit_id)))
+        Ok(client::tcp::attach_slave(socket, Slave(*unit_id)))
     }
 
     fn describe_timeout(&self) -> String {
@@ -347,6 +401,9 @@ impl Connection {
             None => self.describe_timeout(),
         };
         (self.client, self.may_restore) = (Err(cause.clone()), self.silent_connection_count == 0);
+        if self.was_closed_by_equipment() && self.silent_connection_count == 0 && !self.is_pipelined {
+            self.evicted_at = Some(Instant::now());
+        }
         if self.was_closed_by_equipment() && self.silent_connection_count > 0 && self.remaining_refusal_count > 0 {
             self.silent_connection_count -= 1;
             self.remaining_refusal_count -= 1;
@@ -387,24 +444,83 @@ impl Connection {
         }
     }
 
+    /// Returns the gap that starts at the unreadable header at `address`. At most one read waits for its timeout.
+    async fn find_gap(&mut self, address: u16, previous_model_id: u16) -> Option<Gap> {
+        let mut known_addresses = self.fallback_addresses.clone();
+        known_addresses.extend(&self.model_addresses);
+        let mut gaps = list_gaps(address, previous_model_id, &known_addresses);
+        gaps.sort_by_key(|gap| self.silent_gap_addresses.contains(&gap.end_address));
+        self.restore_connection().await;
+        for gap in gaps {
+            self.check_connection().ok()?;
+            let header = self.read_header(gap.end_address).await.ok().flatten();
+            if !self.is_connected() && !self.silent_gap_addresses.insert(gap.end_address) {
+                // Each gap has had its turn.
+                self.silent_gap_addresses = [gap.end_address].into();
+            }
+            let Some([model_id, _]) = header.filter(|&header| gap.matches_header(header)) else { continue };
+            // A readable model can have the end model's registers too: an unimplemented point, and then a 0.
+            let is_ambiguous = model_id == END_MODEL_ID && gap.next_model_id.is_none();
+            if !is_ambiguous || self.read_registers(gap.end_address - 2, 2).await.is_err() {
+                self.restore_connection().await;
+                return Some(gap);
+            }
+        }
+        None
+    }
+
+    fn confirm_model(&mut self, model_id: u16) {
+        self.unconfirmed_model_ids.remove(&model_id);
+        self.guessed_model_ids.remove(&model_id);
+    }
+
+    /// `counts` has the instances that this scan has found so far, by model id.
+    fn record_model(&mut self, model_id: u16, address: u16, is_confirmed: bool, counts: &mut HashMap<u16, usize>) {
+        let count = *counts.entry(model_id).and_modify(|count| *count += 1).or_insert(1);
+        if count == 1 {
+            let is_new = self.model_addresses.insert(model_id, address) != Some(address);
+            if is_confirmed {
+                self.confirm_model(model_id);
+            } else if is_new {
+                self.unconfirmed_model_ids.insert(model_id);
+                self.guessed_model_ids.extend((!self.instance_counts.contains_key(&model_id)).then_some(model_id));
+            }
+        }
+        // Only a complete scan lowers a count.
+        self.instance_counts.entry(model_id).and_modify(|known| *known = count.max(*known)).or_insert(count);
+    }
+
     async fn scan_models(&mut self) -> Result<()> {
         let (mut address, mut counts) = (self.find_first_model().await?, HashMap::new());
+        let (mut previous_model_id, mut has_gap) = (0, false);
         self.cycles_until_list_check = LIST_CHECK_CYCLES;
         for _ in 0..MODEL_COUNT_MAX {
-            self.list_end = Some((address, None));
-            let header = self.read_header(address).await?;
+            let result = self.read_header(address).await;
+            let header = result.as_ref().ok().copied().flatten();
             self.list_end = Some((address, header));
-            let Some([model_id, length]) = header.filter(|[id, _]| ![0, END_MODEL_ID].contains(id)) else { break };
-            let Some(next_address) = address.checked_add(length).and_then(|sum| sum.checked_add(2)) else { break };
-            let count = *counts.entry(model_id).and_modify(|count| *count += 1).or_insert(1);
-            if count == 1 {
-                self.model_addresses.insert(model_id, address);
+            let Some([model_id, length]) = header else {
+                let Some(gap) = self.find_gap(address, previous_model_id).await else {
+                    result?;
+                    break;
+                };
+                gap.models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
+                (address, has_gap) = (gap.end_address, true);
+                continue;
+            };
+            if model_id != 0 {
+                self.record_model(model_id, address, true, &mut counts);
             }
-            // Only a complete scan lowers a count.
-            self.instance_counts.entry(model_id).and_modify(|known| *known = count.max(*known)).or_insert(count);
-            address = next_address;
+            let next_address = address.checked_add(length).and_then(|sum| sum.checked_add(2));
+            let Some(next_address) = next_address.filter(|_| ![0, END_MODEL_ID].contains(&model_id)) else { break };
+            (address, previous_model_id) = (next_address, model_id);
         }
-        self.instance_counts.extend(counts);
+        if !has_gap {
+            for model_id in self.guessed_model_ids.drain() {
+                self.model_addresses.remove(&model_id);
+                self.instance_counts.remove(&model_id);
+            }
+            self.instance_counts.extend(counts);
+        }
         Ok(())
     }
 
@@ -437,15 +553,9 @@ impl Connection {
     }
 
     async fn find_model_address(&mut self, model_id: u16) -> Result<u16> {
-        let is_usable = self.model_addresses.contains_key(&model_id) && self.instance_counts[&model_id] == 1;
-        if !is_usable && self.scan_at <= Instant::now() {
+        if !self.has_model_address(model_id) && self.scan_at <= Instant::now() {
             self.scan_error = self.scan_models().await.err().map(|error| format!("{error:#}"));
             self.scan_at = Instant::now() + RETRY_INTERVAL;
-        }
-        // The check of `list_end` scans again once the list is readable, and then finds a repeated model.
-        if let Some(address) = self.list_end.and_then(|_| self.fallback_addresses.remove(&model_id)) {
-            self.model_addresses.entry(model_id).or_insert(address);
-            self.instance_counts.entry(model_id).or_insert(1);
         }
         let Some(&address) = self.model_addresses.get(&model_id) else {
             bail!("{}", self.scan_error.as_deref().unwrap_or("the equipment does not have it"));
@@ -498,6 +608,12 @@ impl Connection {
         }
         let registers = result?;
         ensure!(!has_moved, "it has moved from register {address}");
+        if self.unconfirmed_model_ids.contains(&model_id) {
+            self.confirm_model(model_id);
+            // The gap may have hidden a second instance.
+            _ = self.scan_models().await;
+            self.find_model_address(model_id).await?;
+        }
         ensure!(registers[1] >= count - 2, "its length is {}, expected at least {}", registers[1], count - 2);
         // A bridge that has lost its equipment can send zeros. Only the controls of model 704 can all be 0.
         ensure!(model_id == 704 || registers[2..].iter().any(|&register| register != 0), "all its registers are 0");
@@ -539,19 +655,27 @@ impl Connection {
         self.read_model(model_id).await.map(Some)
     }
 
-    /// Returns the manufacturer, the product and the serial number in model 1, unless that number is a placeholder.
-    pub async fn read_identity(&mut self) -> Option<Vec<u16>> {
+    /// Returns the manufacturer, the product and the serial number in model 1. If that number is a placeholder, it adds
+    /// the [`ENERGY_COUNTERS`], and returns `None` if those are too low to tell two pieces of equipment apart.
+    pub async fn read_identity(&mut self) -> Option<Identity> {
         let address = self.find_model_address(1).await.ok()?;
         let registers = self.read_registers(address + 2, SERIAL_NUMBER_REGISTERS.end as u16).await.ok()?;
         let bytes = registers[SERIAL_NUMBER_REGISTERS].iter().flat_map(|register| register.to_be_bytes());
-        (HashSet::<u8>::from_iter(bytes.filter(u8::is_ascii_digit)).len() > 1).then_some(registers)
+        if HashSet::<u8>::from_iter(bytes.filter(u8::is_ascii_digit)).len() > 1 {
+            return Some((registers, None));
+        }
+        let model = self.read_model(701).await.ok()?;
+        let counts = ENERGY_COUNTERS.map(|name| get_point(701, name).decode_integer(model).unwrap_or(0));
+        (counts.iter().sum::<i128>() >= ENERGY_COUNT_MIN).then_some((registers, Some(counts)))
     }
 
     /// Writes at the last known address of the point's model. A read that finds the model moved forgets that address.
     pub async fn write_integer(&mut self, point: &Point, integer: i128) -> Result<()> {
         let result = async {
             self.start_access(point.model_id, Access::Write).await?;
-            let address = self.model_addresses.get(&point.model_id).context("its model was not found")? + point.offset;
+            let address = self.model_addresses.get(&point.model_id);
+            let address = address.filter(|_| !self.unconfirmed_model_ids.contains(&point.model_id));
+            let address = address.context("its model was not found")? + point.offset;
             let request = Request::WriteMultipleRegisters(address, point.encode_integer(integer).into());
             let result = self.send_request(request).await;
             self.finish_access(point.model_id, Access::Write);

@@ -2,12 +2,14 @@
 
 use crate::connection::Connection;
 use crate::points::{Kind, Point, get_point};
+use crate::read_back_lag::ReadBackLag;
 use crate::timer::Timer;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::UNLIMITED_RANGE;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 use tokio_modbus::ExceptionCode;
 
 /// The point that takes the setpoint, the prefix of the function's other points, its mode, and the point of model 701
@@ -32,9 +34,6 @@ const DEVIATION_TIMEOUT: Duration = Duration::from_secs(3);
 const CYCLE_SHARE_MAX: f64 = 0.9;
 /// A scale factor is used once every response has had it for this long.
 const SCALE_FACTOR_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Equipment counts as free of lag once the next read has shown this many changed setpoints in a row.
-const IMMEDIATE_READ_BACK_COUNT: u32 = 8;
 
 /// The equipment does not show a value that was written, which is normal for a short time after the first write.
 #[derive(Debug, thiserror::Error)]
@@ -96,12 +95,13 @@ pub struct Function {
     /// Another resolution that the latest responses have had, and since when.
     new_resolution: Option<(f64, Instant)>,
     activation: Activation,
+    /// The last read of the enabled function has shown [`Self::find_restart_marker`].
+    was_marked: bool,
     /// It follows a falling read-back, and is kept until the read-back exceeds it.
     saturation: Option<Saturation>,
     /// Of the last cycle that followed the setpoint.
     previous_read_back: f32,
-    /// See [`IMMEDIATE_READ_BACK_COUNT`].
-    immediate_read_back_count: u32,
+    read_back_lag: ReadBackLag,
     /// It ends at the last written value if the equipment's clamp has limited that.
     writable_range: RangeInclusive<f32>,
     /// Of the last write that the equipment accepted.
@@ -157,9 +157,10 @@ impl Function {
             resolution: f64::NAN,
             new_resolution: None,
             activation: Activation::Enabled,
+            was_marked: false,
             saturation: None,
             previous_read_back: f32::NAN,
-            immediate_read_back_count: 0,
+            read_back_lag: ReadBackLag::default(),
             writable_range: UNLIMITED_RANGE,
             accepted_integer: 0,
             history: VecDeque::new(),
@@ -328,17 +329,32 @@ impl Function {
         Ok(())
     }
 
+    /// Returns a setting that only a restart of the equipment removes, for a function that has no other. It is a revert
+    /// value one count from the safe value, which no equipment has by default, and which has no effect without a timer.
+    fn find_restart_marker(&self, model: &[u16]) -> Option<(&'static Point, i128)> {
+        let has_timer =
+            self.revert_timeout_s.is_some() || self.get_related_point("RvrtTms").decode_integer(model) != Some(0);
+        let safe_integer = self.scale_setpoint(self.declared_safe_value, model).ok()?;
+        let integer = if safe_integer > 1 { safe_integer - 1 } else { safe_integer + 1 };
+        (!has_timer && self.mode.is_none_or(|mode| mode == 0)).then(|| (self.get_revert_point(), integer))
+    }
+
     fn update_activation(&mut self, model: &[u16]) {
         let timer = self.revert_timeout_s.map(|timeout_s| (self.get_related_point("RvrtTms"), timeout_s.into()));
         let mode = self.mode.filter(|&mode| mode != 0).map(|mode| (self.get_related_point("Mod"), mode));
         // Without either, the function is in percent. A restart sets it to 0, or a power limit to 100.
         let is_reset_value = |percent: f64| percent == 0.0 || self.mode.is_none() && percent.round() >= 100.0;
+        let is_marked = self.find_restart_marker(model).is_some_and(|marker| check_setting(model, marker).is_ok());
         let has_settings = match timer.or(mode) {
             Some(setting) => check_setting(model, setting).is_ok(),
+            None if is_marked || self.was_marked => is_marked,
             None => self.point.decode_value(model).is_ok_and(|percent| !is_reset_value(percent)),
         };
         self.activation = match (self.activation, self.get_enable_point().decode_integer(model)) {
-            (_, Some(ENABLED)) => Activation::Enabled,
+            (_, Some(ENABLED)) => {
+                self.was_marked = is_marked;
+                Activation::Enabled
+            }
             (Activation::Enabled, Some(0)) if has_settings => Activation::DisabledLocally,
             (Activation::Enabled, Some(0)) if !is_all_zeros(model) => Activation::Pending,
             (activation, _) => activation,
@@ -407,6 +423,10 @@ impl Function {
             update_setting(connection, model, setting).await?;
         }
         result?;
+        if let Some(marker) = self.find_restart_marker(model) {
+            // Equipment without a revert timer need not have or accept it.
+            _ = update_setting(connection, model, marker).await;
+        }
         self.restart_timer(connection, model).await?;
         self.check_timer(model).map(|()| self.is_near_safe_value(actual))
     }
@@ -466,33 +486,27 @@ impl Function {
         Ok(if is_active { value + sign * tolerance } else { setpoint })
     }
 
-    /// Returns whether equipment that is free of lag has kept its `read_back` after a write of another value.
-    fn detect_ignored_write(&mut self, model: &[u16], read_back: f32) -> bool {
-        let is_current = self.point.decode_integer(model) == Some(self.accepted_integer);
-        let (has_changed, count) = (read_back != self.previous_read_back, &mut self.immediate_read_back_count);
-        let is_lag_free = *count >= IMMEDIATE_READ_BACK_COUNT;
-        *count = match (is_current, is_lag_free) {
-            (true, true) => 2 * IMMEDIATE_READ_BACK_COUNT,
-            (true, false) => *count + u32::from(has_changed),
-            (false, true) => *count - u32::from(has_changed),
-            (false, false) => 0,
-        };
-        is_lag_free && !is_current && !has_changed
-    }
-
     /// Returns the value to write for `setpoint`, and updates `writable_range`. An ignored write limits an increase at once,
     /// long before [`Self::limit_increase`] can rule out a lag.
     fn limit_setpoint(&mut self, setpoint: f32, model: &[u16]) -> Result<f32> {
         let (setpoint, read_back) = (self.clamp_setpoint(setpoint), self.decode_setpoint(self.point, model)?);
-        let is_ignored = self.detect_ignored_write(model, read_back);
+        self.read_back_lag.record_read(self.point.decode_integer(model).unwrap_or_default(), self.accepted_integer);
         let mut value = self.limit_increase(setpoint, read_back)?;
-        if is_ignored && value * read_back >= 0.0 {
-            let magnitude_max = read_back.abs().max(self.safe_value.abs()) + TOLERANCE * self.limit;
+        if self.read_back_lag.is_write_ignored() && value * read_back >= 0.0 {
+            let mut magnitude_max = read_back.abs().max(self.safe_value.abs()) + TOLERANCE * self.limit;
+            if !self.read_back_lag.is_learned() {
+                // The last write may still take effect, and a lower one would then make the power oscillate.
+                magnitude_max = magnitude_max.max(self.decode_accepted_value() * value.signum());
+            }
             value = value.clamp(-magnitude_max, magnitude_max);
         }
         let lower = if value > setpoint { value } else { f32::MIN };
         self.writable_range = lower..=if value < setpoint { value } else { f32::MAX };
         Ok(value)
+    }
+
+    fn decode_accepted_value(&self) -> f32 {
+        (self.accepted_integer as f64 * self.resolution / self.base) as f32
     }
 
     pub fn get_writable_range(&self) -> &RangeInclusive<f32> {
@@ -515,7 +529,7 @@ impl Function {
             Ok(()) => self.accepted_integer = integer,
             Err(error) if is_increase && error.downcast_ref() == Some(&ExceptionCode::IllegalDataValue) => {
                 connection.write_integer(self.point, self.accepted_integer).await?;
-                let accepted = (self.accepted_integer as f64 * self.resolution / self.base) as f32;
+                let accepted = self.decode_accepted_value();
                 let has_no_output =
                     self.is_near_safe_value(accepted) && (value - accepted).abs() > TOLERANCE * self.limit;
                 ensure!(!has_no_output, OutputLost(format!("{error:#}")));

@@ -70,7 +70,7 @@ impl Gateway {
         daemon.run_named_sensor(|name| {
             let mut sensor = GatewaySensor::new(self.period);
             for group in &self.groups {
-                let poller = Poller::new(&mut sensor, group, name.index as usize, &self.age_limits);
+                let poller = Poller::new(&mut sensor, group, &self.age_limits);
                 scheduler.start_cycles(group, name, poller);
             }
             Ok(Box::new(sensor))

@@ -2,7 +2,8 @@
 
 use crate::points::get_point;
 use anyhow::{Result, ensure};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 pub const BATTERY_MODEL_IDS: [u16; 2] = [802, 803];
 

@@ -14,14 +14,19 @@ mod gateway;
 mod heartbeat;
 mod load_test;
 mod loop_state;
+mod model_gaps;
 mod points;
 mod poller;
 mod position;
+mod read_back_lag;
 mod response_filter;
 mod saved_addresses;
 mod scheduler;
 mod sensor;
 mod setpoints;
+#[cfg(test)]
+mod simulation;
+mod socket;
 mod switch;
 #[cfg(test)]
 mod test_support;

@@ -18,8 +18,9 @@ use quorumloop_wire::{LoopId, Time};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use triple_buffer::Output;
 
 /// Shorter errors leave the output as it is. The shortest revert timer is 2 s.
@@ -33,8 +34,21 @@ const INTERRUPTION_PERIODS: u32 = 8;
 /// The engine calls a device once per period. After this many periods and [`AGE_LIMIT_MIN`], its workers have stopped.
 const AGE_LIMIT_PERIODS: u32 = 3;
 const AGE_LIMIT_MIN: Duration = Duration::from_millis(100);
-/// A switch that must open waits at most this many of its table's intervals for the reads of the other tables.
-pub const OPENING_DELAY_INTERVALS: u32 = 4;
+/// A trip waits this many intervals for a late response.
+const RESPONSE_DELAY_INTERVALS: u32 = 4;
+/// It waits at least this long, which covers one TCP retransmission.
+const RESPONSE_DELAY_MIN: Duration = Duration::from_millis(250);
+
+/// Returns [`Preemption::delay_max`](crate::connection::Preemption::delay_max) for a table with this `interval`.
+pub fn compute_response_delay_max(interval: Duration) -> Duration {
+    RESPONSE_DELAY_MIN.max(RESPONSE_DELAY_INTERVALS * interval)
+}
+
+/// Returns how long a switch that must open waits for the reads of the other tables. In that time, one with the same
+/// `interval` preempts a late read and repeats it.
+fn compute_opening_delay_max(interval: Duration) -> Duration {
+    compute_response_delay_max(interval) + 2 * interval
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("the equipment is in local control (802.LocRemCtl is 1), so nothing is written")]
@@ -47,6 +61,8 @@ pub struct TableStatus {
     pub is_local: Option<bool>,
     /// Its functions are prepared, and their read-back is the safe value.
     pub has_safe_values: bool,
+    /// It had a connection after its last reads.
+    pub is_connected: bool,
     /// Starts its next cycle at once.
     pub wakeup: Arc<Notify>,
     /// Of its mappings among the loop's.
@@ -222,13 +238,18 @@ impl LoopState {
         let (setpoints, is_readable) = (self.read_setpoints(), self.is_readable());
         let applied_period = self.find_applied_period(&setpoints);
         let oldest_read = self.tables.iter().map(|table| Some(table.last_read?.0)).min().flatten();
-        let has_switch =
-            self.mappings[self.tables[table_index].mapping_indexes.clone()].iter().any(SetpointMapping::can_disconnect);
+        let can_open = |table: &TableStatus| {
+            table.is_connected
+                && self.mappings[table.mapping_indexes.clone()].iter().any(SetpointMapping::can_disconnect)
+        };
+        let has_switch = can_open(&self.tables[table_index]);
         let request = match self.opening_requested_at {
+            // No switch can be written, and the next connection reads the indicators first.
+            Some(_) if !self.tables.iter().any(can_open) => SwitchRequest::OpenAfterRead,
             Some(requested_at) if !is_readable || oldest_read >= Some(requested_at) => {
                 SwitchRequest::Open { is_observed: is_readable }
             }
-            Some(requested_at) if has_switch && started_at >= requested_at + OPENING_DELAY_INTERVALS * interval => {
+            Some(requested_at) if has_switch && started_at >= requested_at + compute_opening_delay_max(interval) => {
                 SwitchRequest::Open { is_observed: false }
             }
             Some(_) => SwitchRequest::OpenAfterRead,

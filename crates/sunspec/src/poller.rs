@@ -10,15 +10,18 @@ use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use triple_buffer::Input;
 
 /// The second connection is released this often and after each timeout, in case the actuator node waits for it.
 const SECOND_CONNECTION_LIFETIME: Duration = Duration::from_secs(2);
-/// The time until the next attempt, after the equipment has refused or closed the second connection.
+/// The time until the next attempt, after the second connection has failed.
 const SECOND_CONNECTION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The time without a second connection once the equipment has shown that it has no spare one. That connection would
+/// replace the oldest one, or take the actuator node's while that node reconnects.
+const CONNECTION_LIMIT_BACKOFF: Duration = Duration::from_secs(60);
 
 struct Responses {
     /// By model id: the start and the filtered result of its last read.
@@ -57,9 +60,21 @@ struct PollState {
     outputs: Vec<ChannelOutput>,
     /// The models that only the second connection reads.
     delegated_model_ids: BTreeSet<u16>,
+    /// When the equipment last refused a second connection, or closed a working one while there were two.
+    limit_reached_at: Option<Instant>,
 }
 
 impl PollState {
+    fn may_open_second_connection(&self) -> bool {
+        self.limit_reached_at.is_none_or(|limit_reached_at| limit_reached_at.elapsed() >= CONNECTION_LIMIT_BACKOFF)
+    }
+
+    /// Notes whether the equipment has closed `connection` since a second one was `opened_at`.
+    fn record_eviction(&mut self, connection: &Connection, opened_at: Instant) {
+        self.limit_reached_at =
+            connection.get_eviction_time().filter(|&time| time >= opened_at).max(self.limit_reached_at);
+    }
+
     fn record_response(&mut self, model_id: u16, polled_at: Instant, response: Result<&[u16]>) {
         let result = self.filter.filter_response(model_id, response);
         if let (802, Ok(model)) = (model_id, &result) {
@@ -111,23 +126,22 @@ impl PollState {
     }
 }
 
-/// Polls `model_ids` on a connection of its own, for as long as the equipment keeps that.
+/// Polls `model_ids` on a spare `connection`, until a read fails.
 async fn poll_other_models(
     state: &Mutex<PollState>,
-    mut connection: Connection,
-    model_ids: BTreeSet<u16>,
+    connection: &mut Connection,
+    model_ids: &BTreeSet<u16>,
 ) -> Result<()> {
     let interval = state.lock().group.interval;
-    while !model_ids.is_empty() {
+    loop {
         connection.start_cycle().await?;
-        for &model_id in &model_ids {
+        for &model_id in model_ids {
             let polled_at = Instant::now();
             let model = connection.read_model(model_id).await?;
             state.lock().record_response(model_id, polled_at, Ok(model));
         }
         sleep(interval).await;
     }
-    Ok(())
 }
 
 /// Returns the models whose read timed out, or took so long that other readings became stale.
@@ -141,13 +155,27 @@ async fn poll_models(
         connection.restore_connection().await;
         let polled_at = Instant::now();
         let overdue_after = group.poll_duration_max.saturating_add(connection.get_response_time()).saturating_mul(2);
-        let (other_connection, has_responded) =
-            (connection.clone_unconnected(), state.lock().responses.find_model(model_id).is_ok());
-        // The first timeout of a model must not stop the readings of the others.
+        let (mut other_connection, socket) = (connection.clone_unconnected(), connection.get_socket());
+        let (has_responded, was_lost) =
+            (state.lock().responses.find_model(model_id).is_ok(), connection.has_lost_read(model_id));
+        let mut other_ids = model_ids - &[model_id].into();
+        other_ids.retain(|&id| connection.has_model_address(id) && !connection.has_lost_read(id));
+        let mut opened_at = None;
+        // The timeout of a model must not stop the readings of the others.
         let poll_while_overdue = async {
-            if has_responded && overdue_after < group.request_timeout {
-                sleep(overdue_after).await;
-                _ = poll_other_models(state, other_connection, model_ids - &[model_id].into()).await;
+            if !other_ids.is_empty() && (has_responded || was_lost) && overdue_after < group.request_timeout {
+                sleep(if was_lost { group.interval } else { overdue_after }).await;
+                if !was_lost && state.lock().may_open_second_connection() {
+                    opened_at = Some(Instant::now());
+                    match timeout(overdue_after, other_connection.start_cycle()).await {
+                        Ok(Ok(())) => _ = poll_other_models(state, &mut other_connection, &other_ids).await,
+                        Ok(Err(_)) => state.lock().limit_reached_at = opened_at,
+                        Err(_) => {}
+                    }
+                }
+                if other_connection.attach_to_socket(&socket).is_ok() {
+                    _ = poll_other_models(state, &mut other_connection, &other_ids).await;
+                }
             }
             std::future::pending().await
         };
@@ -155,7 +183,12 @@ async fn poll_models(
         if polled_at.elapsed() >= group.poll_duration_max.saturating_mul(2).min(group.request_timeout) {
             slow_model_ids.insert(model_id);
         }
-        state.lock().record_response(model_id, polled_at, response);
+        let state = &mut *state.lock();
+        state.record_response(model_id, polled_at, response);
+        if let Some(opened_at) = opened_at {
+            state.record_eviction(connection, opened_at);
+            state.record_eviction(&other_connection, opened_at);
+        }
     }
     slow_model_ids
 }
@@ -163,7 +196,7 @@ async fn poll_models(
 /// Polls `model_ids` on a second connection until none is slow. It fails if the equipment does not keep that connection.
 async fn poll_slow_models(
     state: &Mutex<PollState>,
-    mut connection: Connection,
+    connection: &mut Connection,
     model_ids: BTreeSet<u16>,
 ) -> Result<()> {
     let interval = state.lock().group.interval;
@@ -182,7 +215,7 @@ async fn poll_slow_models(
         while connection.is_connected() && opened_at.elapsed() < SECOND_CONNECTION_LIFETIME {
             connection.clear_backoffs();
             connection.start_cycle().await?;
-            if poll_models(state, &mut connection, &model_ids).await.is_empty() {
+            if poll_models(state, connection, &model_ids).await.is_empty() {
                 return connection.check_connection();
             }
         }
@@ -193,19 +226,13 @@ async fn poll_slow_models(
 
 pub struct Poller {
     state: Arc<Mutex<PollState>>,
-    loop_index: usize,
     model_ids: BTreeSet<u16>,
     slow_model_task: Option<JoinHandle<()>>,
 }
 
 impl Poller {
     /// `age_limits` is indexed by channel, and has `None` for a channel of another sensor node.
-    pub fn new(
-        sensor: &mut GatewaySensor,
-        group: &Arc<EquipmentGroup>,
-        loop_index: usize,
-        age_limits: &[Option<Duration>],
-    ) -> Self {
+    pub fn new(sensor: &mut GatewaySensor, group: &Arc<EquipmentGroup>, age_limits: &[Option<Duration>]) -> Self {
         let outputs = group.channels.iter().enumerate().filter_map(|(mapping_index, mapping)| {
             let age_limit = age_limits[mapping.channel_index]?;
             Some(ChannelOutput {
@@ -223,17 +250,19 @@ impl Poller {
             responses: Responses { models: BTreeMap::new(), heartbeat: Heartbeat::new(group.heartbeat_timeout) },
             outputs: outputs.collect(),
             delegated_model_ids: BTreeSet::new(),
+            limit_reached_at: None,
         };
         let model_ids = group.list_polled_models(|channel_index| age_limits[channel_index].is_some());
-        Self { state: Arc::new(Mutex::new(state)), loop_index, model_ids, slow_model_task: None }
+        Self { state: Arc::new(Mutex::new(state)), model_ids, slow_model_task: None }
     }
 
-    fn delegate_models(&mut self, model_ids: BTreeSet<u16>) {
+    fn delegate_models(&mut self, model_ids: BTreeSet<u16>, mut connection: Connection) {
         let state = self.state.clone();
-        let connection = state.lock().group.create_connection(self.loop_index);
         state.lock().delegated_model_ids.clone_from(&model_ids);
         self.slow_model_task = Some(tokio::spawn(async move {
-            let result = poll_slow_models(&state, connection, model_ids).await;
+            let opened_at = Instant::now();
+            let result = poll_slow_models(&state, &mut connection, model_ids).await;
+            state.lock().record_eviction(&connection, opened_at);
             state.lock().delegated_model_ids.clear();
             if result.is_err() {
                 sleep(SECOND_CONNECTION_RETRY_INTERVAL).await;
@@ -253,8 +282,9 @@ impl Cycle for Poller {
         let slow_model_ids = poll_models(&self.state, connection, &model_ids).await;
         if (1..model_ids.len()).contains(&slow_model_ids.len())
             && self.slow_model_task.as_ref().is_none_or(JoinHandle::is_finished)
+            && self.state.lock().may_open_second_connection()
         {
-            self.delegate_models(slow_model_ids);
+            self.delegate_models(slow_model_ids, connection.clone_unconnected());
         }
         result.and(self.state.lock().check_channels())
     }
@@ -276,7 +306,7 @@ mod tests {
         fn new(group: &Arc<EquipmentGroup>, supplies: impl Fn(usize) -> bool) -> Self {
             let age_limits: Vec<_> = (0..COUNT).map(|index| supplies(index).then_some(AGE_LIMIT)).collect();
             let mut sensor = GatewaySensor::new(AGE_LIMIT);
-            let poller = Poller::new(&mut sensor, group, 0, &age_limits);
+            let poller = Poller::new(&mut sensor, group, &age_limits);
             Self(sensor, poller)
         }
 

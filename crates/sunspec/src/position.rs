@@ -6,7 +6,8 @@
 use crate::commands::{AppliedPeriod, CommandTimes, Lockout};
 use crate::points::Point;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// The points that show a disconnection. `802.SetInvState` counts only if the gateway stops the inverter with it.
 pub const INDICATORS: [(u16, &str); 5] =

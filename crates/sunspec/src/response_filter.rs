@@ -5,7 +5,8 @@ use crate::points::{Kind, POINTS, get_point};
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// A response with an implausible reading is discarded whole, unless that reading has been implausible for this long.
 /// It is then a real state, and the status bits beside it must reach the protection.

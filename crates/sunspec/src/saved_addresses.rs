@@ -1,5 +1,5 @@
-//! Keeps the addresses of one piece of equipment's models across restarts of a sensor node. The list of models is linked,
-//! so no scan finds those behind an unreadable one.
+//! Keeps the addresses of one piece of equipment's models across restarts of a node. They let a scan pass an unreadable
+//! model of any length.
 
 use crate::connection::{Connection, Endpoint};
 use std::collections::HashMap;

@@ -5,7 +5,7 @@ use crate::connection::{Connection, Preemption};
 use crate::saved_addresses::SavedAddresses;
 use anyhow::Result;
 use quorumloop_engine::LoopName;
-use quorumloop_operations::{Daemon, DeviceHealth, NodeKind};
+use quorumloop_operations::{Daemon, DeviceHealth};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -74,12 +74,45 @@ async fn await_with_watchdog<F: Future>(
     }
 }
 
+/// Runs `cycle` in each `interval`, and finishes it after a message on `stop_receiver`.
+pub async fn repeat_cycles(
+    mut cycle: impl Cycle,
+    mut connection: Connection,
+    interval: Duration,
+    mut saved_addresses: SavedAddresses,
+    mut stop_receiver: watch::Receiver<()>,
+    report_result: impl Fn(Result<()>),
+) {
+    connection.set_preemption(cycle.create_preemption());
+    connection.set_fallback_addresses(saved_addresses.get_addresses());
+    let (mut start_at, mut is_stopping) = (Instant::now(), false);
+    let (watchdog, endpoint) = (cycle.create_watchdog(), connection.endpoint.to_string());
+    let report_error = |error: anyhow::Error| report_result(Err(error.context(endpoint.clone())));
+    let wakeup = cycle.get_wakeup();
+    while !is_stopping {
+        let was_connected = connection.is_connected();
+        match await_with_watchdog(cycle.run_cycle(&mut connection), watchdog.as_ref(), report_error).await {
+            Ok(()) => report_result(Ok(())),
+            Err(error) => report_error(error),
+        }
+        saved_addresses.save_addresses(&connection);
+        // Repeating a cycle that has lost the connection keeps the readings within their age limits.
+        let is_repeated = was_connected && !connection.is_connected();
+        start_at = Instant::now().max(if is_repeated { start_at } else { start_at + interval });
+        let wait_for_stop = async { is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok() };
+        select_first(wait_for_stop, wakeup.notified()).await;
+        start_at = start_at.min(Instant::now());
+    }
+    if let Err(error) = cycle.finish_cycles(&mut connection).await {
+        tracing::error!("{} may lack the safe setpoints: {error:#}", connection.endpoint);
+    }
+}
+
 /// The thread that runs all cycles of a node.
 pub struct Scheduler {
     runtime: Runtime,
     health: DeviceHealth,
-    /// `None` on an actuator node.
-    sensor_data_directory: Option<PathBuf>,
+    data_directory: PathBuf,
     /// Each task holds a receiver, and finishes after a message.
     stop_sender: watch::Sender<()>,
 }
@@ -87,45 +120,30 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(daemon: &Daemon) -> Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("sunspec").enable_all().build()?;
-        let sensor_data_directory = (daemon.node.kind == NodeKind::Sensor).then(|| daemon.get_data_directory().into());
         Ok(Self {
             runtime,
-            sensor_data_directory,
+            data_directory: daemon.get_data_directory().into(),
             health: daemon.device_health.clone(),
             stop_sender: watch::Sender::new(()),
         })
     }
 
-    pub fn start_cycles(&self, group: &EquipmentGroup, name: LoopName, mut cycle: impl Cycle) {
-        let (mut connection, interval) = (group.create_connection(name.index as usize), group.interval);
-        let (reporter, mut stop_receiver) = (self.health.create_reporter(name), self.stop_sender.subscribe());
-        connection.set_preemption(cycle.create_preemption());
-        let mut saved_addresses = (self.sensor_data_directory.as_ref())
-            .map(|directory| SavedAddresses::read_from_directory(directory, &connection.endpoint));
-        saved_addresses.iter().for_each(|saved| connection.set_fallback_addresses(saved.get_addresses()));
-        self.runtime.spawn(async move {
-            let (mut start_at, mut is_stopping) = (Instant::now(), false);
-            let (watchdog, endpoint) = (cycle.create_watchdog(), connection.endpoint.to_string());
-            let report_error = |error: anyhow::Error| reporter.report_error(error.context(endpoint.clone()));
-            let wakeup = cycle.get_wakeup();
-            while !is_stopping {
-                let was_connected = connection.is_connected();
-                match await_with_watchdog(cycle.run_cycle(&mut connection), watchdog.as_ref(), report_error).await {
-                    Ok(()) => reporter.report_success(),
-                    Err(error) => report_error(error),
-                }
-                saved_addresses.iter_mut().for_each(|saved| saved.save_addresses(&connection));
-                // Repeating a cycle that has lost the connection keeps the readings within their age limits.
-                let is_repeated = was_connected && !connection.is_connected();
-                start_at = Instant::now().max(if is_repeated { start_at } else { start_at + interval });
-                let wait_for_stop = async { is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok() };
-                select_first(wait_for_stop, wakeup.notified()).await;
-                start_at = start_at.min(Instant::now());
-            }
-            if let Err(error) = cycle.finish_cycles(&mut connection).await {
-                tracing::error!("{} may lack the safe setpoints: {error:#}", connection.endpoint);
-            }
-        });
+    pub fn start_cycles(&self, group: &EquipmentGroup, name: LoopName, cycle: impl Cycle) {
+        let (connection, reporter) = (group.create_connection(name.index as usize), self.health.create_reporter(name));
+        let report_result = move |result: Result<()>| match result {
+            Ok(()) => reporter.report_success(),
+            Err(error) => reporter.report_error(error),
+        };
+        let saved_addresses = SavedAddresses::read_from_directory(&self.data_directory, &connection.endpoint);
+        let stop_receiver = self.stop_sender.subscribe();
+        self.runtime.spawn(repeat_cycles(
+            cycle,
+            connection,
+            group.interval,
+            saved_addresses,
+            stop_receiver,
+            report_result,
+        ));
     }
 
     /// Waits for [`Cycle::finish_cycles`]. `request_timeout` is the longest of any table.

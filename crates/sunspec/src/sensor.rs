@@ -4,7 +4,8 @@
 //! their age, so it sees the time since the last poll.
 
 use quorumloop_engine::SensorDevice;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 use triple_buffer::{Input, Output, triple_buffer};
 
 /// A reading is repeated in this many periods, so that one late frame does not lose a whole poll. The controller then

@@ -20,6 +20,11 @@ const NORMAL_INTEGERS: [(&str, i128); 9] = [
 ];
 
 pub fn create_example_group() -> (Configuration, EquipmentGroup) {
+    let (configuration, mut groups) = create_groups(include_str!("inverter.toml"));
+    (configuration, groups.remove(0))
+}
+
+pub fn create_groups(tables: &str) -> (Configuration, Vec<EquipmentGroup>) {
     let (mut registry, directory) = (Registry::default(), tempfile::tempdir().unwrap());
     quorumloop_inverter::register_controllers(&mut registry);
     let parameters = DeploymentParameters {
@@ -31,9 +36,9 @@ pub fn create_example_group() -> (Configuration, EquipmentGroup) {
         sites: vec![["127.0.0.1"; 2].map(String::from)],
     };
     let configuration = create_deployment(directory.path(), &parameters, &registry).unwrap();
-    let text = configuration.text.clone() + include_str!("inverter.toml");
-    let group = list_equipment(&configuration.parse_revision(&text).unwrap()).unwrap().remove(0);
-    (configuration, group)
+    let text = configuration.text.clone() + tables;
+    let groups = list_equipment(&configuration.parse_revision(&text).unwrap()).unwrap();
+    (configuration, groups)
 }
 
 /// Returns a model of equipment in normal operation, but for those of `changes` that belong to it.

@@ -1,6 +1,7 @@
 //! Measures how long a condition has held.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 #[derive(Clone, Copy, Default)]
 pub struct Timer(Option<Instant>);

@@ -6,7 +6,7 @@
 use crate::configuration::EquipmentGroup;
 use crate::connection::{Connection, Preemption};
 use crate::function::{Function, OutputLost, Unconfirmed};
-use crate::loop_state::{LocalControl, LoopState, OPENING_DELAY_INTERVALS};
+use crate::loop_state::{LocalControl, LoopState, compute_response_delay_max};
 use crate::points::get_point;
 use crate::position::{Contact, INDICATORS};
 use crate::response_filter::ResponseFilter;
@@ -17,13 +17,12 @@ use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// The time after the node's start in which settings that the equipment does not show yet raise no alarm.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
-/// A trip waits at least this long for a late response, which covers one TCP retransmission.
-const RESPONSE_DELAY_MIN: Duration = Duration::from_millis(250);
 /// The cycles that a stopping node repeats while they fail.
 const STOP_RETRY_COUNT: usize = 2;
 
@@ -125,7 +124,9 @@ impl Writer {
         if self.state.lock().can_disconnect() {
             grid_result = self.read_status(connection, 701).await;
         }
+        connection.restore_connection().await;
         let mut state = self.state.lock();
+        state.tables[self.table_index].is_connected = connection.is_connected();
         if was_local || state.is_local() {
             state.restart_lockouts();
         }
@@ -165,14 +166,14 @@ impl Writer {
             let was_connected = connection.is_connected();
             let written = connection.write_integer(point, integer.into()).await;
             let (tracker, now) = (&mut self.state.lock().tracker, Instant::now());
+            // A write without a response may have taken effect.
+            let may_be_applied = written.is_ok() || was_connected && !connection.is_connected();
             if switch.is_stuck() {
                 // If it opens now, a person may have done that.
                 tracker.lock_out();
-            } else if is_opening && written.is_ok() {
+            } else if is_opening && may_be_applied {
                 tracker.record_opening_write(table_index, point, now);
             }
-            // A write without a response may have taken effect.
-            let may_be_applied = written.is_ok() || was_connected && !connection.is_connected();
             if let Some(model) = model.filter(|_| !is_opening && switch.can_disconnect() && may_be_applied) {
                 tracker.record_closing_write(table_index, point, now + switch.decode_closing_delay(model));
             }
@@ -277,10 +278,9 @@ impl Cycle for Writer {
 
     fn create_preemption(&self) -> Option<Preemption> {
         let state = self.state.clone();
-        let delay_max = RESPONSE_DELAY_MIN.max(OPENING_DELAY_INTERVALS * self.group.interval);
         Some(Preemption {
             interval: self.group.interval,
-            delay_max,
+            delay_max: compute_response_delay_max(self.group.interval),
             is_due: Box::new(move || state.lock().is_opening_pending()),
             // Without its indicators, the opening locks the loop out.
             is_model_required: |model_id| INDICATORS.iter().any(|&(id, _)| id == model_id),

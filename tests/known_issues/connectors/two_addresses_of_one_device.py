@@ -1,4 +1,5 @@
-"""Trigger: two loops reach one piece of equipment without a serial number at two addresses (control: two pieces).
+"""Trigger: two loops reach one piece of equipment without a serial number or energy counters at two addresses
+(control: two pieces).
 Expected: `check-sunspec` refuses two writers of one point."""
 
 import asyncio

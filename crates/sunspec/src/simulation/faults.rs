@@ -1,0 +1,253 @@
+//! Trips and lockouts beside unreadable models, connection limits and restarts.
+
+use super::equipment::{BRIDGE_TIMEOUT, CONNECT, DISCONNECT, Fault, ILLEGAL_ADDRESS, STANDARD_MODELS};
+use super::{POWER_KW, RUN, Simulation, TRIP, create_table, split_table};
+use std::time::Duration;
+
+const UNREADABLE_FAULTS: [Fault; 3] =
+    [Fault::Exception(BRIDGE_TIMEOUT), Fault::Exception(ILLEGAL_ADDRESS), Fault::Silence];
+const VENDOR_MODELS: [(u16, u16); 5] = [(1, 66), (701, 153), (64001, 41), (704, 65), (802, 62)];
+const OVER_TEMPERATURE: i128 = 1 << 1;
+/// 1.25 pu, which trips after 0.16 s.
+const TRIP_VOLTAGE: i128 = 498;
+const LOCKOUT_ALARM: &str = "waits for a new `dispatch`";
+
+/// The trip needs model 802 on both nodes.
+#[track_caller]
+fn assert_trip_after_restart(simulation: &mut Simulation, model_ids: &[u16], fault: Fault) {
+    simulation.get_equipment().faults.extend(model_ids.iter().map(|&model_id| (model_id, fault)));
+    simulation.get_equipment().set_integer("802.Evt1", OVER_TEMPERATURE);
+    simulation.restart_nodes();
+    simulation.wait_for_integer(10.0, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+fn nodes_with_empty_disks_trip_behind_an_unreadable_standard_model() {
+    for fault in UNREADABLE_FAULTS {
+        for model_id in [1, 701, 703, 704] {
+            assert_trip_after_restart(&mut Simulation::new(&create_table(""), &STANDARD_MODELS), &[model_id], fault);
+        }
+    }
+}
+
+#[test]
+fn restarted_nodes_trip_behind_any_unreadable_models() {
+    for fault in UNREADABLE_FAULTS {
+        for model_ids in [&[64001][..], &[701, 64001, 704]] {
+            let mut simulation = Simulation::new(&create_table(""), &VENDOR_MODELS);
+            simulation.restart_nodes();
+            simulation.run_for(2.0);
+            assert_trip_after_restart(&mut simulation, model_ids, fault);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "not met within 10 s")]
+fn known_issue_nodes_with_empty_disks_trip_behind_an_unreadable_vendor_model() {
+    assert_trip_after_restart(&mut Simulation::new(&create_table(""), &VENDOR_MODELS), &[64001], Fault::Silence);
+}
+
+#[test]
+fn an_outdated_address_gets_no_write() {
+    for fault in UNREADABLE_FAULTS {
+        let mut old = Simulation::start_at_power(&create_table(""));
+        let mut simulation =
+            Simulation::new(&create_table(""), &[(1, 66), (701, 153), (704, 65), (703, 17), (802, 62)]);
+        std::mem::swap(&mut old.data_directories, &mut simulation.data_directories);
+        assert_trip_after_restart(&mut simulation, &[703, 704], fault);
+        simulation.get_equipment().faults.clear();
+        simulation.wait_for_integer(5.0, "704.WSetEna", 1);
+        let equipment = simulation.get_equipment();
+        let is_mapped =
+            |name: &str| ["802.SetOp", "704.WSet", "704.VarSet"].iter().any(|prefix| name.starts_with(prefix));
+        assert!(equipment.writes.iter().all(|(name, _)| is_mapped(name)), "{:?}", equipment.writes);
+    }
+}
+
+#[test]
+fn a_silent_model_does_not_delay_a_trip_without_a_spare_connection() {
+    for (model_id, name, integer) in [(802, "701.VL1", TRIP_VOLTAGE), (701, "802.Evt1", OVER_TEMPERATURE)] {
+        for closes_oldest_connection in [false, true] {
+            for silent_duration_s in [0.0, 0.5, 2.9, 3.5, 6.5, 12.5, 14.0] {
+                let mut simulation =
+                    Simulation::start_at_power(&create_table("timeout_ms = 3000\nrevert_timeout_s = 10"));
+                simulation.get_equipment().closes_oldest_connection = closes_oldest_connection;
+                simulation.get_equipment().faults.insert(model_id, Fault::ReadSilence);
+                simulation.run_for(silent_duration_s);
+                simulation.get_equipment().set_integer(name, integer);
+                println!(
+                    "{model_id} is silent for {silent_duration_s} s, closes_oldest_connection = {closes_oldest_connection}"
+                );
+                simulation.wait_for_integer(1.0, "802.SetOp", DISCONNECT);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "not met within 1 s")]
+fn known_issue_a_model_that_blocks_its_connection_does_not_delay_a_trip_without_a_spare_connection() {
+    let mut simulation = Simulation::start_at_power(&create_table("timeout_ms = 3000\nrevert_timeout_s = 10"));
+    simulation.get_equipment().faults.insert(802, Fault::Delay(Duration::from_millis(2500)));
+    simulation.run_for(0.1);
+    simulation.get_equipment().set_integer("701.VL1", TRIP_VOLTAGE);
+    simulation.wait_for_integer(1.0, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+fn a_slow_model_is_still_read_without_a_spare_connection() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().faults.insert(802, Fault::Delay(Duration::from_millis(450)));
+    simulation.run_for(5.0);
+    simulation.get_equipment().set_integer("802.Evt1", OVER_TEMPERATURE);
+    simulation.wait_for_integer(3.0, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+fn equipment_that_closes_its_oldest_connection_gets_no_series_of_reconnections() {
+    for fault in [Fault::Silence, Fault::Delay(Duration::from_millis(300))] {
+        let mut simulation = Simulation::start_at_power(&create_table(""));
+        simulation.get_equipment().closes_oldest_connection = true;
+        simulation.get_equipment().faults.insert(802, fault);
+        simulation.run_for(60.0);
+        let eviction_count = simulation.get_equipment().eviction_count;
+        assert!(eviction_count <= 6, "eviction_count is {eviction_count} with {fault:?}");
+        simulation.get_equipment().faults.clear();
+        simulation.wait_for_power(POWER_KW);
+    }
+}
+
+#[test]
+fn a_second_connection_does_not_take_that_of_the_actuator_node() {
+    for slow_duration_s in [0.0, 0.1, 0.2, 0.3, 5.0] {
+        let mut simulation = Simulation::start_at_power(&create_table(""));
+        simulation.get_equipment().faults.insert(701, Fault::Delay(Duration::from_millis(450)));
+        simulation.run_for(slow_duration_s);
+        simulation.dispatch_power(0.0, TRIP);
+        simulation.wait_for_integer(1.5, "802.SetOp", DISCONNECT);
+    }
+}
+
+/// Each fault ends after `fault_duration_s`, and the switch must open within a further second.
+#[track_caller]
+fn assert_trip_without_lockout(mut simulation: Simulation, fault_duration_s: f64) {
+    simulation.run_for(fault_duration_s);
+    simulation.get_equipment().faults.clear();
+    simulation.wait_for_integer(1.0, "802.SetOp", DISCONNECT);
+    simulation.run_for(2.0);
+    assert!(!simulation.get_alarm().contains(LOCKOUT_ALARM), "the gateway's own trip has locked out");
+}
+
+#[test]
+fn one_late_status_read_does_not_lock_out_a_trip() {
+    let limits = [(2, false), (2, true), (4, false)];
+    // A separate inverter that refuses the connection for the repeat is unreadable while the battery must open.
+    for (table, limits) in [(create_table(""), &limits[..]), (split_table(&create_table("")), &limits[1..])] {
+        for &(connection_count_max, closes_oldest_connection) in limits {
+            for (delay_ms, alarm_delay_s) in [(240, 0.0), (240, 0.08), (430, 0.0), (430, 0.04), (430, 0.12)] {
+                println!(
+                    "{connection_count_max} connections, {closes_oldest_connection}, {delay_ms} ms, {alarm_delay_s} s"
+                );
+                let mut simulation = Simulation::start_at_power(&table);
+                let mut equipment = simulation.get_equipment();
+                (equipment.connection_count_max, equipment.closes_oldest_connection) =
+                    (connection_count_max, closes_oldest_connection);
+                equipment.faults.insert(701, Fault::Delay(Duration::from_millis(delay_ms)));
+                drop(equipment);
+                // Each node reads the model once in this time.
+                simulation.run_for(0.04);
+                simulation.get_equipment().faults.clear();
+                simulation.run_for(alarm_delay_s);
+                simulation.dispatch_power(0.0, TRIP);
+                assert_trip_without_lockout(simulation, 0.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_trip_of_unreachable_equipment_locks_out_only_after_a_disconnection_at_the_panel() {
+    for integer in [CONNECT, DISCONNECT] {
+        let mut simulation = Simulation::start_at_power(&create_table(""));
+        simulation.get_equipment().connection_count_max = 0;
+        simulation.get_equipment().close_connections();
+        simulation.dispatch_power(0.0, TRIP);
+        simulation.run_for(1.0);
+        simulation.get_equipment().set_integer("802.SetOp", integer);
+        simulation.get_equipment().connection_count_max = 2;
+        simulation.wait_for_integer(1.0, "802.SetOp", DISCONNECT);
+        simulation.run_for(2.0);
+        assert_eq!(simulation.get_alarm().contains(LOCKOUT_ALARM), integer == DISCONNECT);
+    }
+}
+
+#[test]
+fn a_lost_response_to_the_opening_write_does_not_lock_out() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().faults.insert(802, Fault::LostWriteResponse);
+    simulation.dispatch_power(0.0, TRIP);
+    assert_trip_without_lockout(simulation, 0.5);
+}
+
+#[test]
+#[should_panic(expected = "the gateway's own trip has locked out")]
+fn known_issue_two_late_status_reads_do_not_lock_out_a_trip() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().connection_count_max = 8;
+    simulation.get_equipment().faults.insert(802, Fault::Delay(Duration::from_millis(430)));
+    simulation.dispatch_power(0.0, TRIP);
+    assert_trip_without_lockout(simulation, 1.0);
+}
+
+/// The setpoint `cooling` stands in for a power limit. Its safe value is 100%.
+fn create_power_limit_table() -> String {
+    create_table("revert_timeout_s = 0").replace("\"unused\"", "{ point = \"704.WMaxLimPct\", limit = 100 }")
+}
+
+/// The nodes restart with a power limit of 100% that was disabled meanwhile.
+fn assert_disabled_power_limit_waits_for_command(mut simulation: Simulation) {
+    simulation.terminate_nodes();
+    simulation.get_equipment().set_integer("704.WMaxLimPctEna", 0);
+    simulation.restart_nodes();
+    simulation.run_for(5.0);
+    assert_eq!(simulation.get_equipment().get_integer("704.WMaxLimPctEna"), 0, "the function was enabled again");
+    assert!(simulation.get_alarm().contains(LOCKOUT_ALARM));
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.wait_for_integer(3.0, "704.WMaxLimPctEna", 1);
+}
+
+#[test]
+fn a_power_limit_that_is_disabled_at_its_reset_value_waits_for_a_command() {
+    assert_disabled_power_limit_waits_for_command(Simulation::start_at_power(&create_power_limit_table()));
+}
+
+#[test]
+#[should_panic(expected = "the function was enabled again")]
+fn known_issue_a_power_limit_without_a_revert_value_that_is_disabled_at_its_reset_value_waits_for_a_command() {
+    let simulation = Simulation::start_at_power(&create_power_limit_table());
+    simulation.get_equipment().set_integer("704.WMaxLimPctRvrt", -1);
+    assert_disabled_power_limit_waits_for_command(simulation);
+}
+
+fn assert_restart_before_write_restores_power_limit(mut simulation: Simulation) {
+    assert!((1..9900).contains(&simulation.get_equipment().get_integer("704.WMaxLimPct")));
+    simulation.get_equipment().restarting_point = Some("704.WMaxLimPct");
+    simulation.wait_for_integer(1.0, "704.WMaxLimPctEna", 0);
+    simulation.wait_for_integer(3.0, "704.WMaxLimPctEna", 1);
+    simulation.wait_for_power(POWER_KW);
+}
+
+#[test]
+fn a_restart_between_a_read_and_a_write_does_not_disable_a_power_limit() {
+    assert_restart_before_write_restores_power_limit(Simulation::start_at_power(&create_power_limit_table()));
+}
+
+#[test]
+#[should_panic(expected = "not met within 3 s")]
+fn known_issue_a_restart_before_a_write_does_not_disable_a_power_limit_without_a_revert_value() {
+    let mut simulation = Simulation::start_at_power(&create_power_limit_table());
+    simulation.get_equipment().set_integer("704.WMaxLimPctRvrt", -1);
+    simulation.run_for(0.1);
+    assert_restart_before_write_restores_power_limit(simulation);
+}

@@ -1,0 +1,276 @@
+//! The gateway of both nodes and the controller `droop` in virtual time. No host stall excuses a dip or a step here.
+
+mod campaign;
+pub mod equipment;
+mod faults;
+mod ramps;
+
+use crate::actuator::GatewayActuator;
+use crate::commands::{CommandMonitor, CommandTimes};
+use crate::configuration::{EquipmentGroup, get_age_limit};
+use crate::loop_state::LoopState;
+use crate::poller::Poller;
+use crate::saved_addresses::SavedAddresses;
+use crate::scheduler::{Cycle, repeat_cycles};
+use crate::sensor::GatewaySensor;
+use crate::test_support::create_groups;
+use crate::writer::Writer;
+use equipment::{BATTERY_PORT, Equipment, INVERTER_PORT, STANDARD_MODELS};
+use parking_lot::{Mutex, MutexGuard};
+use quorumloop_controller::StepContext;
+use quorumloop_engine::{ActuatorDevice, SensorDevice};
+use quorumloop_operations::Configuration;
+use quorumloop_wire::{Period, Time, encode_floats};
+use std::sync::Arc;
+use std::time::Duration;
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+const PERIOD: Duration = Duration::from_millis(20);
+const POWER_KW: f32 = 500.0;
+/// The controller corrects its setpoint by up to 10 kW.
+const TOLERANCE_KW: f32 = 11.0;
+const RUN: f32 = 1.0;
+const CEASE: f32 = 2.0;
+const TRIP: f32 = 3.0;
+
+/// The example's table with further `keys`.
+fn create_table(keys: &str) -> String {
+    include_str!("../inverter.toml").replace("addresses =", &format!("{keys}\naddresses ="))
+}
+
+/// Gives the inverter and the battery of `table` an address each. A sum has one table, so it loses its other terms.
+fn split_table(table: &str) -> String {
+    let (channels, setpoints) = table.split_once("[site.sunspec.setpoints]").unwrap();
+    let (mut battery, mut inverter) = ([String::new(), String::new()], [String::new(), String::new()]);
+    let mut is_in_sum = false;
+    for (index, text) in [channels.split_once("[site.sunspec.channels]").unwrap().1, setpoints].into_iter().enumerate()
+    {
+        for line in text.split_inclusive('\n') {
+            is_in_sum |= line.ends_with("[\n");
+            if !is_in_sum {
+                *if line.contains("\"802.") { &mut battery[index] } else { &mut inverter[index] } += line;
+            }
+            is_in_sum &= line != "]\n";
+        }
+    }
+    inverter[0] += "switch_status = { constant = 3 }\n";
+    battery[0] += "battery_alarms = { point = \"802.Evt1\", has_any_bit = [1] }\n";
+    let format_table = |(port, [channels, setpoints]): (u16, [String; 2])| {
+        format!(
+            "[[site.sunspec]]\naddresses = [\"127.0.0.1:{port}\"]\n[site.sunspec.channels]\n{channels}\
+             [site.sunspec.setpoints]\n{setpoints}"
+        )
+    };
+    [(INVERTER_PORT, inverter), (BATTERY_PORT, battery)].map(format_table).concat()
+}
+
+/// The cycles of one node on one table. Dropping it is a crash.
+struct NodeTask {
+    task: JoinHandle<()>,
+    stop_sender: watch::Sender<()>,
+    /// The error of the last cycle.
+    alarm: Arc<Mutex<Option<String>>>,
+}
+
+impl NodeTask {
+    fn start_cycles(cycle: impl Cycle, group: &EquipmentGroup, data_directory: &TempDir) -> Self {
+        let (connection, (stop_sender, stop_receiver)) = (group.create_connection(0), watch::channel(()));
+        let saved_addresses = SavedAddresses::read_from_directory(data_directory.path(), &connection.endpoint);
+        let alarm = Arc::<Mutex<Option<String>>>::default();
+        let shared_alarm = alarm.clone();
+        let report_result =
+            move |result: anyhow::Result<()>| *shared_alarm.lock() = result.err().map(|error| format!("{error:#}"));
+        let task = tokio::spawn(repeat_cycles(
+            cycle,
+            connection,
+            group.interval,
+            saved_addresses,
+            stop_receiver,
+            report_result,
+        ));
+        Self { task, stop_sender, alarm }
+    }
+}
+
+impl Drop for NodeTask {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Simulation {
+    configuration: Configuration,
+    groups: Vec<Arc<EquipmentGroup>>,
+    equipment: Arc<Mutex<Equipment>>,
+    /// Of the sensor node and of the actuator node.
+    data_directories: [TempDir; 2],
+    /// With the pollers and the writers.
+    nodes: Option<(GatewaySensor, GatewayActuator, [Vec<NodeTask>; 2])>,
+    commands: CommandMonitor,
+    command: Option<[f32; 3]>,
+    period: Period,
+    state: Vec<u8>,
+    feedback: Option<Vec<f32>>,
+    runtime: Runtime,
+}
+
+impl Simulation {
+    /// The nodes do not run yet.
+    fn new(table: &str, models: &[(u16, u16)]) -> Self {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        let (configuration, groups) = create_groups(table);
+        let mut state = vec![0; configuration.cluster.program.get_state_size()];
+        configuration.cluster.program.write_initial_state(0, &mut state);
+        Self {
+            feedback: Some(configuration.cluster.program.get_default_setpoints()),
+            configuration,
+            groups: groups.into_iter().map(Arc::new).collect(),
+            equipment: runtime.block_on(async { Equipment::start_server(models) }),
+            data_directories: [(); 2].map(|()| tempfile::tempdir().unwrap()),
+            nodes: None,
+            commands: CommandMonitor::default(),
+            command: None,
+            period: 0,
+            state,
+            runtime,
+        }
+    }
+
+    /// Returns once the equipment delivers [`POWER_KW`].
+    fn start_at_power(table: &str) -> Self {
+        let mut simulation = Self::new(table, &STANDARD_MODELS);
+        simulation.restart_nodes();
+        simulation.dispatch_power(POWER_KW, RUN);
+        simulation.wait_for_power(POWER_KW);
+        simulation.run_for(1.0);
+        simulation
+    }
+
+    fn restart_nodes(&mut self) {
+        let (_guard, program) = (self.runtime.enter(), &self.configuration.cluster.program);
+        let channel_indexes = 0..program.get_description().channels.len();
+        let age_limits: Vec<_> = channel_indexes.map(|index| Some(get_age_limit(&self.configuration, index))).collect();
+        let mut sensor = GatewaySensor::new(PERIOD);
+        let mut actuator = GatewayActuator::new(self.groups.iter().flat_map(|group| group.setpoints.clone()).collect());
+        let state = Arc::new(Mutex::new(LoopState::new(&mut actuator, 0, program, &self.commands, PERIOD)));
+        let (mut tasks, directories) = ([Vec::new(), Vec::new()], &self.data_directories);
+        for group in &self.groups {
+            tasks[0].push(NodeTask::start_cycles(Poller::new(&mut sensor, group, &age_limits), group, &directories[0]));
+            tasks[1].push(NodeTask::start_cycles(Writer::new(group, &state), group, &directories[1]));
+        }
+        self.nodes = Some((sensor, actuator, tasks));
+    }
+
+    /// Stops the nodes as SIGTERM does.
+    fn terminate_nodes(&mut self) {
+        let (_, mut actuator, [_, mut writers]) = self.nodes.take().unwrap();
+        self.runtime.block_on(async {
+            actuator.signal_miss(self.period, &self.configuration.cluster.program.get_default_setpoints());
+            writers.iter().for_each(|writer| writer.stop_sender.send_replace(()));
+            for writer in &mut writers {
+                (&mut writer.task).await.unwrap();
+            }
+        });
+    }
+
+    fn get_equipment(&self) -> MutexGuard<'_, Equipment> {
+        self.equipment.lock()
+    }
+
+    /// Returns those of the actuator node as one text.
+    fn get_alarm(&self) -> String {
+        self.nodes.iter().flat_map(|(.., tasks)| &tasks[1]).filter_map(|task| task.alarm.lock().clone()).collect()
+    }
+
+    fn describe_state(&self) -> String {
+        let conditions = self.configuration.cluster.program.get_conditions();
+        let mut texts =
+            Vec::from_iter(conditions.list_conditions(conditions.read_mask(&self.state)).map(ToString::to_string));
+        texts.extend(
+            self.nodes.iter().flat_map(|(.., tasks)| tasks).flatten().filter_map(|task| task.alarm.lock().clone()),
+        );
+        format!("{} kW, {texts:?}", self.get_equipment().get_power_kw())
+    }
+
+    fn dispatch_power(&mut self, power_kw: f32, mode: f32) {
+        self.command = Some([power_kw, 0.0, mode]);
+        let issue_time = Some(self.period * PERIOD.as_nanos() as Time);
+        self.commands.set_command(0, CommandTimes { issue_time, periods: self.period + 1..Period::MAX });
+    }
+
+    fn run_period(&mut self) {
+        self.runtime.block_on(async { sleep(PERIOD).await });
+        self.period += 1;
+        let (_guard, program, period) = (self.runtime.enter(), &self.configuration.cluster.program, self.period);
+        self.equipment.lock().advance_time();
+        let Some((sensor, actuator, _)) = &mut self.nodes else { return };
+        let description = program.get_description();
+        let mut readings = vec![f32::NAN; description.channels.len()];
+        sensor.read_channels(period, &[], &mut readings);
+        for (reading, channel) in readings.iter_mut().zip(&description.channels) {
+            if let Some((index, feedback)) = channel.feedback_setpoint.zip(self.feedback.as_ref()) {
+                *reading = feedback[index];
+            }
+        }
+        let mut frames = vec![Vec::new(); description.sources.len()];
+        for (frame, source) in frames.iter_mut().zip(&description.sources) {
+            source.channel_indexes.iter().for_each(|&index| encode_floats(&[readings[index]], frame));
+        }
+        let (frames, mut setpoints) =
+            (Vec::from_iter(frames.iter().map(Vec::as_slice)), program.get_default_setpoints());
+        let period_ns = PERIOD.as_nanos() as i64;
+        let context =
+            StepContext { loop_id: 0, period, previous_period: period - 1, period_ns, is_state_lost: period == 1 };
+        let command = self.command.as_ref().map(|values| &values[..]);
+        program.execute_step_with_command(&context, &frames, command, &mut self.state, &mut setpoints).unwrap();
+        actuator.apply_setpoints(period, &setpoints);
+        self.feedback =
+            actuator.is_output_confirmed().then(|| actuator.get_clamped_setpoints().unwrap_or(&setpoints).to_vec());
+    }
+
+    /// Only the gateway and the equipment run.
+    fn pause_engine(&mut self, duration_s: f64) {
+        self.runtime.block_on(async { sleep(Duration::from_secs_f64(duration_s)).await });
+        self.period += (duration_s / PERIOD.as_secs_f64()).round() as Period;
+    }
+
+    fn run_for(&mut self, duration_s: f64) {
+        (0..(duration_s / PERIOD.as_secs_f64()).round() as usize).for_each(|_| self.run_period());
+    }
+
+    /// Panics unless `is_met` within `timeout_s`.
+    #[track_caller]
+    fn wait_until(&mut self, timeout_s: f64, is_met: impl Fn(&Equipment) -> bool) {
+        let last_period = self.period + (timeout_s / PERIOD.as_secs_f64()) as Period;
+        while !is_met(&self.get_equipment()) {
+            assert!(self.period < last_period, "not met within {timeout_s} s: {}", self.describe_state());
+            self.run_period();
+        }
+    }
+
+    #[track_caller]
+    fn wait_for_integer(&mut self, timeout_s: f64, name: &str, integer: i128) {
+        self.wait_until(timeout_s, |equipment| equipment.get_integer(name) == integer);
+    }
+
+    #[track_caller]
+    fn wait_for_power(&mut self, power_kw: f32) {
+        self.wait_until(30.0, |equipment| (equipment.get_power_kw() - power_kw).abs() <= TOLERANCE_KW);
+    }
+
+    /// Returns the powers since the previous call, beginning with the last one of that call.
+    fn take_powers_kw(&self) -> Vec<f32> {
+        let mut equipment = self.get_equipment();
+        let power_kw = equipment.get_power_kw();
+        std::mem::replace(&mut equipment.powers_kw, vec![power_kw])
+    }
+
+    /// Returns the largest rise in [`Self::take_powers_kw`].
+    fn take_step_max_kw(&self) -> f32 {
+        self.take_powers_kw().windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f32::max)
+    }
+}

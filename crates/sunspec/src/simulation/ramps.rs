@@ -1,0 +1,136 @@
+//! The power has neither a needless dip nor a step.
+
+use super::equipment::{BRIDGE_TIMEOUT, BUSY, DISCONNECT, Equipment, Fault, STANDARD_MODELS};
+use super::{POWER_KW, RUN, Simulation, TOLERANCE_KW, create_table};
+use std::time::Duration;
+
+/// The dispatch ramp adds 10 kW per write, and the controller may lead its reference by 20 kW.
+pub const RAMP_STEP_MAX_KW: f32 = 30.0;
+/// The writes exceed a clamp by 3% of `limit`.
+pub const CLAMP_STEP_MAX_KW: f32 = 75.0 + RAMP_STEP_MAX_KW;
+const DISPATCH_RAMP_KW_PER_S: f32 = 250.0;
+
+#[track_caller]
+fn assert_steady_power(simulation: &Simulation) {
+    let powers_kw = simulation.take_powers_kw();
+    assert_eq!(powers_kw.into_iter().find(|power_kw| (power_kw - POWER_KW).abs() > TOLERANCE_KW), None);
+    assert_eq!(simulation.get_alarm(), "");
+}
+
+fn start_with_write_delay(delay_ms: u64) -> Simulation {
+    let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+    simulation.get_equipment().write_delay = Duration::from_millis(delay_ms);
+    simulation.restart_nodes();
+    simulation
+}
+
+#[test]
+fn short_errors_leave_the_power_unchanged() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.take_powers_kw();
+    for fault in
+        [Fault::WriteException(BUSY), Fault::WriteException(BRIDGE_TIMEOUT), Fault::Exception(BUSY), Fault::Zeros]
+    {
+        simulation.get_equipment().faults.insert(704, fault);
+        simulation.run_for(0.4);
+        simulation.get_equipment().faults.clear();
+        simulation.run_for(1.0);
+        simulation.get_equipment().close_connections();
+        simulation.run_for(1.0);
+        assert_steady_power(&simulation);
+    }
+}
+
+#[test]
+fn equipment_whose_writes_lag_ramps_and_keeps_its_power() {
+    for delay_ms in [0, 30, 100, 400, 1000] {
+        let mut simulation = start_with_write_delay(delay_ms);
+        simulation.dispatch_power(POWER_KW, RUN);
+        simulation.wait_for_power(POWER_KW);
+        let powers_kw = simulation.take_powers_kw();
+        assert!(powers_kw.windows(2).all(|pair| (pair[1] - pair[0]).abs() <= RAMP_STEP_MAX_KW), "{delay_ms} ms");
+        simulation.run_for(10.0);
+        assert_steady_power(&simulation);
+        // Once the lag is known, it does not slow a ramp.
+        simulation.dispatch_power(2000.0, RUN);
+        simulation
+            .wait_until(6.2 + delay_ms as f64 / 1e3, |equipment| equipment.get_power_kw() > 2000.0 - TOLERANCE_KW);
+    }
+}
+
+#[test]
+fn the_power_ramps_after_each_interruption() {
+    let interruptions: [fn(&mut Equipment); 6] = [
+        Equipment::restart_firmware,
+        |equipment| equipment.set_integer("802.LocRemCtl", 1),
+        |equipment| _ = equipment.faults.insert(701, Fault::Zeros),
+        |equipment| _ = equipment.faults.insert(704, Fault::Silence),
+        |equipment| _ = equipment.faults.insert(704, Fault::WriteException(BUSY)),
+        |equipment| _ = equipment.faults.insert(802, Fault::Exception(BRIDGE_TIMEOUT)),
+    ];
+    for (index, interrupt) in interruptions.into_iter().enumerate() {
+        let mut simulation = Simulation::start_at_power(&create_table(""));
+        interrupt(&mut simulation.get_equipment());
+        simulation.wait_for_power(0.0);
+        simulation.run_for(1.5);
+        simulation.get_equipment().faults.clear();
+        simulation.get_equipment().set_integer("802.LocRemCtl", 0);
+        simulation.wait_for_power(POWER_KW);
+        assert!(simulation.take_step_max_kw() <= RAMP_STEP_MAX_KW, "interruption {index}");
+    }
+}
+
+#[test]
+fn a_dead_grid_trips_only_after_a_second() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    for (frequency, state, duration_s) in [(0, 0, 0.9), (60_000, 1, 5.0), (0, 0, 0.0)] {
+        simulation.get_equipment().set_integer("701.Hz", frequency);
+        simulation.get_equipment().set_integer("701.ConnSt", state);
+        simulation.run_for(duration_s);
+    }
+    assert!(!simulation.get_equipment().writes.contains(&("802.SetOp".into(), DISCONNECT)));
+    simulation.wait_for_integer(1.3, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+fn the_power_ramps_after_a_refusal() {
+    for power_max_kw in [0, 150] {
+        let mut simulation = start_with_write_delay(0);
+        simulation.get_equipment().accepted_power_max_kw = power_max_kw;
+        simulation.dispatch_power(POWER_KW, RUN);
+        simulation.run_for(10.0);
+        simulation.get_equipment().accepted_power_max_kw = 2500;
+        simulation.wait_for_power(POWER_KW);
+        assert!(simulation.take_step_max_kw() <= CLAMP_STEP_MAX_KW, "{power_max_kw} kW");
+    }
+}
+
+/// Returns the largest step when a ramp meets a clamp of `clamp_kw` for `duration_s`.
+fn measure_step_after_clamp_kw(delay_ms: u64, clamp_kw: i128, duration_s: f64) -> f32 {
+    let mut simulation = start_with_write_delay(delay_ms);
+    simulation.get_equipment().clamp_kw = clamp_kw;
+    simulation.dispatch_power(2000.0, RUN);
+    simulation.wait_until(30.0, |equipment| equipment.get_power_kw() == clamp_kw as f32);
+    simulation.run_for(duration_s);
+    simulation.get_equipment().clamp_kw = 2500;
+    simulation.wait_for_power(2000.0);
+    simulation.take_step_max_kw()
+}
+
+#[test]
+fn a_clamp_ends_in_no_larger_step_than_the_lag_explains() {
+    // A clamp of 15 kW comes before the read-back has changed 8 times.
+    for (delay_ms, clamp_kw) in [(0, 15), (0, 200), (100, 15), (100, 200), (300, 800)] {
+        for duration_s in [0.2, 0.6, 1.0, 1.4, 1.8, 2.2, 8.0] {
+            let step_kw = measure_step_after_clamp_kw(delay_ms, clamp_kw, duration_s);
+            let step_max_kw = CLAMP_STEP_MAX_KW + 2.0 * DISPATCH_RAMP_KW_PER_S * delay_ms as f32 / 1e3;
+            assert!(step_kw <= step_max_kw, "{step_kw} kW after {duration_s} s at {clamp_kw} kW, lag {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the clamp ended in a step")]
+fn known_issue_a_clamp_that_is_shorter_than_the_lag_ends_without_a_step() {
+    assert!(measure_step_after_clamp_kw(1000, 1000, 0.8) <= CLAMP_STEP_MAX_KW, "the clamp ended in a step");
+}
