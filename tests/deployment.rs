@@ -1,5 +1,8 @@
 //! Deployed nodes as real processes on loopback. These tests assert safety and recovery, not deadlines.
 
+#[cfg(target_arch = "x86_64")]
+#[path = "deployment/actuator_restarts.rs"]
+mod actuator_restarts;
 #[path = "deployment/commands.rs"]
 mod commands;
 #[path = "deployment/controllers.rs"]

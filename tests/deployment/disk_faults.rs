@@ -175,7 +175,7 @@ fn a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline() {
 }
 
 /// Returns 0 if the actuator node has no file.
-fn read_saved_period(site: &Site) -> i64 {
+pub fn read_saved_period(site: &Site) -> i64 {
     let bytes = fs::read(site.get_path("data/actuator0/periods")).unwrap_or_default();
     // The time of the first entry is at offset 64 of each copy.
     let times = bytes.chunks(4096).map(|copy| i64::from_le_bytes(*copy[64..].first_chunk().unwrap()));

@@ -3,6 +3,8 @@
 use crate::real_devices::{OUTPUTS_FILE, READINGS_FILE, RESET_FILE};
 use crate::{NODE_NAMES, Site, wait_until};
 use quorumloop_inverter::site::channel::{BATTERY_ALARMS, CELL_TEMPERATURES, FREQUENCY, PHASE_VOLTAGES};
+use quorumloop_node::OutputMirror;
+use quorumloop_operations::Configuration;
 use rustix::process::Signal;
 use std::fs;
 use std::path::PathBuf;
@@ -42,6 +44,14 @@ impl Site {
         self.wait_for_status("tripped: battery alarm");
         wait_until("the trip", || self.read_outputs().pop().is_some_and(|output| output.2.starts_with("0 0 3")));
         self.impose_reading(BATTERY_ALARMS, 0.0);
+    }
+
+    /// As a boot of the actuator node's host does.
+    fn remove_output_mirror(&self) {
+        let mut registry = Default::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        let configuration = Configuration::read_file(&self.get_path("quorumloop.toml"), &registry).unwrap();
+        _ = fs::remove_file(OutputMirror::get_path(&configuration.cluster, &self.get_path("data/actuator0")));
     }
 
     fn read_checkpoint_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
@@ -88,6 +98,7 @@ fn a_trip_is_reported_and_outlasts_a_crash_of_all_nodes_before_any_has_saved_it(
         NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, signal));
         if signal == Signal::KILL {
             _ = fs::remove_file(site.get_path(MARKER_FILE));
+            site.remove_output_mirror();
         }
         site.start_devices();
     }
@@ -155,8 +166,32 @@ fn a_restored_copy_of_stopped_loops_rules_out_no_trip() {
     NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
     site.roll_back_replicas(&files);
     fs::write(marker_path, marker).unwrap();
+    site.remove_output_mirror();
     site.start_devices();
     assert_eq!(site.restart_replicas(), ["3"; 25]);
+}
+
+#[test]
+fn a_trip_outlasts_the_rollback_to_a_snapshot_or_to_a_file_of_release_0_3_0() {
+    for is_snapshot in [true, false] {
+        let mut site = Site::start_at_power();
+        let (marker_path, link_path) = (site.get_path(MARKER_FILE), site.get_path("link"));
+        NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+        let (files, marker) = (site.read_checkpoint_files(), fs::read(&marker_path).unwrap());
+        fs::hard_link(&marker_path, &link_path).unwrap();
+        site.start_devices();
+        assert_eq!(site.restart_replicas().last().unwrap(), "1");
+        site.trip_by_alarm();
+
+        NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+        site.roll_back_replicas(&files);
+        // A rollback restores the inode and its contents.
+        fs::rename(link_path, &marker_path).unwrap();
+        fs::write(marker_path, if is_snapshot { &marker[..] } else { b"quorumloop-stopped-loops-1\nsite0/0\n" })
+            .unwrap();
+        site.start_devices();
+        assert_eq!(site.restart_replicas(), ["3"; 25], "is_snapshot={is_snapshot}");
+    }
 }
 
 #[test]
@@ -165,6 +200,7 @@ fn a_trip_outlasts_empty_replica_disks_and_an_orderly_restart_of_the_device_node
     site.trip_by_alarm();
     NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
     REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.remove_output_mirror();
     site.start_devices();
     assert_eq!(site.restart_replicas(), ["3"; 25]);
     assert!(site.read_outputs().iter().all(|output| output.2.starts_with("0 0 3")));
@@ -227,6 +263,7 @@ fn a_trip_outlasts_empty_replica_disks_and_a_crash_of_the_device_nodes() {
     });
     NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::KILL));
     REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.remove_output_mirror();
     site.start_devices();
     assert_eq!(site.restart_replicas(), ["3"; 25], "the trip was forgotten");
 }

@@ -21,11 +21,20 @@ pub struct RideThroughSettings {
     pub latch_at_miss: u32,
     /// By default, those with a unit. A value between two modes or bit fields has no meaning.
     pub ramped_setpoints: Option<Vec<String>>,
+    /// Among the setpoints without a declared trip range, those whose kept values are trips. By default they are inferred.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trip_setpoints: Option<Vec<String>>,
 }
 
 impl Default for RideThroughSettings {
     fn default() -> Self {
-        Self { hold_until_miss: 25, ramp_until_miss: 75, latch_at_miss: 500, ramped_setpoints: None }
+        Self {
+            hold_until_miss: 25,
+            ramp_until_miss: 75,
+            latch_at_miss: 500,
+            ramped_setpoints: None,
+            trip_setpoints: None,
+        }
     }
 }
 
@@ -42,12 +51,13 @@ pub struct RideThrough {
     latch_at_miss: u32,
     /// Bit `i` represents setpoint `i`.
     ramped_setpoints: u32,
+    trip_setpoints: Option<u32>,
 }
 
 impl RideThrough {
     /// Validates `settings` against the setpoints in `description`.
     pub fn new(settings: &RideThroughSettings, description: &Description) -> Result<Self, RideThroughError> {
-        let RideThroughSettings { hold_until_miss, ramp_until_miss, latch_at_miss, ref ramped_setpoints } = *settings;
+        let RideThroughSettings { hold_until_miss, ramp_until_miss, latch_at_miss, .. } = *settings;
         for (key, value, minimum) in [
             ("ramp_until_miss", ramp_until_miss, u64::from(hold_until_miss) + 1),
             ("latch_at_miss", latch_at_miss, ramp_until_miss.into()),
@@ -57,14 +67,42 @@ impl RideThrough {
             }
         }
         let known_names: Vec<_> = description.setpoints.iter().map(|setpoint| setpoint.name.clone()).collect();
-        if let Some(name) = ramped_setpoints.iter().flatten().find(|name| !known_names.contains(name)) {
-            return Err(RideThroughError(format!("ramped_setpoints lists {name:?}, expected one of {known_names:?}")));
+        let parse_names = |key: &str, names: &Option<Vec<String>>| {
+            let add_name = |mask: u32, name| match known_names.iter().position(|known_name| known_name == name) {
+                Some(index) => Ok(mask | 1 << index),
+                None => Err(RideThroughError(format!("{key} lists {name:?}, expected one of {known_names:?}"))),
+            };
+            names.as_ref().map(|names| names.iter().try_fold(0, add_name)).transpose()
+        };
+        let unit_bits = description
+            .setpoints
+            .iter()
+            .enumerate()
+            .map(|(index, setpoint)| u32::from(!setpoint.unit.is_empty()) << index);
+        let ramped_setpoints = parse_names("ramped_setpoints", &settings.ramped_setpoints)?.unwrap_or(unit_bits.sum());
+        let trip_setpoints = parse_names("trip_setpoints", &settings.trip_setpoints)?;
+        Ok(Self { hold_until_miss, ramp_until_miss, latch_at_miss, ramped_setpoints, trip_setpoints })
+    }
+
+    /// Fails if the latch would have to guess whether the values of one of the setpoints of `program` are trips.
+    pub fn check_trips(&self, program: &Program) -> Result<(), RideThroughError> {
+        let setpoints = program.get_description().setpoints.iter().enumerate();
+        let ambiguous =
+            setpoints.filter(|&(index, _)| self.trip_setpoints.is_none() && program.has_ambiguous_trips(index));
+        let names = Vec::from_iter(ambiguous.map(|(_, setpoint)| &setpoint.name));
+        if names.is_empty() {
+            return Ok(());
         }
-        let bits = description.setpoints.iter().enumerate().map(|(index, setpoint)| {
-            let is_listed = ramped_setpoints.as_ref().map(|names| names.contains(&setpoint.name));
-            u32::from(is_listed.unwrap_or(!setpoint.unit.is_empty())) << index
-        });
-        Ok(Self { hold_until_miss, ramp_until_miss, latch_at_miss, ramped_setpoints: bits.sum() })
+        Err(RideThroughError(format!(
+            "the controller keeps any value of {names:?} through a miss, and does not declare whether those are trips, \
+             which must pass the latch. Add the line `trip_setpoints = [...]` with the name of each setpoint whose kept \
+             values are trips, such as a trip flag or a limit but no contactor, or implement get_trip_range"
+        )))
+    }
+
+    /// Returns whether `trip_setpoints` lists the setpoint, or `None` without that key.
+    pub(crate) fn is_trip_setpoint(&self, setpoint_index: usize) -> Option<bool> {
+        self.trip_setpoints.map(|mask| mask >> setpoint_index & 1 == 1)
     }
 
     /// Returns whether the setpoint ramps to its safe value.
@@ -161,19 +199,18 @@ impl HeldSetpoints {
         self.safe != self.program.law.safe_values
     }
 
-    /// The latch must not block a trip, nor raise a limit that a trip has lowered.
+    /// The latch must not block a trip, nor raise a limit that a trip has lowered. Modes have no order.
     #[cold]
     fn hold_agreed_trips(&mut self) {
         let Self { program, policy, values, agreed, safe, .. } = self;
         for (index, held) in values.iter_mut().enumerate() {
             let (value, is_ramped) = (agreed[index], policy.is_some_and(|policy| policy.is_ramped(index)));
-            let is_untripped_mode = !is_ramped
+            let is_mode = !is_ramped
                 && program.get_description().setpoints[index].unit.is_empty()
-                && program.is_declared_trip(index, *held) == Some(false)
-                && value.fract() == 0.0;
+                && [value, *held].iter().all(|value| value.fract() == 0.0);
             let is_raised_limit =
-                !is_untripped_mode && held.abs() < value.abs() && value.abs() < program.law.safe_values[index].abs();
-            if value != *held && !is_raised_limit && program.is_trip(agreed, index, is_ramped, safe) {
+                !is_mode && held.abs() < value.abs() && value.abs() < program.law.safe_values[index].abs();
+            if value != *held && !is_raised_limit && program.is_trip(agreed, index, *policy, is_ramped, safe) {
                 *held = value;
             }
         }

@@ -6,6 +6,7 @@ mod durable_files;
 mod duty_limit;
 mod host;
 mod network;
+mod output_mirror;
 mod process_usage;
 mod ring;
 mod runtime;
@@ -26,6 +27,7 @@ pub use durable_files::{
 };
 pub use host::{SystemHost, read_system_clock};
 pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE};
+pub use output_mirror::{LoopOutput, MirroredLoop, NodeOutputs, OutputMirror};
 pub use process_usage::ProcessUsage;
 pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, Scheduling, count_cores, draw_random_bytes};

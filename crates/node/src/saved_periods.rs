@@ -1,7 +1,7 @@
 //! The file `periods`: the timeline of each loop. The replicas resume from it after all have restarted. The crate's
 //! README has the format.
 
-use crate::write_atomically;
+use crate::{NodeOutputs, write_atomically};
 use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Shard, Sites};
 use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -175,7 +175,7 @@ impl TimelineCollector {
 }
 
 /// Identifies the origin of the monotonic clock; 0 if it is unknown.
-fn read_boot_id() -> u64 {
+pub(crate) fn read_boot_id() -> u64 {
     std::fs::read("/proc/sys/kernel/random/boot_id").map_or(0, |bytes| xxh3_64(&bytes))
 }
 
@@ -307,6 +307,26 @@ impl AppliedPeriods {
         };
         node.saved_timelines = BTreeMap::from_iter(node.get_shards().filter_map(find_timeline)).into();
         Self { saved, writer: PeriodWriter::new(path, cluster.id) }
+    }
+
+    /// Raises the period that [`Self::read_from_directory`] has given each shard of `node` to those in `outputs`.
+    pub fn restore_mirrored_periods(node: &mut Node, outputs: &NodeOutputs) {
+        let (cluster, mut timelines) = (&node.cluster, BTreeMap::clone(&node.saved_timelines));
+        for shard in node.get_shards() {
+            let loops = shard.loops.clone().filter_map(|id| outputs.loops.get(&cluster.get_loop_name(id).to_string()));
+            if let Some(time) =
+                loops.map(|output| output.applied_until).filter(|time| (1..TIME_MAX).contains(time)).max()
+            {
+                let saved = timelines.entry(shard.id).or_default();
+                saved.period = saved.period.max(cluster.settings.timing.get_period(time - 1));
+            }
+        }
+        node.saved_timelines = timelines.into();
+    }
+
+    /// Returns whether the file had any period at the start, or has been written since.
+    pub fn has_periods(&self) -> bool {
+        !self.saved.is_empty()
     }
 
     /// Writes the file if `applied_periods`, which are in the order of the node's shards, have advanced.

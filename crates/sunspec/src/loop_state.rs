@@ -344,3 +344,42 @@ impl LoopState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorumloop_controller::{Channel, Controller, Description, Input, Setpoint, Source};
+    use quorumloop_engine::ActuatorDevice;
+
+    /// Lowers its power by 50 kW per miss.
+    struct StepwiseController;
+
+    impl Controller for StepwiseController {
+        type State = ();
+
+        fn get_description(&self) -> Description {
+            let (channels, sources) = (vec![Channel::new("unused", "")], vec![Source::new("meter", [0])]);
+            let setpoints = vec![Setpoint::new("power", "kW", 0.0)];
+            Description { name: "stepwise".into(), channels, sources, setpoints, ..Description::default() }
+        }
+
+        fn get_initial_state(&self, _loop_id: u32) {}
+
+        fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+
+        fn write_safe_setpoints(&self, _declared: &[f32], held: &mut [f32]) {
+            held[0] = (held[0] - 50.0).max(0.0);
+        }
+    }
+
+    #[test]
+    fn a_stall_of_the_workers_gives_the_end_of_safe_setpoints_that_change_in_steps() {
+        let (mut actuator, program) = (GatewayActuator::default(), Program::new(StepwiseController).unwrap());
+        let mut state =
+            LoopState::new(&mut actuator, 0, &program, &CommandMonitor::default(), Duration::from_millis(2));
+        actuator.apply_setpoints(1, &[2000.0]);
+        std::thread::sleep(2 * AGE_LIMIT_MIN);
+        let Setpoints { values, applied_period, .. } = state.read_setpoints();
+        assert_eq!((values, applied_period), (vec![0.0], None));
+    }
+}

@@ -235,7 +235,10 @@ impl RangeKeeper {
     /// Latches at the safe value, and returns what is held after each of `agreed_values`.
     fn list_latched_values(&self, is_ramped: bool, agreed_values: &[f32]) -> Vec<f32> {
         let ramped_setpoints = Some(Vec::from_iter(is_ramped.then(|| "value".into())));
-        let settings = RideThroughSettings { ramped_setpoints, ..Default::default() };
+        self.list_values_under_settings(RideThroughSettings { ramped_setpoints, ..Default::default() }, agreed_values)
+    }
+
+    fn list_values_under_settings(&self, settings: RideThroughSettings, agreed_values: &[f32]) -> Vec<f32> {
         let policy = RideThrough::new(&settings, &self.get_description()).unwrap();
         let mut held = HeldSetpoints::new(&Program::new(self.clone()).unwrap(), Some(policy));
         assert!(held.apply_setpoints([self.setpoint.safe_value].into_iter()));
@@ -316,13 +319,60 @@ fn a_restart_restores_a_kept_limit_but_no_kept_power_or_contactor() {
         (RangeKeeper::new("kW", 0.0, UNLIMITED_RANGE), 80.0, 0.0),
         (RangeKeeper::new("", 0.0, UNLIMITED_RANGE), 1.0, 0.0),
     ] {
-        assert_eq!(Program::new(controller).unwrap().extract_trips(&[held]), [expected]);
+        assert_eq!(Program::new(controller).unwrap().extract_trips(&[held], None), [expected]);
     }
 }
 
 #[test]
-#[should_panic(expected = "the contactor closed under the latch")]
-fn known_issue_an_undeclared_contactor_that_is_kept_does_not_close_under_the_latch() {
-    let values = RangeKeeper::new("", 0.0, UNLIMITED_RANGE).list_latched_values(false, &[1.0]);
-    assert_eq!(values, [0.0], "the contactor closed under the latch");
+fn a_trip_of_a_mode_replaces_a_lower_one_below_the_safe_value() {
+    for (unit, is_ramped, expected) in [("", false, 2.0), ("", true, 1.0), ("%", false, 1.0)] {
+        let controller = RangeKeeper { trip_range: Some(1.0..=2.0), ..RangeKeeper::new(unit, 3.0, UNLIMITED_RANGE) };
+        assert_eq!(controller.list_latched_values(is_ramped, &[1.0, 2.0]), [1.0, expected], "unit={unit:?}");
+    }
+}
+
+#[test]
+fn a_latch_that_would_have_to_guess_the_trips_is_refused() {
+    let check_trips = |controller: &RangeKeeper, trip_setpoints| {
+        let settings = RideThroughSettings { trip_setpoints, ..Default::default() };
+        RideThrough::new(&settings, &controller.get_description())?
+            .check_trips(&Program::new(controller.clone()).unwrap())
+    };
+    for (unit, safe_value, kept_range, is_ambiguous) in [
+        ("", 0.0, UNLIMITED_RANGE, true),
+        ("", 1.0, 0.0..=1.0, true),
+        ("%", 100.0, 0.0..=100.0, true),
+        ("%", 100.0, 0.0..=90.0, false),
+        ("kW", 0.0, UNLIMITED_RANGE, false),
+        ("", 0.0, 1.0..=1.0, false),
+    ] {
+        let controller = RangeKeeper::new(unit, safe_value, kept_range);
+        let message = check_trips(&controller, None).err().map(|error| error.to_string());
+        assert_eq!(
+            message.is_some_and(|text| text.contains(r#"any value of ["value"]"#)),
+            is_ambiguous,
+            "{controller:?}"
+        );
+        assert_eq!(check_trips(&controller, Some(Vec::new())), Ok(()));
+        assert!(check_trips(&controller, Some(vec!["other".into()])).is_err());
+        assert_eq!(check_trips(&RangeKeeper { trip_range: Some(EMPTY_RANGE), ..controller }, None), Ok(()));
+    }
+}
+
+#[test]
+fn trip_setpoints_decide_for_a_setpoint_that_is_kept_at_any_value() {
+    // A contactor or a trip flag, a ramped mode, and a cooling or a limit.
+    for (unit, safe_value, is_ramped, agreed) in
+        [("", 0.0, false, 1.0), ("", 0.0, true, 3.0), ("%", 100.0, true, 0.0), ("%", 100.0, true, 30.0)]
+    {
+        for (is_listed, expected) in [(false, safe_value), (true, agreed)] {
+            let [ramped_setpoints, trip_setpoints] =
+                [is_ramped, is_listed].map(|has_name| Some(Vec::from_iter(has_name.then(|| "value".into()))));
+            let settings = RideThroughSettings { ramped_setpoints, trip_setpoints, ..Default::default() };
+            let controller = RangeKeeper::new(unit, safe_value, UNLIMITED_RANGE);
+            let policy = RideThrough::new(&settings, &controller.get_description()).ok();
+            assert_eq!(controller.list_values_under_settings(settings, &[agreed]), [expected], "{controller:?}");
+            assert_eq!(Program::new(controller).unwrap().extract_trips(&[agreed], policy), [expected]);
+        }
+    }
 }

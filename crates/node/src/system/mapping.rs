@@ -17,6 +17,11 @@ impl Mapping {
     pub fn new(file: &File) -> io::Result<Self> {
         fcntl_add_seals(file, SealFlags::SHRINK)
             .map_err(|error| io::Error::other(format!("cannot seal the mapped file against shrinking: {error}")))?;
+        Self::map_private_file(file)
+    }
+
+    /// Maps all of a `file` that no other user can open, and that no code of this project shrinks.
+    pub(crate) fn map_private_file(file: &File) -> io::Result<Self> {
         let size = file.metadata()?.len() as usize;
         let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED);
         // SAFETY: the kernel chooses the address, so no existing memory is replaced.
@@ -33,7 +38,7 @@ impl Mapping {
 
     #[inline]
     pub fn get_words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned and lives as long as `self`, and its file cannot shrink. Every bit pattern
+        // SAFETY: the mapping is page-aligned and lives as long as `self`, and its file does not shrink. Every bit pattern
         // is a valid word, and all processes access the words atomically.
         unsafe { std::slice::from_raw_parts(std::ptr::with_exposed_provenance(self.address), self.size / 8) }
     }

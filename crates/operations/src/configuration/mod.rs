@@ -94,6 +94,13 @@ impl Configuration {
         placement::check_shard_sizes(&self.cluster).with_context(|| self.path.display().to_string())
     }
 
+    /// Refuses a latch that cannot tell the controller's trips. Only an actuator node's start and `preflight` do, so that
+    /// the other commands work with the nodes and recordings of an earlier version.
+    pub fn check_trips(&self) -> Result<()> {
+        let result = self.cluster.ride_through.map_or(Ok(()), |policy| policy.check_trips(&self.cluster.program));
+        result.with_context(|| self.path.display().to_string())
+    }
+
     /// Names the first setting that keeps nodes with `other` from working with these. Keys and addresses may differ.
     pub fn find_incompatibility(&self, other: &Self) -> Option<&'static str> {
         let (left, right) = (&self.cluster, &other.cluster);

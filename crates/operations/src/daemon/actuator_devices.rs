@@ -1,9 +1,12 @@
 //! Follows the calls to an actuator node's devices, to report their latches and to leave them safe when the node stops.
 
-use super::stop_marker::{SharedSetpoints, StopMarker};
+use super::stop_marker::StopMarker;
 use crate::alarm::{AlarmKind, Alarms};
-use quorumloop_engine::{ActuatorDevice, Cluster};
-use quorumloop_wire::{LoopId, Period};
+use quorumloop_engine::{ActuatorDevice, Cluster, Node};
+use quorumloop_node::{AppliedPeriods, LoopOutput, MirroredLoop, NodeOutputs, OutputMirror, SavedPeriods};
+use quorumloop_wire::{LoopId, Period, Time};
+use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,6 +26,7 @@ struct DeviceState {
     /// node then sends no feedback except the provisional setpoints.
     may_have_forgotten_trip: bool,
     provisional_setpoints: Option<Vec<f32>>,
+    mirror: MirroredLoop,
 }
 
 impl DeviceState {
@@ -34,7 +38,7 @@ impl DeviceState {
 /// Returns its state to [`ActuatorDevices`] when the workers drop it.
 struct ObservedDevice {
     state: Option<DeviceState>,
-    shared_setpoints: SharedSetpoints,
+    period_ns: Time,
     is_latched: Arc<AtomicBool>,
     released_states: Sender<DeviceState>,
 }
@@ -45,17 +49,21 @@ impl ObservedDevice {
         let state = self.state.as_mut().expect("only drop takes the state");
         state.period = Some(period);
         state.setpoints.copy_from_slice(setpoints);
-        self.shared_setpoints.iter().zip(setpoints).for_each(|(bits, value)| bits.store(value.to_bits(), Relaxed));
+        state.mirror.store_setpoints(setpoints);
         &mut *state.device
     }
 }
 
 impl ActuatorDevice for ObservedDevice {
     fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]) {
+        self.state.iter().for_each(|state| state.mirror.store_applied_time((period + 1) * self.period_ns));
         self.note_call(period, setpoints).apply_setpoints(period, setpoints);
-        self.state
-            .iter_mut()
-            .for_each(|state| state.may_have_forgotten_trip = state.may_have_forgotten_trip && state.is_provisional());
+        if let Some(state) =
+            self.state.as_mut().filter(|state| state.may_have_forgotten_trip && !state.is_provisional())
+        {
+            state.may_have_forgotten_trip = false;
+            state.mirror.clear_forgotten_trip();
+        }
     }
 
     fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]) {
@@ -98,40 +106,75 @@ impl Drop for ObservedDevice {
 pub struct ActuatorDevices {
     cluster: Arc<Cluster>,
     stop_marker: StopMarker,
+    pub mirror: OutputMirror,
+    /// By loop name, until [`Self::wrap_device`] takes them.
+    initial_outputs: BTreeMap<String, (LoopOutput, MirroredLoop)>,
     /// The node's first period, for a device that has had no call.
     first_period: Period,
     latches: Vec<(LoopId, Arc<AtomicBool>)>,
     released_states: (Sender<DeviceState>, Receiver<DeviceState>),
 }
 
+/// Returns what a loop starts with. `held` is its entry in the [`StopMarker`].
+fn restore_output(cluster: &Cluster, held: Option<&[f32]>, applied_until: Time) -> LoopOutput {
+    let (program, declared) = (&cluster.program, cluster.program.get_default_setpoints());
+    let restored = held.and_then(|held| {
+        if program.get_provisional_setpoints().is_some() || held == declared {
+            return Some(held.to_vec());
+        }
+        // A kept value that is not restored may have been a trip all the same.
+        Some(program.extract_trips(held, cluster.ride_through)).filter(|trips| *trips != declared)
+    });
+    let may_have_forgotten_trip = program.get_conditions().has_critical_condition() && restored.is_none();
+    LoopOutput { applied_until, may_have_forgotten_trip, setpoints: restored.unwrap_or(declared) }
+}
+
 impl ActuatorDevices {
-    pub fn new(cluster: &Arc<Cluster>, first_period: Period, data_directory: &Path) -> Self {
+    /// Also raises the saved periods of `node` to those in the previous process's [`OutputMirror`].
+    pub fn new(node: &mut Node, first_period: Period, data_directory: &Path) -> io::Result<Self> {
+        let (cluster, mirror_path) = (node.cluster.clone(), OutputMirror::get_path(&node.cluster, data_directory));
+        let mut previous = NodeOutputs::read_file(&mirror_path, &cluster);
+        let has_periods_file = SavedPeriods::get_path(data_directory).try_exists().ok();
+        if previous.has_saved_periods && has_periods_file == Some(false) {
+            previous.loops.values_mut().for_each(|output| output.applied_until = 0);
+        }
+        AppliedPeriods::restore_mirrored_periods(node, &previous);
         let mut stop_marker = StopMarker::take_from_directory(data_directory, &cluster.program);
-        stop_marker.start_saving_trips(&cluster.program);
-        Self { cluster: cluster.clone(), stop_marker, first_period, latches: Vec::new(), released_states: channel() }
+        stop_marker.merge_outputs(&cluster.program, cluster.ride_through, &previous);
+
+        let names = node.get_shards().flat_map(|shard| shard.loops.clone()).map(|id| cluster.get_loop_name(id));
+        let loops = names.map(|name| {
+            let applied_until = previous.loops.get(&name.to_string()).map_or(0, |output| output.applied_until);
+            (name.to_string(), restore_output(&cluster, stop_marker.find_setpoints(name), applied_until))
+        });
+        let outputs = NodeOutputs { has_saved_periods: has_periods_file == Some(true), loops: loops.collect() };
+        let mirror = OutputMirror::create_file(&mirror_path, &cluster, &outputs)?;
+        stop_marker.start_saving_trips(&cluster.program, mirror.clone());
+        let entries = outputs.loops.into_iter().zip(mirror.list_loops());
+        let initial_outputs = entries.map(|((name, output), (_, entry))| (name, (output, entry))).collect();
+        let (latches, released_states) = (Vec::new(), channel());
+        Ok(Self { cluster, stop_marker, mirror, initial_outputs, first_period, latches, released_states })
     }
 
     pub fn wrap_device(&mut self, loop_id: LoopId, device: Box<dyn ActuatorDevice>) -> Box<dyn ActuatorDevice> {
-        let (program, name) = (&self.cluster.program, self.cluster.get_loop_name(loop_id));
-        let (declared, provisional_setpoints) =
-            (program.get_default_setpoints(), program.get_provisional_setpoints().map(Vec::from));
-        let restored = self.stop_marker.find_setpoints(name).and_then(|held| {
-            if provisional_setpoints.is_some() || held == declared {
-                return Some(held.to_vec());
-            }
-            // A kept value that is not restored may have been a trip all the same.
-            Some(program.extract_trips(held)).filter(|trips| *trips != declared)
-        });
-        let may_have_forgotten_trip = program.get_conditions().has_critical_condition() && restored.is_none();
-        let setpoints = restored.unwrap_or(declared);
-        let shared_setpoints = self.stop_marker.watch_loop(name, &setpoints);
-        let state =
-            DeviceState { device, period: None, setpoints, loop_id, may_have_forgotten_trip, provisional_setpoints };
+        let name = self.cluster.get_loop_name(loop_id).to_string();
+        let (LoopOutput { setpoints, may_have_forgotten_trip, .. }, mirror) =
+            self.initial_outputs.remove(&name).expect("the engine asks once for each of the node's loops");
+        let provisional_setpoints = self.cluster.program.get_provisional_setpoints().map(Vec::from);
+        let state = DeviceState {
+            device,
+            period: None,
+            setpoints,
+            loop_id,
+            may_have_forgotten_trip,
+            provisional_setpoints,
+            mirror,
+        };
         let is_latched = Arc::<AtomicBool>::default();
         self.latches.push((loop_id, is_latched.clone()));
         Box::new(ObservedDevice {
             state: Some(state),
-            shared_setpoints,
+            period_ns: self.cluster.settings.timing.period_ns,
             is_latched,
             released_states: self.released_states.0.clone(),
         })
@@ -149,8 +192,9 @@ impl Drop for ActuatorDevices {
     /// Nothing runs a ramp after the exit, so a ride-through policy does not apply.
     fn drop(&mut self) {
         let mut states: Vec<_> = self.released_states.1.try_iter().collect();
-        for DeviceState { device, period, setpoints, .. } in &mut states {
+        for DeviceState { device, period, setpoints, mirror, .. } in &mut states {
             self.cluster.program.write_final_safe_setpoints(setpoints);
+            mirror.store_setpoints(setpoints);
             device.signal_miss(period.map_or(self.first_period, |period| period + 1), setpoints);
         }
         tracing::info!(loop_count = states.len(), "gave the devices their safe setpoints");

@@ -3,7 +3,7 @@
 use super::telemetry::SharedObserver;
 use crate::alarm::AlarmKind;
 use quorumloop_engine::{Node, Shard};
-use quorumloop_node::{AppliedPeriods, PERIOD_SAVE_INTERVAL, read_system_clock};
+use quorumloop_node::{AppliedPeriods, OutputMirror, PERIOD_SAVE_INTERVAL, read_system_clock};
 use quorumloop_wire::{Period, Time};
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -50,7 +50,12 @@ fn has_outdated_period(saved_periods: &[Period], applied_periods: &[Period], per
     saved_periods.iter().zip(applied_periods).any(|(saved, applied)| (applied - saved) * period_ns >= interval_ns)
 }
 
-pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserver) -> io::Result<SavingThread> {
+pub fn start_saving(
+    mut file: AppliedPeriods,
+    node: Node,
+    mirror: OutputMirror,
+    observer: SharedObserver,
+) -> io::Result<SavingThread> {
     let ((stop, stop_receiver), (exit_sender, exit)) = (channel(), channel());
     let (mut saved_at, mut has_failed, mut is_last) = (Instant::now(), false, false);
     let mut saved_periods = vec![0; node.get_shards().count()];
@@ -85,6 +90,9 @@ pub fn start_saving(mut file: AppliedPeriods, node: Node, observer: SharedObserv
             }
             drop(observer);
             let result = file.save_periods(&node, &applied_periods);
+            if file.has_periods() {
+                mirror.note_saved_periods();
+            }
             (saved_periods, saved_at) = (applied_periods, Instant::now());
             if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
                 tracing::warn!("cannot save the applied periods: {error}");

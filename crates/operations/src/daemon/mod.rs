@@ -50,8 +50,8 @@ use quorumloop_engine::{
     create_replica_workers, create_sensor_workers,
 };
 use quorumloop_node::{
-    AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores,
-    count_cores, lock_memory, read_system_clock, reserve_descriptors,
+    AppliedPeriods, NodeSettings, OpenNode, OutputMirror, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors,
+    check_cores, count_cores, lock_memory, read_system_clock, reserve_descriptors,
 };
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
@@ -99,7 +99,7 @@ pub struct Daemon {
     is_simulated: bool,
     uses_loop_names: bool,
     actuator_devices: Option<ActuatorDevices>,
-    applied_periods: Option<(AppliedPeriods, Node)>,
+    applied_periods: Option<(AppliedPeriods, Node, OutputMirror)>,
 }
 
 impl Daemon {
@@ -116,6 +116,9 @@ impl Daemon {
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
         // Before the key is read and threads start, so that step processes get neither the key nor a held lock.
         configuration.cluster.program.start_zygote().map_err(classify_system_error)?;
+        if kind == NodeKind::Actuator {
+            configuration.check_trips()?;
+        }
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
         let secret_key = &read_key_file(&key_path, &node.name, &node.public_key).map_err(classify_read_error)?;
         let memory_lock = lock_memory();
@@ -266,13 +269,13 @@ impl Daemon {
         self.check_kind(NodeKind::Actuator)?;
         let mut take_device = self.create_devices(create_device)?;
         let clock = self.open_node.host.read_clock();
-        let cluster = &self.configuration.cluster;
-        let mut devices =
-            ActuatorDevices::new(cluster, cluster.settings.timing.get_period(clock.now), &self.data_directory);
-        let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
         let mut node = self.create_device_node();
-        self.applied_periods =
-            Some((AppliedPeriods::read_from_directory(&mut node, &self.data_directory, clock.monotonic), node.clone()));
+        let first_period = node.cluster.settings.timing.get_period(clock.now);
+        let file = AppliedPeriods::read_from_directory(&mut node, &self.data_directory, clock.monotonic);
+        let mut devices =
+            ActuatorDevices::new(&mut node, first_period, &self.data_directory).map_err(classify_system_error)?;
+        self.applied_periods = Some((file, node.clone(), devices.mirror.clone()));
+        let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
         let workers = create_actuator_workers(node, clock, take_device);
         self.actuator_devices = Some(devices);
         self.run_workers(workers)
@@ -322,7 +325,8 @@ impl Daemon {
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
-        let start_saving = |(file, node)| applied_periods::start_saving(file, node, telemetry.observer.clone());
+        let start_saving =
+            |(file, node, mirror)| applied_periods::start_saving(file, node, mirror, telemetry.observer.clone());
         let period_saving = self.applied_periods.map(start_saving).transpose()?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {

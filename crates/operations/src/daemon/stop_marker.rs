@@ -3,18 +3,16 @@
 //! On any other loop the node may have forgotten a trip, and its feedback must not tell a controller that has lost its state
 //! that there was none. A copy of the file can be older than a trip, so it lists no loop.
 
-use quorumloop_controller::Program;
+use quorumloop_controller::{Program, RideThrough};
 use quorumloop_engine::LoopName;
-use quorumloop_node::{STOP_TIMEOUT, write_with_timeout};
+use quorumloop_node::{NodeOutputs, OutputMirror, STOP_TIMEOUT, write_with_timeout};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -24,13 +22,12 @@ const TEMPORARY_FILE_NAME: &str = "stopped_loops.new";
 const FILE_HEADER: &str = "quorumloop-stopped-loops-2\n";
 /// The name of each loop that held the declared safe setpoints follows, one per line.
 const VERSION_1_HEADER: &str = "quorumloop-stopped-loops-1\n";
+/// A start appends it. With anything after the line of the JSON, only the declared trips count.
+const START_SUFFIX: &str = "started\n";
 
 const TRIP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Between two writes, unless [`has_urgent_change`] is true.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(10);
-
-/// The bits of the setpoints that a loop's device last got.
-pub type SharedSetpoints = Arc<[AtomicU32]>;
 
 /// By loop name.
 type LoopSetpoints = BTreeMap<String, Vec<f32>>;
@@ -61,37 +58,28 @@ pub struct StopMarker {
     declared_setpoints: Vec<f32>,
     setpoint_names: Vec<String>,
     loops: LoopSetpoints,
-    /// Takes each loop's name and setpoints for [`save_trips`], whose thread ends without it.
-    trip_sender: Option<Sender<(String, SharedSetpoints)>>,
+    /// The entries that the file still has.
+    written_trips: LoopSetpoints,
+    /// The thread of [`save_trips`] ends without it.
+    trip_sender: Option<Sender<()>>,
     trip_thread: Option<JoinHandle<()>>,
-}
-
-/// Replaces the file atomically, and returns the new one. A partial file is not valid JSON, and so lists no loop.
-fn replace_file(
-    directory: &Path,
-    setpoint_names: Vec<String>,
-    loops: LoopSetpoints,
-    before_rename: fn(&File) -> io::Result<()>,
-) -> io::Result<File> {
-    let temporary_path = directory.join(TEMPORARY_FILE_NAME);
-    let mut file = File::create(&temporary_path)?;
-    let content = Content { file: FileIdentity::new(&file.metadata()?), setpoint_names, loops };
-    file.write_all(format!("{FILE_HEADER}{}\n", serde_json::to_string(&content)?).as_bytes())?;
-    before_rename(&file)?;
-    fs::rename(temporary_path, directory.join(FILE_NAME))?;
-    // The rename has advanced the change time. This write makes the modification time equal to it, for `read_loops`.
-    file.write_all_at(FILE_HEADER.as_bytes(), 0)?;
-    Ok(file)
 }
 
 fn open_file(directory: &Path) -> io::Result<File> {
     File::options().read(true).write(true).open(directory.join(FILE_NAME))
 }
 
-/// The previous file is truncated, for a backup that consists of hard links.
+/// Replaces the file atomically. The previous one is truncated, for a backup that consists of hard links.
 fn write_file(directory: &Path, setpoint_names: Vec<String>, loops: LoopSetpoints) -> io::Result<()> {
-    let previous_file = open_file(directory);
-    replace_file(directory, setpoint_names, loops, File::sync_all)?.sync_all()?;
+    let (previous_file, temporary_path) = (open_file(directory), directory.join(TEMPORARY_FILE_NAME));
+    let mut file = File::create(&temporary_path)?;
+    let content = Content { file: FileIdentity::new(&file.metadata()?), setpoint_names, loops };
+    file.write_all(format!("{FILE_HEADER}{}\n", serde_json::to_string(&content)?).as_bytes())?;
+    file.sync_all()?;
+    fs::rename(temporary_path, directory.join(FILE_NAME))?;
+    // The rename has advanced the change time. This write makes the modification time equal to it, for `read_loops`.
+    file.write_all_at(FILE_HEADER.as_bytes(), 0)?;
+    file.sync_all()?;
     File::open(directory)?.sync_all()?;
     previous_file.map_or(Ok(()), |file| file.set_len(0))
 }
@@ -110,8 +98,8 @@ fn filter_declared_trips(program: &Program, loops: &LoopSetpoints) -> LoopSetpoi
     loops.iter().filter_map(|(name, setpoints)| Some((name.clone(), find_trips(setpoints)?))).collect()
 }
 
-/// Returns whether a setpoint's trip has started or ended since `written`, or has a new value that equals the `previous`
-/// poll's.
+/// Returns whether a setpoint's trip has started or ended since `written`, or has a new value that is farther from the
+/// safe one or equals the `previous` poll's.
 fn has_urgent_change(
     declared: &[f32],
     written: &LoopSetpoints,
@@ -120,129 +108,134 @@ fn has_urgent_change(
 ) -> bool {
     !current.keys().eq(written.keys())
         || current.iter().any(|(name, values)| {
-            values.iter().zip(&written[name]).enumerate().any(|(index, (value, written_value))| {
-                let is_constant = previous.get(name).and_then(|values| values.get(index)) == Some(value);
-                value != written_value && (is_constant || [value, written_value].contains(&&declared[index]))
+            values.iter().zip(&written[name]).enumerate().any(|(index, (&value, &written_value))| {
+                let is_constant = previous.get(name).and_then(|values| values.get(index)) == Some(&value);
+                let is_covered = (value - declared[index]) * (written_value - value) > 0.0;
+                value != written_value && (is_constant || !is_covered)
             })
         })
 }
 
-/// Calls `write_trips` with the loops that hold a declared trip whenever those change, until `receiver` is disconnected.
-/// The file has `initial_trips`, each of which stays until its loop is received.
+/// Calls `write_trips` whenever the result of `poll_trips` differs from the file's, until that is `None`.
 fn save_trips(
-    program: &Program,
-    mut initial_trips: LoopSetpoints,
-    receiver: &Receiver<(String, SharedSetpoints)>,
-    write_trips: impl Fn(LoopSetpoints) -> io::Result<()>,
+    declared: &[f32],
+    mut written_trips: LoopSetpoints,
+    mut poll_trips: impl FnMut() -> Option<LoopSetpoints>,
+    mut write_trips: impl FnMut(LoopSetpoints) -> io::Result<()>,
 ) {
-    let (declared, mut loops) = (program.get_default_setpoints(), Vec::new());
-    let (mut written_trips, mut written_at, mut has_failed) = (initial_trips.clone(), Instant::now(), false);
-    let mut previous_trips = LoopSetpoints::new();
-    let find_trips = |(name, setpoints): &(String, SharedSetpoints)| {
-        let values = setpoints.iter().map(|bits| f32::from_bits(bits.load(Relaxed)));
-        find_declared_trips(program, &declared, values).map(|trips| (name.clone(), trips))
-    };
-    loop {
-        match receiver.recv_timeout(TRIP_POLL_INTERVAL) {
-            Ok(entry) => {
-                initial_trips.remove(&entry.0);
-                loops.push(entry);
-            }
-            Err(RecvTimeoutError::Disconnected) => return,
-            Err(RecvTimeoutError::Timeout) => {
-                let trips: LoopSetpoints = loops.iter().filter_map(find_trips).chain(initial_trips.clone()).collect();
-                let is_rewrite_due = (has_failed || trips != written_trips) && written_at.elapsed() >= REWRITE_INTERVAL;
-                if is_rewrite_due || has_urgent_change(&declared, &written_trips, &previous_trips, &trips) {
-                    let result = write_trips(trips.clone());
-                    (written_trips, written_at) = (trips.clone(), Instant::now());
-                    if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
-                        tracing::warn!("cannot save the held trips in {FILE_NAME}: {error}");
-                    }
-                }
-                previous_trips = trips;
+    let (mut previous_trips, mut written_at, mut has_failed) = (LoopSetpoints::new(), Instant::now(), false);
+    while let Some(trips) = poll_trips() {
+        let is_rewrite_due = (has_failed || trips != written_trips) && written_at.elapsed() >= REWRITE_INTERVAL;
+        if is_rewrite_due || has_urgent_change(declared, &written_trips, &previous_trips, &trips) {
+            let result = write_trips(trips.clone());
+            (written_trips, written_at) = (trips.clone(), Instant::now());
+            if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
+                tracing::warn!("cannot save the held trips in {FILE_NAME}: {error}");
             }
         }
+        previous_trips = trips;
     }
 }
 
 /// Returns `None` if `file` is invalid, is a copy, or has other `setpoint_names`.
-fn read_loops(file: &File, setpoint_names: &[String], declared: &[f32]) -> Option<LoopSetpoints> {
+fn read_loops(file: &File, program: &Program, setpoint_names: &[String]) -> Option<LoopSetpoints> {
     let (text, metadata) = (io::read_to_string(file).ok()?, file.metadata().ok()?);
     if let Some(names) = text.strip_prefix(VERSION_1_HEADER) {
-        return Some(names.lines().map(|name| (name.to_owned(), declared.to_vec())).collect());
+        return Some(names.lines().map(|name| (name.to_owned(), program.get_default_setpoints())).collect());
     }
-    let content: Content = serde_json::from_str(text.strip_prefix(FILE_HEADER)?).ok()?;
+    let (json, suffix) = text.strip_prefix(FILE_HEADER)?.split_once('\n')?;
+    let content: Content = serde_json::from_str(json).ok()?;
     // An inode number alone can be reused. A copy that keeps the modification time has a later change time.
     let is_unchanged = (metadata.ctime(), metadata.ctime_nsec()) == (metadata.mtime(), metadata.mtime_nsec());
     let is_original =
         content.file == FileIdentity::new(&metadata) && (content.file.created_at.is_some() || is_unchanged);
-    (is_original && content.setpoint_names == setpoint_names).then_some(content.loops)
+    let loops = if suffix.is_empty() { content.loops } else { filter_declared_trips(program, &content.loops) };
+    (is_original && content.setpoint_names == setpoint_names).then_some(loops)
 }
 
-/// Returns the file's loops, and leaves only their declared trips in it. Without any it deletes the file. The previous
-/// file is truncated as in [`write_file`].
-fn take_loops(directory: &Path, program: &Program, setpoint_names: &[String]) -> io::Result<LoopSetpoints> {
-    let (file, declared) = (open_file(directory), program.get_default_setpoints());
-    let loops = file.as_ref().ok().and_then(|file| read_loops(file, setpoint_names, &declared)).unwrap_or_default();
-    let trips = filter_declared_trips(program, &loops);
-    let new_file = if trips.is_empty() {
-        None
-    } else if trips == loops {
-        return Ok(loops);
-    } else {
-        replace_file(directory, setpoint_names.to_vec(), trips, |_| Ok(())).ok()
-    };
-    if new_file.is_none() {
+/// Leaves only the declared trips among the file's `loops` in force, and returns those that it still has. They are not
+/// rewritten, so no power loss can lose them. Without any, it deletes the file and truncates it as [`write_file`] does.
+fn invalidate_file(
+    directory: &Path,
+    file: File,
+    program: &Program,
+    loops: &LoopSetpoints,
+) -> io::Result<LoopSetpoints> {
+    let mut trips = filter_declared_trips(program, loops);
+    if !trips.is_empty() && trips == *loops {
+        return Ok(trips);
+    }
+    if trips.is_empty() || file.write_all_at(START_SUFFIX.as_bytes(), file.metadata()?.len()).is_err() {
         fs::remove_file(directory.join(FILE_NAME))?;
+        file.set_len(0)?;
+        trips.clear();
     }
     // A slow disk must not delay the node's start.
     let directory = File::open(directory)?;
     std::thread::Builder::new().name("stop-marker".into()).spawn(move || {
-        if let Err(error) = new_file.iter().chain([&directory]).try_for_each(File::sync_all) {
-            tracing::warn!("cannot save the deletion or replacement of {FILE_NAME}: {error}");
+        if let Err(error) = [file, directory].iter().try_for_each(File::sync_all) {
+            tracing::warn!("cannot save the invalidation of {FILE_NAME}: {error}");
         }
     })?;
-    file?.set_len(0)?;
-    Ok(loops)
+    Ok(trips)
 }
 
 impl StopMarker {
-    /// Reads the file and removes all but its declared trips, so that it rules out no trip after a crash. If that fails, it
-    /// lists no loop.
+    /// Reads the file and invalidates all but its declared trips, so that it rules out no trip after a crash. If that fails,
+    /// it lists only those.
     pub fn take_from_directory(data_directory: &Path, program: &Program) -> Self {
         let setpoint_names =
             Vec::from_iter(program.get_description().setpoints.iter().map(|setpoint| setpoint.name.clone()));
+        let file = File::open(data_directory.join(FILE_NAME)).ok();
+        let loops = file.and_then(|file| read_loops(&file, program, &setpoint_names)).unwrap_or_default();
+        let result = open_file(data_directory).and_then(|file| invalidate_file(data_directory, file, program, &loops));
         Self {
             directory: data_directory.into(),
             declared_setpoints: program.get_default_setpoints(),
-            loops: take_loops(data_directory, program, &setpoint_names).unwrap_or_default(),
+            loops: if result.is_ok() { loops } else { filter_declared_trips(program, &loops) },
+            written_trips: result.unwrap_or_default(),
             setpoint_names,
             trip_sender: None,
             trip_thread: None,
         }
     }
 
-    /// From now on the file has the declared trips of the loops that are passed to [`Self::watch_loop`].
-    pub fn start_saving_trips(&mut self, program: &Program) {
+    /// Adds the trips among the previous process's last `outputs`. An entry that differs from those was not written when
+    /// that process stopped, so it rules out no trip.
+    pub fn merge_outputs(&mut self, program: &Program, policy: Option<RideThrough>, outputs: &NodeOutputs) {
+        for (name, output) in outputs.loops.iter().filter(|(_, output)| !output.setpoints.is_empty()) {
+            if self.loops.get(name) == Some(&output.setpoints) && !output.may_have_forgotten_trip {
+                continue;
+            }
+            let saved_trips = (self.loops.remove(name))
+                .and_then(|saved| find_declared_trips(program, &self.declared_setpoints, saved.into_iter()));
+            let trips = Some(program.extract_trips(&output.setpoints, policy));
+            let trips = trips.filter(|trips| *trips != self.declared_setpoints).or(saved_trips);
+            self.loops.extend(trips.map(|trips| (name.clone(), trips)));
+        }
+    }
+
+    /// From now on the file has the declared trips in `mirror`, and keeps those of all other loops.
+    pub fn start_saving_trips(&mut self, program: &Program, mirror: OutputMirror) {
         let ((sender, receiver), program) = (channel(), program.clone());
         let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
-        // `take_loops` has deleted the file if it could not replace it.
-        let has_file = directory.join(FILE_NAME).exists();
-        let initial_trips = if has_file { filter_declared_trips(&program, &self.loops) } else { LoopSetpoints::new() };
+        let (declared, written_trips) = (self.declared_setpoints.clone(), self.written_trips.clone());
+        let mut other_trips = filter_declared_trips(&program, &self.loops);
+        mirror.list_loops().for_each(|(name, _)| _ = other_trips.remove(name));
         let result = std::thread::Builder::new().name("held-trips".into()).spawn(move || {
-            save_trips(&program, initial_trips, &receiver, |trips| {
+            let poll_trips = || {
+                let is_running = receiver.recv_timeout(TRIP_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout);
+                let trips = mirror.list_loops().filter_map(|(name, entry)| {
+                    find_declared_trips(&program, &declared, entry.load_setpoints()).map(|trips| (name.into(), trips))
+                });
+                is_running.then(|| trips.chain(other_trips.clone()).collect())
+            };
+            save_trips(&declared, written_trips, poll_trips, |trips| {
                 write_file(&directory, setpoint_names.clone(), trips)
             });
         });
         self.trip_thread = result.inspect_err(|error| tracing::warn!("cannot save the held trips: {error}")).ok();
         self.trip_sender = Some(sender);
-    }
-
-    /// The caller must store the loop's later setpoints in the result.
-    pub fn watch_loop(&self, name: LoopName, setpoints: &[f32]) -> SharedSetpoints {
-        let shared: SharedSetpoints = setpoints.iter().map(|value| value.to_bits().into()).collect();
-        self.trip_sender.iter().for_each(|sender| _ = sender.send((name.to_string(), shared.clone())));
-        shared
     }
 
     pub fn find_setpoints(&self, name: LoopName) -> Option<&[f32]> {
@@ -278,6 +271,7 @@ impl StopMarker {
 mod tests {
     use super::*;
     use quorumloop_controller::{Channel, Controller, Description, Input, Setpoint, Source};
+    use quorumloop_node::LoopOutput;
     use std::ops::RangeInclusive;
 
     const SETPOINT_NAMES: [&str; 2] = ["charge_limit", "discharge_limit"];
@@ -301,6 +295,10 @@ mod tests {
         fn get_initial_state(&self, _loop_id: u32) {}
 
         fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+
+        fn write_safe_setpoints(&self, _declared: &[f32], held: &mut [f32]) {
+            held.iter_mut().filter(|value| **value > 50.0).for_each(|value| *value = 100.0);
+        }
     }
 
     fn take_marker(directory: &Path) -> StopMarker {
@@ -316,12 +314,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_trip_value_that_still_changes_waits_for_the_rewrite_interval() {
+    fn only_a_trip_value_that_still_moves_towards_the_safe_one_waits_for_the_rewrite_interval() {
         for (polls, expected) in [
             ([[50.0, 100.0], [50.0, 100.0], [50.0, 0.0]], true),
             ([[50.0, 0.0], [50.0, 0.0], [50.0, 100.0]], true),
             ([[50.0, 30.0], [0.0, 20.0], [0.0, 10.0]], true),
-            ([[50.0, 30.0], [50.0, 20.0], [50.0, 10.0]], false),
+            ([[50.0, 30.0], [50.0, 20.0], [50.0, 10.0]], true),
+            ([[50.0, 10.0], [50.0, 30.0], [50.0, 20.0]], false),
             ([[50.0, 100.0]; 3], false),
         ] {
             let [written, previous, current] = polls.map(|values| create_loops(&[values]));
@@ -340,20 +339,42 @@ mod tests {
     }
 
     #[test]
-    fn an_initial_trip_ends_only_on_a_watched_loop() {
-        let ((loop_sender, loop_receiver), (write_sender, write_receiver)) = (channel(), channel());
-        let safe_setpoints = SharedSetpoints::from([100f32; 2].map(|value| AtomicU32::new(value.to_bits())));
-        loop_sender.send(("site0/1".into(), safe_setpoints)).unwrap();
-        std::thread::spawn(move || {
-            let write_trips = |trips| write_sender.send(trips).map_err(io::Error::other);
-            save_trips(&Program::new(Limiter).unwrap(), create_loops(&[[0.0; 2]; 2]), &loop_receiver, write_trips);
-        });
-        assert_eq!(write_receiver.recv_timeout(Duration::from_secs(60)), Ok(create_loops(&[[0.0; 2]])));
+    fn a_start_keeps_the_bytes_of_the_saved_trips_whatever_part_of_its_write_is_lost() {
+        let directory = tempfile::tempdir().unwrap();
+        write_setpoints(directory.path(), &[[0.0, 80.0], [100.0, 100.0]]);
+        let (file, path) = (open_file(directory.path()).unwrap(), directory.path().join(FILE_NAME));
+        let saved_bytes = fs::read(&path).unwrap();
+        take_marker(directory.path());
+        assert!(io::read_to_string(&file).unwrap().as_bytes().starts_with(&saved_bytes));
+        for size in (saved_bytes.len()..saved_bytes.len() + START_SUFFIX.len()).rev() {
+            file.set_len(size as u64).unwrap();
+            assert_eq!(take_marker(directory.path()).loops["site0/0"][0], 0.0, "size={size}");
+        }
+    }
+
+    #[test]
+    fn an_entry_that_differs_from_the_last_output_rules_out_no_trip() {
+        for (saved, setpoints, may_have_forgotten_trip, expected) in [
+            ([100.0; 2], [100.0; 2], false, &[[100.0; 2]][..]),
+            ([100.0; 2], [100.0; 2], true, &[]),
+            ([100.0; 2], [80.0; 2], false, &[]),
+            ([100.0; 2], [20.0, 80.0], false, &[[20.0, 100.0]]),
+            ([50.0; 2], [20.0, 80.0], false, &[[20.0, 100.0]]),
+            ([50.0; 2], [80.0; 2], false, &[[50.0; 2]]),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            write_setpoints(directory.path(), &[saved]);
+            let output = LoopOutput { applied_until: 0, may_have_forgotten_trip, setpoints: setpoints.into() };
+            let outputs = NodeOutputs { loops: [("site0/0".into(), output)].into(), ..Default::default() };
+            let mut marker = take_marker(directory.path());
+            marker.merge_outputs(&Program::new(Limiter).unwrap(), None, &outputs);
+            assert_eq!(marker.loops, create_loops(expected), "saved={saved:?}, setpoints={setpoints:?}");
+        }
     }
 
     #[test]
     #[should_panic(expected = "the outdated file rules out a trip")]
-    fn known_issue_a_file_from_a_file_system_snapshot_lists_no_loop() {
+    fn known_issue_a_file_from_a_file_system_snapshot_lists_no_loop_after_a_boot() {
         let directory = tempfile::tempdir().unwrap();
         let (path, link_path) = (directory.path().join(FILE_NAME), directory.path().join("link"));
         write_setpoints(directory.path(), &[[100.0; 2]]);

@@ -169,6 +169,7 @@ pub fn run_preflight(
     options: &PreflightOptions,
 ) -> Result<Findings> {
     configuration.check_shard_sizes()?;
+    configuration.check_trips()?;
     let resolve_probe_address = |node: &NodeConfiguration| {
         node.address.resolve_host().map(|address| get_probe_address(configuration, node, address.ip()))
     };

@@ -467,7 +467,7 @@ fn a_replica_with_a_new_disk_does_not_apply_a_remaining_line_when_its_change_rec
 
 #[test]
 #[should_panic(expected = "the node would apply periods again")]
-fn known_issue_an_actuator_node_forgets_the_periods_that_it_applied_beside_a_failed_disk() {
+fn known_issue_an_actuator_node_forgets_the_periods_that_it_applied_beside_a_failed_disk_at_a_power_loss() {
     let deployment = Deployment::new(4, 1, 1);
     let (node, directory) = (&mut deployment.create_node("actuator0"), &deployment.get_data_directory("actuator0"));
     fs::create_dir(directory).unwrap();
@@ -478,4 +478,17 @@ fn known_issue_an_actuator_node_forgets_the_periods_that_it_applied_beside_a_fai
     fs::rename(directory.with_extension("unmounted"), directory).unwrap();
     AppliedPeriods::read_from_directory(node, directory, (PERIOD + 5001) * 2_000_000);
     assert!(node.saved_timelines[&0].period >= PERIOD + 5000, "the node would apply periods again");
+}
+
+#[test]
+#[should_panic(expected = "the node would apply periods again")]
+fn known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_power_loss() {
+    let deployment = Deployment::new(4, 1, 1);
+    let (node, directory) = (&mut deployment.create_node("actuator0"), &deployment.get_data_directory("actuator0"));
+    fs::create_dir(directory).unwrap();
+    AppliedPeriods::read_from_directory(node, directory, 0).save_periods(node, &[PERIOD]).unwrap();
+    // The node applies this period after an outage of 20 s, and its host loses power before the write.
+    let applied_period = PERIOD + 10_000;
+    AppliedPeriods::read_from_directory(node, directory, (applied_period + 1) * 2_000_000);
+    assert!(node.saved_timelines[&0].period >= applied_period, "the node would apply periods again");
 }

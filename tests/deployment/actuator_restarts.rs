@@ -1,0 +1,192 @@
+//! What an actuator node holds under the latch, and what it remembers after a crash, a restore or a boot.
+
+use super::virtual_hosts::HostFault;
+use super::{NODE_NAMES, Site, wait_until};
+use rustix::io::Errno;
+use rustix::process::Signal;
+use std::fs;
+
+const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
+const MARKER_FILE: &str = "data/actuator0/stopped_loops";
+const LATCH_KEYS: &str = "hold_until_miss = 1, ramp_until_miss = 2, latch_at_miss = 100";
+const PERIOD_NS: i64 = 20_000_000;
+
+/// The site has the controller of `setpoint_follower.c`.
+fn create_site(declares_trips: bool) -> Site {
+    let mut site = Site::new(1);
+    let definition = if declares_trips { "#define DECLARES_TRIPS\n" } else { "" };
+    site.compile_library("follower", &[definition, include_str!("../data/setpoint_follower.c")].concat());
+    site.edit_configuration("\"inverter\"", "'follower'\ncontroller_library = 'libfollower.so'");
+    site.prepare_virtual_hosts();
+    NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
+    site
+}
+
+impl Site {
+    fn start_actuator(&mut self) {
+        self.start_virtual_host("actuator0");
+        self.wait_for_log("actuator0", "is running");
+    }
+
+    fn read_actuator_samples(&self, metric_name: &str) -> Vec<f64> {
+        let (metrics, prefix) = (self.scrape_metrics(6), format!("quorumloop_{metric_name}{{"));
+        let mut lines = Vec::from_iter(metrics.lines().filter(|line| line.starts_with(&prefix)));
+        lines.sort_unstable();
+        lines.iter().map(|line| line.rsplit(' ').next().unwrap().parse().unwrap()).collect()
+    }
+
+    /// Returns the power, the mode and the contactor, once the actuator node has output any.
+    fn read_held_setpoints(&self) -> Vec<f64> {
+        let mut setpoints = Vec::new();
+        wait_until("an output", || {
+            setpoints = self.read_actuator_samples("setpoint");
+            !setpoints.is_empty()
+        });
+        setpoints.into_iter().rev().collect()
+    }
+
+    fn dispatch_setpoints(&self, [power, mode, contactor]: [f64; 3], expected: [f64; 3]) {
+        self.run_command(&format!("dispatch --loop 0 power={power} mode={mode} contactor={contactor}"), 0);
+        wait_until(&format!("the setpoints {expected:?}"), || self.read_held_setpoints() == expected);
+    }
+
+    fn start_with_trip(&mut self, prepare_disk: impl FnOnce(&mut Self)) {
+        self.start_actuator();
+        self.wait_for_recovery();
+        prepare_disk(self);
+        self.dispatch_setpoints([0.0, 2.0, 0.0], [0.0, 2.0, 0.0]);
+    }
+
+    /// Returns the mode that a new actuator node holds without any replica.
+    fn read_mode_after_crash(&mut self, is_power_loss: bool) -> f64 {
+        self.stop_all_nodes(Signal::KILL);
+        if is_power_loss {
+            self.change_boot_id();
+        }
+        self.set_host_fault(HostFault::SyncDelayMs, 0);
+        self.start_actuator();
+        self.read_held_setpoints()[1]
+    }
+
+    fn set_latch(&mut self) {
+        wait_until("an application", || {
+            self.read_actuator_samples("applied_periods_total").iter().any(|&count| count > 0.0)
+        });
+        self.signal_nodes(REPLICA_NAMES, Signal::STOP);
+        self.wait_for_log("actuator0", "latched on loop 0");
+        self.signal_nodes(REPLICA_NAMES, Signal::CONT);
+        wait_until("the replicas vote", || {
+            REPLICA_NAMES.iter().all(|name| self.fetch_node_status(name)["state"] == "voting")
+        });
+    }
+}
+
+fn delay_syncs(site: &mut Site) {
+    site.set_host_fault(HostFault::SyncDelayMs, 600_000);
+}
+
+#[test]
+fn a_declared_or_inferred_trip_that_is_not_on_disk_outlasts_two_crashes() {
+    for declares_trips in [true, false] {
+        let mut site = create_site(declares_trips);
+        site.start_with_trip(delay_syncs);
+        assert_eq!([false; 2].map(|is_power_loss| site.read_mode_after_crash(is_power_loss)), [2.0; 2]);
+    }
+}
+
+#[test]
+fn a_trip_that_only_the_previous_process_had_reaches_the_disk() {
+    let mut site = create_site(true);
+    site.start_with_trip(delay_syncs);
+    site.read_mode_after_crash(false);
+    wait_until("the saved trip", || site.get_path(MARKER_FILE).exists());
+    assert_eq!(site.read_mode_after_crash(true), 2.0);
+}
+
+#[test]
+#[should_panic(expected = "the power loss has ended the trip")]
+fn known_issue_a_trip_that_is_not_on_disk_outlasts_a_power_loss() {
+    let mut site = create_site(true);
+    site.start_with_trip(delay_syncs);
+    assert_eq!(site.read_mode_after_crash(true), 2.0, "the power loss has ended the trip");
+}
+
+#[test]
+#[should_panic(expected = "the power loss has ended the trip")]
+fn known_issue_an_inferred_trip_outlasts_a_power_loss() {
+    let mut site = create_site(false);
+    site.start_with_trip(|_| {});
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(site.read_mode_after_crash(true), 2.0, "the power loss has ended the trip");
+}
+
+#[test]
+fn a_stop_gives_the_safe_mode_that_follows_a_long_ramp() {
+    let mut site = create_site(true);
+    site.start_actuator();
+    site.wait_for_recovery();
+    site.dispatch_setpoints([100_000.0, 4.0, 1.0], [100_000.0, 4.0, 1.0]);
+    site.stop_node("actuator0", Signal::TERM);
+    let text = fs::read_to_string(site.get_path(MARKER_FILE)).unwrap();
+    assert!(text.contains(r#""site0/0":[0.0,3.0,1.0]"#), "{text}");
+}
+
+#[test]
+fn the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess() {
+    let mut site = create_site(false);
+    site.edit_configuration(
+        "\noperator_public_key",
+        &format!("\nride_through = {{ {LATCH_KEYS} }}\noperator_public_key"),
+    );
+    let refusal = site.run_command("actuator actuator0", 2);
+    assert!(refusal.contains(r#"any value of ["contactor"]"#) && refusal.contains("trip_setpoints = "), "{refusal}");
+    site.edit_configuration(LATCH_KEYS, &format!("{LATCH_KEYS}, trip_setpoints = ['mode']"));
+    site.start_actuator();
+    site.set_latch();
+    for mode in [1.0, 2.0] {
+        site.dispatch_setpoints([500.0, mode, 1.0], [0.0, mode, 0.0]);
+    }
+}
+
+/// The actuator node's disk fails for 5 s before all nodes crash. The replicas then start with empty disks, and with clocks
+/// that are 4 s behind.
+#[test]
+fn periods_that_were_applied_beside_a_failed_disk_are_refused_after_a_crash() {
+    let mut site = create_site(true);
+    site.start_actuator();
+    site.wait_for_recovery();
+    wait_until("the applied periods are saved", || site.get_path("data/actuator0/periods").exists());
+    site.set_host_fault(HostFault::WriteErrno, Errno::IO.raw_os_error());
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let last_period = quorumloop_node::read_system_clock().now / PERIOD_NS;
+    let count = site.read_actuator_samples("applied_periods_total")[0];
+    wait_until("a later application", || site.read_actuator_samples("applied_periods_total")[0] > count + 50.0);
+    site.stop_all_nodes(Signal::KILL);
+    REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
+    site.set_host_fault(HostFault::WriteErrno, 0);
+    let offset_ns = last_period * PERIOD_NS - 4_000_000_000 - quorumloop_node::read_system_clock().now;
+    site.set_host_fault(HostFault::WallOffsetNs, offset_ns);
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    let list_applications = || site.list_applications("data/actuator0 --controller-library libfollower.so");
+    wait_until("an application", || !list_applications().is_empty());
+    let first_period = list_applications()[0]["absolute_period"].as_i64().unwrap();
+    assert!(first_period > last_period, "period {first_period} was applied after period {last_period}");
+}
+
+#[test]
+fn a_stop_saves_the_last_applied_period() {
+    let mut site = create_site(true);
+    // The periodic write covers the last application in one stop out of 25.
+    for _ in 0..3 {
+        site.start_actuator();
+        wait_until("an application", || {
+            site.read_actuator_samples("applied_periods_total").iter().any(|&count| count > 9.0)
+        });
+        site.stop_node("actuator0", Signal::TERM);
+        let applications = site.list_applications("data/actuator0 --controller-library libfollower.so");
+        let applied_period = applications.last().unwrap()["absolute_period"].as_i64().unwrap();
+        let saved_period = super::disk_faults::read_saved_period(&site);
+        assert!(saved_period >= applied_period, "saved_period={saved_period}, applied_period={applied_period}");
+    }
+}
