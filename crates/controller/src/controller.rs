@@ -83,8 +83,8 @@ pub trait Controller: Send + Sync + 'static {
     }
 
     /// Returns the values of a setpoint that are trips, or [`EMPTY_RANGE`](crate::EMPTY_RANGE). A trip that
-    /// `write_safe_setpoints` keeps passes the ride-through latch, and outlasts a crash of the actuator node. With `None`,
-    /// trips are inferred from `write_safe_setpoints`, and are saved only on SIGTERM.
+    /// `write_safe_setpoints` keeps passes the ride-through latch, and outlasts a power loss of the actuator node. With `None`,
+    /// trips are inferred from `write_safe_setpoints`, and reach the disk only on SIGTERM.
     fn get_trip_range(&self, _setpoint_index: usize) -> Option<RangeInclusive<f32>> {
         None
     }
