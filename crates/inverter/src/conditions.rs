@@ -43,5 +43,13 @@ pub(crate) fn list_conditions(settings: &Settings) -> Vec<Condition> {
         state_offset: offset_of!(InverterState, protection) + offset_of!(Protection, reported_cause),
         value: cause.0,
     };
-    fixed.into_iter().map(|(cause, text)| (cause, text.into())).chain(limits).map(create_condition).collect()
+    let restarted_delay = Condition {
+        name: "reconnection delayed".into(),
+        cause: "readings or steps were missing for longer than the age limit, which has restarted the delay".into(),
+        is_critical: false,
+        state_offset: offset_of!(InverterState, protection) + offset_of!(Protection, has_delay_restarted),
+        value: 1,
+    };
+    let causes = fixed.into_iter().map(|(cause, text)| (cause, text.into())).chain(limits);
+    causes.map(create_condition).chain([restarted_delay]).collect()
 }

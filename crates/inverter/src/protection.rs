@@ -80,7 +80,9 @@ pub(crate) struct Protection {
     feedback_wait: FeedbackWait,
     /// 1 once the feedback has shown the present trip.
     is_trip_applied: u8,
-    _padding: [u8; 6],
+    /// 1 if missing readings or steps have restarted the enter-service delay since the last trip condition.
+    pub has_delay_restarted: u8,
+    _padding: [u8; 5],
 }
 
 impl Protection {
@@ -112,7 +114,8 @@ impl Protection {
         if input.is_state_lost {
             self.note_lost_state(settings, input, interval, requested_mode);
         }
-        if !interval.is_observed {
+        if !interval.is_observed || !are_inputs_recent {
+            self.has_delay_restarted |= u8::from(self.enter_service_timer.period_count != 0);
             self.enter_service_timer = Timer::default();
         }
         if self.is_awaiting_feedback() || self.phase == Phase::SYNCHRONIZING {
@@ -138,6 +141,7 @@ impl Protection {
         self.is_trip_applied = u8::from(
             self.phase == Phase::TRIPPED && (self.is_trip_applied != 0 || find_applied_mode(input) == Some(Mode::Trip)),
         );
+        self.has_delay_restarted &= u8::from(self.phase == Phase::TRIPPED);
         self.has_history |= u8::from(requested_mode.is_some());
         self.update_causes(requested_mode);
         self.select_mode(settings, &readings, requested_mode.unwrap_or(Mode::Standby))
@@ -150,7 +154,7 @@ impl Protection {
 
     fn start_trip(&mut self, cause: Cause) {
         (self.phase, self.trip_cause, self.feedback_wait) = (Phase::TRIPPED, cause, FeedbackWait::NONE);
-        self.enter_service_timer = Timer::default();
+        (self.enter_service_timer, self.has_delay_restarted) = (Timer::default(), 0);
     }
 
     /// Steps may have run since this state was saved. They may have tripped the site, or have cleared its trip.

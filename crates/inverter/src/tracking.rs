@@ -125,13 +125,26 @@ impl Tracker {
             active_pu: apply_ramp(previous.active_pu, active_limits.clamp(active_pu), step_max),
             reactive_pu: apply_ramp(previous.reactive_pu, reactive_limits.clamp(reactive_pu), step_max),
         };
-        output.to_kilo_units()
+        distinguish_from_feedback(output.to_kilo_units(), input)
     }
 
     pub fn record_setpoints(&mut self, setpoints: [f32; 2]) {
         self.history.copy_within(..HISTORY_LENGTH - 1, 1);
         self.history[0] = setpoints;
     }
+}
+
+/// Held setpoints would look like applications for as long as the outputs equal them. So an output that equals the
+/// feedback moves towards 0 by the last bit of its larger power: at most 0.25 W.
+fn distinguish_from_feedback(mut setpoints: [f32; 2], input: &Input) -> [f32; 2] {
+    let indexes = [setpoint::ACTIVE_POWER, setpoint::REACTIVE_POWER];
+    if setpoints == indexes.map(|index| input.get_value(channel::FEEDBACK.start + index)) {
+        let power = &mut setpoints[usize::from(setpoints[1].abs() > setpoints[0].abs())];
+        if power.is_normal() {
+            *power = power.abs().next_down().copysign(*power);
+        }
+    }
+    setpoints
 }
 
 fn correct_reference(reference: f64, measured: f64) -> f64 {

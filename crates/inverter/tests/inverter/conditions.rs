@@ -62,3 +62,25 @@ fn a_command_that_droop_defers_is_reported_until_it_is_followed() {
     run_seconds(&mut site, 10.0, impose_grid(1.0, 60.0));
     assert_near(get_power_kw(&site), 0.0, 1.0);
 }
+
+#[test]
+fn a_reconnection_delay_that_missing_readings_or_steps_have_restarted_is_reported() {
+    for has_missing_steps in [false, true] {
+        let mut settings = Settings::new_ieee_1547();
+        settings.enter_service.delay_ms = 2000;
+        let mut site = create_settled_loop(settings);
+        run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
+        run_seconds(&mut site, 1.5, |_| {});
+        if has_missing_steps {
+            (0..count_periods(&site, 0.2)).for_each(|_| site.skip_period());
+        } else {
+            run_seconds(&mut site, 0.2, |readings| readings[channel::FREQUENCY] = f32::NAN);
+        }
+        run_seconds(&mut site, 1.5, |_| {});
+        let conditions = describe_conditions(&site);
+        assert!(conditions.starts_with("tripped: battery alarm"), "{conditions}");
+        assert!(conditions.contains("reconnection delayed: readings or steps were missing"), "{conditions}");
+        run_seconds(&mut site, 1.0, |_| {});
+        assert_eq!((get_mode(&site), describe_conditions(&site)), (Mode::Run, String::new()));
+    }
+}

@@ -55,7 +55,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["bfd17762a087c90c", "a33d8783d2bcfac0", "737718b1ddf2241f"]);
+    assert_eq!(digests, ["bfd17762a087c90c", "a33d8783d2bcfac0", "5044692c63bcf072"]);
 }
 
 #[test]

@@ -158,6 +158,7 @@ fn run_sequence(seed: u64) {
     let (actuator, period_s) = (&mut create_actuator(&site, generator.bool()), get_period_s(&site));
     let (mut allowed_kw, mut missed_s, mut applied_s, mut droop_rate_kw_per_s) = (0.0, 0.0, 0.0, 0.0);
     let (mut limit_a, mut episodes) = (2200.0, vec![format!("seed {seed}, period {period_s} s")]);
+    let mut missed_count = 0;
     for _ in 0..40 {
         if site.command.is_none() || generator.u8(..4) == 0 {
             set_command(&mut site, generator.choice([-2500.0, 0.0, 1000.0, 2500.0]).unwrap(), Mode::Run);
@@ -188,8 +189,9 @@ fn run_sequence(seed: u64) {
                 power_kw <= math::min(allowed_kw, step_limit_kw) + TOLERANCE_KW,
                 "{power_kw} kW, expected at most {allowed_kw} and {step_limit_kw} kW, in the last of {episodes:#?}"
             );
-            // Held setpoints that equal the controller's are no interruption.
-            let is_held = get_mode(&site) == Mode::Run && power_kw == previous_kw;
+            // Held setpoints are an interruption only once they can no longer be late feedback.
+            let is_held = get_mode(&site) == Mode::Run && power_kw == previous_kw && missed_count < 5;
+            missed_count = if is_missed { missed_count + 1 } else { 0 };
             (missed_s, applied_s) = if is_missed {
                 (missed_s + if is_held { 0.0 } else { period_s }, 0.0)
             } else {
@@ -220,8 +222,7 @@ fn known_issue_the_droop_keeps_the_enter_service_ramp() {
 }
 
 #[test]
-#[should_panic(expected = "the power returns faster than the dispatch ramp")]
-fn known_issue_misses_with_unchanged_held_setpoints_count_towards_an_interruption() {
+fn misses_with_unchanged_held_setpoints_count_towards_an_interruption() {
     let mut site = create_deployed_loop("droop");
     site.context.period_ns = LONG_PERIOD_NS;
     set_command(&mut site, 2400.0, Mode::Run);
