@@ -12,5 +12,9 @@ saved one, so it writes at once when control resumes.
 **Test.** `an_actuator_node_saves_its_applied_periods_but_not_those_of_an_outage`,
 `the_first_application_after_an_outage_of_one_shard_is_saved_at_once`.
 
-**Cost.** 50 wake-ups a second, off the real-time path. For about 30 ms plus one write after an outage, the file does not
-cover the applied periods. They can be applied again if the node crashes then and the replicas also lose their timeline.
+**Cost.** 50 wake-ups a second, off the real-time path.
+
+**Open.** For about 30 ms plus one write after an outage, only the [output mirror](trip-29-unsaved-second-trip.md#the-output-mirror) covers the
+applied periods. They can be applied again if the host loses power then and the replicas also lose their timeline
+(`known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_power_loss`). Waiting for the write would let a slow disk
+prolong every outage.

@@ -9,10 +9,11 @@
 **Fix.** Only feedback that equals a recent output counts as delivery. After 1 s without it, the dispatch and the filters follow the held
 power. The dispatch does not rise while the actuator holds less than the output.
 
-**Test.** `the_power_ramps_from_the_held_value_after_a_long_ride_through`.
+With constant readings, the held values equalled the new outputs bit for bit, so the 1 s started only at `hold_until_miss`. An output that
+would equal the feedback now differs from it in the last bit of its larger power.
 
-**Cost.** None. Held values that equal the outputs bit for bit still count as delivery, since the controller cannot tell them apart.
+**Rejected.** A flag in the feedback: it changes every device node and needs a channel.
 
-**Open.** In those periods the equipment has exactly the controller's output, so every reading and the feedback equal those of an
-application. The 1 s therefore starts at `hold_until_miss`. Telling them apart needs a flag in the feedback of every device node, and a channel
-for it. The expected failure is `known_issue_misses_with_unchanged_held_setpoints_count_towards_an_interruption`.
+**Tests.** `the_power_ramps_from_the_held_value_after_a_long_ride_through`, `misses_with_unchanged_held_setpoints_count_towards_an_interruption`.
+
+**Cost.** A constant power setpoint alternates by up to 0.25 W. The first 4 misses still look like late feedback.

@@ -10,12 +10,15 @@ The same rule passed a kept power without a unit, which 0.3.0 blocked if it was 
 **Fix.** A controller can declare its trips with `get_trip_range`. Without that, a ramped or fractional value is a quantity like one with a
 unit. A lowered limit is a trip if it is 0, is not ramped, or its kept range ends before the safe value. No lowered limit rises under the latch.
 
-**Open.** A contactor and a trip flag that are both always kept have the same declaration in 0.3.0: no unit, the safe value 0, and a
-`write_safe_setpoints` that leaves them alone. No rule can block one and pass the other. The latch passes both, as 0.3.0 did, but no power
-(`known_issue_an_undeclared_contactor_that_is_kept_does_not_close_under_the_latch`). Likewise a ramped limit that is always kept equals a held
-cooling, so only its 0 passes.
+**Ambiguous setpoints.** A contactor and a trip flag that are both always kept have the same declaration in 0.3.0: no unit, the safe value 0,
+and a `write_safe_setpoints` that leaves them alone. So have a ramped mode and a quantity, and a limit and a cooling. No rule can block one and
+pass the other, so an actuator node with a latch refuses such a controller until `trip_setpoints` or `get_trip_range` decides. The key needs no
+rebuild, which could change the controller's fingerprint. Recordings and scenarios without it keep the inference.
 
 **Tests.** `the_latch_admits_a_trip_to_a_limit_of_zero`, `the_latch_lowers_a_kept_limit_and_never_raises_it`,
-`the_latch_refuses_a_kept_quantity_with_or_without_a_unit`, `a_declared_trip_range_replaces_the_inference`.
+`the_latch_refuses_a_kept_quantity_with_or_without_a_unit`, `a_declared_trip_range_replaces_the_inference`,
+`a_latch_that_would_have_to_guess_the_trips_is_refused`, `trip_setpoints_decide_for_a_setpoint_that_is_kept_at_any_value`, and on processes
+`the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess`.
 
 **Cost.** Under the latch, up to one more call of `write_safe_setpoints` per undeclared setpoint, and fewer for declared ones.
+A site with such a setpoint and `[ride_through]` needs one more line when it upgrades.

@@ -13,4 +13,4 @@ keeps an enabled read-back that the controller would hold, which covers a crash.
 
 **Tests.** `test_a_restart_of_the_actuator_node_does_not_end_a_held_trip`, `a_restart_restores_a_kept_limit_but_no_kept_power_or_contactor`.
 
-**Cost.** None. On other devices, only a declared trip outlasts a crash: inferring one would call controller code beside the workers in every poll.
+**Cost.** None. On other devices, the [output mirror](trip-29-unsaved-second-trip.md#the-output-mirror) covers a crash.

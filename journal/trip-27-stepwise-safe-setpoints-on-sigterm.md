@@ -9,6 +9,7 @@ until the revert timer expired.
 
 **Fix.** Both repeat it until the values stay. One that still changes after 256 calls gets its declared safe value.
 
-**Tests.** `the_final_safe_setpoints_are_the_end_of_their_steps`, `test_sigterm_gives_the_end_of_safe_setpoints_that_change_in_steps`.
+**Tests.** `the_final_safe_setpoints_are_the_end_of_their_steps`, `test_sigterm_gives_the_end_of_safe_setpoints_that_change_in_steps`,
+`a_stall_of_the_workers_gives_the_end_of_safe_setpoints_that_change_in_steps`.
 
 **Cost.** Up to 256 calls per loop at a stop, and the power falls in one step.

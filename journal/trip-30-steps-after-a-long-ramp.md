@@ -9,6 +9,6 @@ running mode.
 
 **Fix.** It keeps that setpoint at its declared safe value, and continues the calls for the others.
 
-**Test.** `the_final_safe_setpoints_include_the_steps_after_a_long_ramp`.
+**Test.** `the_final_safe_setpoints_include_the_steps_after_a_long_ramp`, and on processes `a_stop_gives_the_safe_mode_that_follows_a_long_ramp`.
 
 **Cost.** Up to 256 calls per setpoint instead of per loop.

@@ -6,9 +6,10 @@
 
 **Cause.** The latch took every change towards a higher safe value as a raised limit.
 
-**Fix.** An integer trip of a setpoint without a unit or a ramp replaces any value outside the declared trip range. Between two declared
-trips below the safe value the lower one still stays, because they may be limits.
+**Fix.** A setpoint without a unit or a ramp is a mode while its values are integers. Modes have no order, so any trip replaces the held value,
+also another trip. A limit that has integer values needs a unit or an entry in `ramped_setpoints` to stay at its lowest trip.
 
-**Test.** `a_declared_trip_replaces_a_lower_kept_mode_but_no_lower_limit`.
+**Tests.** `a_declared_trip_replaces_a_lower_kept_mode_but_no_lower_limit`, `a_trip_of_a_mode_replaces_a_lower_one_below_the_safe_value`, and on
+processes `the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess`.
 
 **Cost.** None outside the latch.

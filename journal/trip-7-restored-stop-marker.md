@@ -14,10 +14,16 @@ deletes it, which also invalidates hard links.
 **Test.** `a_restored_copy_of_stopped_loops_rules_out_no_trip`.
 
 **Cost.** After a restore or a move to another file system, a loop that has had a command waits 300 s. A file of version 1 is trusted, or
-each upgrade would trip. A file system snapshot keeps the identity, so nothing on the host can detect its rollback.
+each upgrade would trip. A file system snapshot keeps the identity.
 
 **Undone.** Distrusting a file of version 1 that was created after its modification time. A directory of 0.3.0 that is copied for the upgrade
 then trips every loop (`commands_trips_and_an_expiry_survive_an_upgrade` failed), and it has the same bytes and times as a restored one.
 
-**Open.** After a rollback of all hosts, every node's disk equals that after an orderly stop, which must not trip. Only the open breaker
-differs, and the controller trips on it. The expected failure is `known_issue_a_file_from_a_file_system_snapshot_lists_no_loop`.
+**Snapshots and files of 0.3.0.** Nothing on the disk can show its own rollback, so the node also keeps its last outputs in
+[shared memory](trip-29-unsaved-second-trip.md#the-output-mirror). A trip there is restored, and an entry of the file that differs from it rules
+out no trip (`a_trip_outlasts_the_rollback_to_a_snapshot_or_to_a_file_of_release_0_3_0`,
+`an_entry_that_differs_from_the_last_output_rules_out_no_trip`).
+
+**Open.** After a rollback of all hosts and a boot of the actuator node's, every node's disk and memory equal those after an orderly stop and a
+boot, which must not trip. Only the open breaker differs, and the controller trips on it. The expected failure is
+`known_issue_a_file_from_a_file_system_snapshot_lists_no_loop_after_a_boot`.
