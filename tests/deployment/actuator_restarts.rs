@@ -190,3 +190,21 @@ fn a_stop_saves_the_last_applied_period() {
         assert!(saved_period >= applied_period, "saved_period={saved_period}, applied_period={applied_period}");
     }
 }
+
+#[test]
+fn a_failed_or_slow_disk_raises_the_disk_alarm_of_an_actuator_node() {
+    let mut site = create_site(true);
+    site.start_actuator();
+    site.wait_for_recovery();
+    for (fault, value, expected) in [
+        (HostFault::WriteErrno, Errno::IO.raw_os_error(), "data/actuator0/periods: Input/output error"),
+        (HostFault::SyncDelayMs, 600_000, "a write has not finished after 1s"),
+    ] {
+        site.set_host_fault(fault, value);
+        site.wait_for_status(expected);
+        assert!(site.read_actuator_samples("disk_alarm").contains(&1.0));
+        site.set_host_fault(HostFault::WriteErrno, 0);
+        site.set_host_fault(HostFault::SyncDelayMs, 0);
+        site.wait_for_recovery();
+    }
+}

@@ -1,9 +1,9 @@
 //! A copy of an actuator node's outputs in shared memory. Its workers update it before each device call, so it has no lag.
 //! It outlasts a crash of the node, a failed disk and a restored data directory, but no boot. The crate's README has the format.
 
-use crate::saved_periods::read_boot_id;
+use crate::saved_periods::{TIME_MAX, read_boot_id};
 use crate::system::mapping::Mapping;
-use quorumloop_engine::Cluster;
+use quorumloop_engine::{Cluster, Node};
 use quorumloop_wire::Time;
 use rustix::fs::{MemfdFlags, OFlags, fstatfs, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,21 @@ impl NodeOutputs {
             Self::decode(&bytes, &list_setpoint_names(cluster))
         };
         read_outputs().unwrap_or_default()
+    }
+
+    /// Raises the period that [`AppliedPeriods`](crate::AppliedPeriods) has given each shard of `node` to its loops' last applied one.
+    pub fn restore_periods(&self, node: &mut Node) {
+        let (cluster, mut timelines) = (&node.cluster, BTreeMap::clone(&node.saved_timelines));
+        for shard in node.get_shards() {
+            let loops = shard.loops.clone().filter_map(|id| self.loops.get(&cluster.get_loop_name(id).to_string()));
+            if let Some(time) =
+                loops.map(|output| output.applied_until).filter(|time| (1..TIME_MAX).contains(time)).max()
+            {
+                let saved = timelines.entry(shard.id).or_default();
+                saved.period = saved.period.max(cluster.settings.timing.get_period(time - 1));
+            }
+        }
+        node.saved_timelines = timelines.into();
     }
 
     fn decode(bytes: &[u8], setpoint_names: &[String]) -> Option<Self> {

@@ -1,7 +1,7 @@
 //! The file `periods`: the timeline of each loop. The replicas resume from it after all have restarted. The crate's
 //! README has the format.
 
-use crate::{NodeOutputs, write_atomically};
+use crate::write_atomically;
 use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Shard, Sites};
 use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ const VERSION: u32 = 3;
 /// Each copy fills whole blocks of this size, so that a torn write cannot damage the other.
 const BLOCK_SIZE: usize = 4096;
 /// Larger times and offsets would overflow.
-const TIME_MAX: Time = 1 << 62;
+pub(crate) const TIME_MAX: Time = 1 << 62;
 /// An entry with an offset continues its timeline exactly, so it outranks one that is at most this much later.
 const OFFSET_PREFERENCE: Time = 1_000_000_000;
 /// How far a corrected timeline can lead a right clock, because each outage of unknown length counted as 2 s.
@@ -307,21 +307,6 @@ impl AppliedPeriods {
         };
         node.saved_timelines = BTreeMap::from_iter(node.get_shards().filter_map(find_timeline)).into();
         Self { saved, writer: PeriodWriter::new(path, cluster.id) }
-    }
-
-    /// Raises the period that [`Self::read_from_directory`] has given each shard of `node` to those in `outputs`.
-    pub fn restore_mirrored_periods(node: &mut Node, outputs: &NodeOutputs) {
-        let (cluster, mut timelines) = (&node.cluster, BTreeMap::clone(&node.saved_timelines));
-        for shard in node.get_shards() {
-            let loops = shard.loops.clone().filter_map(|id| outputs.loops.get(&cluster.get_loop_name(id).to_string()));
-            if let Some(time) =
-                loops.map(|output| output.applied_until).filter(|time| (1..TIME_MAX).contains(time)).max()
-            {
-                let saved = timelines.entry(shard.id).or_default();
-                saved.period = saved.period.max(cluster.settings.timing.get_period(time - 1));
-            }
-        }
-        node.saved_timelines = timelines.into();
     }
 
     /// Returns whether the file had any period at the start, or has been written since.

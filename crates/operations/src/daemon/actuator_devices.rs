@@ -1,9 +1,10 @@
-//! Follows the calls to an actuator node's devices, to report their latches and to leave them safe when the node stops.
+//! Follows the calls to an actuator node's devices, to report their latches and the disk, and to leave them safe when the node stops.
 
 use super::stop_marker::StopMarker;
+use super::write_monitor::WriteMonitor;
 use crate::alarm::{AlarmKind, Alarms};
 use quorumloop_engine::{ActuatorDevice, Cluster, Node};
-use quorumloop_node::{AppliedPeriods, LoopOutput, MirroredLoop, NodeOutputs, OutputMirror, SavedPeriods};
+use quorumloop_node::{LoopOutput, MirroredLoop, NodeOutputs, OutputMirror, SavedPeriods};
 use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::BTreeMap;
 use std::io;
@@ -107,6 +108,7 @@ pub struct ActuatorDevices {
     cluster: Arc<Cluster>,
     stop_marker: StopMarker,
     pub mirror: OutputMirror,
+    pub period_writes: WriteMonitor,
     /// By loop name, until [`Self::wrap_device`] takes them.
     initial_outputs: BTreeMap<String, (LoopOutput, MirroredLoop)>,
     /// The node's first period, for a device that has had no call.
@@ -138,7 +140,7 @@ impl ActuatorDevices {
         if previous.has_saved_periods && has_periods_file == Some(false) {
             previous.loops.values_mut().for_each(|output| output.applied_until = 0);
         }
-        AppliedPeriods::restore_mirrored_periods(node, &previous);
+        previous.restore_periods(node);
         let mut stop_marker = StopMarker::take_from_directory(data_directory, &cluster.program);
         stop_marker.merge_outputs(&cluster.program, cluster.ride_through, &previous);
 
@@ -153,7 +155,16 @@ impl ActuatorDevices {
         let entries = outputs.loops.into_iter().zip(mirror.list_loops());
         let initial_outputs = entries.map(|((name, output), (_, entry))| (name, (output, entry))).collect();
         let (latches, released_states) = (Vec::new(), channel());
-        Ok(Self { cluster, stop_marker, mirror, initial_outputs, first_period, latches, released_states })
+        Ok(Self {
+            cluster,
+            stop_marker,
+            mirror,
+            period_writes: WriteMonitor::default(),
+            initial_outputs,
+            first_period,
+            latches,
+            released_states,
+        })
     }
 
     pub fn wrap_device(&mut self, loop_id: LoopId, device: Box<dyn ActuatorDevice>) -> Box<dyn ActuatorDevice> {
@@ -181,6 +192,8 @@ impl ActuatorDevices {
     }
 
     pub fn update_alarms(&self, alarms: &mut Alarms) {
+        let failure = self.period_writes.find_failure().or(self.stop_marker.trip_writes.find_failure());
+        alarms.set_alarm(AlarmKind::CheckpointsUnsaved, failure);
         for (loop_id, is_latched) in &self.latches {
             let cause = "the actuator holds the safe setpoints after latch_at_miss misses, until it is reset";
             alarms.set_loop_alarm(AlarmKind::Latched, *loop_id, is_latched.load(Relaxed).then(|| cause.into()));

@@ -1,9 +1,10 @@
 //! Saves an actuator node's last applied periods, so that it refuses reused period numbers after a restart too.
 
+use super::actuator_devices::ActuatorDevices;
 use super::telemetry::SharedObserver;
 use crate::alarm::AlarmKind;
 use quorumloop_engine::{Node, Shard};
-use quorumloop_node::{AppliedPeriods, OutputMirror, PERIOD_SAVE_INTERVAL, read_system_clock};
+use quorumloop_node::{AppliedPeriods, PERIOD_SAVE_INTERVAL, read_system_clock};
 use quorumloop_wire::{Period, Time};
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -53,11 +54,12 @@ fn has_outdated_period(saved_periods: &[Period], applied_periods: &[Period], per
 pub fn start_saving(
     mut file: AppliedPeriods,
     node: Node,
-    mirror: OutputMirror,
+    devices: &ActuatorDevices,
     observer: SharedObserver,
 ) -> io::Result<SavingThread> {
     let ((stop, stop_receiver), (exit_sender, exit)) = (channel(), channel());
-    let (mut saved_at, mut has_failed, mut is_last) = (Instant::now(), false, false);
+    let (mut saved_at, mut is_last) = (Instant::now(), false);
+    let (mirror, monitor) = (devices.mirror.clone(), devices.period_writes.clone());
     let mut saved_periods = vec![0; node.get_shards().count()];
     std::thread::Builder::new().name("periods".into()).spawn(move || {
         while !is_last {
@@ -89,14 +91,14 @@ pub fn start_saving(
                 }
             }
             drop(observer);
-            let result = file.save_periods(&node, &applied_periods);
+            monitor.run_write(|| file.save_periods(&node, &applied_periods));
             if file.has_periods() {
                 mirror.note_saved_periods();
             }
             (saved_periods, saved_at) = (applied_periods, Instant::now());
-            if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
-                tracing::warn!("cannot save the applied periods: {error}");
-            }
+        }
+        if let Some(failure) = monitor.find_failure() {
+            tracing::warn!("cannot save the applied periods: {failure}");
         }
         _ = exit_sender.send(());
     })?;

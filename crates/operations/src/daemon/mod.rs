@@ -19,6 +19,7 @@ mod stop_marker;
 mod stored_state;
 mod supervisor;
 mod telemetry;
+mod write_monitor;
 
 pub use device_health::{DeviceHealth, DeviceReporter};
 pub use failure::{DeviceSettingsError, StartCancelled, TransientError};
@@ -50,8 +51,8 @@ use quorumloop_engine::{
     create_replica_workers, create_sensor_workers,
 };
 use quorumloop_node::{
-    AppliedPeriods, NodeSettings, OpenNode, OutputMirror, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors,
-    check_cores, count_cores, lock_memory, read_system_clock, reserve_descriptors,
+    AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores,
+    count_cores, lock_memory, read_system_clock, reserve_descriptors,
 };
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
@@ -99,7 +100,7 @@ pub struct Daemon {
     is_simulated: bool,
     uses_loop_names: bool,
     actuator_devices: Option<ActuatorDevices>,
-    applied_periods: Option<(AppliedPeriods, Node, OutputMirror)>,
+    applied_periods: Option<(AppliedPeriods, Node)>,
 }
 
 impl Daemon {
@@ -274,7 +275,7 @@ impl Daemon {
         let file = AppliedPeriods::read_from_directory(&mut node, &self.data_directory, clock.monotonic);
         let mut devices =
             ActuatorDevices::new(&mut node, first_period, &self.data_directory).map_err(classify_system_error)?;
-        self.applied_periods = Some((file, node.clone(), devices.mirror.clone()));
+        self.applied_periods = Some((file, node.clone()));
         let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
         let workers = create_actuator_workers(node, clock, take_device);
         self.actuator_devices = Some(devices);
@@ -326,8 +327,8 @@ impl Daemon {
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
         let start_saving =
-            |(file, node, mirror)| applied_periods::start_saving(file, node, mirror, telemetry.observer.clone());
-        let period_saving = self.applied_periods.map(start_saving).transpose()?;
+            |((file, node), devices)| applied_periods::start_saving(file, node, devices, telemetry.observer.clone());
+        let period_saving = self.applied_periods.zip(actuator_devices.as_ref()).map(start_saving).transpose()?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));

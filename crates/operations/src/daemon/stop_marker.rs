@@ -3,6 +3,7 @@
 //! On any other loop the node may have forgotten a trip, and its feedback must not tell a controller that has lost its state
 //! that there was none. A copy of the file can be older than a trip, so it lists no loop.
 
+use super::write_monitor::WriteMonitor;
 use quorumloop_controller::{Program, RideThrough};
 use quorumloop_engine::LoopName;
 use quorumloop_node::{NodeOutputs, OutputMirror, STOP_TIMEOUT, write_with_timeout};
@@ -63,6 +64,7 @@ pub struct StopMarker {
     /// The thread of [`save_trips`] ends without it.
     trip_sender: Option<Sender<()>>,
     trip_thread: Option<JoinHandle<()>>,
+    pub trip_writes: WriteMonitor,
 }
 
 fn open_file(directory: &Path) -> io::Result<File> {
@@ -116,22 +118,20 @@ fn has_urgent_change(
         })
 }
 
-/// Calls `write_trips` whenever the result of `poll_trips` differs from the file's, until that is `None`.
+/// Calls `write_trips` whenever the result of `poll_trips` differs from the file's, until that is `None`. It repeats a
+/// call that has returned false.
 fn save_trips(
     declared: &[f32],
     mut written_trips: LoopSetpoints,
     mut poll_trips: impl FnMut() -> Option<LoopSetpoints>,
-    mut write_trips: impl FnMut(LoopSetpoints) -> io::Result<()>,
+    mut write_trips: impl FnMut(LoopSetpoints) -> bool,
 ) {
     let (mut previous_trips, mut written_at, mut has_failed) = (LoopSetpoints::new(), Instant::now(), false);
     while let Some(trips) = poll_trips() {
         let is_rewrite_due = (has_failed || trips != written_trips) && written_at.elapsed() >= REWRITE_INTERVAL;
         if is_rewrite_due || has_urgent_change(declared, &written_trips, &previous_trips, &trips) {
-            let result = write_trips(trips.clone());
+            has_failed = !write_trips(trips.clone());
             (written_trips, written_at) = (trips.clone(), Instant::now());
-            if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
-                tracing::warn!("cannot save the held trips in {FILE_NAME}: {error}");
-            }
         }
         previous_trips = trips;
     }
@@ -197,6 +197,7 @@ impl StopMarker {
             setpoint_names,
             trip_sender: None,
             trip_thread: None,
+            trip_writes: WriteMonitor::default(),
         }
     }
 
@@ -220,6 +221,7 @@ impl StopMarker {
         let ((sender, receiver), program) = (channel(), program.clone());
         let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
         let (declared, written_trips) = (self.declared_setpoints.clone(), self.written_trips.clone());
+        let monitor = self.trip_writes.clone();
         let mut other_trips = filter_declared_trips(&program, &self.loops);
         mirror.list_loops().for_each(|(name, _)| _ = other_trips.remove(name));
         let result = std::thread::Builder::new().name("held-trips".into()).spawn(move || {
@@ -231,7 +233,9 @@ impl StopMarker {
                 is_running.then(|| trips.chain(other_trips.clone()).collect())
             };
             save_trips(&declared, written_trips, poll_trips, |trips| {
-                write_file(&directory, setpoint_names.clone(), trips)
+                let add_name = |error: io::Error| io::Error::new(error.kind(), format!("{FILE_NAME}: {error}"));
+                monitor.run_write(|| write_file(&directory, setpoint_names.clone(), trips).map_err(add_name));
+                monitor.find_failure().is_none()
             });
         });
         self.trip_thread = result.inspect_err(|error| tracing::warn!("cannot save the held trips: {error}")).ok();
