@@ -134,8 +134,9 @@ fn check_initial_level(source: &dyn Source, voltages: &[Series], level: f64) -> 
         return Err(describe_doubt(source, &voltages[0], medians[0], level));
     }
     // The recovery from a sag looks like the start of a swell.
-    if voltages.iter().all(|series| series.compute_final_level() / level > *NORMAL_VOLTAGES_PU.end()) {
-        return Err(describe_doubt(source, &voltages[0], voltages[0].compute_final_level(), level));
+    let get_final_level = |series: &Series| series.compute_final_level(ENERGIZED_VOLTAGE_MIN_PU * level);
+    if voltages.iter().all(|series| get_final_level(series) / level > *NORMAL_VOLTAGES_PU.end()) {
+        return Err(describe_doubt(source, &voltages[0], get_final_level(&voltages[0]), level));
     }
     Ok(())
 }

@@ -106,25 +106,30 @@ impl Table {
                 "line {comma_line}: {comma:?} has a decimal comma, but {point:?} in line {point_line} has a decimal \
                  point; remove the thousands separators"
             )),
-            None => columns.iter().try_for_each(|&column| self.validate_digit_groups(column)),
+            None if !self.has_decimal_comma => Ok(()),
+            None => (columns.iter()).try_for_each(|&column| {
+                [',', '.'].into_iter().try_for_each(|mark| self.validate_digit_groups(column, mark))
+            }),
         }
     }
 
-    /// Fails if each comma of `column` may separate thousands, and a number without one is closer to that reading.
-    fn validate_digit_groups(&self, column: usize) -> Result<(), String> {
+    /// Fails if each `mark` of `column` may separate thousands, and a number without one suggests that: it is closer to that
+    /// reading, or it has no decimals although all others end in a zero.
+    fn validate_digit_groups(&self, column: usize, mark: char) -> Result<(), String> {
         let cells = self.rows.iter().map(|row| row.get_cell(column)).enumerate();
         let numbers = cells.filter_map(|(row_index, cell)| Some((row_index, cell, self.parse_number(cell)?.abs())));
-        let (with_comma, without_comma): (Vec<_>, Vec<_>) = numbers.partition(|(_, cell, _)| cell.contains(','));
+        let (with_mark, without_mark): (Vec<_>, Vec<_>) = numbers.partition(|(_, cell, _)| cell.contains(mark));
         let may_be_grouped = |&(_, cell, number): &(usize, &str, f64)| {
-            (1.0..1000.0).contains(&number) && cell.split_once(',').is_some_and(|(_, digits)| digits.len() == 3)
+            (1.0..1000.0).contains(&number) && cell.split_once(mark).is_some_and(|(_, digits)| digits.len() == 3)
         };
-        let smallest = with_comma.iter().min_by(|first, second| first.2.total_cmp(&second.2));
-        match smallest.filter(|_| with_comma.iter().all(may_be_grouped)) {
+        let has_trailing_zeros = with_mark.iter().all(|(_, cell, _)| cell.ends_with('0'));
+        let smallest = with_mark.iter().min_by(|first, second| first.2.total_cmp(&second.2));
+        match smallest.filter(|_| with_mark.iter().all(may_be_grouped)) {
             Some(&(row_index, _, number))
-                if without_comma.iter().any(|&(.., other)| other > number * 1000_f64.sqrt()) =>
+                if without_mark.iter().any(|&(.., other)| has_trailing_zeros || other > number * 1000_f64.sqrt()) =>
             {
                 Err(format!(
-                    "{} may have a thousands separator; remove those, or write decimal points",
+                    "{} may have a thousands separator; remove those, or write all its numbers with equally many decimals",
                     self.describe_cell(row_index, column)
                 ))
             }

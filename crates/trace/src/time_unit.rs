@@ -17,6 +17,22 @@ const UNNAMED_START_MAX_S: f64 = 1e4;
 const DURATION_MIN_MS: f64 = 100.0;
 /// The words of a column name that cannot be a unit.
 const NEUTRAL_WORDS: [&str; 8] = ["t", "time", "timestamp", "stamp", "elapsed", "relative", "offset", "utc"];
+/// The words, in the singular, that scale a unit.
+const FACTOR_WORDS: [&str; 13] = [
+    "half",
+    "ten",
+    "tenth",
+    "hundred",
+    "hundredth",
+    "thousand",
+    "thousandth",
+    "millionth",
+    "deci",
+    "centi",
+    "milli",
+    "micro",
+    "nano",
+];
 
 impl TimeUnit {
     pub(super) fn get_duration_s(self) -> f64 {
@@ -53,7 +69,10 @@ impl TimeUnit {
 pub fn find_time_unit(column_name: &str, times: &[f64]) -> Option<TimeUnit> {
     let (mut words, first_time, median_interval) = (split_words(column_name), times[0], compute_median_interval(times));
     // A number may be a factor, as in "time (0.1 s)".
-    if words.iter().any(|word| word.trim_start_matches('x').starts_with(|character: char| character.is_ascii_digit())) {
+    let is_number = |word: &str| word.trim_start_matches('x').starts_with(|character: char| character.is_ascii_digit());
+    let is_factor =
+        |word: &str| FACTOR_WORDS.contains(&word.trim_end_matches('s')) && TimeUnit::parse_word(word).is_none();
+    if words.iter().any(|word| is_number(word) || is_factor(word)) {
         return None;
     }
     // The last word of "time of day" is not a unit.
