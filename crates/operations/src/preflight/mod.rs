@@ -13,7 +13,7 @@ use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result};
 use findings::{compute_percentiles, create_finding};
 use probe::{Prober, get_probe_address, start_responder};
-use quorumloop_controller::{ClosedLoop, PlantSettings};
+use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Step};
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};
 use quorumloop_wire::{Keyring, SecretKey, Time};
@@ -26,7 +26,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WAKE_INTERVAL: Duration = Duration::from_micros(500);
 /// A peer that has sent no probe for this long has finished.
 const PEER_IDLE_TIMEOUT: Time = 1_000_000_000;
-const TIMED_STEP_COUNT: u32 = 500;
+const STEP_TIMEOUT: Time = 2_000_000_000;
+const TIMED_STEP_COUNT: Time = 100;
+/// The timed commands have each field at this share of its range.
+const COMMAND_SHARES: [f32; 4] = [0.0, 1.0 / 3.0, 2.0 / 3.0, 1.0];
 const TIMED_SIGNATURE_COUNT: u32 = 2000;
 
 pub struct PreflightOptions {
@@ -65,14 +68,39 @@ fn measure_worker_stalls(scheduling: &Scheduling, duration: Duration) -> Vec<Tim
     map_in_parallel(&scheduling.cores, usize::MAX, measure_core).concat()
 }
 
-/// Returns the mean time of a control step on the simulated plant.
-fn measure_step(configuration: &Configuration) -> Result<Time> {
-    let plant = configuration.registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
-    let cluster = &configuration.cluster;
-    let mut closed_loop = ClosedLoop::new(cluster.program.clone(), plant, 0, cluster.settings.timing.period_ns);
+/// Runs one period as a replica does, so that a crash does not end this process. Returns the duration of its step.
+fn measure_period(program: &Program, closed_loop: &mut ClosedLoop, command: Option<&[f32]>) -> Result<Time> {
+    closed_loop.sample_plant();
+    let frames = closed_loop.encode_frames();
+    let frames = std::array::from_fn(|index| frames.get(index).map_or(&[][..], Vec::as_slice));
+    let step = Step::new(closed_loop.context, frames, &mut closed_loop.state, &mut closed_loop.applied);
     let started_at = Instant::now();
-    (0..TIMED_STEP_COUNT).try_for_each(|_| closed_loop.run_period())?;
-    Ok((started_at.elapsed() / TIMED_STEP_COUNT).as_nanos() as Time)
+    let (result, duration) = program.finish_step_with_command(STEP_TIMEOUT, step, command);
+    let duration = if program.is_isolated() { duration } else { started_at.elapsed().as_nanos() as Time };
+    result?;
+    (closed_loop.context.previous_period, closed_loop.context.is_state_lost) = (closed_loop.context.period, false);
+    closed_loop.finish_period();
+    Ok(duration)
+}
+
+/// Returns the mean time of a control step on the simulated plant, without a command or with the most costly of several.
+fn measure_step(configuration: &Configuration) -> Result<Time> {
+    let (program, period_ns) = (&configuration.cluster.program, configuration.cluster.settings.timing.period_ns);
+    let measure_command = |command: Option<&[f32]>| {
+        let plant = configuration.registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
+        let mut closed_loop = ClosedLoop::new(program.clone(), plant, 0, period_ns);
+        let durations = (0..=TIMED_STEP_COUNT).map(|_| measure_period(program, &mut closed_loop, command));
+        let durations = durations.collect::<Result<Vec<_>>>()?;
+        // The longest may include a stall of the host, or a table that is computed on first use.
+        anyhow::Ok((durations.iter().sum::<Time>() - durations.iter().max().unwrap_or(&0)) / TIMED_STEP_COUNT)
+    };
+    let fields = &program.get_description().command_fields;
+    let create_command = |share: f32| {
+        Vec::from_iter(fields.iter().map(|field| (1.0 - share) * field.range.start() + share * field.range.end()))
+    };
+    let commands = COMMAND_SHARES.map(create_command).into_iter().filter(|command| !command.is_empty());
+    // A command under which the step fails has no time. `check-controller` reports it.
+    Ok(commands.flat_map(|command| measure_command(Some(&command))).fold(measure_command(None)?, Time::max))
 }
 
 /// Returns the median time of a signature, which stands for the processor's speed.
