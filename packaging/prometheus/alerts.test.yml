@@ -108,6 +108,18 @@ tests:
         exp_alerts:
           - exp_labels: { node: actuator0, site: east, peer: sensor0, reason: devices_differ, severity: critical }
             exp_annotations: { summary: "actuator0 refuses sensor0, because only one of them is simulated." }
+  - name: only an actuator node can report reused periods
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_alarmed_loops{instance="a",node="actuator0",site="east",alarm="periods_reused"}', values: 0 3 }
+      - { series: 'quorumloop_alarmed_loops{instance="b",role="replica",node="actuator1",site="west",alarm="periods_reused"}', values: 3 3 }
+    alert_rule_test:
+      - { eval_time: 0s, alertname: QuorumloopPeriodsReused }
+      - eval_time: 15s
+        alertname: QuorumloopPeriodsReused
+        exp_alerts:
+          - exp_labels: { instance: a, node: actuator0, site: east, alarm: periods_reused, severity: critical }
+            exp_annotations: { summary: actuator0 refuses period numbers that it has already applied on 3 loops of east. }
   - name: a device error between two scrapes raises a warning
     interval: 15s
     input_series:

@@ -75,6 +75,12 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} holds the safe setpoints on {{ $value }} loops of {{ $labels.site }} until it is reset."
+      - alert: QuorumloopPeriodsReused
+        expr: quorumloop_alarmed_loops{alarm="periods_reused", role!="replica"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.node }} refuses period numbers that it has already applied on {{ $value }} loops of {{ $labels.site }}."
       - alert: QuorumloopDeviceFailed
         expr: quorumloop_alarmed_loops{alarm="device_failed", role!="replica"} > 0
         labels:
@@ -100,7 +106,7 @@ groups:
         expr: >
           count by (job, deployment, site, exported_site, alarm, severity) (
             group by (job, deployment, site, exported_site, alarm, severity, instance)
-            (quorumloop_alarmed_loops{alarm!~"controller_.*|device_failed|latched|stale_input"} > 0)
+            (quorumloop_alarmed_loops{alarm!~"controller_.*|device_failed|latched|periods_reused|stale_input"} > 0)
           ) >= 2
         annotations:
           summary: "Loops of {{ $labels.site }} have the alarm {{ $labels.alarm }}. `quorumloop status` lists them."
