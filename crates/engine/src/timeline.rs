@@ -6,9 +6,12 @@ use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::{DropReason, Host, LinkSet, Node, Role, Shard};
 use quorumloop_protocol::{Clock, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
-use quorumloop_wire::{ClockMessage, DatagramBuffer, Fingerprint, Kind, Period, Time};
+use quorumloop_wire::{ClockMessage, DatagramBuffer, Fingerprint, Kind, Period, REPLICA_COUNT, Time};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Late or duplicated clock answers hide at most this many later losses.
+const LATE_ANSWER_COUNT_MAX: i8 = 2;
 
 /// One shard's timeline on this node as of the lane's last visit, for threads that do not hold the lane's lock.
 #[derive(Default)]
@@ -104,6 +107,8 @@ pub fn select_roles<State>(lane: &Lane<State>, is_selected: impl Fn(Role) -> boo
 #[educe(Clone)]
 pub struct LaneTimeline {
     pub timeline: Timeline,
+    /// By replica index: requests minus answers, from its first answer on. Late answers make it negative.
+    unanswered_counts: [Option<i8>; REPLICA_COUNT],
 }
 
 impl LaneTimeline {
@@ -120,7 +125,7 @@ impl LaneTimeline {
         if let TimelineRole::Replica(_) = role {
             timeline.restore_saved_timeline(node.saved_timelines.get(&shard.id).copied().unwrap_or_default(), wall);
         }
-        let lane_timeline = Self { timeline };
+        let lane_timeline = Self { timeline, unanswered_counts: [None; _] };
         lane_timeline.publish_clock(&node.timelines[usize::from(shard.id)], wall);
         lane_timeline
     }
@@ -144,6 +149,9 @@ impl LaneTimeline {
         if let Some((replicas, request)) = self.timeline.take_request(wall) {
             let links = select_roles(lane, |role| matches!(role, Role::Replica(index) if replicas.contains(index)));
             outbox.messages.push((links, request));
+            for (replica, count) in self.unanswered_counts.iter_mut().enumerate() {
+                *count = count.map(|count| count.saturating_add(replicas.contains(replica).into()));
+            }
         }
         self.publish_clock(&lane.timeline, wall)
     }
@@ -176,6 +184,13 @@ impl LaneTimeline {
                     }
                 }
                 (Ok(message), Role::Replica(replica)) => {
+                    if message.token != 0 {
+                        let count = self.unanswered_counts[replica].get_or_insert(1);
+                        if *count > 1 {
+                            lane.count_drops(link, DropReason::Lost, 1);
+                        }
+                        *count = (*count - 1).clamp(-LATE_ANSWER_COUNT_MAX, 0);
+                    }
                     self.timeline.store_message(replica, &message, wall, get_used_periods)
                 }
                 _ => lane.count_drops(link, DropReason::Malformed, 1),

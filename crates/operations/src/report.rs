@@ -107,6 +107,8 @@ pub struct LinkReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Complaint {
+    /// The link to it, or the one from it, keeps losing datagrams.
+    LostMessages,
     /// Far more of its hops than of the other replicas' exceed the delay bound.
     LateMessages,
     AbsentVotes,
@@ -241,6 +243,7 @@ impl SharedSettings {
 impl Complaint {
     pub fn get_description(self) -> &'static str {
         match self {
+            Self::LostMessages => "its link loses datagrams",
             Self::LateMessages => "its messages exceed the delay bound",
             Self::AbsentVotes => "it does not vote for the decided values",
             Self::InvalidMessages => "it sends invalid messages",

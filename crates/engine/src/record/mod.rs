@@ -165,10 +165,12 @@ pub enum DropReason {
     DevicesDiffer,
     /// The two ends of a device node's link differ in loop numbers, period, channels or setpoints.
     InterfaceDiffers,
+    /// A replica answered a clock request after leaving earlier ones unanswered. Each such interruption counts once.
+    Lost,
 }
 
 impl DropReason {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Unauthenticated,
         Self::Malformed,
         Self::OutOfRange,
@@ -183,6 +185,7 @@ impl DropReason {
         Self::Excessive,
         Self::DevicesDiffer,
         Self::InterfaceDiffers,
+        Self::Lost,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -201,6 +204,7 @@ impl DropReason {
             Self::Excessive => "excessive",
             Self::DevicesDiffer => "devices_differ",
             Self::InterfaceDiffers => "interface_differs",
+            Self::Lost => "lost",
         }
     }
 }

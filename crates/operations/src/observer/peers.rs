@@ -12,6 +12,9 @@ pub const CONTRADICTION_TIMEOUT: Time = 30_000_000_000;
 const LATE_HOP_COUNT_MIN: usize = 16;
 const LATE_HOP_RATIO: usize = 4;
 const LATE_HOP_COUNT_MAX: usize = 1024;
+/// A link is lossy after this many interruptions within [`LOSS_WINDOW_DURATION`]. A restart or a pause causes only one.
+const LOSS_COUNT_MIN: usize = 5;
+const LOSS_WINDOW_DURATION: Time = 30_000_000_000;
 
 #[derive(Clone, Default)]
 pub struct LinkState {
@@ -22,6 +25,8 @@ pub struct LinkState {
     refusal: Option<(Refusal, Time)>,
     invalid_message_at: Option<Time>,
     late_hop_times: VecDeque<Time>,
+    /// Of the last interruptions, oldest first.
+    loss_times: [Option<Time>; LOSS_COUNT_MIN],
 }
 
 impl LinkState {
@@ -35,6 +40,10 @@ impl LinkState {
             DropReason::InterfaceDiffers => Refusal::Interface,
             DropReason::Malformed | DropReason::InvalidSignature | DropReason::OverBudget => {
                 return self.invalid_message_at = Some(now);
+            }
+            DropReason::Lost => {
+                self.loss_times[0] = Some(now);
+                return self.loss_times.rotate_left(1);
             }
             _ => return,
         };
@@ -69,6 +78,7 @@ impl LinkState {
             (Complaint::InvalidMessages, is_within(self.invalid_message_at, timeout)),
             (Complaint::AbsentVotes, is_within(self.absent_votes_at, timeout)),
             (Complaint::LateMessages, is_late),
+            (Complaint::LostMessages, is_within(self.loss_times[0], LOSS_WINDOW_DURATION)),
         ];
         let complaint =
             complaints.into_iter().find_map(|(complaint, applies)| (is_heard && applies).then_some(complaint));

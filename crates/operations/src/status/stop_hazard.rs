@@ -65,12 +65,7 @@ impl Stop<'_> {
     /// The stopped replica restarts with the present files, and the replica `node_id` refuses it if it runs with others.
     fn find_rejoin_obstacle(&self, node_id: NodeId) -> Option<String> {
         let running = &self.reports.0[usize::from(node_id)]?.settings;
-        // Keys change by a reload, without a stop.
-        let configured = SharedSettings {
-            public_keys: running.public_keys.clone(),
-            ..SharedSettings::new(&self.configuration.cluster)
-        };
-        let difference = running.describe_differences(&configured).next()?;
+        let difference = running.describe_differences(&SharedSettings::new(&self.configuration.cluster)).next()?;
         Some(format!("{} would refuse it after a restart: {}", self.get_name(node_id), difference.escape_debug()))
     }
 

@@ -221,6 +221,21 @@ fn only_the_unhealthy_replica_is_safe_to_stop() {
 }
 
 #[test]
+fn a_lossy_link_between_two_replicas_blocks_the_stop_of_the_others() {
+    for (from, to) in [("replica1", "replica2"), ("replica2", "replica1")] {
+        let faults = format!("[[fault]]\nat_ms = 0\nkind = 'link'\nfrom = ['{from}']\nto = ['{to}']\nloss = 0.4");
+        assert_eq!(simulate_fleet(&faults).get_stop_permissions(), [false, true, true, false], "{faults}");
+    }
+}
+
+#[test]
+fn a_stop_is_unsafe_while_the_file_has_other_keys_than_the_remaining_replicas() {
+    let mut fleet = get_healthy_fleet();
+    fleet.reports[REPLICAS[1]].settings.public_keys = "hash 0".into();
+    assert_eq!(fleet.get_stop_permissions(), [false, true, false, false]);
+}
+
+#[test]
 fn a_replica_that_lies_only_to_its_peers_blocks_the_stop_of_any_other() {
     let healthy_report = get_healthy_fleet().reports.swap_remove(REPLICAS[1]);
     for (faults, expected) in [
