@@ -14,5 +14,5 @@ that it may have used.
 **Cost.** That recovery waits 32 periods. If the only established replica lies while the fourth is down, it can make the outage of the
 other two count as 2 s. Three replicas that boot with one wrong clock still confirm each other, since they cannot tell the fourth from a liar.
 
-No rule can close either: the replicas get the same answers as in a case in which they must move. `model/Timeline.tla` shows that the timeline cannot get ahead with a liar and
+Actuator nodes that have kept running now [close both](state-21-unknown-outage.md). Without them no rule can: the replicas get the same answers as in a case in which they must move. `model/Timeline.tla` shows that the timeline cannot get ahead with a liar and
 one boot, or with two boots, and that it can with one boot more. The `known_issue_` tests in `timeline.rs` show that on the code.

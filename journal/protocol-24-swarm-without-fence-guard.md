@@ -16,7 +16,7 @@ up to the lifted fence, and not on node processes.
 **Fix.** A backward move lowers a fenced loop's fence only to that of a start at the new time. `clock-async` runs with the timeline and the guard, and no longer allows
 a second observation to a replica with a wrong wall clock. The other `clock*` scenarios keep the raw clock, which stands for a timeline that moves in any way.
 
-**Not examined.** A loop that restarts itself, as after a failed step, within a few periods of a backward move gets its fence from the earlier time.
+A loop that restarts itself near a backward move had the same fault; see [protocol-30](protocol-30-second-vote-after-lost-disks.md).
 
 **Tests.** `a_backward_move_of_a_confirmed_timeline_lifts_no_restart_fence` fails without the fix. `a_restart_with_the_clock_behind_keeps_agreement` runs seed 5370.
 

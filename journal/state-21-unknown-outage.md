@@ -1,4 +1,4 @@
-# A timed command runs too long after a reboot with clocks behind (open)
+# A timed command ran too long after a reboot with clocks behind
 
 An independent test of the core under load found it. A command of 15 s lasted 20.7 s after an outage of 8 s with clocks
 60 s behind.
@@ -6,10 +6,17 @@ An independent test of the core under load found it. A command of 15 s lasted 20
 **Cause.** The replicas cannot tell that from an outage of 2 s with clocks 54 s behind: their disks and clocks show the
 same.
 
-**Fix.** None. Ending all timed commands after such a boot would lose confirmed commands after a short outage, and the
-manual promises that the outage counts as 2 s. A running device node knows the time, but must not be able to move the
-timeline.
+**Fix.** A replica that has booted asks the shard's actuator nodes for their time. If all have a confirmed one and agree, it starts from that instead of its wall clock, though
+never below its saved period. It then treats that time as resumed, so neither two wrong clocks nor a liar move it, which also closes the rest of
+[protocol-2](protocol-2-tentative-clock-answers.md). Each site depends on its own actuator node in any case, so no other site's node gains anything: it can only withhold its answer.
+The actuator nodes in Rust already answered clock requests.
 
-**Test.** `known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s`.
+**Tests.** `disk_faults::a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_length_of_the_outage`, four tests in `timeline.rs` with five mutations, the swarm's
+`timeline-actuator*`, and `NeverMoved` in `model/Timeline.tla`.
 
-**Cost.** None.
+**Cost.** Replicas that boot together wait 16 to 32 periods for an actuator node that is down or does not answer, within the 64 before a new epoch. If all actuator nodes of a shard have a
+wrong time, replicas that boot together take it. That happens if they were cut off since a backward move of the timeline. Two that boot then do not join a third while the fourth is down, just as they do not join a liar.
+
+**What remains.** If an actuator node of the shard has restarted too, or is down, no node knows the length of the outage, and it counts as 2 s. Ending all timed commands then would lose confirmed ones after a short outage.
+Following a later correction of the clocks would let a wrong setting end them, and the manual promises that no setting changes a command.
+`known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s` shows it.

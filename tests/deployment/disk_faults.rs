@@ -226,7 +226,20 @@ fn two_clocks_that_were_set_back_do_not_move_the_timeline_at_the_next_boot() {
     assert!(read_timeline_shift_s(&site) < 60.0);
 }
 
-/// Timed commands expire by the timeline, so they run longer by its lag.
+#[test]
+fn a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_length_of_the_outage() {
+    let mut site = create_site();
+    NODE_NAMES[3..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    site.set_host_fault(HostFault::WallOffsetNs, -3_600_000_000_000_i64);
+    NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_log("replica0", "is running");
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    let lag_s = 3600.0 - read_timeline_shift_s(&site);
+    assert!(lag_s.abs() < 1.0, "the timeline lags behind the elapsed time by {lag_s} s");
+}
+
+/// No node has kept running. Timed commands expire by the timeline, so they run longer by its lag.
 #[test]
 #[should_panic(expected = "the timeline lags behind the elapsed time")]
 fn known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s() {

@@ -66,11 +66,11 @@ pub struct ClockOutbox {
 }
 
 impl ClockOutbox {
-    /// It has room for the answers on every link, a request and an announcement.
+    /// It has room for the answers on every link, a request and both forms of an announcement.
     #[expect(clippy::new_without_default, reason = "it allocates")]
     pub fn new() -> Self {
         Self {
-            messages: Vec::with_capacity(CLOCK_ANSWER_COUNT_MAX * LinkSet::BITS as usize + 2),
+            messages: Vec::with_capacity(CLOCK_ANSWER_COUNT_MAX * LinkSet::BITS as usize + 3),
             buffer: DatagramBuffer::new(1),
         }
     }
@@ -124,6 +124,9 @@ impl LaneTimeline {
         let mut timeline = Timeline::new(settings, role, wall, seed, Period::from(node_id) + Period::from(shard.id));
         if let TimelineRole::Replica(_) = role {
             timeline.restore_saved_timeline(node.saved_timelines.get(&shard.id).copied().unwrap_or_default(), wall);
+            let peers = shard.get_peers(node_id).into_iter().enumerate();
+            let actuator_links = peers.filter(|&(_, peer)| shard.find_role(peer) == Some(Role::Actuator));
+            timeline.set_actuators(actuator_links.map(|(link_index, _)| 1 << link_index).sum());
         }
         let lane_timeline = Self { timeline, unanswered_counts: [None; _] };
         lane_timeline.publish_clock(&node.timelines[usize::from(shard.id)], wall);
@@ -144,11 +147,13 @@ impl LaneTimeline {
             self.read_messages(lane, inbox, wall, outbox, &get_used_periods);
         }
         if let Some(message) = self.timeline.take_announcement(wall) {
-            outbox.messages.push((select_roles(lane, |role| may_receive(role, &message)), message));
+            let device_links = select_roles(lane, |role| !matches!(role, Role::Replica(_)));
+            outbox.messages.push((select_roles(lane, |_| true) & !device_links, message));
+            outbox.messages.extend(convert_for_device(message).map(|message| (device_links, message)));
         }
         if let Some((replicas, request)) = self.timeline.take_request(wall) {
             let links = select_roles(lane, |role| matches!(role, Role::Replica(index) if replicas.contains(index)));
-            outbox.messages.push((links, request));
+            outbox.messages.push((links | self.timeline.get_awaited_actuators(), request));
             for (replica, count) in self.unanswered_counts.iter_mut().enumerate() {
                 *count = count.map(|count| count.saturating_add(replicas.contains(replica).into()));
             }
@@ -174,8 +179,9 @@ impl LaneTimeline {
             match (ClockMessage::parse(datagram.payload), link.role) {
                 (Ok(request), _) if request.is_request() => {
                     let answer = self.timeline.create_answer(&request, wall);
-                    let entry = (1 << datagram.link_index, answer);
-                    if may_receive(link.role, &answer)
+                    let answer =
+                        if matches!(link.role, Role::Replica(_)) { Some(answer) } else { convert_for_device(answer) };
+                    if let Some(entry) = answer.map(|answer| (1 << datagram.link_index, answer))
                         && *answer_count < CLOCK_ANSWER_COUNT_MAX
                         && !outbox.messages.contains(&entry)
                     {
@@ -192,6 +198,9 @@ impl LaneTimeline {
                         *count = (*count - 1).clamp(-LATE_ANSWER_COUNT_MAX, 0);
                     }
                     self.timeline.store_message(replica, &message, wall, get_used_periods)
+                }
+                (Ok(message), Role::Actuator) => {
+                    self.timeline.store_actuator_answer(datagram.link_index, &message, wall, get_used_periods)
                 }
                 _ => lane.count_drops(link, DropReason::Malformed, 1),
             }
@@ -218,6 +227,7 @@ impl LaneTimeline {
     }
 }
 
-fn may_receive(role: Role, message: &ClockMessage) -> bool {
-    !message.is_tentative || matches!(role, Role::Replica(_))
+/// A device node gets only confirmed times, with 0 in the field `tentative`.
+fn convert_for_device(message: ClockMessage) -> Option<ClockMessage> {
+    (!message.is_tentative).then_some(ClockMessage { is_unverified: false, ..message })
 }

@@ -9,6 +9,8 @@ pub struct Fence {
     restart_at: Time,
     /// That of the last `RESET`. No clock step moves it, because the signature stays valid.
     reset_period: Period,
+    /// This process has forgotten its votes in the slots whose previous period is below this. No clock step moves it.
+    forgotten_period: Period,
 }
 
 fn convert_period(timing: Timing, period: Period, clock: Clock) -> Time {
@@ -18,7 +20,15 @@ fn convert_period(timing: Timing, period: Period, clock: Clock) -> Time {
 impl Fence {
     /// A process may have voted before it started, in any slot up to one that follows the next period.
     pub fn new(timing: Timing, clock: Clock) -> Self {
-        Self { restart_at: convert_period(timing, timing.get_period(clock.now) + 2, clock), reset_period: 0 }
+        let restart_at = convert_period(timing, timing.get_period(clock.now) + 2, clock);
+        Self { restart_at, reset_period: 0, forgotten_period: 0 }
+    }
+
+    /// The loop forgets its votes while its last decided period is `head_period`.
+    pub fn restart(&mut self, head_period: Period, timing: Timing, clock: Clock) {
+        let has_voted = head_period >= self.get_restart_fence(timing, clock);
+        let forgotten_period = if has_voted { head_period + 1 } else { self.forgotten_period };
+        *self = Self { forgotten_period, ..Self::new(timing, clock) };
     }
 
     /// Raises the fence to that of a start at `clock`.
@@ -33,7 +43,7 @@ impl Fence {
 
     /// The loop may have forgotten votes in a slot whose previous period is below this.
     pub fn get_restart_fence(&self, timing: Timing, clock: Clock) -> Period {
-        timing.get_period(self.restart_at + clock.get_offset())
+        timing.get_period(self.restart_at + clock.get_offset()).max(self.forgotten_period)
     }
 
     pub fn raise_voting_fence(&mut self, period: Period) {

@@ -79,13 +79,18 @@ impl Vouchers {
         }
     }
 
+    /// True if `checkpoint` is a `RESET` with a state that this replica has signed in one of its last attempts.
+    pub fn has_signed_reset(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.is_reset()
+            && self.reset_periods.contains(&checkpoint.period)
+            && self.reset_states.iter().any(|&(digest, _)| digest == checkpoint.state_digest)
+    }
+
     /// The replicas that offer `checkpoint`, and replica `index` if it has computed or signed it. `is_confirmed` tells
     /// that 2 peers vouch for its state, in any checkpoints.
     pub fn find_vouchers(&self, index: usize, checkpoint: &Checkpoint, is_confirmed: bool, now: Time) -> ReplicaSet {
         let is_true = |&(digest, is_known)| checkpoint.state_digest == digest && (is_known || is_confirmed);
-        let is_own_reset = checkpoint.is_reset()
-            && self.reset_periods.contains(&checkpoint.period)
-            && self.reset_states.iter().any(is_true);
+        let is_own_reset = self.has_signed_reset(checkpoint) && self.reset_states.iter().any(is_true);
         let is_own = is_own_reset || self.own_checkpoints.contains(checkpoint);
         ReplicaSet::from_predicate(|i| {
             if i == index { is_own } else { self.find_offer(i, OFFER_PERIODS, now) == Some(*checkpoint) }

@@ -11,7 +11,8 @@
 (***************************************************************************)
 EXTENDS Integers, FiniteSets
 
-CONSTANTS Replicas, HasLiar, BootCountMax
+\* HasActuator: the actuator nodes keep running, and answer a replica before it acts on its peers' answers.
+CONSTANTS Replicas, HasLiar, HasActuator, BootCountMax
 
 \* 0 is the true time, and -1 the lowest time that the saved period allows.
 Offsets == -1..1
@@ -20,7 +21,7 @@ VARIABLES
     offset,     \* By replica: that of its timeline.
     clock,      \* By replica: that of its wall clock at its last boot.
     tentative,  \* Sets of replicas.
-    resumed,    \* Tentative, with the offset from before a restart without a boot.
+    resumed,    \* Tentative, with the offset from before a restart without a boot, or that of the actuator nodes.
     booted
 variables == <<offset, clock, tentative, resumed, booted>>
 
@@ -33,8 +34,9 @@ HasTwoAnswers(r, senders) == Cardinality(senders \ {r}) + FalseAnswerCount >= 2
 
 Boot(r, t) ==
     /\ Cardinality(booted \cup {r}) <= BootCountMax
-    /\ offset' = [offset EXCEPT ![r] = t] /\ clock' = [clock EXCEPT ![r] = t]
-    /\ tentative' = tentative \cup {r} /\ booted' = booted \cup {r} /\ resumed' = resumed \ {r}
+    /\ offset' = [offset EXCEPT ![r] = IF HasActuator THEN 0 ELSE t] /\ clock' = [clock EXCEPT ![r] = t]
+    /\ tentative' = tentative \cup {r} /\ booted' = booted \cup {r}
+    /\ resumed' = IF HasActuator THEN resumed \cup {r} ELSE resumed \ {r}
 
 \* Beside a liar, a restart is no better than a boot with a correct clock.
 Restart(r) ==
@@ -49,7 +51,8 @@ NeedsEstablishedPeers(r) == r \in Established \/ (r \in resumed /\ ~IsContradict
 MayFollowPair(r, t) ==
     LET senders == IF ~NeedsEstablishedPeers(r) THEN Replicas ELSE Established
     IN  \/ t > offset[r] /\ HasTwoAnswers(r, {p \in senders : offset[p] >= t})
-        \/ t < offset[r] /\ HasTwoAnswers(r, {p \in (IF r \in resumed THEN Established ELSE Replicas) : offset[p] <= t})
+        \/ /\ t < offset[r] /\ HasTwoAnswers(r, {p \in Replicas : offset[p] <= t})
+           /\ r \notin resumed \/ r \in booted \/ HasLiar \/ \E p \in Established \cup resumed : offset[p] <= t
 
 \* The wall clock may have been corrected since the boot.
 MayFollowSinglePeer(r, t) ==
@@ -70,4 +73,5 @@ Establish(r) ==
 Next == \E r \in Replicas : Establish(r) \/ Restart(r) \/ \E t \in Offsets : Boot(r, t) \/ Move(r, t)
 
 NeverAhead == \A r \in Established : offset[r] <= 0
+NeverMoved == \A r \in Established : offset[r] = 0
 ==============================================================================

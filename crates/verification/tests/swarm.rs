@@ -73,6 +73,12 @@ fn no_replica_gives_up_its_votes_for_a_lasting_link_failure() {
     }
 }
 
+/// Two replicas boot with one wrong clock while the fourth is down, and each finds the other a little behind.
+#[test]
+fn two_replicas_that_adjust_to_each_other_follow_the_established_one() {
+    run_schedule(&get_scenario("timeline-async"), 701743, false).unwrap();
+}
+
 /// A replica restarts in a stalled slot in which it has observed, with its wall clock 4 periods behind.
 #[test]
 fn a_restart_with_the_clock_behind_keeps_agreement() {

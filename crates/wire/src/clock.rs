@@ -15,8 +15,10 @@ pub struct ClockMessage {
     pub timeline_id: u32,
     /// The sender's time is only a proposal, which no other replicas have confirmed.
     pub is_tentative: bool,
-    /// The tentative time continues a confirmed one exactly, because the sender's host has not booted since.
+    /// The tentative time continues a confirmed one, because the sender's host has not booted since or the actuator nodes have not.
     pub is_resumed: bool,
+    /// The confirmed time may be behind periods that were used before a loss of disks. Only replicas may get this.
+    pub is_unverified: bool,
 }
 
 impl ClockMessage {
@@ -26,7 +28,9 @@ impl ClockMessage {
 
     pub fn encode_in_buffer(&self, buffer: &mut DatagramBuffer) {
         let [time, token] = [self.time, self.token].map(|number| number.clamp(0, NUMBER_MAX));
-        let status = i64::from(self.timeline_id) | i64::from(self.is_tentative) << (32 + u32::from(self.is_resumed));
+        let tentative =
+            if self.is_tentative { 1 + i64::from(self.is_resumed) } else { 3 * i64::from(self.is_unverified) };
+        let status = i64::from(self.timeline_id) | tentative << 32;
         buffer.push_datagram(Kind::Clock, [time, token, self.shift, status].map(i64::to_le_bytes).as_flattened());
     }
 
@@ -39,10 +43,10 @@ impl ClockMessage {
             timeline_id: reader.read_u32()?,
             ..Self::default()
         };
-        let (is_tentative, is_resumed) = match reader.read_u32()? {
-            value @ 3.. => return Err(DecodeError::InvalidField { name: "tentative", value: value.into() }),
-            value => (value != 0, value == 2),
+        let (is_tentative, is_resumed, is_unverified) = match reader.read_u32()? {
+            value @ 4.. => return Err(DecodeError::InvalidField { name: "tentative", value: value.into() }),
+            value => (value == 1 || value == 2, value == 2, value == 3),
         };
-        reader.check_end().map(|()| Self { is_tentative, is_resumed, ..message })
+        reader.check_end().map(|()| Self { is_tentative, is_resumed, is_unverified, ..message })
     }
 }

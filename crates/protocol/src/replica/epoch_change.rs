@@ -385,6 +385,7 @@ impl Replica {
     /// A voter gives up its epoch only for a peer that cannot vote in it.
     fn may_sign_reset(&self, index: usize, attempt: Attempt) -> bool {
         let (head, progress) = (self.log.heads[index], &self.progress[index]);
+        let fence = self.recoveries[index].fence.get_voting_fence(self.settings.timing, self.clock);
         // A peer may not have installed this epoch yet.
         let is_epoch_new = self.count_periods_since(progress.opened_at) < STALL_PERIODS / 2;
         let is_unable = |report: &StoredReport| {
@@ -392,7 +393,7 @@ impl Replica {
             !report.is_voting && !is_outdated
         };
         self.period % RESET_PERIODS == 0
-            && self.period >= progress.fence.max(head.period + 1)
+            && self.period >= fence.max(head.period + 1)
             && self.recoveries[index].epoch_change.attempt_periods > 0
             && (!self.is_voting(index) || self.get_reports(index).get_reports(attempt.reporters).any(is_unable))
     }

@@ -28,7 +28,7 @@ use backlog::Backlog;
 use epoch_change::EpochChange;
 use fetch::Requests;
 use quorumloop_wire::{
-    Certificate, CheckpointId, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
+    Certificate, CheckpointId, Epoch, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
 };
 use recomputation::Recomputation;
 use std::ops::Range;
@@ -63,6 +63,8 @@ struct Recovery {
     recomputation: Recomputation,
     retained_frames: RetainedFrames,
     fence: Fence,
+    /// The epoch to which [`Replica::epoch_fence`] does not apply.
+    known_epoch: Option<Epoch>,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
     /// The running time of the last stall alarm.
@@ -92,6 +94,8 @@ pub struct Replica {
     period: Period,
     /// See [`Self::set_saved_period`].
     saved_period: Period,
+    /// The fence of a start at the time at which the timeline was verified, or [`Period::MAX`] while it is not.
+    epoch_fence: Period,
     /// The highest period of any valid certificate.
     offered_period: Period,
     /// For how long the process has been stopped, which says nothing about its loops.
@@ -177,6 +181,7 @@ impl Replica {
                 recomputation: Recomputation::new(settings, loop_id),
                 retained_frames: RetainedFrames::new(frame_layout),
                 fence: Fence::new(timing, clock),
+                known_epoch: None,
                 origin: Default::default(),
                 alarmed_at: clock.monotonic,
                 aborted_after: None,
@@ -193,6 +198,7 @@ impl Replica {
             clock,
             period,
             saved_period: 0,
+            epoch_fence: 0,
             offered_period: 0,
             stopped_duration: 0,
             sending_at: clock.monotonic,

@@ -158,6 +158,9 @@ impl Replica {
         recovery.origin = (period, recovery.checkpoints.signers);
         recovery.checkpoints.find_certificate().inspect(|bytes| effects.report_event(loop_id, Event::Installed(bytes)));
         if id > head.position {
+            if recovery.checkpoints.vouchers.has_signed_reset(&recovery.checkpoints.certified) {
+                recovery.known_epoch = Some(id.epoch);
+            }
             // The signers of a `RESET` keep trying until a slot is decided, because one of them may have signed a later one.
             if recovery.checkpoints.vouchers.get_last_reset_period() <= head.period {
                 self.note_progress(index, self.period - period);
@@ -175,6 +178,7 @@ impl Replica {
     fn move_head(&mut self, index: usize, position: CheckpointId, period: Period) {
         self.log.move_head(index, position, period);
         self.agreement.clear_slots(LoopSet::from_iter([index]).to_slots());
+        self.update_fence(index);
         let progress = &mut self.progress[index];
         self.agreement.open_slot(index, self.log.heads[index].get_open_slot_id(), 0, progress.fence);
         (progress.opened_at, progress.was_timely, self.needs_agreement) = (self.clock.monotonic, false, true);
@@ -190,13 +194,13 @@ impl Replica {
     /// Leaves the loop as a new process would find it. The next rules install the certified checkpoint.
     pub(super) fn forget_volatile_state(&mut self, index: usize) {
         let recovery = &mut self.recoveries[index];
-        (recovery.fence, recovery.epoch_change) = (Fence::new(self.settings.timing, self.clock), Default::default());
+        recovery.fence.restart(self.log.heads[index].period, self.settings.timing, self.clock);
+        recovery.epoch_change = Default::default();
         recovery.checkpoints.clear(self.period);
         self.evidence.take_evidence(index);
         self.executor.install_state(index, CheckpointId::default(), 0, recovery.checkpoints.get_certified_state());
         self.progress[index] =
             Progress { highest_period: self.period, stalled_since: Time::MIN, ..Progress::default() };
-        self.update_fence(index);
         self.move_head(index, CheckpointId::default(), 0);
         self.start_next_decision(index);
         self.restart_fetch_timer(index, true);
@@ -215,12 +219,43 @@ impl Replica {
 
     /// True if the replica may have voted in the loop's open slot before a restart.
     pub fn has_forgotten_votes(&self, index: usize) -> bool {
-        self.log.heads[index].period < self.recoveries[index].fence.get_restart_fence(self.settings.timing, self.clock)
+        let restart_fence = self.recoveries[index].fence.get_restart_fence(self.settings.timing, self.clock);
+        self.log.heads[index].period < restart_fence.max(self.get_epoch_fence(index))
+    }
+
+    /// An earlier process may have voted in the loop's epoch, in any slot whose previous period is below the result.
+    fn get_epoch_fence(&self, index: usize) -> Period {
+        if self.recoveries[index].known_epoch == Some(self.log.heads[index].position.epoch) {
+            0
+        } else {
+            self.epoch_fence
+        }
+    }
+
+    /// Call when the clock may have fallen behind that of an earlier process by any amount. A loop then votes only in an
+    /// epoch in which it has already passed its fence, or whose `RESET` it signs.
+    pub fn fence_unknown_epochs(&mut self) {
+        for index in self.loops.select_members(|index| !self.has_forgotten_votes(index)) {
+            self.recoveries[index].known_epoch = Some(self.log.heads[index].position.epoch);
+        }
+        self.set_epoch_fence(Period::MAX);
+    }
+
+    /// Call when the clock is known to have reached every slot that a correct replica holds.
+    pub fn lower_epoch_fence(&mut self) {
+        let (timing, clock) = (self.settings.timing, self.clock);
+        self.set_epoch_fence(self.epoch_fence.min(Fence::new(timing, clock).get_restart_fence(timing, clock)));
+    }
+
+    fn set_epoch_fence(&mut self, epoch_fence: Period) {
+        (self.epoch_fence, self.needs_agreement) = (epoch_fence, true);
+        (0..self.progress.len()).for_each(|index| self.update_fence(index));
     }
 
     /// Call after a change of the loop's fence or of the clock's offset.
     pub(super) fn update_fence(&mut self, index: usize) {
-        self.progress[index].fence = self.recoveries[index].fence.get_voting_fence(self.settings.timing, self.clock);
+        let voting_fence = self.recoveries[index].fence.get_voting_fence(self.settings.timing, self.clock);
+        self.progress[index].fence = voting_fence.max(self.get_epoch_fence(index));
         self.agreement.set_fence(index, self.progress[index].fence);
     }
 

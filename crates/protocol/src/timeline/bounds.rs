@@ -13,6 +13,7 @@ pub struct Answer {
     pub highest: Time,
     pub is_tentative: bool,
     pub is_resumed: bool,
+    pub is_verified: bool,
     pub timeline_id: u32,
     pub shift: Time,
     /// The monotonic time of the request.
@@ -109,6 +110,13 @@ impl ReplicaBounds {
             .filter(move |answer| (answer.lowest - tolerance..=answer.highest + tolerance).contains(&offset))
     }
 
+    /// True if `offset` has reached the time of every replica, or that of a weak quorum whose times are verified.
+    pub fn verify_offset(&self, offset: Time) -> bool {
+        let answers = self.get_answers().filter(|answer| answer.lowest <= offset + self.timing.delay_bound_ns);
+        self.replicas.len() == answers.clone().count()
+            || answers.filter(|answer| answer.is_verified).count() >= self.get_weak_quorum()
+    }
+
     /// Returns the highest value of `get_number` that a weak quorum has reached, so no single replica can raise it.
     pub fn find_common_value(&self, get_number: impl Fn(&Answer) -> Time) -> Option<Time> {
         find_highest_common(self.get_answers().map(get_number), self.get_weak_quorum())
@@ -165,6 +173,11 @@ impl ReplicaBounds {
         offset.clamp(lowest + delay, highest - delay)
     }
 
+    /// Returns the monotonic time of the request with `token`, if that can be one of this process.
+    pub fn find_request_time(&self, token: i64) -> Option<Time> {
+        Some(token - self.token_base).filter(|&sent_at| sent_at >= self.started_at)
+    }
+
     /// Returns true if `message`, which arrived by `now`, answers a request of this process that is newer than the last.
     pub fn store_message(&mut self, replica: usize, message: &ClockMessage, now: Time) -> bool {
         let stored = self.peers[replica].answer;
@@ -183,12 +196,13 @@ impl ReplicaBounds {
         if !is_awaited || !(sent_at_min..=peer.requested_at).contains(&sent_at) || message.time > ANSWER_TIME_MAX {
             return false;
         }
-        let ClockMessage { time, shift, timeline_id, is_tentative, is_resumed, .. } = *message;
+        let ClockMessage { time, shift, timeline_id, is_tentative, is_resumed, is_unverified, .. } = *message;
         let mut answer = Answer {
             lowest: time - now,
             highest: time - sent_at,
             is_tentative,
             is_resumed,
+            is_verified: !is_tentative && !is_unverified,
             timeline_id,
             shift,
             sent_at,

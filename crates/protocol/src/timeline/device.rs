@@ -1,4 +1,4 @@
-//! How a sensor or actuator node follows the replicas. It has no influence on them.
+//! How a sensor or actuator node follows the replicas. It has no influence on running ones.
 
 use super::{Timeline, TimelineRole};
 use quorumloop_wire::Time;

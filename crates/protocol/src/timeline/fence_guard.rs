@@ -11,6 +11,7 @@ pub struct FenceGuard {
     period: Period,
     offset: Time,
     was_tentative: bool,
+    was_verified: bool,
     /// The loops that have not voted yet. One that stalls needs the guard for longer than the others.
     guarded_loops: LoopSet,
 }
@@ -19,7 +20,7 @@ impl FenceGuard {
     /// `clock` is the one with which the replica was created.
     pub fn new(timeline: &Timeline, clock: Clock) -> Self {
         let (period, was_tentative) = (timeline.timing.get_period(clock.now), timeline.is_tentative);
-        Self { period, offset: clock.get_offset(), was_tentative, guarded_loops: LoopSet::ALL }
+        Self { period, offset: clock.get_offset(), was_tentative, was_verified: true, guarded_loops: LoopSet::ALL }
     }
 
     /// Replaces [`Replica::set_clock`]. Returns true if the timeline has moved.
@@ -35,7 +36,14 @@ impl FenceGuard {
         if has_moved {
             replica.keep_fences(clock, self.guarded_loops);
         }
+        let was_verified = std::mem::replace(&mut self.was_verified, timeline.is_verified());
+        if was_verified && !timeline.is_verified() {
+            replica.fence_unknown_epochs();
+        }
         replica.set_clock(clock, effects);
+        if timeline.is_verified() && (has_moved || !was_verified) {
+            replica.lower_epoch_fence();
+        }
         if !self.guarded_loops.is_empty() {
             self.renew_fences(timeline, clock, has_moved, replica);
         }

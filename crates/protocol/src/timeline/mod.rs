@@ -5,11 +5,13 @@
 //! answers to its requests. Answers give bounds as wide as a round trip. The wall clock plus the replicas' *shift* is
 //! more precise, and is used if it agrees with them.
 
+mod actuators;
 mod bounds;
 mod device;
 mod fence_guard;
 mod replica;
 
+pub use actuators::ActuatorSet;
 pub use fence_guard::FenceGuard;
 pub use replica::{SavedTimeline, UsedPeriods};
 
@@ -41,10 +43,13 @@ pub struct Timeline {
     is_tentative: bool,
     /// See [`ClockMessage::is_resumed`].
     is_resumed: bool,
+    /// See [`Self::is_verified`].
+    is_verified: bool,
     /// The offset is not one that the wall clock gave. Only then can that clock replace it, so that no step has an effect.
     is_estimate: bool,
     needs_announcement: bool,
     bounds: ReplicaBounds,
+    actuators: actuators::ActuatorBounds,
     replica: replica::ReplicaState,
 }
 
@@ -64,9 +69,11 @@ impl Timeline {
             id: (seed >> 40).max(1) as u32,
             is_tentative: !replicas.is_empty(),
             is_resumed: false,
+            is_verified: replicas.is_empty() || !matches!(role, TimelineRole::Replica(_)),
             is_estimate: true,
             needs_announcement: true,
             bounds: ReplicaBounds::new(settings.timing, replicas, wall.monotonic, seed, phase),
+            actuators: Default::default(),
             replica: Default::default(),
         }
     }
@@ -81,6 +88,12 @@ impl Timeline {
     #[inline]
     pub fn is_tentative(&self) -> bool {
         self.is_tentative
+    }
+
+    /// True if no correct replica can hold a slot that is ahead of this time, even one from before a loss of disks.
+    #[inline]
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
     }
 
     /// A replica sends this with its votes.
@@ -137,6 +150,7 @@ impl Timeline {
             timeline_id: self.id,
             is_tentative: self.is_tentative,
             is_resumed: self.is_resumed,
+            is_unverified: !self.is_verified && !self.is_tentative,
         }
     }
 

@@ -29,6 +29,8 @@ pub struct UsedPeriods {
 pub struct ReplicaState {
     /// The earlier process may have used the times below this.
     unused_time: Time,
+    /// The same according to the saved period. It is lower if the process has resumed its offset after a long stop.
+    saved_unused_time: Time,
     /// Only tentative peers confirmed the timeline, so all that knew it may have lost their disks.
     is_new_timeline: bool,
     /// The monotonic time since which the offset has been in doubt.
@@ -59,11 +61,17 @@ impl Timeline {
                 self.offset = self.skip_periods(self.replica.unused_time, wall.monotonic);
             }
         }
+        self.replica.saved_unused_time = self.replica.unused_time.min(self.get_unused_time(saved.period));
     }
 
     /// Returns the offset with the fewest whole periods added that has reached `time` at the monotonic time `now`.
     fn skip_periods(&self, time: Time, now: Time) -> Time {
         self.offset - self.timing.get_period(now + self.offset - time).min(0) * self.timing.period_ns
+    }
+
+    /// Returns the lowest offset, in whole periods from the present one, that avoids the times of the earlier process.
+    pub(super) fn get_unused_offset(&self, now: Time) -> Time {
+        self.offset - self.timing.get_period(now + self.offset - self.replica.unused_time) * self.timing.period_ns
     }
 
     /// Returns a time that the timeline had not reached when a process stopped whose disk holds `saved_period`.
@@ -99,6 +107,11 @@ impl Timeline {
         })
     }
 
+    /// True if a weak quorum of peers is at `offset`.
+    fn has_quorum(&self, offset: Time) -> bool {
+        self.bounds.select_supporters(offset).count() >= self.bounds.get_weak_quorum()
+    }
+
     /// True if a weak quorum of peers that are not tentative is at `offset`.
     fn is_established_offset(&self, offset: Time) -> bool {
         self.bounds.select_supporters(offset).filter(|answer| !answer.is_tentative).count()
@@ -116,7 +129,7 @@ impl Timeline {
         if !self.is_tentative
             || self.is_resumed
             || self.replica.has_followed_single_peer
-            || self.bounds.select_supporters(self.offset).count() >= self.bounds.get_weak_quorum()
+            || self.has_quorum(self.offset)
         {
             return None;
         }
@@ -138,11 +151,19 @@ impl Timeline {
     pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
         let (timing, now) = (self.timing, wall.monotonic);
         let Some((peer_offset, is_estimate)) = self.find_peer_offset() else { return };
+        if !self.is_established_offset(peer_offset) && self.wait_for_actuators(now) {
+            return;
+        }
         let mut target = peer_offset;
         self.replica.is_new_timeline &= used.offered.is_some();
         // Two replicas without disks would otherwise wait for a third that cannot go back to their time.
         let is_new_timeline = self.replica.is_new_timeline || self.is_tentative && !self.is_established_offset(target);
         let used_period = used.logged.max(used.offered.filter(|_| is_new_timeline).unwrap_or(0));
+        // A resumed replica may have missed a backward move, but wall clocks alone are no evidence of one.
+        let shows_move =
+            |answer: &Answer| !answer.is_from_wall_clock() && answer.lowest <= target + timing.delay_bound_ns;
+        let has_missed_move = self.bounds.get_answers().any(shows_move);
+        let unused_time = if has_missed_move { self.replica.saved_unused_time } else { self.replica.unused_time };
         let is_behind_log = |offset: Time| timing.get_period(now + offset) + 1 < used_period;
         if is_behind_log(target) {
             target = if is_behind_log(self.offset) {
@@ -151,7 +172,7 @@ impl Timeline {
             } else {
                 self.offset
             };
-        } else if now + target < self.replica.unused_time && !self.is_established_offset(target) {
+        } else if now + target < unused_time && !self.is_established_offset(target) {
             target = target.max(self.offset);
         }
         // Tentative peers may share a clock error, which would end timed commands. Only a certificate proves their time.
@@ -171,8 +192,9 @@ impl Timeline {
         {
             return;
         }
-        let single_peer_offset =
-            (target == self.offset).then(|| self.find_single_peer_offset(now, used_period)).flatten();
+        // Two tentative replicas can adjust to each other without end, so a small move takes precedence only if it confirms one.
+        let is_stuck = target.abs_diff(self.offset) <= timing.period_ns as u64 && !self.has_quorum(target);
+        let single_peer_offset = is_stuck.then(|| self.find_single_peer_offset(now, used_period)).flatten();
         let target = single_peer_offset.unwrap_or(target);
         // Tentative peers get time to follow the others first. Going back takes longest, so that of two groups only
         // the earlier one moves. A replica that all its peers contradict is in no group.
@@ -199,12 +221,15 @@ impl Timeline {
             self.replica.doubted_since = Some(doubted_since);
             return;
         }
-        let has_quorum = self.bounds.select_supporters(target).count() >= self.bounds.get_weak_quorum();
+        let has_quorum = self.has_quorum(target);
         if self.is_tentative && has_quorum {
             self.replica.is_new_timeline = !self.is_established_offset(target);
         }
         self.replica.has_followed_single_peer |= single_peer_offset.is_some();
         self.is_estimate = is_estimate || target != peer_offset;
+        let is_still_verified = self.is_verified && target >= self.offset;
         self.set_offset(target, self.is_tentative && !has_quorum);
+        self.is_verified = is_still_verified || !self.is_tentative && self.bounds.verify_offset(target);
+        self.is_resumed |= self.is_tentative && self.is_near_actuators(self.get_boot_lead_max());
     }
 }

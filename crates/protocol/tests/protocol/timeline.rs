@@ -1,9 +1,17 @@
 //! The timelines of a shard's nodes, under clock steps, restarts, lies and delayed messages.
 
-use crate::fixture::{EPOCH, Node, TIMING, create_clock, create_settings};
-use quorumloop_protocol::{Clock, FenceGuard, SavedTimeline, Settings, Timeline, TimelineRole, UsedPeriods};
-use quorumloop_wire::{ClockMessage, NUMBER_MAX, Period, Time};
+use crate::fixture::{
+    EPOCH, Node, PROOF, TIMING, create_certificate, create_checkpoint, create_clock, create_input, create_settings,
+};
+use quorumloop_protocol::{
+    ActuatorSet, Clock, FenceGuard, LoopSet, Replica, SavedTimeline, Settings, Timeline, TimelineRole, UsedPeriods,
+};
+use quorumloop_wire::{
+    Body, Checkpoint, CheckpointId, ClockMessage, Digest, EpochProposal, NUMBER_MAX, Period, Report, SlotId, SlotIndex,
+    Status, Time,
+};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 const START: Time = 1_800_000_000_000_000_000;
 const SECOND: Time = 1_000_000_000;
@@ -34,6 +42,8 @@ struct Shard {
     /// Arrival time, sender and recipient.
     messages: VecDeque<(Time, usize, usize, ClockMessage)>,
     start_count: u64,
+    /// A replica that boots asks the actuator node for its time.
+    is_actuator_asked: bool,
 }
 
 impl Shard {
@@ -49,6 +59,7 @@ impl Shard {
             lie: 0,
             messages: VecDeque::new(),
             start_count: 0,
+            is_actuator_asked: false,
         };
         (0..NODE_COUNT).for_each(|node| shard.restart_node(node, SavedTimeline::default()));
         shard.run_periods(40);
@@ -72,6 +83,7 @@ impl Shard {
         let timeline = self.timelines[node].insert(Timeline::new(&create_settings(), role, wall, seed, node as Period));
         if node < SENSOR {
             timeline.restore_saved_timeline(saved, wall);
+            timeline.set_actuators(ActuatorSet::from(self.is_actuator_asked) << ACTUATOR);
         }
     }
 
@@ -117,6 +129,8 @@ impl Shard {
                 if message.is_request() {
                     let answer = timeline.create_answer(&message, wall);
                     self.send_message(recipient, sender, answer);
+                } else if sender == ACTUATOR {
+                    timeline.store_actuator_answer(sender, &message, wall, || used_periods);
                 } else {
                     timeline.store_message(sender, &message, wall, || used_periods);
                 }
@@ -125,8 +139,11 @@ impl Shard {
                 let wall = self.read_wall_clock(node);
                 let Some(timeline) = &mut self.timelines[node] else { continue };
                 let (announcement, request) = (timeline.take_announcement(wall), timeline.take_request(wall));
+                let actuators = timeline.get_awaited_actuators();
                 for peer in (0..NODE_COUNT).filter(|&peer| peer != node) {
-                    let request = request.filter(|(replicas, _)| replicas.iter().any(|replica| replica == peer));
+                    let request = request.filter(|(replicas, _)| {
+                        replicas.iter().any(|replica| replica == peer) || actuators >> peer & 1 == 1
+                    });
                     let messages = announcement.into_iter().chain(request.map(|(_, request)| request));
                     messages.for_each(|message| self.send_message(node, peer, message));
                 }
@@ -261,22 +278,44 @@ fn two_replicas_that_boot_with_one_wrong_clock_follow_the_only_established_one()
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Start {
+    KeptRunning,
+    Restarted,
+    Booted,
+    /// The wall clock has lost an hour.
+    BootedBehind,
+}
+
+/// Replica 3 stopped an hour ago, and the others have since counted that hour as 2 s. Replica 0 is down.
 #[test]
-#[should_panic(expected = "three correct replicas have no common timeline")]
-fn known_issue_a_replica_that_missed_a_backward_move_stays_apart_from_a_restarted_peer() {
-    let mut shard = Shard::start();
-    shard.timelines[0] = None;
-    // Replica 3 stopped an hour ago, and the others have since counted that hour as 2 s.
-    for (replica, lead) in [(1, 0), (3, HOUR)] {
-        let (saved, offset) = (shard.save_timeline(replica), Some(shard.read_wall_clock(replica).get_offset() + lead));
-        shard.wall_errors[replica] = HOUR;
-        shard.restart_node(replica, SavedTimeline { offset, shift: lead - HOUR, ..saved });
+fn a_replica_that_missed_a_backward_move_joins_its_two_peers() {
+    let starts = [Start::KeptRunning, Start::Restarted, Start::Booted, Start::BootedBehind];
+    let pairs = starts.into_iter().flat_map(|first| starts.map(|second| [first, second]));
+    for (peer_starts, is_actuator_asked) in pairs.flat_map(|pair| [(pair, false), (pair, true)]) {
+        let mut shard = Shard::start();
+        let old_saved = shard.save_timeline(3);
+        shard.now += 3 * SECOND;
+        (shard.timelines[0], shard.wall_errors, shard.is_actuator_asked) = (None, [HOUR; _], is_actuator_asked);
+        let offset = Some(shard.read_wall_clock(3).get_offset());
+        shard.restart_node(3, SavedTimeline { offset, ..old_saved });
+        for (start, replica) in peer_starts.into_iter().zip(1..).filter(|(start, _)| *start != Start::KeptRunning) {
+            let saved = shard.save_timeline(replica);
+            let offset = (start == Start::Restarted).then_some(shard.read_wall_clock(replica).get_offset() - HOUR);
+            shard.wall_errors[replica] -= if start == Start::BootedBehind { HOUR } else { 0 };
+            shard.restart_node(replica, SavedTimeline { offset, ..saved });
+        }
+        shard.run_periods(150);
+        let errors = shard.get_errors();
+        let is_common =
+            |error: &Option<Time>| error.zip(errors[1]).is_some_and(|(own, first)| (own - first).abs() <= HOP);
+        // Hosts that have booted take replica 3 for the only one that knows the time, unless another node does.
+        let is_time_known =
+            is_actuator_asked || peer_starts.contains(&Start::KeptRunning) || peer_starts == [Start::Restarted; 2];
+        let is_continuous = errors[1].is_some_and(|error| (-HOP..3 * SECOND).contains(&error));
+        let message = format!("peer_starts={peer_starts:?}, is_actuator_asked={is_actuator_asked}: {errors:?}");
+        assert!(errors[1..4].iter().all(is_common) && (is_continuous || !is_time_known), "{message}");
     }
-    shard.wall_errors[2] = HOUR;
-    shard.run_periods(250);
-    let errors = shard.get_errors();
-    let is_common = errors[1..4].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP));
-    assert!(is_common, "three correct replicas have no common timeline: {errors:?}");
 }
 
 #[test]
@@ -362,7 +401,7 @@ fn two_replicas_whose_clocks_stood_still_in_an_outage_follow_the_third() {
     }
 }
 
-/// They cannot tell the liar from the only replica that knows the length of the outage.
+/// Without a running actuator node, they cannot tell the liar from the only replica that knows the length of the outage.
 #[test]
 #[should_panic(expected = "the liar moved the timeline")]
 fn known_issue_two_replicas_that_boot_with_clocks_behind_follow_a_liar() {
@@ -376,7 +415,7 @@ fn known_issue_two_replicas_that_boot_with_clocks_behind_follow_a_liar() {
     assert!(shard.get_errors()[0].is_none_or(|error| error <= HOP), "the liar moved the timeline");
 }
 
-/// They cannot tell the established replica from a liar beside three correct clocks.
+/// Without a running actuator node, they cannot tell the established replica from a liar beside three correct clocks.
 #[test]
 #[should_panic(expected = "the wrong clocks moved the timeline")]
 fn known_issue_three_replicas_that_boot_with_one_wrong_clock_move_the_fourth() {
@@ -389,7 +428,7 @@ fn known_issue_three_replicas_that_boot_with_one_wrong_clock_move_the_fourth() {
     assert!(shard.get_errors()[3].is_none_or(|error| error <= HOP), "the wrong clocks moved the timeline");
 }
 
-/// They cannot tell the liar from an established replica beside two clocks that are ahead.
+/// Without a running actuator node, they cannot tell the liar from an established replica beside two clocks that are ahead.
 #[test]
 #[should_panic(expected = "the liar shortened the outage")]
 fn known_issue_two_replicas_that_boot_with_correct_clocks_go_back_to_a_liar() {
@@ -681,5 +720,191 @@ fn a_backward_move_of_a_confirmed_timeline_lifts_no_restart_fence() {
             assert_eq!(shard.get_errors()[0].map(|error| TIMING.round_to_periods(error)), Some(expected_error));
         }
         assert_eq!((node.replica.get_head(0).1, node.replica.is_voting(0)), (EPOCH, false));
+    }
+}
+
+/// Replica 0 restarts a loop whose state has diverged, and its timeline then moves back by 8 periods.
+#[test]
+fn a_backward_move_lifts_no_fence_of_a_loop_that_restarted_itself() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=16);
+    let checkpoint = node.take_unsigned_checkpoint().unwrap();
+    node.observe_slot(17);
+    assert!(node.has_voted(17));
+    let other_checkpoint = Checkpoint { state_digest: Digest::compute(&[b"other"]), ..checkpoint };
+    (1..3).for_each(|signer| node.replica.store_signature(signer, other_checkpoint, &PROOF).unwrap());
+    node.apply_rules();
+    assert_eq!(node.replica.get_head(0).0.slot, 0);
+
+    let read_clock = |period| Clock { monotonic: create_clock(period + 8, 1).monotonic, ..create_clock(period, 1) };
+    node.replica.keep_fences(read_clock(EPOCH + 9), LoopSet::EMPTY);
+    node.replica.set_clock(read_clock(EPOCH + 9), &mut node.recorder);
+    node.replica.set_clock(read_clock(EPOCH + 17), &mut node.recorder);
+    for slot in 1..=16 {
+        node.receive_decision(slot, EPOCH + slot);
+        node.apply_rules();
+    }
+    assert_eq!((node.replica.get_head(0).0.slot, node.replica.has_forgotten_votes(0)), (16, true));
+}
+
+/// Replica 0 with its guard, on a shard's timeline.
+struct GuardedNode {
+    shard: Shard,
+    node: Node,
+    guard: FenceGuard,
+    /// The fixture's time minus the timeline.
+    fixture_shift: Time,
+}
+
+impl GuardedNode {
+    /// Replicas 0 and 1 lose their disks in the fixture's period `period`, and boot with clocks that are `lag_periods` behind.
+    /// The liar confirms those clocks, and replica 2 is cut off. Returns that replica's timeline too.
+    fn start_behind(period: Period, lag_periods: Period) -> (Self, Option<Timeline>) {
+        let mut shard = Shard::start();
+        let (fixture_shift, third_timeline) = (TIMING.get_tick(period) - shard.now, shard.timelines[2].take());
+        shard.lie = -lag_periods * PERIOD;
+        shard.wall_errors[..2].fill(shard.lie);
+        (0..2).for_each(|replica| shard.restart_node(replica, SavedTimeline::default()));
+        let wall = shard.read_wall_clock(0);
+        let clock = Clock { now: wall.now + fixture_shift, ..wall };
+        let (mut node, guard) = (Node::start_shard(0..1, 0, clock), FenceGuard::new(shard.get_timeline(0), clock));
+        node.replica = Replica::new(&create_settings(), 0..1, 0, 0, |_, state| state.fill(0), clock);
+        (Self { shard, node, guard, fixture_shift }, third_timeline)
+    }
+
+    fn read_clock(&mut self) -> Clock {
+        let wall = self.shard.read_wall_clock(0);
+        Clock { now: self.shard.get_timeline(0).convert_clock(wall).now + self.fixture_shift, ..wall }
+    }
+
+    /// Returns the period that replica 0 has then reached.
+    fn run_periods(&mut self, period_count: Period) -> Period {
+        for _ in 0..period_count {
+            self.shard.run_periods(1);
+            let clock = self.read_clock();
+            self.guard.set_clock(self.shard.get_timeline(0), clock, &mut self.node.replica, &mut self.node.recorder);
+            self.node.apply_rules();
+        }
+        TIMING.get_period(self.read_clock().now)
+    }
+
+    /// Replica 2 and the liar offer the checkpoint of `slot`. Returns true if replica 0 then votes in the next slot.
+    fn votes_after_checkpoint(&mut self, slot: SlotIndex) -> bool {
+        self.node.receive_certificate(&[2, LIAR], &create_certificate(slot));
+        let period = self.run_periods(1);
+        assert_eq!(self.node.replica.get_head(0).0.slot, slot);
+        self.node.receive_observation(&[2, LIAR], slot + 1, create_input(period, b"true"));
+        self.node.apply_rules();
+        self.node.has_voted(slot + 1)
+    }
+}
+
+/// The earlier process has voted in every slot up to 30.
+#[test]
+fn a_replica_that_lost_its_disk_and_its_time_casts_no_second_vote() {
+    let (mut replica, third_timeline) = GuardedNode::start_behind(EPOCH + 30, 25);
+    replica.run_periods(40);
+    assert_eq!(replica.shard.get_errors()[..2], [Some(-25 * PERIOD); 2]);
+    assert!(!replica.votes_after_checkpoint(16));
+
+    replica.shard.timelines[2] = third_timeline;
+    replica.run_periods(100);
+    assert!(!replica.votes_after_checkpoint(29));
+    let period = replica.run_periods(1);
+    assert!(replica.votes_after_checkpoint(period - EPOCH), "it must rejoin once all peers are on its timeline");
+}
+
+/// The clocks are behind the start of the old epoch, and the liar lets the new one start in the same period. The slots of both
+/// then have the same names.
+#[test]
+#[should_panic(expected = "the replica voted in a slot of its earlier process")]
+fn known_issue_a_new_epoch_on_a_lost_timeline_can_get_the_number_of_the_old_one() {
+    let (mut replica, _) = GuardedNode::start_behind(EPOCH + 30, 200);
+    let Checkpoint { id, state_digest, .. } = create_checkpoint(0);
+    let mut period = replica.run_periods(1);
+    while period <= EPOCH {
+        let proposal = (period >= EPOCH - 4).then_some(EpochProposal { base: id, state_digest });
+        let (status, certified) = (Status::UNKNOWN, CheckpointId::default());
+        let report = Report { status, is_voting: false, certified, proposal, checkpoints: &[], tags: &[], period };
+        replica.node.receive_named_message(&[1, LIAR], SlotId::default(), Body::Report(report));
+        period = replica.run_periods(1);
+    }
+    replica.node.receive_certificate(&[1, LIAR], &create_certificate(0));
+    replica.run_periods(20);
+    assert!(replica.node.replica.is_voting(0));
+    assert!(!replica.votes_after_checkpoint(16), "the replica voted in a slot of its earlier process");
+}
+
+/// The actuator node has kept running during the outage.
+fn boot_beside_actuator(
+    replicas: Range<usize>,
+    outage: Time,
+    wall_error: Time,
+    edit: impl FnOnce(&mut Shard),
+) -> Shard {
+    let mut shard = Shard::start();
+    let saved = shard.save_timeline(0);
+    (shard.now, shard.is_actuator_asked) = (shard.now + outage, true);
+    shard.wall_errors[replicas.clone()].fill(wall_error);
+    edit(&mut shard);
+    replicas.for_each(|replica| shard.restart_node(replica, saved));
+    shard.run_periods(150);
+    shard
+}
+
+#[test]
+fn replicas_that_boot_with_one_wrong_clock_take_the_time_of_a_running_actuator() {
+    for (boot_count, wall_error) in (2..=4).flat_map(|count| [HOUR, -HOUR, -4 * SECOND].map(|error| (count, error))) {
+        for actuator_delay in [HOP / 4, 5 * PERIOD] {
+            let delay_requests = |shard: &mut Shard| shard.delays[ACTUATOR] = actuator_delay;
+            let errors = boot_beside_actuator(0..boot_count, 8 * SECOND, wall_error, delay_requests).get_errors();
+            let is_continuous = |error: &Option<Time>| error.is_some_and(|error| error.abs() <= 2 * actuator_delay);
+            assert!(errors[..4].iter().all(is_continuous), "{boot_count}, {wall_error}, {actuator_delay}: {errors:?}");
+        }
+    }
+}
+
+#[test]
+fn a_liar_moves_no_replica_that_boots_beside_a_running_actuator() {
+    for (wall_error, lie) in [(-HOUR, HOUR), (0, -HOUR / 2), (HOUR, HOUR), (-HOUR, -HOUR / 2)] {
+        for is_replica_down in [false, true] {
+            let shard = boot_beside_actuator(0..2, HOUR, wall_error, |shard| {
+                shard.lie = lie;
+                shard.timelines[2].take_if(|_| is_replica_down);
+            });
+            let errors = shard.get_errors();
+            let is_continuous = |error: &Option<Time>| error.map_or(is_replica_down, |error| error.abs() <= HOP);
+            assert!(errors[..3].iter().all(is_continuous), "wall_error={wall_error}, lie={lie}: {errors:?}");
+        }
+    }
+}
+
+#[test]
+fn an_actuator_moves_neither_running_replicas_nor_any_to_a_saved_period() {
+    for drift in [HOUR, -HOUR] {
+        let shard = boot_beside_actuator(0..2, 8 * SECOND, 0, |shard| shard.drifts[ACTUATOR] = drift);
+        assert_eq!(shard.get_errors()[..4], [Some(0); 4], "drift={drift}");
+    }
+    let shard = boot_beside_actuator(0..4, 8 * SECOND, 0, |shard| shard.drifts[ACTUATOR] = -HOUR);
+    assert!((-6 * SECOND..-5 * SECOND).contains(&shard.get_errors()[0].unwrap()), "{:?}", shard.get_errors());
+}
+
+#[test]
+fn a_replica_takes_the_time_of_its_actuators_only_if_all_confirm_it() {
+    let hour_ahead = |error, is_tentative| Some((HOUR + error, is_tentative));
+    for (second_answer, expected_error) in
+        [(hour_ahead(0, false), HOUR), (hour_ahead(SECOND, false), 0), (hour_ahead(0, true), 0), (None, 0)]
+    {
+        let mut shard = Shard::start();
+        shard.restart_node(0, SavedTimeline::default());
+        let wall = shard.read_wall_clock(0);
+        let timeline = shard.get_timeline(0);
+        timeline.set_actuators(0b11);
+        let (_, request) = timeline.take_request(wall).unwrap();
+        for (actuator, (error, is_tentative)) in hour_ahead(0, false).into_iter().chain(second_answer).enumerate() {
+            let answer = ClockMessage { time: wall.now + error, timeline_id: 1, is_tentative, ..request };
+            timeline.store_actuator_answer(actuator, &answer, wall, UsedPeriods::default);
+        }
+        assert_eq!(timeline.convert_clock(wall).now - wall.now, expected_error, "second_answer={second_answer:?}");
     }
 }

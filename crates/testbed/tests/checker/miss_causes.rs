@@ -246,9 +246,11 @@ fn on_a_real_machine_a_short_step_that_waits_without_a_load_is_a_violation() {
 fn known_issue_a_late_hop_of_a_busy_worker_excuses_a_miss_on_a_real_machine() {
     let keys = "worker_count = 1\nshard_count = 1\nshard_size = 512";
     let faults = ["kind = 'divergent_sensor'", "kind = 'equivocate', node = 'replica3'"];
-    let trace = Trace::simulate_text(&(format_scenario(6, 256, &faults) + keys));
-    let report = relabel_as_real_run(&trace).create_report();
-    assert!(!get_causes(&report).contains(&MissCause::LateHop), "no delay came from outside the nodes: {report}");
+    for seed in 1..=8 {
+        let trace = Trace::simulate_text(&format!("{}seed = {seed}\n{keys}", format_scenario(6, 256, &faults)));
+        let report = relabel_as_real_run(&trace).create_report();
+        assert!(!get_causes(&report).contains(&MissCause::LateHop), "no delay came from outside the nodes: {report}");
+    }
 }
 
 #[test]

@@ -150,6 +150,7 @@ impl<'a> Clocks<'a> {
                 }
                 let offset = saved.offset.filter(|_| !self.has_boots);
                 timeline.restore_saved_timeline(SavedTimeline { offset, ..*saved }, wall);
+                timeline.set_actuators(self.schedule.scenario.asks_actuator.into());
                 self.guards[node] = FenceGuard::new(&timeline, timeline.convert_clock(wall));
             }
             self.timelines[node] = timeline;
@@ -226,6 +227,9 @@ impl<'a> Clocks<'a> {
             }
             if let Some((replicas, request)) = self.timelines[node].take_request(wall) {
                 replicas.iter().for_each(|replica| self.send_message(now, (node, replica), request));
+                if self.timelines[node].get_awaited_actuators() != 0 {
+                    self.send_message(now, (node, ACTUATOR), request);
+                }
             }
             self.shift_max = self.shift_max.max(self.read_shift(node, now));
         }
@@ -245,7 +249,10 @@ impl<'a> Clocks<'a> {
             return self.send_message(now, (recipient, sender), answer);
         }
         let get_used_periods = || process.map(|process| process.replica.get_used_periods()).unwrap_or_default();
-        self.timelines[recipient].store_message(sender, &message, wall, get_used_periods);
+        match sender {
+            ACTUATOR => self.timelines[recipient].store_actuator_answer(0, &message, wall, get_used_periods),
+            _ => self.timelines[recipient].store_message(sender, &message, wall, get_used_periods),
+        }
     }
 
     fn falsify_answer(&mut self, answer: ClockMessage) -> ClockMessage {
