@@ -1,4 +1,4 @@
-# A device node refused the undo of a renumbering (partly open)
+# A device node refused the undo of a renumbering
 
 An independent follow-up test found it. After the documented undo, a node that opens devices by number exited with 2.
 With an empty disk it accepted moved numbers.
@@ -9,11 +9,13 @@ With an empty disk it accepted moved numbers.
 `first_loop_runs`, and accepts a return to exactly those. The replicas keep each site's former number, and a node with
 an empty disk takes one that 2 of them report.
 
-It stays open if they do not answer within a second. The node then has the same inputs as at a first installation, and
-waiting for the replicas would leave its devices without safe setpoints.
+If they do not answer at the start, the node has the same inputs as at a first installation. Waiting would leave its
+devices without safe setpoints, so it runs with its links disconnected and keeps asking. It then connects them, or exits
+with 2. Meanwhile `first_loop` marks the number as unconfirmed, so that a restart asks again.
 
 **Test.** `devices_that_are_opened_by_number_refuse_other_numbers_until_those_are_confirmed`,
-`a_device_node_with_an_empty_disk_learns_of_moved_numbers_from_the_replicas`.
+`a_device_node_with_an_empty_disk_learns_of_moved_numbers_from_the_replicas`,
+`a_device_node_with_an_empty_disk_that_starts_before_the_replicas_applies_nothing_under_moved_numbers`.
 
 **Cost.** Such a node hashes its executable at the start, and its first start takes a second longer while a replica is
-silent or two are down. The replacement of its host needs the `carry_over` line of the last move again.
+silent. At that start it needs the management port of 3 replicas, and connects up to 70 ms after they run. The replacement of its host needs the `carry_over` line of the last move again.

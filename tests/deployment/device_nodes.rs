@@ -41,28 +41,46 @@ fn is_start_refused(site: &mut Site, name: &'static str) -> bool {
     process.try_wait().unwrap().is_some_and(|status| !status.success()) && site.processes.remove(name).is_some()
 }
 
-#[test]
-#[should_panic(expected = "the node accepts moved loop numbers")]
-fn known_issue_a_device_node_without_its_disk_and_replicas_accepts_moved_numbers() {
+fn start_replicas(site: &mut Site) {
+    for name in &NODE_NAMES[2..] {
+        fs::write(site.get_path(&format!("{name}.log")), "").unwrap();
+        site.start_node(name);
+    }
+    NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "is running"));
+}
+
+/// Returns stopped nodes, whose replicas have run before the loops of site1 got other numbers.
+fn create_renumbered_site() -> Site {
     let mut site = create_two_sites();
-    run_device_node(&mut site, "actuator1", false);
+    start_replicas(&mut site);
+    site.stop_all_nodes(Signal::TERM);
     add_loop_to_first_site(&site);
-    fs::remove_dir_all(site.get_path("data/actuator1")).unwrap();
-    assert!(is_start_refused(&mut site, "actuator1"), "the node accepts moved loop numbers");
+    site
+}
+
+#[test]
+fn a_device_node_with_an_empty_disk_that_starts_before_the_replicas_applies_nothing_under_moved_numbers() {
+    let mut site = create_renumbered_site();
+    // The number that this run saves must not count as confirmed.
+    run_device_node(&mut site, "actuator1", false);
+    for name in ["sensor0", "actuator1"] {
+        fs::write(site.get_path(&format!("{name}.log")), "").unwrap();
+        site.processes.insert(name, real_devices::spawn_node(site.directory.path(), name));
+        site.wait_for_log(name, "is running");
+    }
+    start_replicas(&mut site);
+    site.wait_for_log("sensor0", "the replicas have confirmed the loop numbers");
+    wait_until("the replicas get frames from sensor0", || site.fetch_node_status("sensor0")["state"] == "running");
+    site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");
+    assert!(!site.processes.remove("actuator1").unwrap().wait().unwrap().success());
+    let outputs = fs::read_to_string(site.get_path(real_devices::OUTPUTS_FILE)).unwrap();
+    assert!(outputs.contains("missed") && !outputs.contains("applied"), "{outputs}");
 }
 
 #[test]
 fn a_device_node_with_an_empty_disk_learns_of_moved_numbers_from_the_replicas() {
-    let mut site = create_two_sites();
-    for _ in 0..2 {
-        site.stop_all_nodes(Signal::TERM);
-        for name in &NODE_NAMES[2..] {
-            fs::write(site.get_path(&format!("{name}.log")), "").unwrap();
-            site.start_node(name);
-        }
-        NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "is running"));
-        add_loop_to_first_site(&site);
-    }
+    let mut site = create_renumbered_site();
+    start_replicas(&mut site);
     fs::write(site.get_path("actuator1.log"), "").unwrap();
     assert!(is_start_refused(&mut site, "actuator1"));
     site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");

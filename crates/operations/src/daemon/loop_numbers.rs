@@ -1,5 +1,6 @@
 //! Keeps device code that selects its hardware by loop number from driving another loop's, once the numbers have moved.
 
+use super::failure::classify_system_error;
 use crate::management::{Handlers, Request, send_requests};
 use crate::recording::list_version_1_layouts;
 use crate::{Configuration, NodeConfiguration};
@@ -9,14 +10,18 @@ use quorumloop_wire::{LoopId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
 
 const FILE_NAME: &str = "first_loop";
 /// Names the format and its version. The number of the site's first loop follows.
 const FILE_HEADER: &str = "quorumloop-first-loop-1 ";
+/// Follows the number until the replicas have answered whether it has moved.
+const UNCONFIRMED_SUFFIX: &str = " unconfirmed";
 /// Holds the last [`Run`] with each number, as JSON.
 const RUNS_FILE_NAME: &str = "first_loop_runs";
-/// How long a node without a stored number waits for the replicas' answers.
+/// Of one request for the former number.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -33,24 +38,18 @@ pub fn add_former_number_handler(handlers: &mut Handlers, former_first_loops: BT
     handlers.add_handler(move |FormerNumberRequest(site_id)| Ok(former_first_loops.get(&site_id).copied()));
 }
 
-/// Returns the former number of `first_loop` that 2 of its replicas report.
+/// Returns the former number of `first_loop` that 2 of its replicas report, or the number itself if 3 answer without that.
 fn request_former_number(configuration: &Configuration, first_loop: LoopId) -> Option<LoopId> {
-    let (cluster, deadline) = (&configuration.cluster, Instant::now() + REPLICA_TIMEOUT);
+    let cluster = &configuration.cluster;
     let replicas =
         Vec::from_iter(cluster.find_shard(first_loop)?.replicas.iter().map(|&id| configuration.get_node(id)));
     let request = FormerNumberRequest(cluster.get_loop_name(first_loop).site_id.into());
-    loop {
-        let responses =
-            Vec::from_iter(send_requests(configuration, &replicas, &request, REPLICA_TIMEOUT).into_iter().flatten());
-        let numbers = responses.iter().flatten().copied();
-        let agreed = numbers
-            .clone()
-            .find(|&number| numbers.clone().filter(|&other| other == number).count() >= WEAK_QUORUM_SIZE);
-        if agreed.is_some() || responses.len() >= QUORUM_SIZE || Instant::now() >= deadline {
-            return agreed;
-        }
-        std::thread::sleep(REQUEST_INTERVAL);
-    }
+    let responses =
+        Vec::from_iter(send_requests(configuration, &replicas, &request, REPLICA_TIMEOUT).into_iter().flatten());
+    let numbers = responses.iter().flatten().copied();
+    let agreed =
+        numbers.clone().find(|&number| numbers.clone().filter(|&other| other == number).count() >= WEAK_QUORUM_SIZE);
+    agreed.or((responses.len() >= QUORUM_SIZE).then_some(first_loop))
 }
 
 /// A site's loops have other numbers than in its device node's last run. A restart does not end this error.
@@ -95,64 +94,106 @@ impl Run {
 pub struct LoopNumbers {
     path: PathBuf,
     first_loop: LoopId,
-    stored_first_loop: Option<LoopId>,
-    unconfirmed_change: Option<RenumberedLoops>,
+    stored_text: String,
+    earlier_first_loop: Option<LoopId>,
 }
 
+/// The result of a check of the numbers that waits for the replicas.
+pub type PendingCheck = Receiver<Result<(), RenumberedLoops>>;
+
 impl LoopNumbers {
-    /// Without a valid file, the recording of version 0.1.0 gives the earlier number, or else the replicas do if the node
-    /// `uses_numbers`.
-    pub fn read_from_directory(
-        configuration: &Configuration,
-        first_loop: LoopId,
-        data_directory: &Path,
-        uses_numbers: bool,
-    ) -> Self {
-        let (path, site_id) = (data_directory.join(FILE_NAME), configuration.cluster.get_loop_name(first_loop).site_id);
-        let text = std::fs::read_to_string(&path).unwrap_or_default();
-        let stored_first_loop = text.strip_prefix(FILE_HEADER).and_then(|number| number.trim().parse().ok());
-        let earlier_first_loop = stored_first_loop.or_else(|| {
+    /// Without a valid file, the recording of version 0.1.0 gives the earlier number.
+    pub fn read_from_directory(configuration: &Configuration, first_loop: LoopId, data_directory: &Path) -> Self {
+        let path = data_directory.join(FILE_NAME);
+        let stored_text = std::fs::read_to_string(&path).unwrap_or_default();
+        let number = stored_text.strip_prefix(FILE_HEADER).map(|text| text.trim().trim_end_matches(UNCONFIRMED_SUFFIX));
+        let earlier_first_loop = number.and_then(|number| number.parse().ok()).or_else(|| {
             let layouts = list_version_1_layouts(configuration, data_directory);
             layouts.first()?.sites.find_loop(configuration.cluster.get_loop_name(first_loop))
         });
-        let unconfirmed_change = earlier_first_loop
-            .or_else(|| uses_numbers.then(|| request_former_number(configuration, first_loop))?)
-            .filter(|&earlier| earlier != first_loop)
-            .map(|earlier_first_loop| RenumberedLoops { site_id: site_id.into(), earlier_first_loop, first_loop })
-            .filter(|change| !configuration.cluster.carry_over.contains_key(&change.format_change_id()));
-        Self { path, first_loop, stored_first_loop, unconfirmed_change }
+        Self { path, first_loop, stored_text, earlier_first_loop }
     }
 
     /// Makes the present numbers those of the last run, unless `uses_numbers` and they have moved. Numbers may move back
     /// if the program and the settings that ran with them are back too.
+    ///
+    /// A node that had no stored number asks the replicas. If they have not answered yet, it must not exchange datagrams
+    /// until the returned check has succeeded.
     pub fn accept_numbers(
-        self,
-        configuration: &Configuration,
+        mut self,
+        read_configuration: impl Fn() -> Arc<Configuration> + Send + 'static,
         node: &NodeConfiguration,
         uses_numbers: bool,
-    ) -> Result<(), RenumberedLoops> {
-        let (runs_path, mut files) = (self.path.with_file_name(RUNS_FILE_NAME), Vec::new());
+    ) -> anyhow::Result<Option<PendingCheck>> {
+        let (configuration, runs_path) = (&read_configuration(), self.path.with_file_name(RUNS_FILE_NAME));
         let mut runs: Vec<Run> =
             serde_json::from_slice(&std::fs::read(&runs_path).unwrap_or_default()).unwrap_or_default();
         let run = uses_numbers.then(|| Run::new(configuration, node, self.first_loop)).flatten();
         let is_known_run = run.as_ref().is_some_and(|run| runs.contains(run));
-        if let Some(change) = self.unconfirmed_change.filter(|_| uses_numbers && !is_known_run) {
-            return Err(change);
+        if let Some(earlier_first_loop) = self.earlier_first_loop.filter(|_| uses_numbers && !is_known_run) {
+            self.check_change(configuration, earlier_first_loop)?;
         }
-        if self.stored_first_loop != Some(self.first_loop) {
-            files.push((self.path, format!("{FILE_HEADER}{}\n", self.first_loop)));
-        }
+        let is_pending = uses_numbers
+            && (self.earlier_first_loop.is_none() || self.stored_text.contains(UNCONFIRMED_SUFFIX))
+            && self.check_with_replicas(configuration).transpose()?.is_none();
+        self.save_number(if is_pending { UNCONFIRMED_SUFFIX } else { "" });
         if let Some(run) = run.filter(|_| !is_known_run) {
             runs.retain(|other| other.first_loop != run.first_loop);
             runs.push(run);
-            files.push((runs_path, serde_json::to_string(&runs).expect("a run has only integers")));
+            save_file(&runs_path, &serde_json::to_string(&runs).expect("a run has only integers"));
         }
-        for (path, text) in files {
-            if let Err(error) = write_before_sync(&path, &text) {
-                tracing::warn!("cannot write {}: {error}", path.display());
+        is_pending.then(|| self.start_check(read_configuration)).transpose().map_err(classify_system_error)
+    }
+
+    fn check_change(&self, configuration: &Configuration, earlier_first_loop: LoopId) -> Result<(), RenumberedLoops> {
+        let (first_loop, site_id) = (self.first_loop, configuration.cluster.get_loop_name(self.first_loop).site_id);
+        let change = RenumberedLoops { site_id: site_id.into(), earlier_first_loop, first_loop };
+        let is_accepted = configuration.cluster.carry_over.contains_key(&change.format_change_id());
+        if earlier_first_loop == first_loop || is_accepted { Ok(()) } else { Err(change) }
+    }
+
+    /// Returns `None` if too few replicas answer.
+    fn check_with_replicas(&self, configuration: &Configuration) -> Option<Result<(), RenumberedLoops>> {
+        Some(self.check_change(configuration, request_former_number(configuration, self.first_loop)?))
+    }
+
+    fn start_check(
+        mut self,
+        read_configuration: impl Fn() -> Arc<Configuration> + Send + 'static,
+    ) -> std::io::Result<PendingCheck> {
+        tracing::warn!(
+            "this program opens its devices by loop number, so with a new data directory it stays disconnected until 3 \
+             replicas have answered on their management port whether the numbers have moved"
+        );
+        let (sender, receiver) = channel();
+        std::thread::Builder::new().name("loop-numbers".into()).spawn(move || {
+            let result = loop {
+                std::thread::sleep(REQUEST_INTERVAL);
+                if let Some(result) = self.check_with_replicas(&read_configuration()) {
+                    break result;
+                }
+            };
+            let is_confirmed = result.is_ok();
+            _ = sender.send(result);
+            if is_confirmed {
+                self.save_number("");
             }
+        })?;
+        Ok(receiver)
+    }
+
+    fn save_number(&mut self, suffix: &str) {
+        let text = format!("{FILE_HEADER}{}{suffix}\n", self.first_loop);
+        if text != self.stored_text {
+            save_file(&self.path, &text);
+            self.stored_text = text;
         }
-        Ok(())
+    }
+}
+
+fn save_file(path: &Path, text: &str) {
+    if let Err(error) = write_before_sync(path, text) {
+        tracing::warn!("cannot write {}: {error}", path.display());
     }
 }
 

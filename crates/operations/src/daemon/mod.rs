@@ -305,13 +305,15 @@ impl Daemon {
 
     /// Creates every device first, because that can fail, and returns a function that hands them out.
     fn create_devices<Device, Create: FnMut(LoopId) -> Result<Device>>(
-        &self,
+        &mut self,
         mut create_device: Create,
     ) -> Result<impl FnMut(LoopId) -> Device + use<Device, Create>> {
         let first_loop = self.get_loops().min().context("the node has no loop")?;
         let uses_numbers = !self.is_simulated && !self.uses_loop_names;
-        LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory, uses_numbers)
-            .accept_numbers(&self.configuration, &self.node, uses_numbers)?;
+        let numbers = LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory);
+        if let Some(check) = numbers.accept_numbers(self.create_configuration_reader(), &self.node, uses_numbers)? {
+            self.peers.disconnect_until(check, &self.open_node.host).map_err(classify_system_error)?;
+        }
         let create_entry = |id| Ok((id, create_device(id).with_context(|| format!("the device of loop {id}"))?));
         let mut devices = self.get_loops().map(create_entry).collect::<Result<std::collections::HashMap<_, _>>>()?;
         Ok(move |loop_id| devices.remove(&loop_id).expect("the engine asks once for each of the node's loops"))
@@ -363,7 +365,7 @@ impl Daemon {
             tracing::info!("{name} runs the simulated plant, not real devices");
         }
 
-        supervise_node(
+        let result = supervise_node(
             &host,
             self.peers,
             &self.reloader,
@@ -378,6 +380,7 @@ impl Daemon {
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
         let last_write = runtime.stop_threads();
         drop((actuator_devices, telemetry, period_saving));
+        result?;
         last_write.with_context(|| format!("{name} has stopped, but cannot save checkpoints"))?;
         tracing::info!("{name} has stopped");
         Ok(())

@@ -4,6 +4,7 @@ use super::actuator_devices::ActuatorDevices;
 use super::alarms::AlarmLog;
 use super::clock_monitor::ClockMonitor;
 use super::device_health::DeviceHealth;
+use super::loop_numbers::RenumberedLoops;
 use super::peers::Peers;
 use super::reload::Reloader;
 use super::telemetry::Telemetry;
@@ -55,7 +56,7 @@ fn save_initial_starts(host: &SystemHost, Observer { lost_state, alarms, .. }: &
     }
 }
 
-/// Returns on SIGTERM or SIGINT.
+/// Returns on SIGTERM or SIGINT, or once the replicas have reported that the node's loop numbers have moved.
 pub fn supervise_node(
     host: &SystemHost,
     mut peers: Peers,
@@ -64,7 +65,7 @@ pub fn supervise_node(
     clock_monitor: &ClockMonitor,
     DeviceReports { health, actuator_devices }: DeviceReports,
     signals: &Signals,
-) {
+) -> Result<(), RenumberedLoops> {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
     let (started_at, mut probed_at, mut is_starting) = (Instant::now(), Instant::now(), true);
     while !signals.is_stopping() {
@@ -93,7 +94,9 @@ pub fn supervise_node(
             logged_at = Instant::now();
         }
         save_initial_starts(host, &mut telemetry.observer.lock_observer());
+        peers.poll_pending_check()?;
         peers.refresh_addresses(host);
         std::thread::sleep(POLL_INTERVAL);
     }
+    Ok(())
 }
