@@ -222,3 +222,18 @@ fn a_command_outlasts_a_new_period_beside_two_empty_disks_and_a_replica_that_is_
     wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
     wait_until("status shows the command", || site.fetch_commands()[0]["values"][0][1] == 200.0);
 }
+
+#[test]
+fn a_loop_that_is_added_while_the_checkpoints_are_deleted_has_lost_no_state() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.stop_all_nodes(Signal::TERM);
+    REPLICA_NAMES.iter().for_each(|name| fs::remove_file(site.get_path(&format!("data/{name}/checkpoints"))).unwrap());
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    crate::NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    let list_losses =
+        |name| Vec::from_iter(site.read_checkpoint_file(name).initial_starts.values().map(|start| start.is_state_lost));
+    // A replica that joins late sees no initial state.
+    wait_until("a replica saves both starts", || REPLICA_NAMES.into_iter().any(|name| list_losses(name).len() == 2));
+    assert_eq!(REPLICA_NAMES.into_iter().map(list_losses).find(|losses| losses.len() == 2).unwrap(), [true, false]);
+}

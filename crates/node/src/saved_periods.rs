@@ -180,6 +180,12 @@ pub(crate) fn read_boot_id() -> u64 {
 }
 
 impl SavedPeriods {
+    /// True if an entry names the loop.
+    pub(crate) fn has_loop(&self, sites: &Sites, loop_id: LoopId) -> bool {
+        LoopNames::list_names(sites, &(loop_id..loop_id + 1))
+            .any(|names| self.0.iter().any(|entry| entry.names.has_common_loop(&names)))
+    }
+
     pub fn get_path(data_directory: &Path) -> PathBuf {
         data_directory.join("periods")
     }

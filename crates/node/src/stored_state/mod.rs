@@ -32,6 +32,8 @@ pub struct StoredState {
     pub started_loops: BTreeSet<LoopId>,
     /// The file `periods` shows that the replica has run before.
     pub has_saved_periods: bool,
+    /// The loops that it has run according to that file, or all of its loops without the file. Empty unless there is a `loss`.
+    pub former_loops: BTreeSet<LoopId>,
     pub writer: CheckpointWriter,
     pub(crate) needs_write: bool,
     pub(crate) timelines: TimelineCollector,
@@ -394,6 +396,8 @@ pub fn load_stored_state(
     let layouts: Vec<_> = list_layouts(file).chain(&stored.file.layout).collect();
     let mut periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);
     stored.has_saved_periods = !periods.is_empty();
+    let loops = node.get_shards().filter(|_| loss.is_some()).flat_map(|shard| shard.loops.clone());
+    stored.former_loops = loops.filter(|&id| periods.is_empty() || periods.has_loop(cluster.get_sites(), id)).collect();
     let mut imported_periods = SavedPeriods::default();
     imports.iter().for_each(|import| imported_periods.add_entries(&import.file.timelines));
     imported_periods.equalize_shifts(read_system_clock().now);

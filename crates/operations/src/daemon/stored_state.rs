@@ -29,7 +29,7 @@ impl StoredStateSummary {
             None => tracing::info!("{summary}"),
         }
         if matches!(loss, Some(StateLoss::Missing | StateLoss::Corrupt | StateLoss::Unreadable)) {
-            stored.file.lost_loops = node.get_shards().flat_map(|shard| shard.loops.clone()).collect();
+            stored.file.lost_loops.extend(&stored.former_loops);
         }
         let started_loops = &stored.started_loops | &stored.file.lost_loops;
         Self { loss, started_loops, initial_starts: stored.file.initial_starts.clone() }
