@@ -26,11 +26,16 @@ the same time.
 
 An outdated command that activates before the pending higher one is refused only at arrival, from memory. So a replica that starts
 asks its peers for their pending commands, and lets submissions wait up to 200 ms for that. It takes a command with the operator's
-signature that 2 peers hold, or one with a resubmission signature; `dispatch` cannot have reported either as refused. If two
-replicas restart and their peers answer later or not at all, the outdated command can still run until the higher one activates.
+signature that 2 peers hold, or one with a resubmission signature; `dispatch` cannot have reported either as refused. 
+With two restarted replicas and peers that answered later or not at all, the outdated command still ran until the higher one
+activated. So a replica now keeps asking, and refuses an explicit number as late until 2 peers of the loop have answered, or until
+every earlier command is due, after 61 s. A command needs 2 holders to take effect, so one of them is among any 2 peers. A signed
+command that only one peer reports does not become pending, but counts for the comparison. A latching command does not wait,
+because an outdated trip is safer than a delayed one.
 
 ## Tests
 
+`replicas_that_restart_beside_silent_peers_accept_no_outdated_sequence`,
 `an_outdated_sequence_does_not_replace_a_command_that_was_pending_at_its_arrival`,
 `restarted_replicas_recover_a_pending_command_and_refuse_an_outdated_sequence`,
 `status_shows_a_converted_command_before_the_loop_resumes`, and the seeded
@@ -41,3 +46,4 @@ relied on number 1 following number 2; it now numbers its commands in the order 
 
 The signed format changes. Each step decodes the records up to the one in force, where it used to read the headers of expired
 ones; that was not measured.
+A replica that starts while 2 peers are unreachable accepts no `--sequence` for up to 61 s, except on a trip.

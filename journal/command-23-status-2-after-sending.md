@@ -7,6 +7,7 @@ A review of the code found it. Status 2 promises that nothing was sent.
 **Fix.** From the first submission on, an error is the outcome of the replica or the loops concerned, and gives status
 1.
 
-**Test.** None in the project: the failure needs a limit on threads, which does not apply to root.
+**Test.** `a_thread_that_cannot_start_after_a_submission_gives_exit_status_1`. A limit on threads does not apply to root, so
+a preloaded library fails `pthread_create`.
 
 **Cost.** None.

@@ -13,4 +13,4 @@ exceeds 250 ms is repeated once, and the shorter round trip counts.
 **Test.** `delayed_clock_responses_do_not_date_a_command_before_a_confirmed_one`.
 
 **Cost.** One more round trip per attempt on a link that slow, at most about 2 s. If both requests to two replicas are
-delayed, the time of issue is late by the shorter delay.
+delayed, the time of issue is late by the shorter delay, which the command [declares](command-28-delayed-issue.md).

@@ -40,15 +40,19 @@ pub struct OperatorArguments {
     configuration: ConfigurationArguments,
 }
 
+/// Goes on without a `controller_library` that does not load.
+pub fn read_operator_configuration(path: &std::path::Path, registry: &Registry) -> Result<Configuration> {
+    Configuration::read_file_for_operator(path, registry).or_else(|error| {
+        let result = Configuration::read_file_without_library(path);
+        result
+            .inspect(|_| _ = writeln!(stderr(), "Continuing without the controller_library: {error:#}"))
+            .or(Err(error))
+    })
+}
+
 impl OperatorArguments {
     pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
-        let configuration =
-            Configuration::read_file_for_operator(&self.configuration.path, registry).or_else(|error| {
-                let result = Configuration::read_file_without_library(&self.configuration.path);
-                result
-                    .inspect(|_| _ = writeln!(stderr(), "Continuing without the controller_library: {error:#}"))
-                    .or(Err(error))
-            })?;
+        let configuration = read_operator_configuration(&self.configuration.path, registry)?;
         let key_path = self.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
         read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key).map(|key| (configuration, key))
     }

@@ -167,7 +167,10 @@ impl DispatchArguments {
                 .unwrap_or(activation_time as u64 / 1000),
             activation_period,
             expiry_period: activation_period.saturating_add(template.expiry_period),
-            issue: template.issue.map(|issue| CommandIssue { is_repetition: previous.is_some(), ..issue }),
+            issue: previous
+                .unwrap_or(template)
+                .issue
+                .map(|issue| CommandIssue { is_repetition: previous.is_some(), ..issue }),
             ..template.clone()
         };
         command.set_issue_time(issue_time, timing.period_ns);
@@ -322,7 +325,11 @@ impl Dispatcher<'_> {
         if !previous.is_empty() || elapsed < DEFAULT_DELAY {
             return create_command(previous.last(), now, delay_ms);
         }
-        let first = create_command(None, start_time.min(now), delay_ms);
+        let mut first = create_command(None, start_time.min(now), delay_ms);
+        // `start_time` is exact if the responses were delayed, and `now - elapsed` if the requests were.
+        if let Some(issue) = first.issue.as_mut().filter(|_| self.arguments.activation_period.is_none()) {
+            issue.set_uncertainty(start_time.min(now) - (now - elapsed));
+        }
         match self.arguments.activation_period.is_some()
             || first.activation_period > timing.get_period(now + DEFAULT_DELAY)
         {

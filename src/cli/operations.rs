@@ -1,6 +1,6 @@
 //! The commands `status`, `preflight`, `replace` and `merge`.
 
-use super::deployment::ConfigurationArguments;
+use super::deployment::{ConfigurationArguments, read_operator_configuration};
 use super::recordings::{DefaultParts, RecordingArguments};
 use crate::merge::merge_part;
 use anyhow::{Context, Result, ensure};
@@ -79,11 +79,25 @@ fn format_status(status: &FleetStatus, is_json: bool) -> Result<String> {
     Ok(if is_json { serde_json::to_string(status)? } else { status.to_string() })
 }
 
+/// Only `--safe-to-stop` needs the `controller_library`, because the replica cannot restart without it.
+fn read_status_configuration(arguments: &StatusArguments, registry: &Registry) -> Result<Configuration> {
+    let path = &arguments.configuration.path;
+    Configuration::read_file(path, registry).or_else(|error| {
+        match arguments.safe_to_stop.is_none().then(|| Configuration::read_file_with_running_controller(path)) {
+            Some(Ok(configuration)) => {
+                _ = writeln!(std::io::stderr(), "Continuing without the controller_library: {error:#}");
+                Ok(configuration)
+            }
+            _ => Err(error),
+        }
+    })
+}
+
 /// Ends when standard output is closed. The file is read anew each time, so that a replaced host shows.
 fn watch_status(arguments: &StatusArguments, registry: &Registry) -> Result<ExitCode> {
     let prefix = if std::io::stdout().is_terminal() && !arguments.json { CLEAR_SCREEN } else { "" };
     loop {
-        let status = fetch_status(&Configuration::read_file(&arguments.configuration.path, registry)?);
+        let status = fetch_status(&read_status_configuration(arguments, registry)?);
         if writeln!(std::io::stdout(), "{prefix}{}", format_status(&status, arguments.json)?).is_err() {
             return Ok(ExitCode::SUCCESS);
         }
@@ -95,7 +109,7 @@ pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<Ex
     if arguments.watch {
         return watch_status(&arguments, registry);
     }
-    let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
+    let configuration = read_status_configuration(&arguments, registry)?;
     let node = arguments.safe_to_stop.map(|name| configuration.get_node_by_name(&name)).transpose()?;
     let deadline = Instant::now() + Duration::from_secs(arguments.wait_s.into());
     loop {
@@ -129,7 +143,7 @@ pub fn check_host(arguments: PreflightArguments, registry: &Registry) -> Result<
 
 pub fn replace_host(arguments: ReplaceArguments, registry: &Registry) -> Result<ExitCode> {
     let ReplaceArguments { name, configuration: ConfigurationArguments { path }, address } = arguments;
-    let key_path = replace_node(&Configuration::read_file(&path, registry)?, &name, address.as_deref())?;
+    let key_path = replace_node(&read_operator_configuration(&path, registry)?, &name, address.as_deref())?;
     println!("Updated {} and wrote the new key {}.", path.display(), key_path.display());
     println!("Copy the configuration to every host and reload its node (SIGHUP). Then start {name} with the new key.");
     Ok(ExitCode::SUCCESS)

@@ -78,6 +78,20 @@ fn a_replaced_library_blocks_no_command_and_makes_a_stop_unsafe() {
 }
 
 #[test]
+fn status_and_replace_work_on_a_host_without_the_library() {
+    let site = start_fragile_site();
+    site.run_command(&format_dispatch("--all", 100, RUN), 0);
+    fs::remove_file(site.get_path("libfragile.so")).unwrap();
+    assert_eq!(site.wait_for_recovery()["commands"][0]["values"][0], serde_json::json!(["active_power_kw", 100.0]));
+    assert!(site.run_command("status --safe-to-stop replica0", 2).contains("libfragile.so"));
+    site.edit_configuration(
+        "\ncluster_id",
+        "\nride_through = { hold_until_miss = 1, ramp_until_miss = 2, latch_at_miss = 3, ramped_setpoints = ['power'] }\ncluster_id",
+    );
+    site.run_command("replace replica2", 0);
+}
+
+#[test]
 fn a_late_command_is_repeated_over_a_newer_one_only_if_it_is_latching() {
     for (late_mode, newer_mode, expected_status) in [(RUN, TRIP, 1), (TRIP, RUN, 0)] {
         let site = start_site(1);
@@ -284,6 +298,26 @@ fn a_command_that_waits_for_the_clocks_does_not_end_a_trip_that_was_confirmed_me
         request.forward_to_replica()
     });
     site.run_command(&format_dispatch("--config proxied.toml --all", 900, RUN), 1);
+    wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
+}
+
+#[test]
+fn a_command_whose_clock_requests_are_all_delayed_does_not_end_a_trip_that_was_issued_after_its_start() {
+    let site = start_site(1);
+    let (trip, once) = (Mutex::new(site.create_command(&format_dispatch("--all", 0, TRIP))), Once::new());
+    let (trip_sender, trip_results) = std::sync::mpsc::channel();
+    site.start_proxies(move |request| {
+        once.call_once(|| {
+            let (mut process, sender) = (trip.lock().unwrap().spawn().unwrap(), trip_sender.clone());
+            std::thread::spawn(move || sender.send(process.wait().unwrap()));
+        });
+        if request.is_clock_request() {
+            std::thread::sleep(std::time::Duration::from_millis(1200));
+        }
+        request.forward_to_replica()
+    });
+    let output = site.run_command(&format_dispatch("--config proxied.toml --all", 900, RUN), 1);
+    assert!(trip_results.recv().unwrap().success() && output.contains("superseded"), "{output}");
     wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
 }
 

@@ -4,8 +4,8 @@ use crate::Site;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::process::Stdio;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -72,22 +72,38 @@ fn start_site_with_pending_command() -> Site {
 }
 
 #[test]
-#[should_panic(expected = "the outdated sequence was accepted")]
-fn known_issue_a_replica_that_restarts_beside_silent_peers_accepts_an_outdated_sequence() {
+fn replicas_that_restart_beside_silent_peers_accept_no_outdated_sequence() {
     let mut site = start_site_with_pending_command();
-    for name in ["replica2", "replica3"] {
-        kill_process(Pid::from_child(&site.processes[name]), Signal::STOP).unwrap();
-    }
+    let signal_node = |site: &Site, name, signal| kill_process(Pid::from_child(&site.processes[name]), signal).unwrap();
+    ["replica2", "replica3"].into_iter().for_each(|name| signal_node(&site, name, Signal::STOP));
     ["replica0", "replica1"].into_iter().for_each(|name| site.stop_node(name, Signal::KILL));
-    fs::write(site.get_path("replica0.log"), "").unwrap();
-    ["replica0", "replica1"].into_iter().for_each(|name| site.start_node(name));
-    site.wait_for_log("replica0", "is running");
-    let client = site.create_command(&format_dispatch("--all --sequence 9 --delay-ms 9000", 100)).spawn().unwrap();
-    let log_path = site.get_path("replica0.log");
-    let is_accepted = || fs::read_to_string(&log_path).unwrap().contains("sequence 9,");
-    let client = site.processes.entry("dispatch").or_insert(client);
-    crate::wait_until("replica0 answers", || is_accepted() || client.try_wait().unwrap().is_some());
-    assert!(!is_accepted(), "the outdated sequence was accepted");
+    for name in ["replica0", "replica1"] {
+        fs::write(site.get_path(&format!("{name}.log")), "").unwrap();
+        site.start_node(name);
+        site.wait_for_log(name, "is running");
+    }
+    let answers = Arc::new(Mutex::new(String::new()));
+    let proxy_answers = answers.clone();
+    site.start_proxies(move |request| {
+        let response = request.forward_to_replica()?;
+        if request.is_submission() && request.replica == 0 {
+            *proxy_answers.lock().unwrap() += &String::from_utf8_lossy(&response);
+        }
+        Ok(response)
+    });
+    let send_outdated_command = |site: &mut Site, expected: &str| {
+        let arguments = format_dispatch("--config proxied.toml --all --sequence 9 --delay-ms 9000", 100);
+        site.processes.insert("dispatch", site.create_command(&arguments).spawn().unwrap());
+        let is_accepted = || fs::read_to_string(site.get_path("replica0.log")).unwrap().contains("sequence 9,");
+        crate::wait_until("replica0 answers", || is_accepted() || answers.lock().unwrap().contains(expected));
+        assert!(!is_accepted(), "the outdated sequence was accepted");
+        let mut client = site.processes.remove("dispatch").unwrap();
+        _ = client.kill().and_then(|()| client.wait());
+    };
+    send_outdated_command(&mut site, "needs the pending commands of 2 peers");
+    // One report does not make the command pending, but suffices to refuse a lower number.
+    signal_node(&site, "replica2", Signal::CONT);
+    send_outdated_command(&mut site, "sequence is 9, expected above 10");
 }
 
 #[test]
@@ -100,4 +116,101 @@ fn restarted_replicas_recover_a_pending_command_and_refuse_an_outdated_sequence(
     }
     let output = site.run_command(&format_dispatch("--all --sequence 9 --delay-ms 2000", 100), 1);
     assert!(output.contains("sequence is 9, expected above 10"), "{output}");
+}
+
+/// Reloads the nodes with another operator key. `former.toml` keeps the former one.
+fn replace_operator_key(site: &Site) {
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
+    let [former_line, line] = [site, &Site::new(1)].map(|site| {
+        let text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+        text.lines().find(|line| line.starts_with("operator_public_key")).unwrap().to_owned()
+    });
+    site.edit_configuration(&former_line, &line);
+    site.reload_nodes();
+    crate::NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "the operator has a new key"));
+}
+
+#[test]
+fn restarted_replicas_recover_the_commands_that_were_accepted_under_a_former_operator_key() {
+    let mut site = Site::new(12);
+    site.start_nodes();
+    let client = site.create_command(&format_dispatch("--all --delay-ms 60000", 100)).spawn().unwrap();
+    crate::NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "accepted a command for loop 11"));
+    site.processes.insert("dispatch", client);
+    site.stop_node("dispatch", Signal::KILL);
+    replace_operator_key(&site);
+    let output = site.run_command(&format_dispatch("--config former.toml --loop 0", 200), 1);
+    assert!(output.contains("the signature does not verify"), "{output}");
+    for name in &crate::NODE_NAMES[2..] {
+        site.stop_node(name, Signal::KILL);
+        site.start_node(name);
+        site.wait_for_log(name, "recovered a pending command for loop 11");
+    }
+}
+
+#[test]
+fn a_command_whose_responses_are_lost_while_the_operator_key_is_replaced_is_confirmed() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let is_replaced = Arc::new(AtomicBool::new(false));
+    let proxy_flag = is_replaced.clone();
+    site.start_proxies(move |request| {
+        let is_lost = request.is_submission() && !proxy_flag.load(Relaxed);
+        request
+            .forward_to_replica()
+            .and_then(|response| if is_lost { Err(std::io::ErrorKind::Other.into()) } else { Ok(response) })
+    });
+    let mut client =
+        site.create_command(&format_dispatch("--config proxied.toml --all --delay-ms 2000", 100)).spawn().unwrap();
+    crate::NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "accepted a command"));
+    replace_operator_key(&site);
+    is_replaced.store(true, Relaxed);
+    assert!(client.wait().unwrap().success());
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn replicas_that_have_booted_with_unconfirmed_clocks_do_not_date_a_command() {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    site.set_host_fault(crate::virtual_hosts::HostFault::WallOffsetNs, 75_000_000_000_i64);
+    for name in ["replica0", "replica1"] {
+        site.start_virtual_host(name);
+        site.wait_for_log(name, "is running");
+    }
+    let output = site.run_command(&format_dispatch("--all", 900), 1);
+    assert!(output.contains("its peers have not confirmed its time"), "{output}");
+    assert!(!fs::read_to_string(site.get_path("replica0.log")).unwrap().contains("accepted a command"));
+}
+
+/// An `LD_PRELOAD` library with which no thread starts once the file `thread_limit` exists.
+const THREAD_LIMIT_SOURCE: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <unistd.h>
+int pthread_create(void *thread, void *attributes, void *function, void *argument) {
+    int (*create_thread)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+    return access("thread_limit", F_OK) ? create_thread(thread, attributes, function, argument) : EAGAIN;
+}
+"#;
+
+#[test]
+fn a_thread_that_cannot_start_after_a_submission_gives_exit_status_1() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.compile_library("thread_limit", THREAD_LIMIT_SOURCE);
+    let limit_path = site.get_path("thread_limit");
+    // The first attempt arrives late, and its repetition needs a thread.
+    site.start_proxies(move |request| {
+        if request.is_submission() {
+            sleep(Duration::from_secs(1));
+            fs::write(&limit_path, "")?;
+        }
+        request.forward_to_replica()
+    });
+    let mut command = site.create_command(&format_dispatch("--config proxied.toml --all", 100));
+    let output = crate::run_with_timeout(command.env("LD_PRELOAD", site.get_path("libthread_limit.so")));
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && errors.contains("cannot start a thread"), "{output:?}");
 }

@@ -51,6 +51,29 @@ pub struct CommandIssue {
     /// An earlier attempt with the same time of issue and values arrived late. At most one attempt takes effect. A
     /// repetition keeps the sequence number, because a default one gives the activation time of the first attempt.
     pub is_repetition: bool,
+    /// The true time of issue and the activation that it gives may be earlier by this many 250 ms. At most 15, which means
+    /// any time. [`CommandIssue::set_uncertainty`] computes it.
+    pub uncertainty_step_count: u8,
+}
+
+const UNCERTAINTY_STEP_NS: i64 = 250_000_000;
+const UNCERTAINTY_STEP_COUNT_MAX: u8 = u8::MAX >> UNCERTAINTY_SHIFT;
+
+impl CommandIssue {
+    /// Notes that the time of issue may be `uncertainty_ns` too late. Less than 250 ms counts as none.
+    pub fn set_uncertainty(&mut self, uncertainty_ns: i64) {
+        let step_count =
+            if uncertainty_ns < UNCERTAINTY_STEP_NS { 0 } else { uncertainty_ns / UNCERTAINTY_STEP_NS + 1 };
+        self.uncertainty_step_count = step_count.min(UNCERTAINTY_STEP_COUNT_MAX.into()) as u8;
+    }
+
+    /// In nanoseconds.
+    pub(crate) fn get_uncertainty(self) -> i64 {
+        match self.uncertainty_step_count {
+            UNCERTAINTY_STEP_COUNT_MAX.. => i64::MAX,
+            step_count => i64::from(step_count) * UNCERTAINTY_STEP_NS,
+        }
+    }
 }
 
 /// Commands take effect in this order, one per period. Among those with one activation, a latching one is last.
@@ -118,6 +141,8 @@ const HAS_FALLBACK: u8 = 1;
 const HAS_ISSUE: u8 = 2;
 const HAS_EXPLICIT_SEQUENCE: u8 = 4;
 const IS_REPETITION: u8 = 8;
+/// The flags' upper bits are [`CommandIssue::uncertainty_step_count`].
+const UNCERTAINTY_SHIFT: u32 = 4;
 
 /// Returns `value` as a signed little-endian integer of `SIZE` bytes, with saturation.
 #[inline]
@@ -192,7 +217,7 @@ impl Command {
     pub fn encode(&self) -> CommandFrame {
         let (times, issue_flags) = match self.issue {
             None => (transmute!([self.activation_period, self.expiry_period].map(I64::new)), 0),
-            Some(CommandIssue { lead_time_us, has_explicit_sequence, is_repetition }) => (
+            Some(CommandIssue { lead_time_us, has_explicit_sequence, is_repetition, uncertainty_step_count }) => (
                 Times {
                     activation_period: encode_integer(self.activation_period),
                     expiry_period: encode_integer(self.expiry_period),
@@ -200,7 +225,8 @@ impl Command {
                 },
                 HAS_ISSUE
                     | (u8::from(has_explicit_sequence) * HAS_EXPLICIT_SEQUENCE)
-                    | (u8::from(is_repetition) * IS_REPETITION),
+                    | (u8::from(is_repetition) * IS_REPETITION)
+                    | (uncertainty_step_count.min(UNCERTAINTY_STEP_COUNT_MAX) << UNCERTAINTY_SHIFT),
             ),
         };
         let flags = issue_flags | (u8::from(self.fallback.is_some()) * HAS_FALLBACK);
@@ -223,6 +249,7 @@ impl Command {
             lead_time_us: times.lead_time_us.get(),
             has_explicit_sequence: has_flag(HAS_EXPLICIT_SEQUENCE),
             is_repetition: has_flag(IS_REPETITION),
+            uncertainty_step_count: header.flags >> UNCERTAINTY_SHIFT,
         });
         let wide_periods: [I64; 2] = transmute!(times);
         let [activation_period, expiry_period] = match issue {

@@ -70,6 +70,11 @@ pub enum OrderError {
     /// It is a repetition, is not latching, and would replace a command that was issued or scheduled after its first attempt.
     #[error("superseded: it arrived late, and a command that was issued or scheduled after it has taken effect")]
     OutdatedRepetition,
+    /// It is not latching, and within the uncertainty of its time of issue it may precede a latching command.
+    #[error(
+        "superseded: the replicas reported their time too slowly to tell whether it follows the last latching command"
+    )]
+    UncertainOrder,
 }
 
 impl Command {
@@ -158,6 +163,13 @@ impl CommandHistory {
             if issue.is_repetition && !order.is_latching && self.list_commands().filter(is_past).any(is_newer) {
                 return Err(OrderError::OutdatedRepetition);
             }
+            let is_undecided = |other: &Command| rules.is_latch_within_uncertainty(other, command);
+            if issue.uncertainty_step_count > 0
+                && !order.is_latching
+                && self.list_commands().filter(is_past).any(is_undecided)
+            {
+                return Err(OrderError::UncertainOrder);
+            }
         }
         let last_order = self.list_commands().next().filter(is_past).map(|last| rules.get_order(last));
         if Some(order) > last_order { Ok(()) } else { Err(OrderError::Overtaken) }
@@ -195,8 +207,10 @@ impl CommandHistory {
             return Err(OrderError::Superseded { sequence: own.sequence, last_sequence: last.sequence });
         }
         let Some(highest) = self.find_highest_sequence(period_ns) else { return Ok(()) };
-        // The commands that took effect while this one was pending may have evicted the record of `last_default`.
-        let newest = self.list_commands().next().filter(|_| self.records.is_full());
+        // The commands that took effect while this one was pending may have evicted the record of `last_default`. Its
+        // number would have been above the highest one's time of issue, and below this one.
+        let may_be_evicted = self.records.is_full() && own.sequence > highest.issue_time.max(0) as u64 / 1000;
+        let newest = self.list_commands().next().filter(|_| may_be_evicted);
         let last_default = last_default.or(newest.filter(|newest| newest.find_explicit_sequence(period_ns).is_none()));
         // After a default number, a new numbering can start. So a mistaken high number locks out nobody, while an outdated
         // timestamp stays refused.
@@ -242,6 +256,23 @@ impl CommandHistory {
         Some(self)
     }
 
+    /// Marks the latching commands that release 0.3.0 has replaced as ended, as [`Self::add_command`] would have, unless
+    /// the loop has returned to one of them by `period`. Returns true after a change.
+    pub fn end_replaced_latches(&mut self, period: i64, rules: &CommandRules<impl Fn(&[f32]) -> bool>) -> bool {
+        let mut ended = self.clone();
+        if let [newest, earlier @ ..] = &mut ended.records[..]
+            && newest.command.issue.is_none()
+            && newest.get_end_period() != i64::MAX
+        {
+            rules.end_latched_records(earlier, newest.effect_period);
+        }
+        let is_changed = ended != *self && ended.find_command_in_force(period) == self.find_command_in_force(period);
+        if is_changed {
+            *self = ended;
+        }
+        is_changed
+    }
+
     /// Returns the index of the oldest command that is never in force again once `next` has taken effect.
     fn find_obsolete_index(&self, next: &AcceptedCommand) -> Option<usize> {
         let (mut covered_until, mut obsolete_index) = (next.get_end_period().max(next.effect_period), None);
@@ -284,6 +315,19 @@ impl<F: Fn(&[f32]) -> bool> CommandRules<F> {
         };
         command.find_issue_time(period_ns) > repetition.find_issue_time(period_ns)
             || (scheduled_period, is_latching) > (repetition.estimate_first_activation(period_ns), false)
+    }
+
+    /// True if `other` is latching, and would follow `command` if that was issued as early as its uncertainty allows.
+    fn is_latch_within_uncertainty(&self, other: &Command, command: &Command) -> bool {
+        let (period_ns, issue) = (self.period_ns, command.issue.unwrap_or_default());
+        let first_activation =
+            if issue.is_repetition { command.estimate_first_activation(period_ns) } else { command.activation_period };
+        let [earliest_activation, earliest_issue] =
+            [first_activation.saturating_mul(period_ns), command.estimate_issue_time(period_ns)]
+                .map(|time| time.saturating_sub(issue.get_uncertainty()));
+        (other.get_activation_time(period_ns) >= earliest_activation
+            || (issue.is_repetition && other.estimate_issue_time(period_ns) > earliest_issue))
+            && (self.is_latching)(&other.values)
     }
 
     /// Ends the newest of `records` that is latching in `period`, and all older ones. A fallback that a newer record

@@ -79,7 +79,7 @@ impl CommandHistory {
         }
     }
 
-    fn encode_state(&self, mut state: &mut [u8]) {
+    pub(crate) fn encode_state(&self, mut state: &mut [u8]) {
         state.fill(0);
         let mut write_bytes = |bytes: &[u8]| {
             state.split_off_mut(..bytes.len()).expect("the state has room for all records").copy_from_slice(bytes);
@@ -143,18 +143,6 @@ pub(crate) fn convert_periods(state: &mut [u8], conversion: &Conversion) {
         issue_time.into_iter().for_each(|time| command.set_issue_time(time, conversion.period_ns));
     }
     history.encode_state(state);
-}
-
-/// Marks the latching commands that release 0.3.0 has replaced as ended, as [`CommandHistory::add_command`] would have.
-pub(crate) fn end_replaced_latches(state: &mut [u8], rules: &CommandRules<impl Fn(&[f32]) -> bool>) {
-    let mut history = CommandHistory::decode_state(state);
-    if let [newest, earlier @ ..] = &mut history.records[..]
-        && newest.command.issue.is_none()
-        && newest.get_end_period() != i64::MAX
-    {
-        rules.end_latched_records(earlier, newest.effect_period);
-        history.encode_state(state);
-    }
 }
 
 /// Checks the commands in `state` against the declared `fields`. It removes an invalid one that is never in force again.

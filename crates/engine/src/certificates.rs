@@ -256,7 +256,11 @@ impl CertificateOpener {
         }
         self.verify_present_quorum(node, loop_id, certificate, may_verify)?;
         state.copy_from_slice(certificate.state);
-        Ok((layouts.check_period(certificate.checkpoint)?, certificate.get_signers()))
+        let mut checkpoint = certificate.checkpoint;
+        if cluster.program.end_replaced_latches(state, checkpoint.period, cluster.settings.timing.period_ns) {
+            checkpoint.state_digest = Digest::compute(&[state]);
+        }
+        Ok((layouts.check_period(checkpoint)?, certificate.get_signers()))
     }
 
     /// As [`Self::open_certificate`], but also accepts the changes that `sender` has reported.
@@ -369,6 +373,7 @@ fn convert_certificate(
         cluster.program.convert_state(&conversion, certificate.state, state)?;
     }
     let Checkpoint { id, period, .. } = certificate.checkpoint;
+    cluster.program.end_replaced_latches(state, conversion.convert_period(period), conversion.period_ns);
     Ok(Checkpoint {
         loop_id,
         id: CheckpointId { epoch: conversion.convert_period(id.epoch), ..id },

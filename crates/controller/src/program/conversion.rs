@@ -2,7 +2,7 @@
 
 use super::Program;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::command_state::{self, convert_periods, end_replaced_latches, import_version_1_state, validate_state};
+use crate::command_state::{self, convert_periods, import_version_1_state, validate_state};
 use crate::control_law::BINDING_SIZE;
 use crate::failed_steps::FAILED_STEPS_SIZE;
 use crate::{COMMAND_HISTORY_LENGTH, ControllerRevision, Conversion, ConversionError, Retention, StoredState};
@@ -73,8 +73,18 @@ impl Program {
             None => import_version_1_state(parts.commands, commands),
         }
         convert_periods(commands, conversion);
-        end_replaced_latches(commands, &self.get_command_rules(conversion.period_ns));
         Ok(validate_state(commands, &self.law.description.command_fields)?)
+    }
+
+    /// Applies [`CommandHistory::end_replaced_latches`](crate::CommandHistory::end_replaced_latches) to `state`, which is
+    /// that of `period`. No step does, because those in a recording of release 0.3.0 must give the same states as then.
+    pub fn end_replaced_latches(&self, state: &mut [u8], period: i64, period_ns: i64) -> bool {
+        let mut history = self.get_command_history(state);
+        let is_changed = history.end_replaced_latches(period, &self.get_command_rules(period_ns));
+        if is_changed {
+            history.encode_state(&mut state[self.law.get_command_range()]);
+        }
+        is_changed
     }
 
     fn convert_controller_state(

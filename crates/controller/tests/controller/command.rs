@@ -312,38 +312,45 @@ fn a_pending_command_of_a_new_numbering_outlasts_the_record_of_the_default_numbe
     assert_eq!(outputs[5..], [2.0, 3.0]);
 }
 
-/// Returns the power in force after the expiry of a command with which release 0.3.0 has ended a trip.
-fn find_power_after_stored_trip(is_converted: bool) -> Option<f32> {
-    let program = Program::new(Follower).unwrap();
-    let mut state = vec![0; program.get_state_size()];
-    program.write_initial_state(0, &mut state);
-    let commands = [(0..i64::MAX, 1.0), (10..i64::MAX, LATCHING_POWER), (20..30, 2.0)];
-    for (period, command) in commands.map(|(periods, power)| create_timed_step(periods, power)) {
-        let (context, frame) =
-            (StepContext { period, period_ns: PERIOD_NS, ..Default::default() }, command.unwrap().encode());
-        program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut [0.0; 2]).unwrap();
-    }
-    if is_converted {
-        let (stored_controller, retention) = (&program.get_identity(), None);
-        let conversion =
-            Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns: PERIOD_NS, retention };
-        program.convert_state(&conversion, &state.clone(), &mut state).unwrap();
-    }
-    let history = program.get_command_history(&state);
-    let find_power = |period| history.find_command_in_force(period).map(|accepted| accepted.command.values[0]);
-    assert_eq!(find_power(29), Some(2.0));
-    find_power(30)
+#[test]
+fn an_outdated_counter_starts_no_new_numbering_after_a_default_number_that_fills_the_history() {
+    let outputs = execute_steps([
+        create_issued_step(10..15, Some(8), 1.0),
+        create_issued_step(20..25, Some(9), 1.0),
+        create_issued_step(30..35, Some(10), 1.0),
+        create_issued_step(41..45, None, 2.0),
+        create_issued_step(40..55, Some(3), 3.0),
+    ]);
+    assert_eq!(outputs[4], 2.0);
 }
 
 #[test]
-fn an_ended_trip_in_a_converted_state_of_release_0_3_0_stays_ended() {
-    assert_eq!(find_power_after_stored_trip(true), None);
+#[should_panic(expected = "the next counter value is refused")]
+fn known_issue_a_counter_cannot_continue_below_a_value_that_was_far_too_high() {
+    let outputs = execute_steps([
+        create_issued_step(10..15, Some(10), 1.0),
+        create_issued_step(20..25, Some(11_000), 1.0),
+        create_issued_step(30..35, None, 2.0),
+        create_issued_step(40..45, Some(12), 3.0),
+    ]);
+    crate::assert_promise(outputs[3] == 3.0, "the next counter value is refused");
 }
 
 #[test]
-#[should_panic(expected = "the ended trip is in force again")]
-fn known_issue_an_ended_trip_returns_in_an_unconverted_state_of_release_0_3_0() {
-    crate::assert_promise(find_power_after_stored_trip(false).is_none(), "the ended trip is in force again");
+fn a_command_does_not_end_a_latching_one_within_the_uncertainty_of_its_time_of_issue() {
+    let count_periods = |time_ms: i64| time_ms * 1_000_000 / PERIOD_NS;
+    for (earlier_power, uncertainty_ms, power, expected) in [
+        (LATCHING_POWER, 1000, 2.0, LATCHING_POWER),
+        (LATCHING_POWER, 9000, 2.0, LATCHING_POWER),
+        (LATCHING_POWER, 600, 2.0, 2.0),
+        (1.0, 1000, 2.0, 2.0),
+    ] {
+        let mut step = create_issued_step(count_periods(1700)..count_periods(2000), None, power);
+        step.1.as_mut().unwrap().issue.as_mut().unwrap().set_uncertainty(uncertainty_ms * 1_000_000);
+        let outputs =
+            execute_steps([create_issued_step(count_periods(750)..count_periods(1000), None, earlier_power), step]);
+        assert_eq!(outputs[1], expected, "earlier_power={earlier_power}, uncertainty_ms={uncertainty_ms}");
+    }
 }
 
 #[test]

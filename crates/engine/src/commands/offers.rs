@@ -155,8 +155,11 @@ impl CommandOffers {
             .store(self.loops[index].conditions.update_mask(mask, time, has_new_command), Relaxed);
         self.mailbox.condition_recurrence_times[index].store(self.loops[index].conditions.recurred_at as u64, Relaxed);
         if has_new_command {
+            let mut history = self.cluster.program.get_command_history(state);
+            // The replica's state has had this change since the certificate was opened.
+            history.end_replaced_latches(period, &self.cluster.get_command_rules());
             let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return false };
-            status.certified = self.cluster.program.get_command_history(state);
+            status.certified = history;
             drop(status);
             self.loops[index].certified_period = certified_period;
             self.mailbox.note_change(index);

@@ -52,6 +52,8 @@ pub struct Configuration {
     pub flight_recorder: FlightRecorderSettings,
     /// `None` derives it from the size of the checkpoints.
     pub checkpoint_interval: Option<Duration>,
+    /// The `controller_library` has not been loaded.
+    pub has_placeholder: bool,
 }
 
 impl Configuration {
@@ -69,7 +71,8 @@ impl Configuration {
     pub fn parse_revision(&self, text: &str) -> Result<Self> {
         let convert_table = |table| {
             placement::check_site_names(&table)?;
-            Self::convert_table(table, text, &self.path, &self.registration)
+            let convert = if self.has_placeholder { Self::convert_with_placeholder } else { Self::convert_table };
+            convert(table, text, &self.path, &self.registration)
         };
         RootTable::parse_text(text).and_then(convert_table).with_context(|| self.path.display().to_string())
     }
@@ -166,6 +169,7 @@ impl Configuration {
             recording_budget_mib,
             flight_recorder: table.flight_recorder,
             checkpoint_interval: table.checkpoint_interval_ms.map(Duration::from_millis),
+            has_placeholder: false,
         })
     }
 

@@ -1,12 +1,15 @@
-//! Loads a configuration without its `controller_library`, so that a broken file blocks no operator command.
+//! Loads a configuration without its `controller_library`, so that a broken file blocks neither `dispatch` nor `status`.
 
 use super::{Configuration, RootTable, read_text};
+use crate::dispatch::{LoopClocks, RunningController};
 use anyhow::{Result, ensure};
-use quorumloop_controller::{Channel, Controller, Description, Input, NoisePlant, Registry, Setpoint, Source};
+use quorumloop_controller::{
+    Channel, CommandField, Controller, Description, Input, NoisePlant, Registration, Registry, Setpoint, Source,
+};
 use std::collections::BTreeSet;
 use std::path::Path;
 
-/// Has the name and the sources that a configuration gives, and no command fields.
+/// Has only the names and the version of a controller.
 struct Placeholder(Description);
 
 impl Controller for Placeholder {
@@ -26,24 +29,57 @@ impl Configuration {
     /// ignores the tables that only the controller can validate. No node can run with the result.
     pub fn read_file_without_library(path: &Path) -> Result<Self> {
         let text = read_text(path)?;
-        let mut table = RootTable::parse_text(&text)?;
-        (table.ride_through, table.flight_recorder) = Default::default();
+        let table = RootTable::parse_text(&text)?;
         ensure!(table.controller_library.is_some(), "{} has no controller_library", path.display());
-        super::placement::check_site_names(&table)?;
         let sensors = table.site.iter().flat_map(|site| &site.sensor);
         let mut source_names = BTreeSet::from_iter(sensors.flat_map(|sensor| sensor.sources.iter().flatten()));
         source_names.extend(source_names.is_empty().then_some(&table.controller));
-        let description = Description {
+        let controller = RunningController {
             name: table.controller.clone(),
+            fingerprint: 0,
+            field_names: Vec::new(),
+            version: 0,
+            source_names: source_names.into_iter().cloned().collect(),
+        };
+        Self::parse_with_placeholder(&text, path, controller)
+    }
+
+    /// Like [`read_file_without_library`](Self::read_file_without_library), with the names and the fingerprint of the
+    /// controller that 2 replicas run. It fails if no 2 report one of the configured name.
+    pub fn read_file_with_running_controller(path: &Path) -> Result<Self> {
+        let configuration = Self::read_file_without_library(path)?;
+        let loops = Vec::from_iter(configuration.cluster.shards.iter().map(|shard| shard.loops.start));
+        let controller = LoopClocks::read_available_times(&configuration, &loops)?.0.get_running_controller();
+        ensure!(controller.fingerprint != 0, "no 2 replicas have reported a controller {:?}", controller.name);
+        Self::parse_with_placeholder(&configuration.text, path, controller)
+    }
+
+    fn parse_with_placeholder(text: &str, path: &Path, controller: RunningController) -> Result<Self> {
+        let table = RootTable::parse_text(text)?;
+        super::placement::check_site_names(&table)?;
+        let description = Description {
+            name: controller.name,
+            version: controller.version,
             channels: vec![Channel::new("unknown", "")],
-            sources: source_names.into_iter().map(|name| Source::new(name, [0])).collect(),
+            sources: controller.source_names.iter().map(|name| Source::new(name, [0])).collect(),
             setpoints: vec![Setpoint::new("unknown", "", 0.0)],
-            ..Description::default()
+            command_fields: controller.field_names.iter().map(|name| CommandField::new(name, 0.0..=1.0)).collect(),
         };
         let mut registry = Registry::default();
         registry.register(Placeholder(description), NoisePlant::new, &[])?;
         let mut registration = registry.get(&table.controller)?.clone();
-        registration.program = registration.program.with_fingerprint(0);
-        Self::convert_table(table, &text, path, &registration)
+        registration.program = registration.program.with_fingerprint(controller.fingerprint);
+        Self::convert_with_placeholder(table, text, path, &registration)
+    }
+
+    /// Ignores the tables that only the controller can validate.
+    pub(super) fn convert_with_placeholder(
+        mut table: RootTable,
+        text: &str,
+        path: &Path,
+        registration: &Registration,
+    ) -> Result<Self> {
+        (table.ride_through, table.flight_recorder) = Default::default();
+        Ok(Self { has_placeholder: true, ..Self::convert_table(table, text, path, registration)? })
     }
 }

@@ -33,9 +33,12 @@ impl Answers {
     }
 
     /// Call it before each verification. Commands that were refused under another key may be valid under this one.
+    /// Accepted ones stay so.
     pub fn set_operator_key(&mut self, operator_key: PublicKey) {
         if operator_key != self.operator_key {
-            *self = Self { complete_since: self.key_used_at, ..Self::new(operator_key) };
+            self.by_digest.retain(|_, answer| answer.is_none());
+            self.arrivals.retain(|(_, digest)| self.by_digest.contains_key(digest));
+            (self.operator_key, self.complete_since) = (operator_key, self.key_used_at);
         }
         self.key_used_at = Instant::now();
     }

@@ -196,6 +196,7 @@ impl Session {
                 let view = &mut trackers[index].views[replica];
                 items.next().into_iter().for_each(|item| store(view, item));
                 view.is_running |= error_kind != Some(io::ErrorKind::ConnectionRefused);
+                view.has_lost_response |= failure.is_some() && error_kind != Some(io::ErrorKind::ConnectionRefused);
                 (view.failure, view.is_busy) = (failure.clone(), is_busy);
             }
             self.has_news.notify_one();

@@ -10,11 +10,14 @@ use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time, WEA
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 /// A request with a longer round trip is repeated once, because the round trip bounds the error of the time.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
+
+/// Between requests to a replica whose time is not confirmed yet.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The range is from the sending of the request to the arrival of the response.
 type Response = Result<(ClockResponse, Range<Instant>)>;
@@ -50,8 +53,7 @@ impl LoopClocks {
         for &node_id in shards.iter().flat_map(|shard| &shard.replicas).collect::<BTreeSet<_>>() {
             // These threads are not joined, so that a replica which does not answer costs no time.
             let (configuration, sender) = (clocks.configuration.clone(), sender.clone());
-            std::thread::Builder::new()
-                .spawn(move || _ = sender.send((node_id, request_times(&configuration, node_id))))?;
+            std::thread::Builder::new().spawn(move || poll_times(&configuration, node_id, &sender))?;
         }
         drop(sender);
         let (shard_count, mut answered_at) = (shards.len(), None::<Instant>);
@@ -129,7 +131,10 @@ impl LoopClocks {
         times.get(times.len().saturating_sub(2)).copied().ok_or_else(|| {
             let describe_failure = |node_id: &NodeId| {
                 let error = self.responses.get(node_id).and_then(|response| response.as_ref().err());
-                let cause = error.map_or("it has no replica of the loop".into(), |error| format!("{error:#}"));
+                let cause = error.map_or(
+                    "it has no replica of the loop, or its peers have not confirmed its time".into(),
+                    |error| format!("{error:#}"),
+                );
                 format!("{} did not answer: {}", self.configuration.get_node(*node_id).name, cause.escape_debug())
             };
             shard.replicas.iter().map(describe_failure).collect()
@@ -142,6 +147,22 @@ pub(super) fn find_shard(configuration: &Configuration, loop_id: LoopId) -> Resu
         let loop_count = configuration.cluster.get_loop_count();
         anyhow!("loop {loop_id} is not in {}: expected below {loop_count}", configuration.path.display())
     })
+}
+
+/// Sends each response to `sender`, until one has the times of all of the node's shards or [`REQUEST_TIMEOUT`] has passed.
+fn poll_times(configuration: &Configuration, node_id: NodeId, sender: &Sender<(NodeId, Response)>) {
+    let (deadline, mut response) = (Instant::now() + REQUEST_TIMEOUT, request_times(configuration, node_id));
+    loop {
+        let is_incomplete = response.as_ref().is_ok_and(|(response, _)| response.unconfirmed_shard_count > 0);
+        if sender.send((node_id, response)).is_err() || !is_incomplete || Instant::now() >= deadline {
+            return;
+        }
+        std::thread::sleep(CONFIRMATION_INTERVAL);
+        response = request_times(configuration, node_id);
+        if response.is_err() {
+            return;
+        }
+    }
 }
 
 fn request_times(configuration: &Configuration, node_id: NodeId) -> Response {

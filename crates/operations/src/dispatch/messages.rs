@@ -107,8 +107,11 @@ impl Request for ClockRequest {
 /// The times of a replica, and the settings in which an operator's files may be outdated or ahead.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ClockResponse {
-    /// The current time of each of the node's shards.
+    /// The current time of each of the node's shards, unless it has not been confirmed since the host's boot.
     pub times: BTreeMap<ShardId, Time>,
+    /// The shards that `times` omits.
+    #[serde(default)]
+    pub unconfirmed_shard_count: usize,
     /// Of the whole cluster.
     pub loop_count: usize,
     /// By the id of each site of which the node has a loop.
@@ -125,6 +128,12 @@ pub struct RunningController {
     pub fingerprint: u64,
     /// In the order of a command's values.
     pub field_names: Vec<String>,
+    /// The version in its description.
+    #[serde(default)]
+    pub version: u32,
+    /// In the order of its description.
+    #[serde(default)]
+    pub source_names: Vec<String>,
 }
 
 impl RunningController {
@@ -134,6 +143,8 @@ impl RunningController {
             name: description.name.clone(),
             fingerprint: cluster.program.get_fingerprint(),
             field_names: description.command_fields.iter().map(|field| field.name.clone()).collect(),
+            version: description.version,
+            source_names: description.sources.iter().map(|source| source.name.clone()).collect(),
         }
     }
 }
@@ -155,6 +166,9 @@ pub(super) struct Refusal {
     pub is_late: bool,
     #[serde(default)]
     pub scope: RefusalScope,
+    /// The replica may have accepted an earlier submission under another operator key.
+    #[serde(default)]
+    pub has_invalid_signature: bool,
 }
 
 /// The replicas of which a refusal says that they never put the command in force.
@@ -170,13 +184,13 @@ pub(super) enum RefusalScope {
     Cluster,
 }
 
-/// The response has the commands that are pending on a replica.
+/// The response has the commands that are pending on a replica, each with the binding of its loop there.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PendingRequest;
 
 impl Request for PendingRequest {
     const NAME: &'static str = "pending_commands";
-    type Response = Vec<SignedCommand>;
+    type Response = Vec<(u64, SignedCommand)>;
 }
 
 /// The response has the progress of each command.

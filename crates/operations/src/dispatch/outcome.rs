@@ -67,6 +67,8 @@ pub(super) struct ReplicaView {
     pub is_busy: bool,
     /// Some request did not find its port closed.
     pub is_running: bool,
+    /// A request that failed may have reached the replica.
+    pub has_lost_response: bool,
     pub progress: Progress,
     /// From [`Progress::ReplacedOnDisk`].
     pub successor_period: Option<Period>,
@@ -83,7 +85,12 @@ impl ReplicaView {
     }
 
     /// Stores the answer to a submission.
-    pub fn store_answer(&mut self, refusal: Option<Refusal>) {
+    pub fn store_answer(&mut self, mut refusal: Option<Refusal>) {
+        if let Some(refusal) =
+            refusal.as_mut().filter(|refusal| refusal.has_invalid_signature && self.has_lost_response)
+        {
+            refusal.scope = RefusalScope::Process;
+        }
         self.has_accepted |= refusal.is_none();
         self.refusal = refusal;
     }
@@ -332,6 +339,18 @@ mod tests {
             tracker.views[3] = ReplicaView { failure: Some("failed".into()), is_running, ..ReplicaView::default() };
             let outcome = tracker.find_outcome(Instant::now()).unwrap();
             assert_eq!(matches!(outcome, Outcome::Refused { .. }), is_refused, "{scope:?}, is_running={is_running}");
+        }
+    }
+
+    #[test]
+    fn an_invalid_signature_is_no_final_refusal_after_a_lost_response() {
+        for has_lost_response in [false, true] {
+            let mut tracker = create_tracker([Absent; 4], Instant::now());
+            tracker.views.fill(ReplicaView { has_lost_response, ..ReplicaView::default() });
+            let refusal = Refusal { scope: RefusalScope::Cluster, has_invalid_signature: true, ..Refusal::default() };
+            tracker.views.iter_mut().for_each(|view| view.store_answer(Some(refusal.clone())));
+            let outcome = tracker.find_outcome(Instant::now()).unwrap();
+            assert_eq!(matches!(outcome, Outcome::Refused { .. }), !has_lost_response, "{outcome:?}");
         }
     }
 

@@ -14,7 +14,7 @@ use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
 use parking_lot::{FairMutex, Mutex};
 use quorumloop_controller::{Command, OrderError};
-use quorumloop_engine::{Node, Shard};
+use quorumloop_engine::{CommandRefusal, Node, Shard};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{Digest, LoopId, Period, PublicKey, Time, VerifyingKey, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
@@ -32,6 +32,8 @@ struct Service {
     /// By loop: the accepted commands that were pending at the last acceptance.
     accepted_commands: Mutex<BTreeMap<LoopId, Vec<SignedCommand>>>,
     recovery: Arc<Recovery>,
+    /// By loop: the signed commands with an explicit sequence number that were pending on a peer at the start.
+    reported_commands: Mutex<BTreeMap<LoopId, Vec<Command>>>,
 }
 
 /// Makes a replica node answer the requests of [`dispatch_commands`](super::dispatch_commands).
@@ -49,6 +51,7 @@ pub fn add_handlers(
         started_at: Instant::now(),
         answers,
         accepted_commands: Mutex::default(),
+        reported_commands: Mutex::default(),
         recovery: Recovery::new(configuration, node.get_id()).into(),
     });
     let (recovery_service, pending_service) = (service.clone(), service.clone());
@@ -59,8 +62,11 @@ pub fn add_handlers(
     let (progress_service, site_loop_counts, node) = (service.clone(), count_site_loops(node), node.clone());
     handlers.add_handler(move |ClockRequest| {
         let read_time = |shard: &Shard| (shard.id, read_loop_time(&node, shard.loops.start));
+        let times: BTreeMap<_, _> =
+            node.get_shards().filter(|shard| has_reliable_time(&node, shard)).map(read_time).collect();
         Ok(ClockResponse {
-            times: node.get_shards().map(read_time).collect(),
+            unconfirmed_shard_count: node.get_shards().count() - times.len(),
+            times,
             loop_count: node.cluster.get_loop_count() as usize,
             site_loop_counts: site_loop_counts.clone(),
             controller: RunningController::new(&node.cluster),
@@ -88,7 +94,7 @@ fn check_batch_size(commands: &[SignedCommand]) -> Result<()> {
 
 impl RefusalScope {
     fn create_refusal(self, reason: impl Display) -> Refusal {
-        Refusal { reason: format!("{reason:#}"), is_late: false, scope: self }
+        Refusal { reason: format!("{reason:#}"), scope: self, ..Refusal::default() }
     }
 }
 
@@ -96,6 +102,13 @@ impl RefusalScope {
 fn read_loop_time(node: &Node, loop_id: LoopId) -> Time {
     let clock = read_system_clock();
     node.find_timeline(loop_id).map_or(clock.now, |timeline| clock.monotonic + timeline.get_offset())
+}
+
+/// After a boot, the time is only the host's clock until the peers confirm it. A command that was dated by it would stay
+/// pending for as long as that clock is ahead.
+fn has_reliable_time(node: &Node, shard: &Shard) -> bool {
+    node.timelines[usize::from(shard.id)].is_confirmed()
+        || node.saved_timelines.get(&shard.id).is_some_and(|saved| saved.offset.is_some())
 }
 
 /// Returns the current period of one of the node's loops.
@@ -127,13 +140,14 @@ impl Service {
         }
     }
 
-    fn list_pending_commands(&self) -> Vec<SignedCommand> {
+    fn list_pending_commands(&self) -> Vec<(u64, SignedCommand)> {
         let mut accepted = self.accepted_commands.lock();
         accepted.retain(|&loop_id, commands| {
             self.retain_pending_commands(loop_id, commands);
             !commands.is_empty()
         });
-        accepted.values().flatten().take(RESPONSE_COMMAND_COUNT_MAX).cloned().collect()
+        let add_binding = |signed: &SignedCommand| (self.node.cluster.get_loop_binding(signed.loop_id), signed.clone());
+        accepted.values().flatten().take(RESPONSE_COMMAND_COUNT_MAX).map(add_binding).collect()
     }
 
     /// Accepts a command from before this process that `holder_count` peers hold. Fails if the signature is invalid.
@@ -147,16 +161,44 @@ impl Service {
         let period = read_loop_period(&self.node, loop_id);
         let is_accepted =
             holder_count >= WEAK_QUORUM_SIZE || (signed.is_resubmission() && command.activation_period > period);
-        if is_accepted && self.is_signed_before(signed, self.started_at) && !status.pending.contains(&command) {
+        let has_explicit_sequence = command.issue.is_some_and(|issue| issue.has_explicit_sequence);
+        if !(is_accepted || has_explicit_sequence)
+            || !self.is_signed_before(signed, self.started_at)
+            || status.pending.contains(&command)
+        {
+            return Ok(());
+        }
+        // One of 2 holders is correct and has verified it, possibly under an operator key that has been replaced since.
+        if holder_count < WEAK_QUORUM_SIZE {
             let (message, signature) = self.get_signed_message(signed)?;
             let operator_key = *self.operator_key.lock();
             verify_signature(&operator_key, &message, signature)?;
-            if mailbox.submit_command(loop_id, &self.validate_command(signed)?, period).is_ok() {
-                self.store_accepted_command(signed);
-                tracing::info!("recovered a pending command for loop {loop_id}: {}", self.describe_command(&command));
-            }
+        }
+        let command = self.validate_command(signed)?;
+        if is_accepted && mailbox.submit_command(loop_id, &command, period).is_ok() {
+            self.store_accepted_command(signed);
+            tracing::info!("recovered a pending command for loop {loop_id}: {}", self.describe_command(&command));
+        } else if has_explicit_sequence {
+            self.reported_commands.lock().entry(loop_id).or_default().push(command);
         }
         Ok(())
+    }
+
+    /// Compares an explicit sequence number with those of the commands that this replica has lost in its restart. A
+    /// latching command does not wait for the peers' reports.
+    fn check_lost_sequences(&self, loop_id: LoopId, command: &Command, period: Period) -> Result<(), Refusal> {
+        let cluster = &self.node.cluster;
+        if command.issue.is_some_and(|issue| issue.has_explicit_sequence)
+            && cluster.find_shard(loop_id).is_some_and(|shard| !self.recovery.is_complete_for(&shard.replicas))
+            && !cluster.program.is_latching_command(&command.values)
+        {
+            let reason = "it has just started, and needs the pending commands of 2 peers to check the sequence number";
+            return Err(Refusal { is_late: true, ..RefusalScope::Replica.create_refusal(reason) });
+        }
+        let reported = self.reported_commands.lock();
+        (reported.get(&loop_id).into_iter().flatten().filter(|other| other.activation_period > period))
+            .try_for_each(|other| command.check_sequence_against(other, cluster.settings.timing.period_ns))
+            .map_err(|error| RefusalScope::Replica.create_refusal(CommandRefusal::PendingSequence(error)))
     }
 
     /// Returns the signed bytes and the unverified signature.
@@ -204,7 +246,7 @@ impl Service {
         for signed in commands {
             let answer = self.answer_submission(signed).unwrap_or_else(|error| {
                 invalid_count += 1;
-                Some(RefusalScope::Cluster.create_refusal(error))
+                Some(Refusal { has_invalid_signature: true, ..RefusalScope::Cluster.create_refusal(error) })
             });
             if let Some(Refusal { reason, .. }) = &answer {
                 tracing::debug!("refused a command for loop {}: {reason}", signed.loop_id);
@@ -283,6 +325,7 @@ impl Service {
                 return Err(Refusal { is_late: true, ..RefusalScope::Replica.create_refusal(reason) });
             }
         }
+        self.check_lost_sequences(loop_id, command, period)?;
         (self.check_lead_time(command, period).and_then(|()| Ok(mailbox.submit_command(loop_id, command, period)?)))
             .map_err(|error| RefusalScope::Replica.create_refusal(error))?;
         let loop_name = cluster.get_loop_name(loop_id);

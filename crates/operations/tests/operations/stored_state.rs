@@ -92,8 +92,6 @@ impl Deployment {
         period: i64,
         unit_kw: Option<f32>,
     ) -> Vec<u8> {
-        let cluster = &self.configuration.cluster;
-        let (mut state, mut frames) = (vec![0; cluster.settings.state_size], [&[][..]; COMMAND_SOURCE + 1]);
         let values = [unit_kw.unwrap_or(0.0) * (loop_id + 1) as f32, 0.0, 1.0].into_iter().collect();
         let command = Command {
             sequence: 1,
@@ -103,15 +101,28 @@ impl Deployment {
             fallback: None,
             issue: None,
         };
-        let (frame, period_ns) = (command.encode(), cluster.settings.timing.period_ns);
-        frames[COMMAND_SOURCE] = if unit_kw.is_some() { &frame } else { &[] };
-        cluster.program.write_initial_state(loop_id, &mut state);
-        let context = StepContext { loop_id, period, previous_period: 0, period_ns, is_state_lost: true };
-        cluster
-            .program
-            .execute_step(&context, &frames, &mut state, &mut cluster.program.get_default_setpoints())
-            .unwrap();
+        self.sign_steps(loop_id, signers, &[(period, unit_kw.map(|_| command))])
+    }
 
+    /// Returns the certificate of the state after `steps`, each of which has a period and may have a command.
+    fn sign_steps(
+        &self,
+        loop_id: LoopId,
+        signers: std::ops::Range<usize>,
+        steps: &[(i64, Option<Command>)],
+    ) -> Vec<u8> {
+        let cluster = &self.configuration.cluster;
+        let (mut state, period_ns) = (vec![0; cluster.settings.state_size], cluster.settings.timing.period_ns);
+        cluster.program.write_initial_state(loop_id, &mut state);
+        for (period, command) in steps {
+            let (frame, mut frames) = (command.as_ref().map(Command::encode), [&[][..]; COMMAND_SOURCE + 1]);
+            frames[COMMAND_SOURCE] = frame.as_deref().unwrap_or_default();
+            let context = StepContext { loop_id, period: *period, previous_period: 0, period_ns, is_state_lost: true };
+            let setpoints = &mut cluster.program.get_default_setpoints();
+            cluster.program.execute_step(&context, &frames, &mut state, setpoints).unwrap();
+        }
+
+        let period = steps[steps.len() - 1].0;
         let id = CheckpointId { epoch: period - 1, slot: 1 };
         let checkpoint = Checkpoint { loop_id, id, period, state_digest: Digest::compute(&[&state]) };
         let (mut proofs, mut certificate) = (<[Vec<u8>; 4]>::default(), Vec::new());
@@ -491,4 +502,36 @@ fn known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_p
     let applied_period = PERIOD + 10_000;
     AppliedPeriods::read_from_directory(node, directory, (applied_period + 1) * 2_000_000);
     assert!(node.saved_timelines[&0].period >= applied_period, "the node would apply periods again");
+}
+
+#[test]
+fn a_trip_that_release_0_3_0_has_ended_stays_ended_unless_it_has_returned_before_the_upgrade() {
+    const TRIP: f32 = 3.0;
+    for (stop_period, is_converted) in [(29, false), (27, true), (30, false), (30, true)] {
+        let mut deployment = Deployment::new(4, 1, 1);
+        deployment.edit_configuration("\"droop\"", "\"inverter\"");
+        let create_step = |periods: std::ops::Range<i64>, mode| {
+            let (activation_period, expiry_period) = (PERIOD + periods.start, PERIOD.saturating_add(periods.end));
+            let values = [0.0, 0.0, mode].into_iter().collect();
+            let command =
+                Command { sequence: 1, activation_period, expiry_period, values, fallback: None, issue: None };
+            (activation_period, Some(command))
+        };
+        let steps = [create_step(0..i64::MAX, 1.0), create_step(10..i64::MAX, TRIP), create_step(20..30, 1.0)];
+        let certificate = deployment.sign_steps(0, 0..2, &[&steps[..], &[(PERIOD + stop_period, None)]].concat());
+        deployment.write_file("replica0", PERIOD, 0.0);
+        if is_converted {
+            deployment.edit_configuration("period_us = 2000", "period_us = 4000");
+        }
+        let (node, _) = deployment.start_replica("replica0").unwrap();
+        let state = &mut vec![0; node.cluster.settings.state_size];
+        let (checkpoint, _) =
+            CertificateOpener::default().open_certificate(&node, 0, &certificate, state, &mut || true).unwrap();
+        assert_eq!(checkpoint.state_digest, Digest::compute(&[state]));
+        let history = node.cluster.program.get_command_history(state);
+        let find_mode = |period| history.find_command_in_force(period).map(|accepted| accepted.command.values[2]);
+        let expected = if stop_period < 30 { [Some(1.0), None] } else { [Some(TRIP); 2] };
+        let modes = [checkpoint.period, checkpoint.period + 99].map(find_mode);
+        assert_eq!(modes, expected, "stop_period={stop_period}, is_converted={is_converted}");
+    }
 }
