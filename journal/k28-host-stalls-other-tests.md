@@ -29,3 +29,12 @@ a command beyond the mapping's `limit`, the gateway raises `device_failed` in pl
 
 A later run of CI failed `a_write_with_an_outdated_scale_factor_lasts_two_cycles` without any wrong write. By its code, a dip to 0 had
 ended its wait early. It now changes the scale factor only at a write of power, and waits for that; its bounds are unchanged.
+
+**SunSpec tests on overloaded cores.** With 12 deployments on 4 cores, 50 of 292 tests failed. The tests starved their own simulated equipment, whose
+polls then took 300 ms: each of up to 27 concurrent cases ran its own `status` processes, and the gateway was built without optimization. The cases
+now share each `status`, and the crate is optimized; 6 of 292 then failed (one run each, beside other load). 24 busy processes on those cores
+failed none before the change. The rest still needs saturated cores, which the stall monitor does not count: polls beyond the age limit, dips without
+an excuse, and once a setpoint of -0.1 kW, which the controller's correction of up to 10 kW can give for an outdated power reading.
+
+The gateway's dips, ramps and trips are asserted without any excuse in virtual time, in `crates/sunspec/src/simulation`. Its seeded campaign covers
+local control across tables, lockouts, unknown control, the delay of trips and of SIGTERM's safe values, scale factors, stale setpoints, and a second battery.

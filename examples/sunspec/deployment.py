@@ -54,6 +54,8 @@ class Deployment:
     ) -> None:
         self.directory, self.processes = directory, dict[str, subprocess.Popen[bytes]]()
         self.path = directory / "quorumloop.toml"
+        # The monotonic time at which the last `status` started, and its result.
+        self.status_lock, self.last_status = threading.Lock(), (0.0, None)
         self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
         hosts = ["--replicas", ",".join([HOST] * 4), "--site", f"{HOST},{HOST}"]
         self.run_command(
@@ -103,7 +105,13 @@ class Deployment:
         wait_until(is_healthy, self.fetch_status)
 
     def fetch_status(self) -> Any:
-        return json.loads(self.run_command("status", "--json", expected_status=None))
+        """Concurrent cases share each result that was requested after their call, instead of one process each."""
+        called_at = time.monotonic()
+        with self.status_lock:
+            if self.last_status[0] < called_at:
+                started_at = time.monotonic()
+                self.last_status = started_at, json.loads(self.run_command("status", "--json", expected_status=None))
+            return self.last_status[1]
 
     def list_alarms(self, loop_id: int) -> list[str]:
         alarms = self.fetch_status()["sites"][0]["alarms"]

@@ -134,3 +134,21 @@ fn a_clamp_ends_in_no_larger_step_than_the_lag_explains() {
 fn known_issue_a_clamp_that_is_shorter_than_the_lag_ends_without_a_step() {
     assert!(measure_step_after_clamp_kw(1000, 1000, 0.8) <= CLAMP_STEP_MAX_KW, "the clamp ended in a step");
 }
+
+#[test]
+fn a_stall_during_a_short_clamp_causes_no_step() {
+    for (stall_s, remainder_s) in [(0.2, 0.0), (0.2, 0.1), (0.2, 0.6), (0.5, 0.0), (0.5, 0.6)] {
+        let mut simulation = start_with_write_delay(0);
+        simulation.get_equipment().clamp_kw = 50;
+        simulation.dispatch_power(POWER_KW, RUN);
+        simulation.wait_for_power(50.0);
+        simulation.run_for(0.8);
+        simulation.pause_engine(stall_s);
+        simulation.run_for(remainder_s);
+        simulation.get_equipment().clamp_kw = 2500;
+        simulation.wait_for_power(POWER_KW);
+        // After a short dip the controller returns to its previous setpoint at once.
+        let step_kw = simulation.take_step_max_kw();
+        assert!(step_kw <= 50.0 + CLAMP_STEP_MAX_KW, "{step_kw} kW, {remainder_s} s after a stall of {stall_s} s");
+    }
+}
