@@ -50,6 +50,8 @@ pub struct Recorder {
     /// The bytes that minor incidents have written. It falls at the rate that [`MINOR_BUDGET_SHARE`] allows.
     minor_size: f64,
     is_ignoring_minor_triggers: bool,
+    /// The time and the cause of the last failed write of a continuous recording.
+    last_gap: Option<(i64, String)>,
     /// An operator has been told that the records are saved, so no correction of the time deletes them.
     has_confirmed_request: bool,
     /// Why the disk cannot be written, or a continuous recording has a gap.
@@ -68,6 +70,7 @@ impl Recorder {
             now_s: 0,
             minor_size: 0.0,
             is_ignoring_minor_triggers: false,
+            last_gap: None,
             has_confirmed_request: false,
             disk_failure: None,
             unsaved_incident: None,
@@ -91,11 +94,12 @@ impl Recorder {
         let is_continuous = self.configuration.flight_recorder.continuous;
         let may_write = self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL);
         match input {
-            RecorderInput::Entries(entries, _) if is_continuous => {
+            RecorderInput::Entries(entries, time_s) if is_continuous => {
+                self.now_s = time_s;
+                self.last_gap = self.disk_failure.clone().map(|cause| (time_s, cause)).or(self.last_gap.take());
                 if !entries.is_empty() && may_write {
                     let result = self.writer.write_entries(&entries, &self.configuration);
-                    self.disk_failure = result.err().map(|error| format!("{error:#}"));
-                    self.failed_at = self.disk_failure.is_some().then(Instant::now);
+                    self.note_continuous_write(result);
                 }
             }
             RecorderInput::Entries(entries, time_s) => {
@@ -124,11 +128,26 @@ impl Recorder {
                 self.save_pending_seconds();
                 let unsaved_request =
                     self.unsaved_incident.clone().filter(|(severity, _)| *severity >= Severity::Request);
-                let gap = self.disk_failure.clone().filter(|_| is_continuous);
+                let gap = is_continuous.then(|| self.find_recent_gap()).flatten();
                 _ = sender.send(unsaved_request.map(|(_, cause)| cause).or(gap));
             }
         }
         None
+    }
+
+    fn note_continuous_write(&mut self, result: anyhow::Result<()>) {
+        self.disk_failure = result.err().map(|error| format!("{error:#}"));
+        self.failed_at = self.disk_failure.is_some().then(Instant::now);
+    }
+
+    /// Returns why a continuous recording lacks records of the last `history_s`, which a request asks for.
+    fn find_recent_gap(&self) -> Option<String> {
+        self.disk_failure.clone().or_else(|| {
+            let (time_s, cause) = self.last_gap.as_ref()?;
+            let age_s = (self.now_s - time_s).max(0);
+            (age_s < self.configuration.flight_recorder.history_s as i64)
+                .then(|| format!("the recording has a gap that ended {age_s} s ago: {cause}"))
+        })
     }
 
     /// Saves the history, which would otherwise end with the process.
@@ -178,8 +197,13 @@ impl Recorder {
                 self.unsaved_incident.get_or_insert((incident.severity, cause));
             }
         }
-        self.disk_failure = self.writer.check_directory(&self.configuration).err().map(|error| format!("{error:#}"));
-        self.failed_at = self.unsaved_incident.is_some().then(Instant::now);
+        if !self.configuration.flight_recorder.continuous {
+            let result = self.writer.check_directory(&self.configuration);
+            self.disk_failure = result.err().map(|error| format!("{error:#}"));
+            self.failed_at = self.unsaved_incident.is_some().then(Instant::now);
+        } else if let result @ Err(_) = self.writer.sync_open_segment() {
+            self.note_continuous_write(result);
+        }
         if self.unsaved_incident.is_none()
             && let count @ 1.. = std::mem::take(&mut self.history.lost_second_count)
         {

@@ -150,6 +150,14 @@ impl SegmentWriter {
         Ok(())
     }
 
+    /// Returns once all that [`Self::write_entries`] has accepted is on the disk.
+    pub fn sync_open_segment(&mut self) -> Result<()> {
+        let Some(mut segment) = self.segment.take() else { return Ok(()) };
+        segment.sync_file().with_context(|| format!("cannot write in {}", segment.directory.display()))?;
+        self.segment = Some(segment);
+        Ok(())
+    }
+
     /// The next write starts a new segment, even if the deletion fails.
     pub fn delete_open_segment(&mut self) {
         if let Some(Segment { directory, .. }) = self.segment.take()

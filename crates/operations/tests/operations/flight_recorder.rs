@@ -361,3 +361,28 @@ fn a_wrong_setting_is_named() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn a_request_is_refused_while_a_continuous_recording_has_a_recent_gap() {
+    let mut node = Node::new("flight_recorder = { continuous = true }");
+    let confirm_request = |node: &mut Node| {
+        let (sender, confirmation) = std::sync::mpsc::sync_channel(1);
+        node.recorder.record_input(RecorderInput::Confirmation(sender));
+        confirmation.recv().unwrap()
+    };
+    node.record_seconds(1000..1002);
+    assert_eq!(confirm_request(&mut node), None);
+
+    // The directory stays writable, but the open segment cannot be synchronized.
+    node.record_seconds(1002..1003);
+    std::fs::remove_dir_all(&find_node_recordings(node.directory.path())[0][0]).unwrap();
+    (0..2).for_each(|_| assert!(confirm_request(&mut node).unwrap().contains("cannot write in")));
+    while node.recorder.list_alarms()[0].1.is_some() {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        node.record_seconds(1003..1004);
+    }
+    node.record_seconds(1004..1063);
+    assert!(confirm_request(&mut node).unwrap().contains("a gap that ended 59 s ago"));
+    node.record_seconds(1063..1064);
+    assert_eq!(confirm_request(&mut node), None);
+}
