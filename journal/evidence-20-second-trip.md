@@ -4,8 +4,8 @@ An independent test of the operator's tools tripped two sites 4 s apart. The out
 
 **Cause.** Joined incidents kept one cause.
 
-**Fix.** A part names each distinct trip that a segment names, up to 1,000 characters. A node still stores one cause per
-segment, so two trips of one site within 3 s show only in `replay`.
+**Fix.** A part names each distinct trip that a segment names, up to 1,000 characters. A node stores one cause per
+segment, and [starts a segment for each trip](evidence-30-later-trips.md).
 
 **Test.** `overlapping_trips_are_each_named_once`.
 

@@ -2,7 +2,7 @@
 
 use super::history::Second;
 use super::retention::{StoredSegment, select_replaced_segments};
-use super::{ControllerFile, DIRECTORY_NAME, IncidentFile, list_segments};
+use super::{ControllerFile, DIRECTORY_NAME, IncidentFile, Severity, list_segments};
 use crate::{Configuration, init};
 use anyhow::{Context, Result, ensure};
 use quorumloop_files::recording::{FILE_NAME, RecordingWriter, decode_entries};
@@ -225,7 +225,7 @@ impl SegmentWriter {
         file.write_to(directory).with_context(|| format!("cannot write in {}", directory.display()))
     }
 
-    /// A segment holds only consecutive seconds of one severity, and names the incident of its first.
+    /// A segment holds only consecutive seconds of one severity, and names the incident of its first. Each trip starts one.
     fn write_seconds(
         &mut self,
         seconds: &[&mut Second],
@@ -237,6 +237,7 @@ impl SegmentWriter {
         let is_continued = |segment: &Segment| {
             segment.incident.as_ref().is_some_and(|(previous, number)| {
                 (number + 1, previous.severity) == (second.number, incident.severity)
+                    && (incident.severity != Severity::Trip || previous.cause == incident.cause)
                     && (previous.interval_s.start..=previous.interval_s.end).contains(&second.time_s)
             })
         };

@@ -386,3 +386,18 @@ fn a_request_is_refused_while_a_continuous_recording_has_a_recent_gap() {
     node.record_seconds(1063..1064);
     assert_eq!(confirm_request(&mut node), None);
 }
+
+#[test]
+fn each_of_overlapping_trips_has_a_segment_with_its_cause() {
+    let mut node = Node::new("");
+    for time_s in 990..1020 {
+        node.record_seconds(time_s..time_s + 1);
+        if [1000, 1001, 1007].contains(&time_s) {
+            node.trigger_incident(Severity::Trip, time_s);
+        }
+    }
+    let segments = find_node_recordings(node.directory.path()).concat();
+    let causes = segments.iter().map(|segment| IncidentFile::read_from(segment).unwrap().unwrap().cause);
+    assert_eq!(Vec::from_iter(causes), ["cause 1000", "cause 1001", "cause 1007"]);
+    assert_eq!(node.list_saved_seconds(), Vec::from_iter(995..1010));
+}
