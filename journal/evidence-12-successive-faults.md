@@ -11,4 +11,4 @@ faulty replicas, and all shards share the passes. [A later fix](deadline-12-chec
 
 **Test.** `successive_faulty_replicas_are_named_and_overlapping_ones_remain_violations`, `each_shard_may_have_its_own_faulty_replica`.
 
-**Cost.** Five passes over the recording per fault, for at most 8 faults, and one more for the report.
+**Cost.** Five passes over the recording per fault, and one more for the report.

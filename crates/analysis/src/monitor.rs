@@ -31,8 +31,6 @@ const BATCH_SIZE: usize = 512 << 10;
 const PULLED_CHUNK_SIZE: usize = 1 << 20;
 /// Two faults are successive only if this many periods lie between their first violations.
 const FAULT_GAP_PERIODS: Period = 8;
-/// Each costs five passes over the recording.
-const SUCCESSIVE_FAULT_COUNT_MAX: usize = 8;
 
 pub use crate::checker::Progress;
 
@@ -288,7 +286,8 @@ fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>)
         return Ok(result);
     }
     let mut violations = result.first_violations.clone();
-    for _ in 0..SUCCESSIVE_FAULT_COUNT_MAX {
+    // Each iteration moves every remaining violation ahead by at least `FAULT_GAP_PERIODS`.
+    loop {
         let witnesses = find_witnesses(directory, &violations)?;
         let mut explanations = vec![Vec::new(); shards.len()];
         for replica in 0..REPLICA_COUNT {
@@ -321,7 +320,6 @@ fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>)
             return Ok(result);
         }
     }
-    Ok(result)
 }
 
 fn format_faulty_replicas(setup: &Setup, exclusions: &[Vec<Exclusion>]) -> String {

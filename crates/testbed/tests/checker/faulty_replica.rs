@@ -18,11 +18,12 @@ fn check_without_nodes(faults: &[&str], missing_nodes: &[NodeId]) -> Report {
 
 fn check_trace(trace: &Trace, missing_nodes: &[NodeId]) -> Report {
     let (loop_count, directory) = (trace.setup.cluster.get_loop_count(), tempfile::tempdir().unwrap());
+    let duration_ms = 2 * trace.setup.scenario.get_period_count() as u32;
     let mut manifest = trace.setup.manifest.clone();
     let (node_names, alternative_keys, sites, incident, damaged_segments) = Default::default();
     let shards = trace.setup.cluster.shards.clone();
     manifest.deployment = Some(Deployment { node_names, shards, sites, alternative_keys, incident, damaged_segments });
-    (manifest.scenario, manifest.monotonic_offset) = (format_scenario(200, loop_count, &[]), None);
+    (manifest.scenario, manifest.monotonic_offset) = (format_scenario(duration_ms, loop_count, &[]), None);
     manifest.write_to(directory.path()).unwrap();
     let mut writer = RecordingWriter::create(directory.path(), 64).unwrap();
     for &node in missing_nodes {
@@ -84,4 +85,14 @@ fn each_shard_may_have_its_own_faulty_replica() {
         let report = check_trace(&trace, &[]);
         assert_eq!((report.faulty_replica.as_deref(), report.violation_count), (Some(expected), 0));
     }
+}
+
+#[test]
+fn any_number_of_successive_faulty_replicas_is_named() {
+    let names = Vec::from_iter((0..10).map(|index| format!("replica{}", index % 4)));
+    let faults = Vec::from_iter(names.iter().enumerate().map(|(index, name)| {
+        format_corruption(name).replace("at_ms = 20", &format!("at_ms = {}, duration_ms = 10", 20 + 200 * index))
+    }));
+    let report = check_trace(&Trace::simulate(2000, &Vec::from_iter(faults.iter().map(String::as_str))), &[]);
+    assert_eq!((report.faulty_replica, report.violation_count), (Some(names.join(" and then ")), 0));
 }
