@@ -8,7 +8,7 @@ use clap::Args;
 use quorumloop_analysis::manifest::Setup;
 use quorumloop_controller::{Registration, Registry};
 use quorumloop_engine::LoopName;
-use quorumloop_operations::recording::{IncidentFile, find_node_recordings};
+use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings};
 use quorumloop_wire::LoopId;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ pub struct RecordingArguments {
     #[arg(long, value_name = "LIBRARY")]
     controller_library: Option<PathBuf>,
     /// If a deployment has saved several incidents, or its settings changed: the part to read, from 1 [default: all for
-    /// check, else the last in which setpoints were applied]
+    /// check, else the last that has applied setpoints or more than a minor cause]
     #[arg(long, value_name = "N")]
     part: Option<usize>,
     /// Read the part with this time, such as 14:03:07 (UTC), 15:03+01:00 or 2027-01-08T14:03:07.25Z. replay explains
@@ -111,11 +111,12 @@ impl RecordingArguments {
             }
         }
         let (mut has_merged, mut last_error) = (false, None);
-        // Unless the user selects one, the last part with applied setpoints goes before the last part.
+        // Unless the user selects one, a part without applied setpoints is passed over, as one of a stop, if its cause is minor.
         let is_default = default_parts == DefaultParts::Last && self.time.is_none() && numbers.len() > 1;
         let attempts = numbers.iter().filter(|_| is_default).map(|&number| (number, true));
         for (number, needs_application) in attempts.chain(numbers.iter().map(|&number| (number, false))) {
-            parts[number - 1].needs_application = needs_application;
+            let is_minor = parts[number - 1].incident.as_ref().is_none_or(|file| file.severity == Severity::Minor);
+            parts[number - 1].needs_application = needs_application && is_minor;
             if part_count > 1 || parts[number - 1].incident.is_some() {
                 _ = writeln!(notes, "Part {number} of {part_count}: {}", parts[number - 1]);
             }

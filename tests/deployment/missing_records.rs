@@ -10,18 +10,24 @@ use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordi
 use quorumloop_wire::Time;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
+use std::ops::Range;
 use std::time::Duration;
 
 impl Site {
     /// Removes the records of the node `name` from `end_time` on.
     fn truncate_recording(&self, name: &str, end_time: Time) {
+        self.select_records(name, 0..end_time);
+    }
+
+    /// Removes the records of the node `name` outside `times`.
+    fn select_records(&self, name: &str, times: Range<Time>) {
         for segment in find_node_recordings(&self.get_path(&format!("data/{name}"))).concat() {
             let mut reader = RecordingReader::open(&segment).unwrap();
             fs::remove_file(segment.join("recording.bin")).unwrap();
             let mut writer = RecordingWriter::create(&segment, 64).unwrap();
             let mut copy_entry = |entry: Entry| match entry {
-                Entry::Block { bytes, .. } if Block::parse(bytes)?.clock.now >= end_time => Ok(()),
-                Entry::Process { at, .. } if at >= end_time => Ok(()),
+                Entry::Block { bytes, .. } if !times.contains(&Block::parse(bytes)?.clock.now) => Ok(()),
+                Entry::Process { at, .. } if !times.contains(&at) => Ok(()),
                 _ => writer.push_entry(&entry),
             };
             while reader.read_chunk(&mut copy_entry).unwrap() {}
@@ -207,4 +213,22 @@ fn a_time_that_two_incidents_have_is_refused() {
     file.interval_s = file.interval_s.end + 2..file.interval_s.end + 9;
     fs::write(second.join("incident.json"), serde_json::to_vec(&file).unwrap()).unwrap();
     assert!(site.run_command("replay data --loop 0 --time 10:01", 2).contains("the parts [1, 2] all have this time"));
+}
+
+#[test]
+fn misses_under_a_latch_that_closed_before_the_recording_starts_are_latched() {
+    let mut site = Site::new(1);
+    let policy = "ride_through = { hold_until_miss = 2, ramp_until_miss = 4, latch_at_miss = 50 }";
+    site.edit_configuration("\ncluster_id", &format!("\n{policy}\ncluster_id"));
+    site.start_nodes();
+    site.stop_node("replica0", Signal::TERM);
+    site.stop_node("replica1", Signal::TERM);
+    site.wait_for_log("actuator0", "latched");
+    let start_time = wait_one_second();
+    ["replica0", "replica1"].into_iter().for_each(|name| site.start_node(name));
+    wait_one_second();
+    NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    site.select_records("actuator0", start_time..Time::MAX);
+    let outcomes = site.list_outcomes();
+    assert!(outcomes.len() > 40 && outcomes.iter().all(|row| row.2 == "latched"), "{outcomes:?}");
 }

@@ -294,6 +294,7 @@ impl ActuatorService {
         visit: &mut Visit,
     ) {
         let last_period = first_period + period_count - 1;
+        let was_latched = state.held.is_latched();
         state.held.note_misses(period_count);
         state.device.signal_miss(last_period, state.held.get_values());
         self.finish_period(loop_id, last_period, state);
@@ -301,6 +302,9 @@ impl ActuatorService {
         encode_floats(state.held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
         visit.update_block_time();
+        if was_latched {
+            visit.block.push_record(&Record::Latched { loop_id });
+        }
         visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
     }
 

@@ -15,6 +15,10 @@ pub struct Actuation {
     pub votes: VoteStore<()>,
     applied_period: Period,
     held: HeldSetpoints,
+    /// The records have every miss since an application or the start of the process, so `held` follows the latch.
+    pub is_latch_known: bool,
+    /// The next miss has a [`quorumloop_engine::Record::Latched`].
+    pub has_recorded_latch: bool,
     /// The recent votes that the actuator may refuse, with their setpoints.
     refusable_votes: Vec<(Vote, Vec<f32>)>,
 }
@@ -39,11 +43,19 @@ fn may_be_earlier_trip(setpoints: &[u8], context: &Context) -> bool {
 impl Actuation {
     pub fn new(cluster: &Cluster) -> Self {
         let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
-        Self { votes: VoteStore::default(), applied_period: 0, held, refusable_votes: Vec::new() }
+        Self {
+            votes: VoteStore::default(),
+            applied_period: 0,
+            held,
+            is_latch_known: false,
+            has_recorded_latch: false,
+            refusable_votes: Vec::new(),
+        }
     }
 
     pub fn note_new_process(&mut self, cluster: &Cluster) {
         self.held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
+        self.is_latch_known = true;
     }
 
     #[inline]
@@ -62,6 +74,12 @@ impl Actuation {
     /// Call it before [`Self::check_miss`]. Returns whether the actuator is latched or refuses the agreed setpoints of
     /// `period`. It may hold a trip among those in `setpoints`.
     pub fn note_refusal(&mut self, period: Period, setpoints: &[u8], context: &Context) -> bool {
+        if std::mem::take(&mut self.has_recorded_latch) && !self.is_latch_known {
+            // The misses that closed the latch are not in the recording.
+            self.note_new_process(context.cluster);
+            self.held.apply_setpoints(decode_floats(setpoints));
+            self.held.note_misses(i64::MAX);
+        }
         let (quorum, all_replicas) = (context.cluster.settings.get_vote_quorum(), ReplicaSet::from_predicate(|_| true));
         for (vote, agreed) in self.refusable_votes.iter().filter(|(vote, _)| vote.period == period) {
             let (support, mut held) = (self.votes.find_support(*vote, all_replicas, quorum), self.held.clone());
@@ -132,7 +150,7 @@ impl Actuation {
             Some(_) => {}
             None => context.count_unverified(),
         }
-        self.applied_period = self.applied_period.max(period);
+        (self.applied_period, self.is_latch_known) = (self.applied_period.max(period), true);
         if !self.held.apply_setpoints(decode_floats(setpoints)) {
             if !(self.held.is_latched() && may_be_earlier_trip(setpoints, context)) {
                 // The record of the miss that came with the reset may be lost.

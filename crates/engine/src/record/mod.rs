@@ -52,6 +52,10 @@ pub enum Record<'a> {
         period_count: i64,
         setpoints: &'a [u8],
     },
+    /// The ride-through latch was already closed at the loop's next [`Record::Missed`].
+    Latched {
+        loop_id: LoopId,
+    },
     /// A replica replaced its state by that of this [`Certificate`](quorumloop_wire::Certificate).
     Installed {
         certificate: &'a [u8],

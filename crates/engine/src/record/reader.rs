@@ -112,6 +112,7 @@ impl<'a> Block<'a> {
                 period: reader.read_number("period")?,
                 duration: reader.read_number("duration")?,
             },
+            42 => Record::Latched { loop_id: reader.read_u32()? },
             19 => Record::CommandSaved {
                 loop_id: reader.read_u32()?,
                 effect_period: reader.read_number("effect_period")?,

@@ -128,6 +128,7 @@ impl BlockWriter {
             Record::LateStep { loop_id, period, duration } => {
                 self.put([41]).put(loop_id.to_le_bytes()).put(period.to_le_bytes()).put(duration.to_le_bytes())
             }
+            Record::Latched { loop_id } => self.put([42]).put(loop_id.to_le_bytes()),
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
             Record::Health { loop_id, supporters, liars, ages } => {

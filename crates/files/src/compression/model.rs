@@ -220,6 +220,7 @@ fn find_record_layout(record_type: u8) -> Option<(usize, bool)> {
         14 => (2, false),
         19 | 41 => (20, false),
         40 => (13, true),
+        42 => (4, false),
         255 => (8, false),
         _ => return None,
     })

@@ -105,3 +105,11 @@ fn power_under_the_latch_is_a_violation_for_an_earlier_controller_version_too() 
         without_reset.expect_violations(expected);
     }
 }
+
+#[test]
+fn a_recorded_latch_does_not_excuse_misses_that_follow_an_application() {
+    let trace = simulate_outage(400, 10, SHORT_POLICY);
+    let later_latch =
+        trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("= 10\n", "= 900\n"));
+    later_latch.expect_violations(&[Check::UnexplainedMiss]);
+}

@@ -28,6 +28,10 @@ impl ShardChecker {
             Record::Missed { loop_id, first_period, period_count, setpoints } => {
                 self.check_miss(visit, loop_id, first_period..first_period + period_count, setpoints, statistics)?
             }
+            Record::Latched { loop_id } => {
+                let index = self.create_loop_indexer(visit)(loop_id)?;
+                self.loops[index].actuation.has_recorded_latch = true;
+            }
             _ => bail!("an actuator node cannot record {record:?}"),
         }
         Ok(())

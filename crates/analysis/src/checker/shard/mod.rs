@@ -194,6 +194,7 @@ impl ShardChecker {
 
     pub fn note_lost_blocks(&mut self) {
         self.reporter.findings.note_gap();
+        self.loops.iter_mut().for_each(|state| state.actuation.is_latch_known = false);
     }
 
     pub fn get_violation_count(&self) -> u64 {

@@ -33,7 +33,10 @@ impl ShardChecker {
         let state = &mut self.nodes[role];
         match change {
             // Only its records end, and a miss that it has signalled has another cause.
-            ProcessChange::Killed if is_deployment && is_actuator => {}
+            ProcessChange::Killed if is_deployment && is_actuator => {
+                let indexes = self.get_loop_indexes(role);
+                self.loops[indexes].iter_mut().for_each(|state| state.actuation.is_latch_known = false);
+            }
             ProcessChange::Killed | ProcessChange::Paused => {
                 // A stall that the signal interrupts leaves no evidence, and a miss is signalled after its period.
                 let at = at.min(state.created_at.unwrap_or(if is_simulated { at } else { state.last_block_at }));
