@@ -24,6 +24,8 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 const SECOND: Time = 1_000_000_000;
+/// A cold start that takes longer until the first application is an outage, and its periods are checked.
+const COLD_START_DURATION_MAX: Time = 2 * SECOND;
 /// The keys that mean the same in a configuration and in a scenario.
 const SCENARIO_KEYS: [&str; 6] =
     ["controller", "period_us", "delay_bound_us", "candidate_limit", "early_votes", "ride_through"];
@@ -32,6 +34,10 @@ const SCENARIO_KEYS: [&str; 6] =
 #[derive(Debug, thiserror::Error)]
 #[error("the recordings share no time in which an actuator node applied setpoints")]
 pub struct NothingApplied;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the start is too long to be left out")]
+struct LongColdStart;
 
 /// Two copies of a recording would distort the report without any sign of the cause.
 fn check_for_copies(recordings: &[Vec<PathBuf>], sources: &mut [Source]) -> Result<()> {
@@ -56,6 +62,7 @@ struct Merger<'a> {
     last_period: Period,
     /// The nodes are starting, so the periods before the first application are not checked.
     is_cold_start: bool,
+    first_block_time: Option<Time>,
     has_application: bool,
 }
 
@@ -85,6 +92,11 @@ impl Merger<'_> {
                     self.has_application || block.any(|record| matches!(record, Ok(Record::Applied { .. })));
             }
             self.last_period = period;
+            let duration = block.clock.now.saturating_sub(*self.first_block_time.get_or_insert(block.clock.now));
+            ensure!(
+                !self.is_cold_start || self.first_period.is_some() || duration <= COLD_START_DURATION_MAX,
+                LongColdStart
+            );
             if self.first_period.is_none() && (self.has_application || !self.is_cold_start) {
                 self.writer.push_entry(&Entry::Start { first_period: *self.first_period.insert(period + 4) })?;
             }
@@ -126,7 +138,7 @@ pub fn merge_part(part: &Part, output_directory: &Path) -> Result<()> {
     let staging =
         tempfile::Builder::new().prefix(".merge").tempdir_in(output_directory).with_context(describe_failure)?;
     match write_merged_files(part, staging.path(), true) {
-        Err(error) if error.is::<NothingApplied>() && !part.needs_application => {
+        Err(error) if error.is::<LongColdStart>() || error.is::<NothingApplied>() && !part.needs_application => {
             write_merged_files(part, staging.path(), false)?
         }
         result => result?,
@@ -171,6 +183,7 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
         last_actuator_period,
         last_period,
         is_cold_start,
+        first_block_time: None,
         has_application,
     };
     for node in configuration.nodes.iter().filter(|node| !truncated.contains_key(&node.id)) {

@@ -232,3 +232,17 @@ fn misses_under_a_latch_that_closed_before_the_recording_starts_are_latched() {
     let outcomes = site.list_outcomes();
     assert!(outcomes.len() > 40 && outcomes.iter().all(|row| row.2 == "latched"), "{outcomes:?}");
 }
+
+#[test]
+fn the_misses_of_a_long_cold_start_are_counted() {
+    let mut site = Site::new(1);
+    NODE_NAMES[..2].iter().for_each(|name| site.start_node(name));
+    NODE_NAMES[..2].iter().for_each(|name| site.wait_for_log(name, "is running"));
+    std::thread::sleep(Duration::from_secs(3));
+    NODE_NAMES[2..].iter().for_each(|name| site.start_node(name));
+    site.wait_for_recovery();
+    site.stop_all_nodes(Signal::TERM);
+    let outcomes = site.list_outcomes();
+    assert!(outcomes.iter().take_while(|row| row.1 == "missed").count() > 100, "{outcomes:?}");
+    assert!(site.run_command("check data", 0).contains("Deadlines missed"));
+}
