@@ -9,6 +9,8 @@ use std::path::PathBuf;
 
 /// The cause of a part names further trips until it has this length.
 const CAUSES_LENGTH_MAX: usize = 1000;
+/// The intervals that the nodes save for one trigger differ by at most this.
+const INTERVAL_TOLERANCE_S: i64 = 2;
 const GAP_MIN: Time = 600_000_000_000;
 
 type Segments = BTreeMap<usize, Vec<PathBuf>>;
@@ -87,6 +89,7 @@ pub fn split_incidents(
     part: Part,
     files: &BTreeMap<PathBuf, IncidentFile>,
     actuator_segments: &[&PathBuf],
+    replica_segments: &[&PathBuf],
 ) -> Vec<Part> {
     let paths = || part.segments.values().chain(part.device_segments.values()).flatten();
     let actuator_files = paths().filter(|path| actuator_segments.contains(path)).filter_map(|path| files.get(path));
@@ -110,7 +113,20 @@ pub fn split_incidents(
             |saved: &IncidentFile| (saved.interval_s.start..=saved.interval_s.end).contains(&file.trigger_s);
         file.severity > Severity::Minor && !actuator_files.clone().any(covers_trigger)
     };
-    let other_files = paths().filter_map(|path| files.get(path)).filter(lacks_actuator);
+    // An actuator node that has restarted has saved less than the replicas.
+    let actuator_incidents = join_incidents(actuator_files.clone());
+    let exceeds_actuator = |IncidentFile { severity, interval_s, .. }: &&IncidentFile| {
+        let covers_interval = |saved: &IncidentFile| {
+            saved.interval_s.start.saturating_sub(INTERVAL_TOLERANCE_S) <= interval_s.start
+                && interval_s.end <= saved.interval_s.end.saturating_add(INTERVAL_TOLERANCE_S)
+        };
+        *severity > Severity::Minor && !actuator_incidents.iter().any(covers_interval)
+    };
+    let other_files = paths().filter_map(|path| {
+        files
+            .get(path)
+            .filter(|file| lacks_actuator(file) || replica_segments.contains(&path) && exceeds_actuator(file))
+    });
     let incidents = join_incidents(actuator_files.clone().chain(other_files)).into_iter().map(Some);
     let mut parts = create_part(None).map_or(Vec::new(), split_at_gaps);
     parts.extend(incidents.filter_map(create_part));

@@ -40,7 +40,7 @@ fn read_settings<'a>(
 pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Result<Vec<Part>> {
     let (mut parts, mut cache, mut errors) = (Vec::<Part>::new(), ConfigurationCache::new(), Vec::new());
     let (mut device_segments, mut actuator_segments, mut incident_files) = (Vec::new(), Vec::new(), BTreeMap::new());
-    let mut unreadable_segments = Vec::new();
+    let (mut unreadable_segments, mut replica_segments) = (Vec::new(), Vec::new());
     for (recording_index, segment) in recordings.iter().enumerate().flat_map(|(i, all)| all.iter().map(move |s| (i, s)))
     {
         let mut source = Source::new([segment.clone()]);
@@ -85,6 +85,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         actuator_segments.extend((kind == Some(NodeKind::Actuator)).then_some(segment));
         if kind == Some(NodeKind::Replica) {
             part.has_replica = true;
+            replica_segments.push(segment);
         } else {
             device_segments.push((index, recording_index, segment));
         }
@@ -118,8 +119,10 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
     if parts.iter().any(|part| part.has_replica) {
         parts.retain(|part| part.has_replica);
     }
-    let mut parts: Vec<_> =
-        parts.into_iter().flat_map(|part| split_incidents(part, &incident_files, &actuator_segments)).collect();
+    let mut parts: Vec<_> = parts
+        .into_iter()
+        .flat_map(|part| split_incidents(part, &incident_files, &actuator_segments, &replica_segments))
+        .collect();
     // Settings such as `ride_through` can differ within a part, and those of the actuator node decide.
     for part in &mut parts {
         if let Some(segment) =

@@ -246,3 +246,21 @@ fn the_misses_of_a_long_cold_start_are_counted() {
     assert!(outcomes.iter().take_while(|row| row.1 == "missed").count() > 100, "{outcomes:?}");
     assert!(site.run_command("check data", 0).contains("Deadlines missed"));
 }
+
+#[test]
+fn a_restarted_actuator_node_does_not_hide_what_the_replicas_saved_before() {
+    let mut site = Site::new(1);
+    site.edit_configuration("continuous = true", "");
+    site.start_nodes();
+    let earlier_period = wait_one_second() / 20_000_000;
+    std::thread::sleep(Duration::from_secs(4));
+    site.stop_node("actuator0", Signal::KILL);
+    // A stall of the host may have caused an incident.
+    fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
+    site.start_node("actuator0");
+    site.wait_for_recovery();
+    site.run_command("save-recording", 0);
+    let outcomes = site.list_outcomes();
+    assert!(outcomes.iter().any(|row| row.0 == earlier_period && row.1 == "unrecorded"), "{outcomes:?}");
+    assert!(site.run_command("check data", 0).contains("without a record of the actuator"));
+}
