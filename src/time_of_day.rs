@@ -93,6 +93,17 @@ impl TimeOfDay {
         }
     }
 
+    /// Fails unless some shard has a recorded period in this time.
+    pub fn check_coverage(&self, directory: &Path, registry: &Registry) -> Result<()> {
+        for shard in &Setup::read_from(directory, registry)?.cluster.shards {
+            match self.find_period(directory, registry, shard.loops.start) {
+                Err(error) if error.is::<TimeNotRecorded>() => {}
+                result => return result.map(drop),
+            }
+        }
+        Err(TimeNotRecorded(self.clone()).into())
+    }
+
     fn search_records(
         &self,
         directory: &Path,
@@ -101,7 +112,7 @@ impl TimeOfDay {
         is_on_timeline: bool,
     ) -> Result<Period> {
         let setup = Setup::read_from(directory, registry)?;
-        ensure!(setup.manifest.driver == Driver::Run, "a simulation has no time of day: use --period");
+        ensure!(setup.manifest.driver == Driver::Run, "a simulation has no time of day: replay takes --period");
         let (timing, shard_id) = (setup.scenario.timing, setup.get_shard(loop_id)?.id);
         let (mut reader, mut checked_periods, mut interval) = (RecordingReader::open(directory)?, 0..0, None);
         let (mut first_period, mut first_miss, mut is_past) = (None, None, false);

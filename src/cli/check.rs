@@ -44,15 +44,23 @@ pub fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCod
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
     let CheckArguments { directory, recording } = arguments;
     let (registry, mut status) = (&recording.select_registry(registry)?, ExitCode::SUCCESS);
-    let mut corrupt_segments = Vec::new();
-    recording.read_recording(&directory, registry, DefaultParts::All, &mut std::io::stdout(), |directory| {
-        let report = check_directory(directory, registry)?;
-        let part_status = print_report(&report, None);
-        corrupt_segments.extend(report.damaged_segments.into_iter().filter(|segment| segment.is_corrupt));
-        status = if status == ExitCode::SUCCESS { part_status } else { status };
-        Ok(())
-    })?;
-    match corrupt_segments.first() {
+    let mut named_segments = Vec::new();
+    let damaged_segments =
+        recording.read_recording(&directory, registry, DefaultParts::All, &mut std::io::stdout(), |directory| {
+            recording.time.as_ref().map(|time| time.check_coverage(directory, registry)).transpose()?;
+            let report = check_directory(directory, registry)?;
+            let part_status = print_report(&report, None);
+            named_segments.extend(report.damaged_segments);
+            status = if status == ExitCode::SUCCESS { part_status } else { status };
+            Ok(())
+        })?;
+    for segment in damaged_segments {
+        if !named_segments.contains(&segment) {
+            _ = writeln!(std::io::stdout(), "Incomplete, outside the checked parts: {}.", segment.description);
+            named_segments.push(segment);
+        }
+    }
+    match named_segments.iter().find(|segment| segment.is_corrupt) {
         Some(segment) if status == ExitCode::SUCCESS => bail!("{}", segment.description),
         _ => Ok(status),
     }

@@ -1,11 +1,11 @@
 //! Opens the recording that `check`, `export`, `replay` or `merge` is given, which for a deployment may have parts.
 
 use super::memory_limit::limit_memory;
-use crate::merge::{NothingApplied, Part, merge_part, split_recordings};
+use crate::merge::{NothingApplied, Part, list_damaged_segments, merge_part, split_recordings};
 use crate::time_of_day::{TimeNotRecorded, TimeOfDay};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use quorumloop_analysis::manifest::Setup;
+use quorumloop_analysis::manifest::{DamagedSegment, Setup};
 use quorumloop_controller::{Registration, Registry};
 use quorumloop_engine::LoopName;
 use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings};
@@ -63,7 +63,7 @@ impl RecordingArguments {
     }
 
     /// Calls `merge` for the selected parts of `recordings`, and passes over those without a period.
-    /// `notes` gets the name of each part, if there are several.
+    /// `notes` gets the name of each part, if there are several. If all are selected, it returns every damaged segment.
     pub fn visit_parts(
         &self,
         recordings: &[Vec<PathBuf>],
@@ -71,10 +71,10 @@ impl RecordingArguments {
         default_parts: DefaultParts,
         notes: &mut dyn Write,
         mut merge: impl FnMut(&Part, &mut dyn Write) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Vec<DamagedSegment>> {
         quorumloop_operations::log::start_log();
         limit_memory(recordings.iter().flatten(), self.memory_limit_mib)?;
-        let mut parts = split_recordings(recordings, registry)?;
+        let (mut parts, mut damaged_segments) = split_recordings(recordings, registry)?;
         let (part_count, mut numbers) = (parts.len(), (1..=parts.len()).collect::<Vec<_>>());
         if let Some(number) = self.part {
             ensure!(numbers.contains(&number), "--part is {number}, expected 1 to {part_count}");
@@ -126,15 +126,21 @@ impl RecordingArguments {
                     last_error = Some(error);
                 }
                 Err(error) => return Err(error),
-                Ok(()) if default_parts == DefaultParts::Last => return Ok(()),
+                Ok(()) if default_parts == DefaultParts::Last => return Ok(Vec::new()),
                 Ok(()) => has_merged = true,
             }
         }
-        last_error.filter(|_| !has_merged).map_or(Ok(()), Err)
+        last_error.filter(|_| !has_merged).map_or(Ok(()), Err)?;
+        if self.part.is_some() || self.time.is_some() {
+            return Ok(Vec::new());
+        }
+        damaged_segments.extend(list_damaged_segments(recordings));
+        Ok(damaged_segments)
     }
 
     /// Passes `directory` to `read_directory` or, if it holds the data directories of deployed nodes, a temporary merge
-    /// of each selected part. `notes` first gets what the controller in `registry` cannot re-execute.
+    /// of each selected part. `notes` first gets what the controller in `registry` cannot re-execute. The result is that of
+    /// [`Self::visit_parts`].
     pub fn read_recording(
         &self,
         directory: &Path,
@@ -142,7 +148,7 @@ impl RecordingArguments {
         default_parts: DefaultParts,
         notes: &mut dyn Write,
         mut read_directory: impl FnMut(&Path) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Vec<DamagedSegment>> {
         let mut read_merged = |directory: &Path, notes: &mut dyn Write| {
             let setup = Setup::read_from(directory, registry)?;
             if let Some(limitation) = setup.controller_match.describe_limitation(&setup.scenario.controller) {
@@ -158,7 +164,7 @@ impl RecordingArguments {
         if recordings.is_empty() {
             ensure!(self.part.is_none_or(|number| number == 1), "{} has only one part", directory.display());
             limit_memory([directory.to_owned()].iter(), self.memory_limit_mib)?;
-            return read_merged(directory, notes);
+            return read_merged(directory, notes).map(|()| Vec::new());
         }
         self.visit_parts(&recordings, registry, default_parts, notes, |part, notes| {
             let merged = tempfile::tempdir().context("cannot create a temporary directory for the merged recording")?;

@@ -84,12 +84,13 @@ fn split_at_gaps(mut part: Part) -> Vec<Part> {
 }
 
 /// Returns one part for each stretch of continuous recording in `part`, and one for each interval that an actuator node has
-/// saved, or that another node has saved for more than a minor cause. If there is neither, `part` is returned as it is.
+/// saved, that another node has saved for more than a minor cause, or that is among `damaged_files`. If there is none, `part` is returned as it is.
 pub fn split_incidents(
     part: Part,
     files: &BTreeMap<PathBuf, IncidentFile>,
     actuator_segments: &[&PathBuf],
     replica_segments: &[&PathBuf],
+    damaged_files: &[IncidentFile],
 ) -> Vec<Part> {
     let paths = || part.segments.values().chain(part.device_segments.values()).flatten();
     let actuator_files = paths().filter(|path| actuator_segments.contains(path)).filter_map(|path| files.get(path));
@@ -127,7 +128,8 @@ pub fn split_incidents(
             .get(path)
             .filter(|file| lacks_actuator(file) || replica_segments.contains(&path) && exceeds_actuator(file))
     });
-    let incidents = join_incidents(actuator_files.clone().chain(other_files)).into_iter().map(Some);
+    let incidents =
+        join_incidents(actuator_files.clone().chain(other_files).chain(damaged_files)).into_iter().map(Some);
     let mut parts = create_part(None).map_or(Vec::new(), split_at_gaps);
     parts.extend(incidents.filter_map(create_part));
     if parts.is_empty() { vec![part] } else { parts }

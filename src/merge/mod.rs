@@ -6,7 +6,7 @@ mod source;
 mod split;
 
 pub use part::Part;
-pub use split::split_recordings;
+pub use split::{list_damaged_segments, split_recordings};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_analysis::manifest::{self, Deployment, Driver, Manifest};

@@ -4,7 +4,7 @@ use anyhow::Result;
 use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
-use quorumloop_files::recording::{RecordingReader, encode_entry};
+use quorumloop_files::recording::{RecordingReader, encode_entry, has_header_size};
 use quorumloop_operations::recording::IncidentFile;
 use quorumloop_wire::{NodeId, Time};
 use std::collections::VecDeque;
@@ -73,7 +73,7 @@ impl Source {
     pub fn peek_entry(&mut self) -> Option<&TimedEntry> {
         while self.entries.is_empty() && (self.reader.is_some() || !self.segments.is_empty()) {
             // A power loss or a full disk damages the end of a segment. The checker counts the gap as unverified.
-            let is_corrupt = self.reader.is_some();
+            let is_corrupt = self.reader.is_some() || self.segments.front().is_some_and(|path| has_header_size(path));
             if let Err(error) = self.read_chunk() {
                 tracing::warn!("skipping the rest of a segment: {error:#}");
                 self.damaged_segments.push(DamagedSegment { description: format!("{error:#}"), is_corrupt });

@@ -35,9 +35,19 @@ fn read_settings<'a>(
     Ok((&cache[&key], controller))
 }
 
-/// Returns the parts in which a replica recorded, oldest first. A segment that cannot be interpreted is left out with a
-/// warning, unless none can.
-pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Result<Vec<Part>> {
+/// Reads all `recordings` to their ends.
+pub fn list_damaged_segments(recordings: &[Vec<PathBuf>]) -> Vec<DamagedSegment> {
+    let read_segment = |segment: &PathBuf| {
+        let mut source = Source::new([segment.clone()]);
+        while source.take_entry().is_some() {}
+        source.damaged_segments
+    };
+    recordings.iter().flatten().flat_map(read_segment).collect()
+}
+
+/// Returns the parts in which a replica recorded, oldest first, and the segments that are left out because they cannot be
+/// interpreted. Fails if none can.
+pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Result<(Vec<Part>, Vec<DamagedSegment>)> {
     let (mut parts, mut cache, mut errors) = (Vec::<Part>::new(), ConfigurationCache::new(), Vec::new());
     let (mut device_segments, mut actuator_segments, mut incident_files) = (Vec::new(), Vec::new(), BTreeMap::new());
     let (mut unreadable_segments, mut replica_segments) = (Vec::new(), Vec::new());
@@ -103,7 +113,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
     for (segment, error) in errors {
         let description = format!("leaving out {}: {error:#}", segment.display());
         tracing::warn!("{description}");
-        unreadable_segments.push((segment, DamagedSegment { description, is_corrupt: false }));
+        unreadable_segments.push((segment, DamagedSegment { description, is_corrupt: true }));
     }
 
     // Only replicas compare their controllers.
@@ -119,9 +129,12 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
     if parts.iter().any(|part| part.has_replica) {
         parts.retain(|part| part.has_replica);
     }
+    let read_file = |segment| IncidentFile::read_from(segment).ok().flatten();
+    let corrupt_segments = unreadable_segments.iter().filter(|(_, damage)| damage.is_corrupt);
+    let damaged_files = Vec::from_iter(corrupt_segments.filter_map(|(segment, _)| read_file(segment)));
     let mut parts: Vec<_> = parts
         .into_iter()
-        .flat_map(|part| split_incidents(part, &incident_files, &actuator_segments, &replica_segments))
+        .flat_map(|part| split_incidents(part, &incident_files, &actuator_segments, &replica_segments, &damaged_files))
         .collect();
     // Settings such as `ride_through` can differ within a part, and those of the actuator node decide.
     for part in &mut parts {
@@ -138,8 +151,8 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
             }
         }
     }
-    for (segment, damage) in unreadable_segments {
-        let file = IncidentFile::read_from(segment).ok().flatten();
+    for (segment, damage) in &unreadable_segments {
+        let file = read_file(segment);
         for part in &mut parts {
             if file.as_ref().zip(part.incident.as_ref()).is_none_or(|(file, incident)| file.overlaps_incident(incident))
             {
@@ -148,5 +161,5 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         }
     }
     parts.sort_by_key(|part| part.start_time);
-    Ok(parts)
+    Ok((parts, unreadable_segments.into_iter().map(|(_, damage)| damage).collect()))
 }

@@ -11,6 +11,7 @@ use quorumloop_wire::Time;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 
 impl Site {
@@ -33,6 +34,20 @@ impl Site {
             while reader.read_chunk(&mut copy_entry).unwrap() {}
             writer.flush_chunk().unwrap();
         }
+    }
+
+    /// Copies the only segment of the node `name`, with an interval that starts `gap_s` after its end.
+    fn add_later_segment(&self, name: &str, gap_s: i64) -> PathBuf {
+        let [first, second] = [0, 1].map(|number| self.get_path(&format!("data/{name}/recording/{number:08}")));
+        fs::create_dir(&second).unwrap();
+        fs::read_dir(first)
+            .unwrap()
+            .flatten()
+            .for_each(|file| _ = fs::copy(file.path(), second.join(file.file_name())).unwrap());
+        let mut file = IncidentFile::read_from(&second).unwrap().unwrap();
+        file.interval_s = file.interval_s.end + gap_s..file.interval_s.end + gap_s + 7;
+        fs::write(second.join("incident.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+        second
     }
 
     /// Returns the absolute period, the outcome and the cause of each period of loop 0.
@@ -203,15 +218,7 @@ fn incidents_beside_a_merged_recording_are_read() {
 #[test]
 fn a_time_that_two_incidents_have_is_refused() {
     let site = Site::copy_fixture("release-0.3.0/inverter");
-    let [first, second] = [0, 1].map(|number| site.get_path(&format!("data/actuator0/recording/{number:08}")));
-    fs::create_dir(&second).unwrap();
-    fs::read_dir(first)
-        .unwrap()
-        .flatten()
-        .for_each(|file| _ = fs::copy(file.path(), second.join(file.file_name())).unwrap());
-    let mut file = IncidentFile::read_from(&second).unwrap().unwrap();
-    file.interval_s = file.interval_s.end + 2..file.interval_s.end + 9;
-    fs::write(second.join("incident.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+    site.add_later_segment("actuator0", 2);
     assert!(site.run_command("replay data --loop 0 --time 10:01", 2).contains("the parts [1, 2] all have this time"));
 }
 
@@ -263,4 +270,48 @@ fn a_restarted_actuator_node_does_not_hide_what_the_replicas_saved_before() {
     let outcomes = site.list_outcomes();
     assert!(outcomes.iter().any(|row| row.0 == earlier_period && row.1 == "unrecorded"), "{outcomes:?}");
     assert!(site.run_command("check data", 0).contains("without a record of the actuator"));
+}
+
+#[test]
+fn a_corrupt_file_is_an_error_whether_or_not_a_part_has_its_segment() {
+    let files = [
+        ("recording.bin", 0),
+        ("recording.bin", 50),
+        ("incident.json", 0),
+        ("controller.json", 0),
+        ("quorumloop.toml", 0),
+    ];
+    for (node_name, (file_name, offset)) in
+        ["actuator0", "replica1"].into_iter().flat_map(|name| files.map(|file| (name, file)))
+    {
+        let site = Site::copy_fixture("release-0.3.0/inverter");
+        let segment = site.add_later_segment(node_name, 1000);
+        let mut bytes = fs::read(segment.join(file_name)).unwrap();
+        bytes[offset] ^= 0x80;
+        fs::write(segment.join(file_name), bytes).unwrap();
+        let text = site.run_command("check data", 2);
+        let name = format!("data/{node_name}/recording/00000001/{file_name}");
+        assert!(text.lines().any(|line| line.contains("Incomplete") && line.contains(&name)), "{name}: {text}");
+    }
+}
+
+#[test]
+fn a_minor_incident_with_a_corrupt_segment_of_the_actuator_node_is_a_part() {
+    let site = Site::copy_fixture("release-0.3.0/inverter");
+    site.add_later_segment("actuator0", 1000);
+    site.add_later_segment("replica0", 1000);
+    let path = site.get_path("data/actuator0/recording/00000000/recording.bin");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[50] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let text = site.run_command("check data", 2);
+    assert!(text.contains("Part 1 of 2") && text.contains("without a record of the actuator"), "{text}");
+}
+
+#[test]
+fn check_refuses_a_time_that_a_merged_recording_lacks() {
+    let site = Site::copy_fixture("release-0.3.0/inverter");
+    site.run_command("merge data --output-directory merged", 0);
+    site.run_command("check merged --time 10:01", 0);
+    assert!(site.run_command("check merged --time 01:00", 2).contains("does not cover 01:00"));
 }

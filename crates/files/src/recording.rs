@@ -31,6 +31,11 @@ pub fn decode_entries<'a>(bytes: &'a [u8], mut visit: impl FnMut(Entry<'a>) -> R
     Ok(())
 }
 
+/// False if the file in `directory` is missing or ends within its header, as after a crash during its creation.
+pub fn has_header_size(directory: &Path) -> bool {
+    directory.join(FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() >= FILE_HEADER_SIZE as u64)
+}
+
 pub struct RecordingWriter {
     path: PathBuf,
     file: File,
