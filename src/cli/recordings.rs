@@ -81,6 +81,7 @@ impl RecordingArguments {
             numbers = vec![number];
         } else if default_parts == DefaultParts::Last {
             numbers.reverse();
+            numbers.sort_by_key(|number| parts[number - 1].unconfirmed_clock.is_some());
         }
         if let Some(time) = &self.time {
             numbers.retain(|number| {

@@ -27,6 +27,8 @@ pub struct Part {
     pub incident: Option<IncidentFile>,
     /// The times of `incident` minus those of the actuator node's wall clock.
     pub(crate) shift_s: i64,
+    /// The index of a recording and the time marker of its segments, if the replicas never confirmed their clock.
+    pub(crate) unconfirmed_clock: Option<(usize, String)>,
     /// It is merged only if an actuator node applied setpoints in it.
     pub(crate) needs_application: bool,
     /// Segments of its time of which nothing can be read.
@@ -38,7 +40,8 @@ impl fmt::Display for Part {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let cluster = &self.configuration.cluster;
         let start = UtcTime::from_seconds(self.start_time / 1_000_000_000);
-        write!(formatter, "from {start}, {:?}", cluster.program.get_description().name)?;
+        let clock = if self.unconfirmed_clock.is_some() { " on a clock that the replicas did not confirm" } else { "" };
+        write!(formatter, "from {start}{clock}, {:?}", cluster.program.get_description().name)?;
         match &self.controller {
             Some(ControllerFile { description, fingerprint, .. }) => {
                 write!(formatter, " version {} ({:016x})", description.version, u64::from_be_bytes(*fingerprint))?;

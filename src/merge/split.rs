@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_analysis::recorded_controller::select_recorded_controller;
 use quorumloop_controller::Registry;
-use quorumloop_operations::recording::{ControllerFile, IncidentFile};
+use quorumloop_operations::recording::{ControllerFile, IncidentFile, read_time_marker};
 use quorumloop_operations::{Configuration, NodeKind, init};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -68,7 +68,13 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
                     continue;
                 }
             };
-        let index = parts.iter().position(|part| part.controller == controller && part.has_settings_of(configuration));
+        let unconfirmed_clock = read_time_marker(segment).map(|marker| (recording_index, marker));
+        let is_confirmed = unconfirmed_clock.is_none();
+        let index = parts.iter().position(|part| {
+            part.controller == controller
+                && part.unconfirmed_clock == unconfirmed_clock
+                && part.has_settings_of(configuration)
+        });
         let index = index.unwrap_or_else(|| {
             let (alternative_keys, segments, device_segments) = Default::default();
             let (configuration, start_time, has_replica) = (configuration.clone(), time, false);
@@ -81,6 +87,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
                 start_time,
                 incident: None,
                 shift_s: 0,
+                unconfirmed_clock,
                 needs_application: false,
                 unreadable_segments: Vec::new(),
                 has_replica,
@@ -96,7 +103,8 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         if kind == Some(NodeKind::Replica) {
             part.has_replica = true;
             replica_segments.push(segment);
-        } else {
+        }
+        if kind != Some(NodeKind::Replica) || !is_confirmed {
             device_segments.push((index, recording_index, segment));
         }
     }
@@ -116,18 +124,25 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         unreadable_segments.push((segment, DamagedSegment { description, is_corrupt: true }));
     }
 
-    // Only replicas compare their controllers.
+    // Only replicas compare their controllers. An unconfirmed clock is compared only with other unconfirmed ones.
     for (owner, recording_index, segment) in device_segments {
         for index in 0..parts.len() {
             if !parts[index].segments.contains_key(&recording_index)
                 && parts[index].has_settings_of(&parts[owner].configuration)
+                && parts[index].unconfirmed_clock.is_some() == parts[owner].unconfirmed_clock.is_some()
             {
                 parts[index].device_segments.entry(recording_index).or_default().push(segment.clone());
             }
         }
     }
-    if parts.iter().any(|part| part.has_replica) {
-        parts.retain(|part| part.has_replica);
+    let has_confirmed_replica = parts.iter().any(|part| part.has_replica && part.unconfirmed_clock.is_none());
+    let is_checked = |part: &Part| match part.unconfirmed_clock {
+        None => part.has_replica || !has_confirmed_replica,
+        // A node decides nothing before the confirmation, but an actuator node signals misses.
+        Some(_) => part.segments.values().flatten().any(|segment| actuator_segments.contains(&segment)),
+    };
+    if parts.iter().any(is_checked) {
+        parts.retain(is_checked);
     }
     let read_file = |segment| IncidentFile::read_from(segment).ok().flatten();
     let corrupt_segments = unreadable_segments.iter().filter(|(_, damage)| damage.is_corrupt);

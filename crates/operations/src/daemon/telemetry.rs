@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
-/// Records from before a larger correction of the starting time are not saved.
+/// Records from before a larger correction of the starting time are not on the timeline.
 const START_ERROR_MAX: Time = 500_000_000;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 /// Drains that may wait for the disk, which is about 5 seconds. Further ones are missing from the recording.
@@ -53,6 +53,8 @@ struct Drain {
     created_at: Time,
     /// The offset of `clock`, until the replicas have confirmed the time.
     tentative_offset: Option<Time>,
+    has_recorded_creation: bool,
+    has_sent_confirmation: bool,
     observer: SharedObserver,
     recorder: Option<SyncSender<RecorderInput>>,
     /// By lane: blocks that are missing from the recording since its last entry.
@@ -79,12 +81,21 @@ impl TripSaves {
 }
 
 impl Drain {
+    /// It follows a correction only once the recorder has been told of that.
+    fn read_offset(&self) -> Time {
+        self.tentative_offset.unwrap_or_else(|| self.clock.read_offset())
+    }
+
+    fn read_time_s(&self) -> i64 {
+        (read_system_clock().monotonic + self.read_offset()) / 1_000_000_000
+    }
+
     fn record_change(&self, change: ProcessChange, monotonic: Time) {
-        let (mut bytes, at) = (Vec::new(), monotonic + self.clock.read_offset());
+        let (mut bytes, at) = (Vec::new(), monotonic + self.read_offset());
         encode_entry(&Entry::Process { node: self.host.get_node().get_id(), change, at }, &mut bytes);
         self.recorder
             .iter()
-            .for_each(|recorder| _ = recorder.send(RecorderInput::Entries(bytes.clone(), self.clock.read_time_s())));
+            .for_each(|recorder| _ = recorder.send(RecorderInput::Entries(bytes.clone(), self.read_time_s())));
     }
 
     /// Returns the lane index, the shard and the bytes of each new block, in order of time.
@@ -116,21 +127,28 @@ impl Drain {
     fn restart_after_correction(&mut self) -> bool {
         let Some(previous_offset) = self.tentative_offset else { return false };
         let (is_confirmed, offset) = (self.clock.read_confirmed_time_s().is_some(), self.clock.read_offset());
-        self.tentative_offset = (!is_confirmed).then_some(offset);
-        let is_restarted = (offset - previous_offset).abs() > START_ERROR_MAX
-            && self.recorder.as_ref().is_some_and(|recorder| recorder.try_send(RecorderInput::TimeCorrection).is_ok());
-        if is_restarted {
-            self.record_change(ProcessChange::Created, self.created_at);
+        let send_input = |input| self.recorder.as_ref().is_some_and(|recorder| recorder.try_send(input).is_ok());
+        let is_restarted = (offset - previous_offset).abs() > START_ERROR_MAX;
+        if is_restarted && !send_input(RecorderInput::TimeCorrection) {
+            return false;
         }
+        self.has_sent_confirmation = self.has_sent_confirmation
+            || self.clock.is_offset_confirmed(offset, START_ERROR_MAX) && send_input(RecorderInput::TimeConfirmation);
+        self.tentative_offset = (!is_confirmed || !self.has_sent_confirmation).then_some(offset);
+        self.has_recorded_creation &= !is_restarted;
         is_restarted
     }
 
     fn drain_rings(&mut self) {
-        let is_restarted = self.restart_after_correction();
+        // In this order, no block from after a correction precedes it in the recording.
         let mut blocks = self.read_blocks();
+        let is_restarted = self.restart_after_correction();
+        if !std::mem::replace(&mut self.has_recorded_creation, true) {
+            self.record_change(ProcessChange::Created, self.created_at);
+        }
         blocks.iter().flat_map(|(.., bytes)| Block::parse(bytes)).for_each(|block| self.detector.observe_block(block));
         self.save_trips();
-        let (node, time_s) = (self.host.get_node(), self.clock.read_time_s());
+        let (node, time_s) = (self.host.get_node(), self.read_time_s());
         let mut observer = self.observer.lock_observer();
         for (_, shard, bytes) in &blocks {
             observer.observe_block(*shard, bytes).expect("this process encoded the block");
@@ -218,6 +236,8 @@ impl Telemetry {
             clock: clock.clone(),
             created_at: created_at - read_system_clock().get_offset(),
             tentative_offset: Some(read_system_clock().get_offset()),
+            has_recorded_creation: false,
+            has_sent_confirmation: false,
             observer: observer.clone(),
             recorder: recorder.clone(),
             lost_counts: vec![0; node.get_shards().count()],
@@ -238,7 +258,6 @@ impl Telemetry {
         }
         let is_stopping = telemetry.is_stopping.clone();
         telemetry.threads.push(Builder::new().name("observer".into()).spawn(move || {
-            drain.record_change(ProcessChange::Created, drain.created_at);
             while !is_stopping.load(Relaxed) {
                 drain.drain_rings();
                 std::thread::sleep(DRAIN_INTERVAL);

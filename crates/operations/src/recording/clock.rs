@@ -30,6 +30,14 @@ impl RecordingClock {
         self.0.timelines[usize::from(shard.id)].is_confirmed().then(|| self.read_time_s())
     }
 
+    /// True if the replicas of any shard have confirmed a time within `error_max` of this clock at `offset`.
+    pub fn is_offset_confirmed(&self, offset: Time, error_max: Time) -> bool {
+        self.0.get_shards().any(|shard| {
+            self.0.timelines[usize::from(shard.id)].is_confirmed()
+                && (self.get_offset(shard) - offset).abs() <= error_max
+        })
+    }
+
     /// Returns the time of the first shard that the node shares with `peer`, minus this clock's. Notices use that time.
     pub fn get_shared_shift_s(&self, peer: NodeId) -> i64 {
         let shared = self.0.get_shards().find(|shard| shard.find_role(peer).is_some());

@@ -15,6 +15,8 @@ pub struct Second {
     /// Consecutive seconds have consecutive numbers.
     pub number: u64,
     pub time_s: i64,
+    /// The replicas have corrected the clock since.
+    pub has_wrong_time: bool,
     pub configuration: Arc<Configuration>,
     /// Empty once they are synchronized.
     pub chunks: Vec<Vec<u8>>,
@@ -84,7 +86,7 @@ impl History {
         let second = self.open_second.get_or_insert_with(|| {
             self.next_number += 1;
             let (number, configuration) = (self.next_number, configuration.clone());
-            Second { number, time_s, configuration, chunks: Vec::new(), incident, saved: None }
+            Second { number, time_s, has_wrong_time: false, configuration, chunks: Vec::new(), incident, saved: None }
         });
         decode_entries(entries, |entry| {
             self.compressor.push_entry(&entry);
@@ -135,10 +137,11 @@ impl History {
         seconds
     }
 
-    /// Drops all seconds, and the incidents whose intervals refer to their times.
+    /// Drops the seconds that no incident waits for, and the incidents whose intervals refer to the former times.
     pub fn discard_seconds(&mut self) {
         self.close_second();
-        self.seconds.clear();
+        self.seconds.retain(Second::is_pending);
+        self.seconds.iter_mut().for_each(|second| second.has_wrong_time = true);
         self.incidents.clear();
         // The next second continues no segment.
         self.next_number += 1;

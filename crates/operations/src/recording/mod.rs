@@ -13,6 +13,7 @@ mod recorder;
 mod retention;
 mod segments;
 mod settings;
+mod time_marker;
 mod triggers;
 
 pub(crate) use clock::RecordingClock;
@@ -22,6 +23,7 @@ pub(crate) use notices::NoticeExchange;
 pub use notices::request_recordings;
 pub use recorder::{Recorder, RecorderInput};
 pub use settings::FlightRecorderSettings;
+pub use time_marker::read_time_marker;
 pub use triggers::{Severity, Trigger, TriggerDetector};
 
 use crate::configuration::layout::parse_version_1_layout;

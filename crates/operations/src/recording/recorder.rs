@@ -31,6 +31,8 @@ pub enum RecorderInput {
     Entries(Vec<u8>, i64),
     /// The replicas have corrected the time with which the node started, so the entries so far have wrong periods.
     TimeCorrection,
+    /// The replicas have confirmed the time of the entries since the start or the last correction.
+    TimeConfirmation,
     /// A reload has changed the configuration.
     Configuration(Arc<Configuration>),
     Trigger {
@@ -52,8 +54,6 @@ pub struct Recorder {
     is_ignoring_minor_triggers: bool,
     /// The time and the cause of the last failed write of a continuous recording.
     last_gap: Option<(i64, String)>,
-    /// An operator has been told that the records are saved, so no correction of the time deletes them.
-    has_confirmed_request: bool,
     /// Why the disk cannot be written, or a continuous recording has a gap.
     disk_failure: Option<String>,
     /// The most severe incident that waits in memory, and why it does.
@@ -71,7 +71,6 @@ impl Recorder {
             minor_size: 0.0,
             is_ignoring_minor_triggers: false,
             last_gap: None,
-            has_confirmed_request: false,
             disk_failure: None,
             unsaved_incident: None,
             failed_at: None,
@@ -111,10 +110,13 @@ impl Recorder {
                     self.save_pending_seconds();
                 }
             }
-            RecorderInput::TimeCorrection if is_continuous && !self.has_confirmed_request => {
-                self.writer.delete_open_segment()
+            RecorderInput::TimeCorrection => {
+                self.history.close_second();
+                self.save_pending_seconds();
+                self.history.discard_seconds();
+                self.writer.note_time_correction();
             }
-            RecorderInput::TimeCorrection => self.history.discard_seconds(),
+            RecorderInput::TimeConfirmation => self.writer.confirm_time(),
             RecorderInput::Configuration(configuration) => {
                 self.history.close_second();
                 self.writer.budget_mib = configuration.recording_budget_mib;
@@ -123,7 +125,6 @@ impl Recorder {
             RecorderInput::Trigger { trigger, .. } if !is_continuous => return self.start_incident(trigger),
             RecorderInput::Trigger { .. } => {}
             RecorderInput::Confirmation(sender) => {
-                self.has_confirmed_request = true;
                 self.history.close_second();
                 self.save_pending_seconds();
                 let unsaved_request =

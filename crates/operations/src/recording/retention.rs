@@ -11,6 +11,8 @@ const PROTECTION_DURATION_S: i64 = 30 * DAY_S;
 pub struct StoredSegment {
     pub path: PathBuf,
     pub size: u64,
+    /// Otherwise its age is unknown.
+    pub has_confirmed_time: bool,
     /// `None` for a continuous recording.
     pub incident: Option<IncidentFile>,
 }
@@ -45,8 +47,10 @@ pub fn select_replaced_segments<'a>(
     mut size: u64,
     now_s: Option<i64>,
 ) -> Option<Vec<&'a StoredSegment>> {
-    let add_rank =
-        |segment: &'a StoredSegment| Some((rank_segment(segment.incident.as_ref(), incident, now_s)?, segment));
+    let add_rank = |segment: &'a StoredSegment| {
+        let now_s = now_s.filter(|_| segment.has_confirmed_time);
+        Some((rank_segment(segment.incident.as_ref(), incident, now_s)?, segment))
+    };
     let mut candidates: Vec<_> = segments.iter().filter_map(add_rank).collect();
     candidates.sort_by_key(|&(rank, _)| rank);
     let (mut candidates, mut selection) = (candidates.into_iter(), Vec::new());
@@ -68,9 +72,13 @@ mod tests {
         let create_file = |severity, time_s| {
             IncidentFile::new(Trigger { severity, cause: String::new(), time_s }, time_s..time_s + 1)
         };
-        let segments = [(Severity::Trip, 1), (Severity::Major, 2), (Severity::Minor, 3)].map(|(severity, time_s)| {
-            StoredSegment { path: PathBuf::new(), size: 100, incident: Some(create_file(severity, time_s)) }
-        });
+        let segments =
+            [(Severity::Trip, 1), (Severity::Major, 2), (Severity::Minor, 3)].map(|(severity, time_s)| StoredSegment {
+                path: PathBuf::new(),
+                size: 100,
+                has_confirmed_time: true,
+                incident: Some(create_file(severity, time_s)),
+            });
         let select = |severity, size| {
             let selection = select_replaced_segments(&segments, Some(&create_file(severity, 9)), size, Some(9))?;
             Some(Vec::from_iter(selection.iter().map(|segment| segment.incident.as_ref().unwrap().trigger_s)))

@@ -2,6 +2,7 @@
 
 use super::history::Second;
 use super::retention::{StoredSegment, select_replaced_segments};
+use super::time_marker::{read_time_marker, remove_time_marker, write_time_marker};
 use super::{ControllerFile, DIRECTORY_NAME, IncidentFile, Severity, list_segments};
 use crate::{Configuration, init};
 use anyhow::{Context, Result, ensure};
@@ -47,6 +48,7 @@ struct IncidentWrite<'a> {
     first_file: &'a IncidentFile,
     /// What the incident still needs, with this write.
     remaining_size: u64,
+    has_wrong_time: bool,
 }
 
 /// After an error, the next write starts a new segment.
@@ -58,6 +60,10 @@ pub struct SegmentWriter {
     closed_size: u64,
     /// The time from which the age of an incident is measured, once the replicas have confirmed it.
     pub now_s: Option<i64>,
+    /// The replicas have confirmed the clock of the current entries.
+    is_time_confirmed: bool,
+    /// The number and the path of each segment with that clock that still has a time marker.
+    marked_segments: Vec<(u64, PathBuf)>,
     /// It also applies to seconds that were recorded under an earlier configuration.
     pub budget_mib: u64,
 }
@@ -117,7 +123,16 @@ pub fn measure_seconds(seconds: &[&mut Second]) -> u64 {
 
 impl SegmentWriter {
     pub fn new(data_directory: PathBuf, budget_mib: u64) -> Self {
-        Self { data_directory, segment: None, has_directory: false, closed_size: 0, now_s: None, budget_mib }
+        Self {
+            data_directory,
+            segment: None,
+            has_directory: false,
+            closed_size: 0,
+            now_s: None,
+            is_time_confirmed: false,
+            marked_segments: Vec::new(),
+            budget_mib,
+        }
     }
 
     /// Fails if the disk is full or cannot be written, as far as that shows without writing. It deletes nothing.
@@ -158,12 +173,21 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// The next write starts a new segment, even if the deletion fails.
-    pub fn delete_open_segment(&mut self) {
-        if let Some(Segment { directory, .. }) = self.segment.take()
-            && let Err(error) = fs::remove_dir_all(&directory)
-        {
-            tracing::warn!("cannot delete {}: {error}", directory.display());
+    /// The segments so far keep their time markers, and the next write starts a new one.
+    pub fn note_time_correction(&mut self) {
+        self.segment = None;
+        self.marked_segments.clear();
+    }
+
+    pub fn confirm_time(&mut self) {
+        self.is_time_confirmed = true;
+        self.remove_time_markers();
+    }
+
+    /// Each write repeats a removal that has failed.
+    fn remove_time_markers(&mut self) {
+        if self.is_time_confirmed {
+            self.marked_segments.retain(|(_, segment)| remove_time_marker(segment).is_err());
         }
     }
 
@@ -243,7 +267,8 @@ impl SegmentWriter {
         };
         let (mut first_file, last_s) = (incident.clone(), seconds[seconds.len() - 1].time_s);
         first_file.interval_s = second.time_s..end_s.clamp(last_s + 1, last_s + TIME_GAP_MAX_S);
-        let write = IncidentWrite { incident, first_file: &first_file, remaining_size };
+        let write =
+            IncidentWrite { incident, first_file: &first_file, remaining_size, has_wrong_time: second.has_wrong_time };
         let mut segment =
             self.take_segment(measure_seconds(seconds), &second.configuration, Some(write), is_continued)?;
         let result = segment.append_seconds(seconds, first_file);
@@ -282,7 +307,13 @@ impl SegmentWriter {
             let size = measure_directory(&path);
             closed_size += size;
             // A segment whose file cannot be read may be of a trip, so it is kept.
-            segments.extend(IncidentFile::read_from(&path).map(|incident| StoredSegment { size, incident, path }));
+            let has_confirmed_time = read_time_marker(&path).is_none();
+            segments.extend(IncidentFile::read_from(&path).map(|incident| StoredSegment {
+                size,
+                has_confirmed_time,
+                incident,
+                path,
+            }));
         }
         self.closed_size = closed_size;
         let select_segments = |size| {
@@ -324,6 +355,7 @@ impl SegmentWriter {
         write: Option<IncidentWrite>,
         is_continued: impl Fn(&Segment) -> bool,
     ) -> Result<Segment> {
+        self.remove_time_markers();
         let (size, size_max) = (size + WRITE_OVERHEAD_SIZE, self.measure_segment_size_max(configuration));
         let is_complete = |segment: &mut Segment| {
             segment.get_size() + size > size_max
@@ -341,7 +373,7 @@ impl SegmentWriter {
                 .max(saved_number)
                 .map_or(0, |number| number.saturating_add(1));
             _ = fs::write(number_path, number.to_string());
-            return self.create_segment(number, configuration, write.map(|write| write.first_file));
+            return self.create_segment(number, configuration, write);
         }
         if self.get_excess_size(size) > 0 || self.measure_missing_space(size, configuration)? > 0 {
             self.make_room(size, configuration, write).inspect_err(|_| self.segment = None)?;
@@ -350,18 +382,27 @@ impl SegmentWriter {
     }
 
     fn create_segment(
-        &self,
+        &mut self,
         number: u64,
         configuration: &Arc<Configuration>,
-        incident: Option<&IncidentFile>,
+        write: Option<IncidentWrite>,
     ) -> Result<Segment> {
         let parent = self.data_directory.join(DIRECTORY_NAME);
         let describe_failure = || format!("cannot write in {}", parent.display());
         let directory = parent.join(format!("{number:08}"));
+        let marker = if write.is_some_and(|write| write.has_wrong_time) {
+            Some(number)
+        } else if self.is_time_confirmed {
+            None
+        } else {
+            self.marked_segments.push((number, directory.clone()));
+            Some(self.marked_segments[0].0)
+        };
         // A segment with a configuration but no controller file would pass for one of version 0.1.0.
         let result = fs::create_dir(&directory)
             .and_then(|()| ControllerFile::new(&configuration.cluster.program).write_to(&directory))
-            .and_then(|()| incident.map_or(Ok(()), |incident| incident.write_to(&directory)))
+            .and_then(|()| marker.map_or(Ok(()), |first_number| write_time_marker(&directory, first_number)))
+            .and_then(|()| write.map_or(Ok(()), |write| write.first_file.write_to(&directory)))
             .and_then(|()| write_atomically(&directory.join(init::FILE_NAME), configuration.text.as_bytes()));
         result.inspect_err(|_| _ = fs::remove_dir_all(&directory)).with_context(describe_failure)?;
         // `make_room` enforces the budget, which can change while the segment is open.

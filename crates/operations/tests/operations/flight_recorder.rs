@@ -7,7 +7,7 @@ use quorumloop_files::recording::{RecordingReader, encode_entry};
 use quorumloop_operations::Configuration;
 use quorumloop_operations::alarm::AlarmKind;
 use quorumloop_operations::recording::{
-    IncidentFile, Recorder, RecorderInput, Severity, Trigger, TriggerDetector, find_node_recordings,
+    IncidentFile, Recorder, RecorderInput, Severity, Trigger, TriggerDetector, find_node_recordings, read_time_marker,
 };
 use quorumloop_wire::ReplicaSet;
 use std::ops::Range;
@@ -33,6 +33,12 @@ struct Node {
 
 impl Node {
     fn new(keys: &str) -> Self {
+        let mut node = Self::with_unconfirmed_clock(keys);
+        node.recorder.record_input(RecorderInput::TimeConfirmation);
+        node
+    }
+
+    fn with_unconfirmed_clock(keys: &str) -> Self {
         let (directory, configuration) = create_configuration(keys).unwrap();
         let recorder = Recorder::new(Arc::new(configuration), directory.path().join("node"));
         Self { directory, recorder, random_state: 1, is_time_confirmed: true }
@@ -400,4 +406,30 @@ fn each_of_overlapping_trips_has_a_segment_with_its_cause() {
     let causes = segments.iter().map(|segment| IncidentFile::read_from(segment).unwrap().unwrap().cause);
     assert_eq!(Vec::from_iter(causes), ["cause 1000", "cause 1001", "cause 1007"]);
     assert_eq!(node.list_saved_seconds(), Vec::from_iter(995..1010));
+}
+
+#[test]
+fn incidents_from_before_a_correction_of_the_clock_are_kept_and_marked() {
+    for is_disk_failing in [false, true] {
+        let mut node = Node::with_unconfirmed_clock("");
+        let obstacle = node.directory.path().join("node");
+        if is_disk_failing {
+            std::fs::write(&obstacle, "").unwrap();
+        }
+        node.record_incident(Severity::Request, 1000);
+        node.recorder.record_input(RecorderInput::TimeCorrection);
+        _ = std::fs::remove_file(obstacle);
+        node.record_incident(Severity::Major, 90 * DAY_S);
+        let list_markers = |node: &Node| {
+            let segments = find_node_recordings(node.directory.path()).concat();
+            Vec::from_iter(segments.iter().map(|segment| read_time_marker(segment)))
+        };
+        assert_eq!(list_markers(&node), [Some("0".into()), Some("1".into())]);
+        node.recorder.record_input(RecorderInput::TimeConfirmation);
+        assert_eq!(list_markers(&node), [Some("0".into()), None]);
+
+        // The request is not 90 days old.
+        node.fill_budget(Severity::Major, 90 * DAY_S + 20);
+        assert_eq!(node.list_saved_seconds()[..6], Vec::from_iter(995..1001));
+    }
 }
