@@ -21,6 +21,9 @@ use std::num::NonZeroU32;
 /// Slots that re-execution waits for a missing one once blocks are known to be lost.
 const GAP_SLOT_COUNT: SlotIndex = 32;
 
+/// At long periods each slot has a certificate, and the first must outlast the wait for a missing slot.
+const CHECKPOINT_COUNT_MAX: usize = 2 * GAP_SLOT_COUNT as usize;
+
 /// Slots of an epoch during which older frames are kept. The check of its origin needs those of a carried slot.
 pub const ORIGIN_SLOT_COUNT: SlotIndex = 64;
 
@@ -63,8 +66,8 @@ pub struct EpochLog {
     retained: Vec<Slot>,
     evicted_slot: SlotIndex,
     executed: Snapshot,
-    /// A certified state that re-execution has not reached.
-    checkpoint: Option<Snapshot>,
+    /// The certified states that re-execution has not reached, in order.
+    checkpoints: VecDeque<Snapshot>,
 }
 
 impl EpochLog {
@@ -83,7 +86,7 @@ impl EpochLog {
             retained: Vec::new(),
             evicted_slot: 0,
             executed: Snapshot { slot: 0, period: epoch, state: None },
-            checkpoint: None,
+            checkpoints: VecDeque::new(),
         }
     }
 
@@ -155,7 +158,14 @@ impl EpochLog {
             return context.report_violation(Check::Certificate, period, detail);
         }
         if slot > self.executed.slot {
-            self.checkpoint = Some(Snapshot { slot, period, state: Some(state.to_vec()) });
+            let snapshot = Snapshot { slot, period, state: Some(state.to_vec()) };
+            match self.checkpoints.binary_search_by_key(&slot, |checkpoint| checkpoint.slot) {
+                Ok(index) => self.checkpoints[index] = snapshot,
+                Err(index) => self.checkpoints.insert(index, snapshot),
+            }
+            if self.checkpoints.len() > CHECKPOINT_COUNT_MAX {
+                self.checkpoints.pop_front();
+            }
         } else if self.executed.state.is_none() && self.executed.slot - slot <= GAP_SLOT_COUNT {
             let state = context.controller_match.import_state(context.cluster, context.loop_id, state);
             self.executed = Snapshot { slot, period, state };
@@ -178,7 +188,9 @@ impl EpochLog {
                     self.executed = Snapshot { slot: next.index - 1, period: self.executed.period, state: None };
                 }
             }
-            if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.slot <= self.executed.slot) {
+            while let Some(checkpoint) =
+                self.checkpoints.pop_front_if(|checkpoint| checkpoint.slot <= self.executed.slot)
+            {
                 let state = checkpoint.state.expect("a checkpoint has a state");
                 self.store_checkpoint(checkpoint.slot, checkpoint.period, &state, context);
             }

@@ -3,6 +3,7 @@
 use crate::fixture::{Trace, create_registry, format_scenario};
 use quorumloop_analysis::export::export_directory;
 use quorumloop_analysis::monitor::check_directory;
+use quorumloop_analysis::replay::{Request, replay_directory};
 use quorumloop_analysis::report;
 use quorumloop_analysis::report::Report;
 use quorumloop_files::entry::Entry;
@@ -153,4 +154,14 @@ fn a_state_is_recorded_every_20_s_at_a_long_period() {
     });
     let gap_max_s = times_s.array_windows().map(|[earlier, later]| later - earlier).max().unwrap();
     assert!(gap_max_s <= 20, "gap_max_s = {gap_max_s}");
+}
+
+#[test]
+fn reexecution_starts_at_the_first_recorded_state_at_a_long_period() {
+    let trace = Trace::simulate_text(&(format_scenario(40_000, 1, &[]) + "period_us = 1000000\n"));
+    let incident =
+        trace.remove_records(|origin, _| origin.period < 10).edit_manifest(|manifest| manifest.monotonic_offset = None);
+    let summary =
+        replay_directory(incident.write_directory().path(), &create_registry(), Request::default()).unwrap().summary;
+    assert!(summary.reproduced_count >= 28 && summary.difference_count == 0, "{summary}");
 }
