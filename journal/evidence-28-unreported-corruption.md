@@ -16,3 +16,5 @@ missing or ends early, as after a crash. `check --time` needs a recorded period 
 
 **Cost.** One more pass over the segments. A change in a settings file that leaves it valid is not detected, since those have no
 checksum.
+
+The same test found that the manual's `rsync` command failed, because `incident/` did not exist. The manual now creates it.

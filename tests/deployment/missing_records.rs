@@ -315,3 +315,17 @@ fn check_refuses_a_time_that_a_merged_recording_lacks() {
     site.run_command("check merged --time 10:01", 0);
     assert!(site.run_command("check merged --time 01:00", 2).contains("does not cover 01:00"));
 }
+
+#[test]
+fn the_alarms_of_a_start_at_a_long_period_are_no_incident() {
+    let mut site = Site::new(1);
+    site.edit_configuration("continuous = true", "");
+    site.edit_configuration("period_us = 20000", "period_us = 200000");
+    site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 25000");
+    site.start_nodes();
+    wait_one_second();
+    let segments = find_node_recordings(&site.get_path("data")).concat();
+    for file in segments.iter().flat_map(|segment| IncidentFile::read_from(segment)).flatten() {
+        assert!(file.severity == Severity::Minor || !file.cause.starts_with("alarm"), "{file:?}");
+    }
+}

@@ -22,6 +22,8 @@ const ALARM_INTERVAL: Duration = Duration::from_millis(500);
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
 const START_DURATION: Duration = Duration::from_secs(5);
+/// The start lasts at least this long too, because the first application comes about 75 periods after that of all nodes.
+const START_PERIODS: i64 = 100;
 
 #[derive(Default)]
 pub struct Signals {
@@ -68,6 +70,8 @@ pub fn supervise_node(
 ) -> Result<(), RenumberedLoops> {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
     let (started_at, mut probed_at, mut is_starting) = (Instant::now(), Instant::now(), true);
+    let timing = host.get_node().cluster.settings.timing;
+    let start_duration = START_DURATION.max(Duration::from_nanos(timing.get_tick(START_PERIODS) as u64));
     while !signals.is_stopping() {
         if signals.needs_reload.swap(false, Relaxed) {
             reloader.reload_configuration(host, &mut peers, telemetry);
@@ -85,7 +89,7 @@ pub fn supervise_node(
             let raised = alarm_log.log_changes(&peers.configuration, peers.node_id, &report);
             let raised =
                 raised.max(alarm_log.log_recurrences(host.get_node().command_mailbox.read_condition_recurrences()));
-            let was_starting = std::mem::replace(&mut is_starting, started_at.elapsed() < START_DURATION);
+            let was_starting = std::mem::replace(&mut is_starting, started_at.elapsed() < start_duration);
             let lasting_alarm = report.alarms.iter().find(|alarm| was_starting && !alarm.loops.is_empty());
             let raised = raised.max(lasting_alarm.map(|alarm| (Severity::Major, format!("alarm: {alarm}"))));
             if let Some((severity, subject)) = raised.filter(|_| !is_starting) {
