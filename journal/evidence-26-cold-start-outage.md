@@ -5,8 +5,11 @@ misses, `check` none, and `replay --time` did not cover them.
 
 **Cause.** A part that begins with a cold start left out all periods before the first application, however many.
 
-**Fix.** They are left out only if that application comes within 2 s of the first record. Otherwise the part starts with that
+**Fix.** They are left out only if that application comes within 100 periods or 2 s of the first record. Otherwise the part starts with that
 record.
+
+Counting the 75 periods of every
+plain start was tried: it gave each first recording misses and slow rejoins.
 
 **Test.** `the_misses_of_a_long_cold_start_are_counted`.
 

@@ -126,7 +126,7 @@ fn misses_on_an_unconfirmed_clock_are_no_evidence_about_the_periods_that_they_na
     std::thread::sleep(Duration::from_secs(1));
     assert!(site.run_command("save-recording", 1).contains("1 of 6 nodes"));
     NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
-    site.wait_for_recovery();
+    site.run_command("status --safe-to-stop replica0 --wait-s 60", 0);
     std::thread::sleep(Duration::from_secs(2));
     site.run_command("save-recording", 0);
     let text = site.run_command("check data", 0);

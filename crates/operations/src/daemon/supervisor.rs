@@ -9,7 +9,7 @@ use super::peers::Peers;
 use super::reload::Reloader;
 use super::telemetry::Telemetry;
 use crate::observer::Observer;
-use crate::recording::Severity;
+use crate::recording::{START_PERIODS, Severity};
 use quorumloop_node::{SystemHost, read_system_clock};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
@@ -22,8 +22,6 @@ const ALARM_INTERVAL: Duration = Duration::from_millis(500);
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
 const START_DURATION: Duration = Duration::from_secs(5);
-/// The start lasts at least this long too, because the first application comes about 75 periods after that of all nodes.
-const START_PERIODS: i64 = 100;
 
 #[derive(Default)]
 pub struct Signals {

@@ -32,6 +32,8 @@ use quorumloop_engine::Layout;
 use std::io;
 use std::path::{Path, PathBuf};
 
+/// Covers the time from a start of all nodes to the first application, which is about 75 periods.
+pub const START_PERIODS: i64 = 100;
 /// In a node's data directory.
 const DIRECTORY_NAME: &str = "recording";
 /// Levels of directories that are searched for recordings.

@@ -111,5 +111,6 @@ fn a_recorded_latch_does_not_excuse_misses_that_follow_an_application() {
     let trace = simulate_outage(400, 10, SHORT_POLICY);
     let later_latch =
         trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("= 10\n", "= 900\n"));
-    later_latch.expect_violations(&[Check::UnexplainedMiss]);
+    let report = later_latch.create_report();
+    assert!(report.missed_count == 150 && !report.miss_causes.contains_key(&MissCause::Latched), "{report}");
 }
