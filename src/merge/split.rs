@@ -141,8 +141,13 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         // A node decides nothing before the confirmation, but an actuator node signals misses.
         Some(_) => part.segments.values().flatten().any(|segment| actuator_segments.contains(&segment)),
     };
-    if parts.iter().any(is_checked) {
-        parts.retain(is_checked);
+    let (mut parts, other_parts): (Vec<_>, Vec<_>) = parts.into_iter().partition(is_checked);
+    // All settings with which a replica has run are listed.
+    for other in other_parts {
+        if parts.is_empty() || other.has_replica && !parts.iter().any(|part| part.has_settings_of(&other.configuration))
+        {
+            parts.push(other);
+        }
     }
     let read_file = |segment| IncidentFile::read_from(segment).ok().flatten();
     let corrupt_segments = unreadable_segments.iter().filter(|(_, damage)| damage.is_corrupt);
