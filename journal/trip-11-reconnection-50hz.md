@@ -14,4 +14,5 @@
 
 **Open at 60 Hz.** The ramp and the comparison exclude each other. After a reconnection at 59.6 Hz with a command of 250 kW, OpenDER 2.2.0
 gives 548 kW after 10 s, this controller 300 kW, and the ramp allows 84 kW (`known_issue_the_droop_keeps_the_enter_service_ramp`).
-In `opender_enter_service.csv` too, the power at 59.9 Hz exceeds the ramp by more than the tolerance.
+Limiting the sum at 60 Hz too passes that test, and fails `the_return_to_service_matches_opender`: at 59.9 Hz and 335 s the ramp allows
+291.7 kW, and OpenDER gives 298.1 kW. A limit slightly above the ramp would pass both only because the stored rows miss the larger differences.

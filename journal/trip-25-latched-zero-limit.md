@@ -10,7 +10,7 @@ The same rule passed a kept power without a unit, which 0.3.0 blocked if it was 
 **Fix.** A controller can declare its trips with `get_trip_range`. Without that, a ramped or fractional value is a quantity like one with a
 unit. A lowered limit is a trip if it is 0, is not ramped, or its kept range ends before the safe value. No lowered limit rises under the latch.
 
-**Ambiguous setpoints.** A contactor and a trip flag that are both always kept have the same declaration in 0.3.0: no unit, the safe value 0,
+**Ambiguous setpoints.** A contactor and a trip flag that are both kept have the same declaration in 0.3.0: no unit, the safe value 0,
 and a `write_safe_setpoints` that leaves them alone. So have a ramped mode and a quantity, and a limit and a cooling. No rule can block one and
 pass the other, so an actuator node with a latch refuses such a controller until `trip_setpoints` or `get_trip_range` decides. The key needs no
 rebuild, which could change the controller's fingerprint. Recordings and scenarios without it keep the inference.

@@ -139,7 +139,7 @@ fn the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess() {
         &format!("\nride_through = {{ {LATCH_KEYS} }}\noperator_public_key"),
     );
     let refusal = site.run_command("actuator actuator0", 2);
-    assert!(refusal.contains(r#"any value of ["contactor"]"#) && refusal.contains("trip_setpoints = "), "{refusal}");
+    assert!(refusal.contains(r#"keeps values of ["contactor"]"#) && refusal.contains("trip_setpoints = "), "{refusal}");
     site.edit_configuration(LATCH_KEYS, &format!("{LATCH_KEYS}, trip_setpoints = ['mode']"));
     site.start_actuator();
     site.set_latch();

@@ -94,7 +94,7 @@ impl RideThrough {
             return Ok(());
         }
         Err(RideThroughError(format!(
-            "the controller keeps any value of {names:?} through a miss, and does not declare whether those are trips, \
+            "the controller keeps values of {names:?} through a miss, and does not declare whether those are trips, \
              which must pass the latch. Add the line `trip_setpoints = [...]` with the name of each setpoint whose kept \
              values are trips, such as a trip flag or a limit but no contactor, or implement get_trip_range"
         )))

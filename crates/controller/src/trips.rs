@@ -26,13 +26,13 @@ impl Program {
         scratch[index] == value
     }
 
-    /// Returns whether setpoint `index` has no trip range and is kept at any value, and may so be a trip flag or a
-    /// contactor, or a limit or a cooling. One that has a unit and the safe value 0 is a quantity.
+    /// Returns whether setpoint `index` has no trip range, and may be a trip flag or a contactor because it has no unit and
+    /// 0 and 1 are kept, or a limit or a cooling because all values below the safe one are.
     pub(crate) fn has_ambiguous_trips(&self, index: usize) -> bool {
         let (Setpoint { unit, safe_value, .. }, declared) =
             (&self.get_description().setpoints[index], &self.law.safe_values);
         let is_kept = |&value: &f32| self.is_value_kept(declared, index, value, &mut declared.to_vec());
-        let may_be_flag = || unit.is_empty() && [safe_value + 0.5, safe_value + 1.0].iter().all(is_kept);
+        let may_be_flag = || unit.is_empty() && [0.0, 1.0].iter().all(is_kept);
         let may_be_limit =
             || *safe_value != 0.0 && [safe_value / 2.0, safe_value * (1.0 - PROBE_FRACTION)].iter().all(is_kept);
         self.law.trip_ranges[index].is_none() && (may_be_flag() || may_be_limit())

@@ -344,12 +344,13 @@ fn a_latch_that_would_have_to_guess_the_trips_is_refused() {
         ("%", 100.0, 0.0..=100.0, true),
         ("%", 100.0, 0.0..=90.0, false),
         ("kW", 0.0, UNLIMITED_RANGE, false),
-        ("", 0.0, 1.0..=1.0, false),
+        ("", 0.0, 1.0..=1.0, true),
+        ("", 0.0, 3.0..=3.0, false),
     ] {
         let controller = RangeKeeper::new(unit, safe_value, kept_range);
         let message = check_trips(&controller, None).err().map(|error| error.to_string());
         assert_eq!(
-            message.is_some_and(|text| text.contains(r#"any value of ["value"]"#)),
+            message.is_some_and(|text| text.contains(r#"keeps values of ["value"]"#)),
             is_ambiguous,
             "{controller:?}"
         );
