@@ -12,12 +12,18 @@ const LATCH_KEYS: &str = "hold_until_miss = 1, ramp_until_miss = 2, latch_at_mis
 const PERIOD_NS: i64 = 20_000_000;
 
 /// The site has the controller of `setpoint_follower.c`.
-fn create_site(declares_trips: bool) -> Site {
-    let mut site = Site::new(1);
+fn create_stopped_site(declares_trips: bool) -> Site {
+    let site = Site::new(1);
     let definition = if declares_trips { "#define DECLARES_TRIPS\n" } else { "" };
     site.compile_library("follower", &[definition, include_str!("../data/setpoint_follower.c")].concat());
     site.edit_configuration("\"inverter\"", "'follower'\ncontroller_library = 'libfollower.so'");
     site.prepare_virtual_hosts();
+    site
+}
+
+/// All nodes but the actuator node run.
+fn create_site(declares_trips: bool) -> Site {
+    let mut site = create_stopped_site(declares_trips);
     NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
     site
 }
@@ -133,7 +139,7 @@ fn a_stop_gives_the_safe_mode_that_follows_a_long_ramp() {
 
 #[test]
 fn the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess() {
-    let mut site = create_site(false);
+    let mut site = create_stopped_site(false);
     site.edit_configuration(
         "\noperator_public_key",
         &format!("\nride_through = {{ {LATCH_KEYS} }}\noperator_public_key"),
@@ -141,6 +147,7 @@ fn the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess() {
     let refusal = site.run_command("actuator actuator0", 2);
     assert!(refusal.contains(r#"keeps values of ["contactor"]"#) && refusal.contains("trip_setpoints = "), "{refusal}");
     site.edit_configuration(LATCH_KEYS, &format!("{LATCH_KEYS}, trip_setpoints = ['mode']"));
+    NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
     site.start_actuator();
     site.set_latch();
     for mode in [1.0, 2.0] {
