@@ -6,6 +6,7 @@ The project's own records named both. An independent test of the data path showe
 `later_state_bases::a_liar_cannot_make_a_restarted_replica_give_up_a_certified_command`. It holds. With the old rule for the base, which is the mutation
 `later-state-base-of-voucher-trusted`, it fails. No code changed.
 
-**The marked state** of [the audit](audit-stalls.md) was not reproduced. By the rules, a correct replica signs only a state that it has computed, one with a
-certificate, or one that 2 peers propose. The last two need two replicas with the same mark, and that run had corrupted a second replica while a stall kept the first
-from repairing itself. A stalled replica signs its idle state, so those two could certify it. This remains an inference, because the messages were not captured.
+**The marked state** of [the audit](audit-stalls.md) takes two replicas with the same mark. A correct replica signs only a state that it has computed, one with a
+certificate, or one that 2 peers propose. That run had corrupted a second replica while a stall kept the first from repairing itself, and a stalled replica signs its idle
+state. `rejoin::a_new_epoch_starts_from_a_corrupted_state_only_if_two_replicas_have_it` reproduces that in the simulator: two replicas with the same corruption certify
+it, and one alone never does. Those are two liars, which the promises exclude. The audit's own messages were not captured.

@@ -79,6 +79,12 @@ fn two_replicas_that_adjust_to_each_other_follow_the_established_one() {
     run_schedule(&get_scenario("timeline-async"), 701743, false).unwrap();
 }
 
+/// Replicas that boot under long delays end up with two shifts that are almost Δ apart.
+#[test]
+fn all_nodes_follow_a_replica_to_the_shift_of_a_quorum() {
+    run_schedule(&get_scenario("timeline-restart-all"), 701081, false).unwrap();
+}
+
 /// A replica restarts in a stalled slot in which it has observed, with its wall clock 4 periods behind.
 #[test]
 fn a_restart_with_the_clock_behind_keeps_agreement() {

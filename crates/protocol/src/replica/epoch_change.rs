@@ -10,7 +10,7 @@ use crate::reports::{Reports, StoredReport};
 use crate::{
     ALARM_PERIODS, DEADLOCK_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority,
     QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
-    RESUMED_STALL_PERIODS, ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
+    RESUMED_STALL_PERIODS, ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS, StepFailure,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -324,7 +324,11 @@ impl Replica {
         self.agreement.discard_candidates(self.agreement.get_open_slot(index));
         self.executor.promote_value(index, candidate, Priority::Carried, true);
         if self.executor.loops[index].find_eager_result(candidate)?.1.is_err_and(|failure| failure.is_abort()) {
-            self.restart_loop(index, RestartCause::StepFailed, effects);
+            // A restart would renew the fence and the stall clock. A replica that has restarted can sign what 2 peers propose.
+            if !self.has_forgotten_votes(index) {
+                self.restart_loop(index, RestartCause::StepFailed, effects);
+            }
+            return None;
         }
         self.executor.loops[index].find_eager_result(candidate).map(|(state, _)| state)
     }
@@ -430,7 +434,9 @@ impl Replica {
         let carried_value = recovery.epoch_change.find_carried_value(head);
         let carried = carried_value.as_ref().and_then(|value| {
             let candidate = self.agreement.to_candidate_value(self.agreement.get_open_slot(index), value);
-            let result = execution.find_eager_result(&candidate).filter(|(state, _)| is_signed(state))?;
+            let result = execution.find_eager_result(&candidate);
+            let result =
+                result.filter(|(state, result)| is_signed(state) && !result.is_err_and(StepFailure::is_abort))?;
             report_carried_step(effects, loop_id, CheckpointId { slot: head.slot + 1, ..head }, value, result);
             Some(result.0)
         });

@@ -150,6 +150,11 @@ impl ReplicaBounds {
         shifts.clone().filter(is_common).min_by_key(|shift| shift.unsigned_abs())
     }
 
+    /// True if a quorum has answered with `shift`. A faulty replica cannot make two shifts take turns in that.
+    pub fn is_quorum_shift(&self, shift: Time) -> bool {
+        self.get_answers().filter(|answer| self.timing.is_same_offset(answer.shift, shift)).count() >= self.get_quorum()
+    }
+
     /// True if `candidate` is in `range`, and if one replica's wide bounds do not take it far from `offset` or from the
     /// nearer end of `range`.
     pub fn is_plausible(&self, candidate: Time, range: (Time, Time), offset: Time) -> bool {

@@ -134,7 +134,15 @@ impl Timeline {
     ) {
         self.update_wall_offset(wall);
         let is_replica = matches!(self.role, TimelineRole::Replica(_));
+        let leaves_own_shift = self.bounds.find_answer(replica).is_some_and(|stored| {
+            let has_own_shift = self.timing.is_same_offset(stored.shift, self.offset - self.wall_offset);
+            has_own_shift && stored.timeline_id != message.timeline_id
+        });
         if (is_replica || !message.is_tentative) && self.bounds.store_message(replica, message, wall.monotonic) {
+            // A node follows a replica that moves from its shift to that of a quorum. Its ticks could otherwise stay Δ apart.
+            self.is_estimate |= leaves_own_shift
+                && !self.timing.is_same_offset(message.shift, self.offset - self.wall_offset)
+                && self.bounds.is_quorum_shift(message.shift);
             if is_replica { self.update_replica(wall, get_used_periods()) } else { self.update_device(wall.monotonic) }
         }
     }

@@ -3,7 +3,7 @@
 use crate::fixture::{
     EPOCH, Node, TIMING, create_certificate, create_checkpoint, create_clock, create_input, encode_certificate,
 };
-use quorumloop_protocol::{Clock, STALL_PERIODS};
+use quorumloop_protocol::{Clock, STALL_PERIODS, StepFailure};
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Period, Report, Status};
 
 /// The first period in which a loop that stalled at the start can have a `RESET`.
@@ -158,6 +158,15 @@ fn a_voter_signs_no_state_without_its_own_commit() {
         let peers = [Peer { proposed_state, ..VOTER }, Peer { proposed_state, ..RESTARTED }];
         assert_eq!(find_signed_state(&mut node, &peers), expected);
     }
+}
+
+#[test]
+fn a_restarted_replica_whose_carried_step_times_out_signs_what_two_peers_propose() {
+    let mut node = Node::start_at(0, EPOCH + 1, 0);
+    node.step_failure = Some(StepFailure::Timeout);
+    let peer = Peer { commit: Some(b"true"), proposed_state: 1, is_fenced: true, ..VOTER };
+    assert_eq!(find_signed_state(&mut node, &[peer, Peer { index: 2, ..peer }]), Some(1));
+    assert_eq!(node.step_count, 1);
 }
 
 /// The replica has skipped the period, so it has received the frames and has not prepared them.

@@ -2,7 +2,7 @@
 
 use quorumloop_protocol::{
     Clock, Effects, Event, Evidence, Execution, ExecutionMode, FrameLayout, OpenedCertificate, Priority, Replica,
-    Settings, StepJob, Timing,
+    Settings, StepFailure, StepJob, Timing,
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, Digest, GroupWriter, History, Input, LoopId, Message, MessageGroup,
@@ -122,6 +122,8 @@ pub struct Node {
     pub replica: Replica,
     pub recorder: Recorder,
     pub step_count: usize,
+    /// Every step ends with this.
+    pub step_failure: Option<StepFailure>,
     /// The loops that get the frames and messages, and whose messages are inspected. At first, all.
     pub loop_ids: Range<LoopId>,
     /// The frames that it has received.
@@ -143,7 +145,8 @@ impl Node {
             replica.store_certificate(None, OpenedCertificate::parse(&certificate).unwrap()).unwrap();
         }
         let (recorder, writer) = Default::default();
-        let mut node = Self { replica, recorder, step_count: 0, loop_ids, frames: Vec::new(), clock, writer };
+        let mut node =
+            Self { replica, recorder, step_count: 0, step_failure: None, loop_ids, frames: Vec::new(), clock, writer };
         node.apply_rules();
         node
     }
@@ -226,7 +229,7 @@ impl Node {
             let increment = if job.get_arguments().0.frames[0] == COMMAND_READINGS { 1000 } else { 1 };
             let state = job.get_arguments().1;
             state.copy_from_slice(&(i64::from_le_bytes(state[..].try_into().unwrap()) + increment).to_le_bytes());
-            self.step_count += 1;
+            (self.step_count, job.failure) = (self.step_count + 1, self.step_failure);
             self.replica.complete_step(&mut job);
             self.replica.apply_rules(&mut self.recorder);
         }

@@ -788,6 +788,20 @@ impl GuardedNode {
         TIMING.get_period(self.read_clock().now)
     }
 
+    /// Replica 1 and the liar report a stall, and propose the fixture's epoch. Returns true if replica 0 signs its `RESET`.
+    fn signs_first_epoch(&mut self) -> bool {
+        let Checkpoint { id, state_digest, .. } = create_checkpoint(0);
+        let mut period = self.run_periods(1);
+        while period <= EPOCH {
+            let proposal = (period >= EPOCH - 4).then_some(EpochProposal { base: id, state_digest });
+            let (status, certified) = (Status::UNKNOWN, CheckpointId::default());
+            let report = Report { status, is_voting: false, certified, proposal, checkpoints: &[], tags: &[], period };
+            self.node.receive_named_message(&[1, LIAR], SlotId::default(), Body::Report(report));
+            period = self.run_periods(1);
+        }
+        self.node.replica.get_signing_time() < Time::MAX
+    }
+
     /// Replica 2 and the liar offer the checkpoint of `slot`. Returns true if replica 0 then votes in the next slot.
     fn votes_after_checkpoint(&mut self, slot: SlotIndex) -> bool {
         self.node.receive_certificate(&[2, LIAR], &create_certificate(slot));
@@ -814,21 +828,22 @@ fn a_replica_that_lost_its_disk_and_its_time_casts_no_second_vote() {
     assert!(replica.votes_after_checkpoint(period - EPOCH), "it must rejoin once all peers are on its timeline");
 }
 
+#[test]
+fn a_tentative_replica_signs_no_reset() {
+    for is_tentative in [false, true] {
+        let (mut replica, _) = GuardedNode::start_behind(EPOCH + 30, 200);
+        replica.shard.timelines[LIAR].take_if(|_| is_tentative);
+        assert_eq!(replica.signs_first_epoch(), !is_tentative);
+    }
+}
+
 /// The clocks are behind the start of the old epoch, and the liar lets the new one start in the same period. The slots of both
 /// then have the same names.
 #[test]
 #[should_panic(expected = "the replica voted in a slot of its earlier process")]
 fn known_issue_a_new_epoch_on_a_lost_timeline_can_get_the_number_of_the_old_one() {
     let (mut replica, _) = GuardedNode::start_behind(EPOCH + 30, 200);
-    let Checkpoint { id, state_digest, .. } = create_checkpoint(0);
-    let mut period = replica.run_periods(1);
-    while period <= EPOCH {
-        let proposal = (period >= EPOCH - 4).then_some(EpochProposal { base: id, state_digest });
-        let (status, certified) = (Status::UNKNOWN, CheckpointId::default());
-        let report = Report { status, is_voting: false, certified, proposal, checkpoints: &[], tags: &[], period };
-        replica.node.receive_named_message(&[1, LIAR], SlotId::default(), Body::Report(report));
-        period = replica.run_periods(1);
-    }
+    assert!(replica.signs_first_epoch());
     replica.node.receive_certificate(&[1, LIAR], &create_certificate(0));
     replica.run_periods(20);
     assert!(replica.node.replica.is_voting(0));

@@ -277,6 +277,22 @@ fn timeouts_on_two_replicas_beside_a_pause_of_a_third_do_not_stall_the_loop() {
     }
 }
 
+/// The step that times out follows the newest certificate, so the two replicas must carry it into the new epoch.
+#[test]
+fn timeouts_of_a_carried_step_on_two_replicas_do_not_stall_the_loop() {
+    for (at_ms, pause_at_ms) in [(40, 40), (62, 46), (62, 62), (68, 68)] {
+        let faults = [0, 1].map(|replica| {
+            format!(
+                "kind = 'fail_step', failure = 'timeout', node = 'replica{replica}', at_ms = {at_ms}, duration_ms = 2"
+            )
+        });
+        let pause = format!("kind = 'pause', node = 'replica3', at_ms = {pause_at_ms}, duration_ms = 76");
+        let run = Run::simulate("duration_ms = 700", &[&faults[..], &[pause]].concat());
+        let last_miss = list_missed_periods(&run, 0).pop();
+        assert!(last_miss < Some(at_ms / 2 + RECOVERY_PERIODS_MAX), "at_ms={at_ms}: {last_miss:?}\n{run}");
+    }
+}
+
 #[test]
 fn a_loop_resumes_after_failures_in_different_periods_have_split_its_states() {
     let mut registry = Registry::default();

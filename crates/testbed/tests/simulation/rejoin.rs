@@ -113,6 +113,28 @@ fn a_flipped_bit_is_repaired_before_a_crash_60_periods_later() {
     }
 }
 
+/// Two restarts stall the loop before a checkpoint can repair it. Only two replicas with the same corruption certify that state.
+#[test]
+fn a_new_epoch_starts_from_a_corrupted_state_only_if_two_replicas_have_it() {
+    for (corrupted_count, restart_at_ms) in [1, 2].into_iter().flat_map(|count| [102, 106, 110].map(|ms| (count, ms))) {
+        let corruptions =
+            (0..corrupted_count).map(|index| format!("kind = 'corrupt_state', node = 'replica{index}', at_ms = 98"));
+        let restarts =
+            [2, 3].map(|index| format!("kind = 'restart', node = 'replica{index}', at_ms = {restart_at_ms}"));
+        let text =
+            format_scenario("duration_ms = 640; controller = 'inverter'", &Vec::from_iter(corruptions.chain(restarts)));
+        let run = Run::simulate_unchecked(&create_registry(), text, false, |_| ());
+        let findings = ["is not the one that correct replicas have", "starts from a state that the loop never had"];
+        let has_false_state = findings.iter().any(|finding| run.report.to_string().contains(finding));
+        assert_eq!(
+            (has_false_state, run.report.violation_count > 0),
+            (corrupted_count == 2, corrupted_count == 2),
+            "{run}"
+        );
+        assert!(run.report.missed_count < RECOVERY_PERIODS_MAX as u64, "{run}");
+    }
+}
+
 #[test]
 fn repeated_corruption_is_repaired_repeatedly() {
     let fault = "kind = 'corrupt_state', node = 'replica2', interval_periods = 40";
