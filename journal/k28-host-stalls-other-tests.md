@@ -38,3 +38,7 @@ an excuse, and once a setpoint of -0.1 kW, which the controller's correction of 
 
 The gateway's dips, ramps and trips are asserted without any excuse in virtual time, in `crates/sunspec/src/simulation`. Its seeded campaign covers
 local control across tables, lockouts, unknown control, the delay of trips and of SIGTERM's safe values, scale factors, stale setpoints, and a second battery.
+
+`test_each_fault_stops_only_…` also failed now and then with a write of 1 GW. It changed a scale factor at any time, and so could meet the open part of
+[gateway-11](gateway-11-panel-actions-and-scale-factor.md). It now changes it just before a read, with the same limits. The change before a write has
+`a_write_with_an_outdated_scale_factor_lasts_two_cycles` and its expected failure.

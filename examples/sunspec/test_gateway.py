@@ -43,6 +43,7 @@ class ObservedEquipment(Equipment):
         super().__init__(**options)
         self.port, self.powers_w = port, list[float]()
         self.reactive_powers_var = list[float]()
+        self.pending_exponents = list[int | None]()
         self.repair_faults()
         self.start_serving()
 
@@ -63,6 +64,10 @@ class ObservedEquipment(Equipment):
         power_w = self.get_value("704.WSet")
         self.set_value("704.WSet_SF", exponent)
         self.get_point("704.WSet").value = int(power_w / 10 ** (exponent or 0))
+
+    def schedule_scale_factor(self, exponent: int | None) -> None:
+        """It changes just before the next read of model 704. A change just before a write is a known issue."""
+        self.pending_exponents.append(exponent)
 
     def set_value(self, name: str, value: float | str | None) -> None:
         if name != getattr(self, "frozen_point", ""):
@@ -89,6 +94,9 @@ class ObservedEquipment(Equipment):
         if self.is_silent:
             await asyncio.sleep(1)
             return ExcCodes.DEVICE_BUSY
+        # A scan reads only the 2 registers of the header.
+        if self.pending_exponents and address == self.models[704].model_addr and count > 2:
+            self.set_scale_factor(self.pending_exponents.pop(0))
         return await super().handle_request(_function, start, address, count, registers, values)
 
     def read_state(self) -> str:
@@ -184,10 +192,10 @@ class Fault(NamedTuple):
 NO_FEEDBACK = "stale_input: .*applied_active_power"
 FAULTS = {
     "scale_factor_not_implemented": Fault(
-        lambda equipment: equipment.set_scale_factor(None), ["704.WSet_SF is not implemented", NO_FEEDBACK]
+        lambda equipment: equipment.schedule_scale_factor(None), ["704.WSet_SF is not implemented", NO_FEEDBACK]
     ),
-    "scale_factor_too_large": Fault(lambda equipment: equipment.set_scale_factor(5), ["has steps of 100000 W"]),
-    "scale_factor_too_small": Fault(lambda equipment: equipment.set_scale_factor(-4), ["cannot hold 2500000 W"]),
+    "scale_factor_too_large": Fault(lambda equipment: equipment.schedule_scale_factor(5), ["has steps of 100000 W"]),
+    "scale_factor_too_small": Fault(lambda equipment: equipment.schedule_scale_factor(-4), ["cannot hold 2500000 W"]),
     "write_refused": Fault(
         lambda equipment: setattr(equipment, "refused_point", "704.VarSet"),
         ["cannot write 704.VarSet: Modbus exception 4"],
@@ -223,7 +231,7 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
         for equipment in all_equipment:
             equipment.wait_for_command()
 
-        call_between_requests(healthy.set_scale_factor, -1)
+        call_between_requests(healthy.schedule_scale_factor, -1)
         for equipment, fault in zip(faulty, FAULTS.values(), strict=True):
             call_between_requests(fault.inject, equipment)
         for loop_id, fault in enumerate(FAULTS.values()):
@@ -231,6 +239,7 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
                 deployment.wait_for_alarm(loop_id, pattern)
             faulty[loop_id].wait_for_state("0 kW, 0 kvar")
         healthy.wait_for_command()
+        assert call_between_requests(healthy.get_value, "704.WSet_SF") == -1
 
         for equipment in faulty:
             call_between_requests(equipment.repair_faults)
