@@ -298,6 +298,11 @@ fn a_corrupt_file_is_an_error_whether_or_not_a_part_has_its_segment() {
 #[test]
 fn a_minor_incident_with_a_corrupt_segment_of_the_actuator_node_is_a_part() {
     let site = Site::copy_fixture("release-0.3.0/inverter");
+    for segment in find_node_recordings(&site.get_path("data")).concat() {
+        let mut file = IncidentFile::read_from(&segment).unwrap().unwrap();
+        file.severity = Severity::Minor;
+        fs::write(segment.join("incident.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+    }
     site.add_later_segment("actuator0", 1000);
     site.add_later_segment("replica0", 1000);
     let path = site.get_path("data/actuator0/recording/00000000/recording.bin");
