@@ -159,9 +159,10 @@ fn a_state_is_recorded_every_20_s_at_a_long_period() {
 #[test]
 fn reexecution_starts_at_the_first_recorded_state_at_a_long_period() {
     let trace = Trace::simulate_text(&(format_scenario(40_000, 1, &[]) + "period_us = 1000000\n"));
-    let incident =
-        trace.remove_records(|origin, _| origin.period < 10).edit_manifest(|manifest| manifest.monotonic_offset = None);
+    let incident = trace
+        .remove_records(|origin, _| origin.clock.now / 1_000_000_000 < trace.first_period + 10)
+        .edit_manifest(|manifest| manifest.monotonic_offset = None);
     let summary =
         replay_directory(incident.write_directory().path(), &create_registry(), Request::default()).unwrap().summary;
-    assert!(summary.reproduced_count >= 28 && summary.difference_count == 0, "{summary}");
+    assert!((28..=31).contains(&summary.reproduced_count) && summary.difference_count == 0, "{summary}");
 }
