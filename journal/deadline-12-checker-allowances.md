@@ -12,7 +12,7 @@ explains it. Earlier recordings and `unreplicated` runs have no durations, and k
 | Allowance | Verdict |
 |---|---|
 | 24 periods after a delay | **Narrowed.** They cover a long ballot and a catch-up, so they now end once all correct replicas have served 4 periods in a row |
-| A late hop on a real machine | **Kept, and still too wide.** It includes processing, and no record tells a descheduled worker from a busy one. In virtual time it counts only if the scenario injects it |
+| A late hop on a real machine | **Narrowed;** see below. In virtual time it counts only if the scenario injects it |
 | The default run exceeds Δ in 5 to 15% of its loop periods | Unchanged. The verdict prints that share, and counts every miss |
 | The liar whose costly lies cover 8 loops per shard and period | **Kept** in the default run and the benchmark, because a liar that is late on shared cores tests less. The performance page now names it. `ballot_traffic` and one test in `lies` count the bytes beside exactly that liar. All other tests have the full one |
 | d919491: no feedback check for reused period numbers | **Kept.** The timeline has then moved back, which takes lost disks and wrong clocks, and a number names two periods |
@@ -30,7 +30,21 @@ The verdicts to keep an allowance come from reading the code, not from runs with
 `a_late_hop_explains_its_own_periods_and_the_next_24_unless_all_replicas_serve_4`. In 24 runs on real processes, half of them with stalled cores, about 8,000
 deadlines were missed, and none was reported as a violation.
 
-**Still open.** `known_issue_a_late_hop_of_a_busy_worker_excuses_a_miss_on_a_real_machine`. After a recovery ballot the checker also allows a step only
-the shorter time, even if the longer one is promised for a single inconsistent source.
+**Still open.** After a recovery ballot the checker allows a step only the shorter time, even if the longer one is promised for a single inconsistent source.
 
 **Cost.** One comparison per step, and 21 bytes per late step. On a host with too few cores for a user's steps, `run` can now exit with 1.
+
+## Late hops of busy workers
+
+**Cause.** A hop includes processing, and no record told a descheduled worker from a busy one.
+
+**Fix.** A worker records for how long it has served its lanes without a pause, if that exceeds Δ. Each poll counts as Δ at most, so that a stall of the host does not count as work. On a real
+machine, a hop that would have been timely without that work of its two nodes excuses nothing: the miss is an `overload`, and a violation unless the scenario injects the load.
+
+The processor time of the thread was not used, because a hypervisor's pause can count as that.
+
+**Tests.** `a_late_hop_of_a_busy_worker_excuses_no_miss_on_a_real_machine`, `a_hop_that_is_late_beyond_the_work_of_its_nodes_excuses_a_miss_on_a_real_machine`.
+
+**Cost.** An addition per poll, and 9 bytes per block of an overloaded worker. `run` and `check` can now exit with 1 on a host that is too slow for its loops.
+
+**Limits.** One hop that is late for another reason still excuses up to 24 periods. That includes a wait for a core that several nodes share, and for pieces of work that are each shorter than Δ.

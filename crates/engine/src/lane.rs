@@ -52,6 +52,8 @@ pub struct Lane<State> {
     pub repeat_budget: Budget,
     /// Bit `i` tells that a `FETCH` of replica `i` waits for its reply.
     pub requesting_peers: AtomicU8,
+    /// For the next [`Record::Busy`]; 0 if there is none.
+    pub busy_duration: AtomicI64,
     has_drops: AtomicBool,
 }
 
@@ -113,6 +115,7 @@ impl<State> Lane<State> {
             needs_repeat: AtomicBool::new(false),
             repeat_budget: Budget::new(1, 2 * period_ns, 2),
             requesting_peers: AtomicU8::new(0),
+            busy_duration: AtomicI64::new(0),
             has_drops: AtomicBool::new(false),
         }
     }
@@ -231,7 +234,7 @@ impl<State> Lane<State> {
         self.has_drops.store(true, Relaxed);
     }
 
-    /// Adds the drop counts to `block` and passes it to the host. The caller holds the lock.
+    /// Adds the drop counts and the busy duration to `block` and passes it to the host. The caller holds the lock.
     #[inline]
     pub fn record_block(&self, block: &mut BlockWriter, host: &mut dyn Host) {
         if self.has_drops.load(Relaxed) && self.has_drops.swap(false, Relaxed) {
@@ -241,6 +244,9 @@ impl<State> Lane<State> {
                     block.push_record(&Record::Dropped { peer: link.peer, reason, count: count.swap(0, Relaxed) });
                 }
             }
+        }
+        if self.busy_duration.load(Relaxed) > 0 {
+            block.push_record(&Record::Busy { duration: self.busy_duration.swap(0, Relaxed) });
         }
         if let Some(bytes) = block.find_block() {
             host.record_block(self.shard.id, bytes);

@@ -151,6 +151,10 @@ struct ScheduledWorker<S: Service> {
     excess_lane_index: usize,
     /// The last poll skipped a lane that another worker was using.
     has_skipped_lane: bool,
+    /// The start of the last poll, if it served a lane.
+    served_at: Option<Time>,
+    /// Of the consecutive polls that have served a lane. See [`Record::Busy`](crate::Record::Busy).
+    busy_duration: Time,
 }
 
 /// It has room for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
@@ -187,6 +191,8 @@ pub fn create_workers<S: Service>(
             background_due_at: Time::MAX,
             excess_lane_index: 0,
             has_skipped_lane: false,
+            served_at: None,
+            busy_duration: 0,
         })
     };
     map_in_parallel(&Vec::from_iter(0..pool.node.worker_count), pool.node.worker_count, create_worker)
@@ -195,10 +201,11 @@ pub fn create_workers<S: Service>(
 impl<S: Service> ScheduledWorker<S> {
     /// Returns the time of the next timer if there was nothing to do.
     fn serve_next(&mut self, now: Time, host: &mut dyn Host) -> Result<(), Time> {
-        let Self { context, service, pool, background_due_at, has_skipped_lane, .. } = self;
+        let Self { context, service, pool, background_due_at, has_skipped_lane, served_at, .. } = self;
         context.inbox.has_skipped_input = false;
         if let Some(lane_index) = service.find_unfinished_lane() {
             service.serve_lane(context, lane_index, now, host);
+            *served_at = Some(now);
             return Ok(());
         }
         let next_due_at = now + pool.node.cluster.settings.timing.period_ns;
@@ -218,6 +225,7 @@ impl<S: Service> ScheduledWorker<S> {
             } else if service.is_lane_in_use(pool, lane_index, now) {
                 (wake_at, *has_skipped_lane) = (wake_at.min(now + LOCK_RETRY_DELAY), true);
             } else if service.serve_lane(context, lane_index, now, host) {
+                *served_at = Some(now);
                 return Ok(());
             } else {
                 wake_at = wake_at.min(lane.wake_at.load(Relaxed));
@@ -230,6 +238,18 @@ impl<S: Service> ScheduledWorker<S> {
         }
         self.serve_excess(now, host);
         Ok(())
+    }
+
+    /// Adds the last poll, which has ended by `now`, to the busy duration, and has that recorded if it exceeds the delay bound.
+    #[inline]
+    fn update_busy_duration(&mut self, now: Time) {
+        let delay_bound = self.pool.node.cluster.settings.timing.delay_bound_ns;
+        self.busy_duration = self.served_at.take().map_or(0, |at| self.busy_duration + (now - at).min(delay_bound));
+        if self.busy_duration > delay_bound {
+            for &lane_index in &self.context.assignment.usual_lanes {
+                self.pool.lanes[lane_index].busy_duration.fetch_max(self.busy_duration, Relaxed);
+            }
+        }
     }
 
     /// Serves one quantum of the input that has been left for an idle worker. The lanes take turns.
@@ -267,6 +287,7 @@ fn request_overdue_work<State>(pool: &WorkerPool<State>, now: Time) -> Time {
 impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
+        self.update_busy_duration(now);
         let held_step = self.service.holds_step();
         if !held_step {
             self.context.assignment.renew_lease(&self.pool, now);

@@ -147,8 +147,9 @@ impl Liveness {
                 evidence =
                     if is_recorded { self.injected_delays.get_evidence(index) } else { TimingEvidence::default() };
             } else if has_delay {
-                // A real machine can cause any other delay, but the scheduler decides which step waits.
-                (recorded, evidence) = (evidence.select_delay(Delay::Overload), evidence.remove_delay(Delay::Overload));
+                // A real machine can cause any other delay, but the nodes decide which step or datagram waits for their own work.
+                recorded = evidence.select_delay(Delay::Overload).unite_evidence(evidence.select_delay(Delay::BusyHop));
+                evidence = evidence.remove_delay(Delay::Overload).remove_delay(Delay::BusyHop);
                 if !facts.slow_steps.contains(shard_index)
                     && !overlong_loads.clone().any(|load| load.loops.contains(loop_id))
                 {

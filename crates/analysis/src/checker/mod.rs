@@ -16,6 +16,7 @@ mod findings;
 mod frames;
 mod history;
 mod injected_delays;
+mod late_hops;
 mod liveness;
 mod node_state;
 mod outcome;

@@ -1,7 +1,8 @@
 //! What the records say about each period of one shard, from when they arrive until its deadlines are checked.
 
-use super::roles::{ROLE_COUNT, RoleIndex, get_device_role};
-use super::timing_evidence::TimingEvidence;
+use super::late_hops::LateHops;
+use super::roles::{ROLE_COUNT, RoleIndex, get_device_role, select_replicas, split_role};
+use super::timing_evidence::{Delay, TimingEvidence};
 use crate::report::Stage;
 use quorumloop_engine::{DEVICE_COUNT_MAX, SHARD_SIZE_MAX};
 use quorumloop_protocol::LoopSet;
@@ -36,6 +37,8 @@ pub struct PeriodFacts {
     /// The delays that concern all loops, and by device those that concern only its loops.
     pub timing_evidence: TimingEvidence,
     pub device_evidence: [TimingEvidence; DEVICE_COUNT_MAX],
+    /// Empty in virtual time. They become evidence once the records of all nodes have arrived.
+    pub late_hops: LateHops,
     /// By replica: the delays in which it was involved. A stalled replica is involved in all that its stall causes.
     pub delay_counts: [u8; REPLICA_COUNT],
     /// By loop: the earliest stage in which a replica that finished late spent the most time, and that replica.
@@ -59,6 +62,7 @@ impl Default for PeriodFacts {
             down_roles: 0,
             device_evidence: [TimingEvidence::default(); _],
             timing_evidence: TimingEvidence::default(),
+            late_hops: LateHops::default(),
             delay_counts: [0; _],
             late_stages: [None; _],
         }
@@ -66,6 +70,12 @@ impl Default for PeriodFacts {
 }
 
 impl PeriodFacts {
+    pub fn add_delay(&mut self, delay: Delay, roles: [RoleIndex; 2]) {
+        let device_index = roles.into_iter().find_map(|role| split_role(role).1);
+        let evidence = device_index.map_or(&mut self.timing_evidence, |index| &mut self.device_evidence[index]);
+        evidence.add_delay(delay, select_replicas(roles));
+    }
+
     pub fn mark_stop(&mut self, role: RoleIndex, is_down: bool) {
         self.down_roles |= u128::from(is_down) << role;
     }

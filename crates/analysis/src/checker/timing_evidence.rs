@@ -17,10 +17,18 @@ pub enum Delay {
     /// A step that fits its time waits for a worker.
     Overload,
     LateHop,
+    /// The work of its two nodes has made a hop late.
+    BusyHop,
 }
 
-const CAUSES: [MissCause; 5] =
-    [MissCause::NodeStall, MissCause::Dropped, MissCause::SlowStep, MissCause::Overload, MissCause::LateHop];
+const CAUSES: [MissCause; 6] = [
+    MissCause::NodeStall,
+    MissCause::Dropped,
+    MissCause::SlowStep,
+    MissCause::Overload,
+    MissCause::LateHop,
+    MissCause::Overload,
+];
 /// Follows the replica indexes.
 const NO_FAULTY_REPLICA: usize = REPLICA_COUNT;
 

@@ -97,6 +97,11 @@ pub enum Record<'a> {
         peer: NodeId,
         caused_at: Time,
     },
+    /// Since the last block, a worker has served its lanes for `duration` without a pause, which is over the delay bound. A poll counts
+    /// as the delay bound at most, because the host may have stalled it.
+    Busy {
+        duration: Time,
+    },
     /// Datagrams or messages of one link were dropped since the last such record.
     Dropped {
         peer: NodeId,

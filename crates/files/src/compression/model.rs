@@ -221,7 +221,7 @@ fn find_record_layout(record_type: u8) -> Option<(usize, bool)> {
         19 | 41 => (20, false),
         40 => (13, true),
         42 => (4, false),
-        255 => (8, false),
+        43 | 255 => (8, false),
         _ => return None,
     })
 }

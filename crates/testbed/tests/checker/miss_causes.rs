@@ -242,15 +242,26 @@ fn on_a_real_machine_a_short_step_that_waits_without_a_load_is_a_violation() {
 
 /// The simulator's hops take at most 60 us, so only the workers' own load makes them late.
 #[test]
-#[should_panic(expected = "no delay came from outside the nodes")]
-fn known_issue_a_late_hop_of_a_busy_worker_excuses_a_miss_on_a_real_machine() {
+fn a_late_hop_of_a_busy_worker_excuses_no_miss_on_a_real_machine() {
     let keys = "worker_count = 1\nshard_count = 1\nshard_size = 512";
     let faults = ["kind = 'divergent_sensor'", "kind = 'equivocate', node = 'replica3'"];
+    let mut violation_count = 0;
     for seed in 1..=8 {
         let trace = Trace::simulate_text(&format!("{}seed = {seed}\n{keys}", format_scenario(6, 256, &faults)));
         let report = relabel_as_real_run(&trace).create_report();
         assert!(!get_causes(&report).contains(&MissCause::LateHop), "no delay came from outside the nodes: {report}");
+        violation_count += report.violation_count;
     }
+    assert!(violation_count > 0, "no seed overloads the nodes");
+}
+
+#[test]
+fn a_hop_that_is_late_beyond_the_work_of_its_nodes_excuses_a_miss_on_a_real_machine() {
+    let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
+    let trace = plant_evidence(&trace, MISSED_PERIOD, |_| Record::Busy { duration: 300_000 });
+    let plant_hop = |duration| plant_late_hop(&trace, MISSED_PERIOD, 1, duration);
+    assert_eq!(get_causes(&plant_hop(500_000).expect_violations(&[Check::Overload])), [MissCause::Overload]);
+    assert_eq!(get_causes(&plant_hop(501_000).expect_clean()), [MissCause::LateHop]);
 }
 
 #[test]

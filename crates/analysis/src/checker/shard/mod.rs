@@ -14,14 +14,15 @@ use super::faults::affects_sensors;
 use super::feedback::{FeedbackCheck, FeedbackLayout};
 use super::findings::{Context, Findings};
 use super::history::History;
+use super::late_hops::LateHops;
 use super::liveness::Liveness;
 use super::node_state::NodeState;
 use super::replica::ReplicaState;
-use super::roles::{ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, split_role};
+use super::roles::{ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, select_replicas, split_role};
 use super::signatures::SignatureVerifier;
 use super::statistics::Statistics;
 use super::timeline::Timeline;
-use super::timing_evidence::TimingEvidence;
+use super::timing_evidence::{Delay, TimingEvidence};
 use crate::checker::votes::PendingVote;
 use crate::manifest::Setup;
 use anyhow::{Context as _, Error, Result, anyhow, bail};
@@ -117,7 +118,7 @@ pub struct ShardChecker {
     /// The last periods without any entry, if they were many: the whole machine was suspended.
     suspended_periods: Range<Period>,
     /// The last delays of a real machine before time 0. They explain the first misses.
-    earlier_evidence: BTreeMap<Period, TimingEvidence>,
+    earlier_evidence: BTreeMap<Period, (TimingEvidence, LateHops)>,
     /// Loops with an output in the current block that needs a `Rejoined` record.
     outputs_before_rejoin: LoopSet,
     pending_votes: Vec<PendingVote>,
@@ -261,6 +262,7 @@ impl ShardChecker {
     fn check_record(&mut self, visit: &Visit, record: &Record, statistics: &mut Statistics) -> Result<()> {
         match (record, split_role(visit.role).0) {
             (&Record::LateHop { peer, caused_at }, _) => self.note_late_hop(visit, peer, caused_at),
+            (&Record::Busy { duration }, _) => self.note_busy_worker(visit, duration),
             (&Record::Dropped { peer, reason, count }, _) => {
                 if self.reporter.periods.contains(&visit.period) {
                     *statistics.drop_counts.entry(reason).or_default() += u64::from(count);
@@ -312,8 +314,17 @@ impl ShardChecker {
     fn check_periods(&mut self, end_period: Period, statistics: &mut Statistics) {
         while let Some((period, mut facts)) = self.timeline.take_period(end_period) {
             self.add_open_stops(period, &mut facts);
+            let delay_bound = self.timing.delay_bound_ns;
+            std::mem::take(&mut facts.late_hops)
+                .into_delays(delay_bound)
+                .for_each(|(delay, roles)| facts.add_delay(delay, roles));
             if period == self.reporter.periods.start {
-                let evidence = std::mem::take(&mut self.earlier_evidence);
+                let add_hops = |(period, (mut evidence, hops)): (Period, (TimingEvidence, LateHops))| {
+                    hops.into_delays(delay_bound)
+                        .for_each(|(delay, roles)| evidence.add_delay(delay, select_replicas(roles)));
+                    (period, evidence.remove_delay(Delay::BusyHop))
+                };
+                let evidence = Vec::from_iter(std::mem::take(&mut self.earlier_evidence).into_iter().map(add_hops));
                 self.liveness.iter_mut().for_each(|(_, liveness)| liveness.note_earlier_evidence(evidence.clone()));
             }
             let Reporter { setup, periods, findings, .. } = &mut self.reporter;

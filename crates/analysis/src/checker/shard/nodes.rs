@@ -2,13 +2,14 @@
 
 use super::{ShardChecker, Visit};
 use crate::checker::faults::get_faulty_loops;
+use crate::checker::late_hops::LateHops;
 use crate::checker::node_state::NodeState;
 use crate::checker::roles::{
     ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, select_replicas, split_role,
 };
 use crate::checker::statistics::Statistics;
 use crate::checker::timeline::PeriodFacts;
-use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
+use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay, TimingEvidence};
 use crate::manifest::Driver;
 use quorumloop_engine::{Block, DropReason, Role, WITNESS_PERIODS};
 use quorumloop_files::entry::ProcessChange;
@@ -75,18 +76,37 @@ impl ShardChecker {
         self.timeline.update_periods(periods, |facts| facts.mark_stop(role, true));
     }
 
-    pub(super) fn mark_delay(&mut self, delay: Delay, roles: [RoleIndex; 2], periods: RangeInclusive<Period>) {
-        let (involved, last_period) = (select_replicas(roles), *periods.end());
-        if !self.is_simulated() && (self.liveness.is_empty() || last_period < self.reporter.periods.start) {
-            self.earlier_evidence.entry(last_period).or_default().add_delay(delay, involved);
-            if self.earlier_evidence.len() > ASYNCHRONY_PERIODS as usize {
-                self.earlier_evidence.pop_first();
-            }
+    /// True if evidence of `period` belongs to the start of a real run.
+    fn precedes_real_run(&self, period: Period) -> bool {
+        !self.is_simulated() && (self.liveness.is_empty() || period < self.reporter.periods.start)
+    }
+
+    fn open_earlier_evidence(&mut self, period: Period) -> &mut (TimingEvidence, LateHops) {
+        if self.earlier_evidence.len() > ASYNCHRONY_PERIODS as usize {
+            self.earlier_evidence.pop_first();
         }
-        let device_index = roles.into_iter().find_map(|role| split_role(role).1);
+        self.earlier_evidence.entry(period).or_default()
+    }
+
+    fn update_late_hops(&mut self, periods: RangeInclusive<Period>, update: impl Fn(&mut LateHops)) {
+        if self.precedes_real_run(*periods.end()) {
+            update(&mut self.open_earlier_evidence(*periods.end()).1);
+        }
+        if !self.is_simulated() {
+            self.timeline.update_periods(periods, |facts| update(&mut facts.late_hops));
+        }
+    }
+
+    /// On a real machine, the evidence of a late hop comes from [`LateHops`] instead.
+    pub(super) fn mark_delay(&mut self, delay: Delay, roles: [RoleIndex; 2], periods: RangeInclusive<Period>) {
+        let (involved, is_evidence) = (select_replicas(roles), delay != Delay::LateHop || self.is_simulated());
+        if is_evidence && self.precedes_real_run(*periods.end()) {
+            self.open_earlier_evidence(*periods.end()).0.add_delay(delay, involved);
+        }
         self.timeline.update_periods(periods, |facts| {
-            let evidence = device_index.map_or(&mut facts.timing_evidence, |index| &mut facts.device_evidence[index]);
-            evidence.add_delay(delay, involved);
+            if is_evidence {
+                facts.add_delay(delay, roles);
+            }
             involved
                 .iter()
                 .for_each(|replica| facts.delay_counts[replica] = facts.delay_counts[replica].saturating_add(1));
@@ -254,6 +274,18 @@ impl ShardChecker {
             _ => first_period,
         };
         self.mark_delay(Delay::LateHop, [visit.role, peer], first_new_period..=last_period);
+        let duration = visit.clock.now.saturating_sub(caused_at);
+        self.update_late_hops(first_new_period.min(last_period)..=last_period, |hops| {
+            hops.add_hop([visit.role, peer], duration)
+        });
+    }
+
+    /// The work may have ended with the node's previous block.
+    pub(super) fn note_busy_worker(&mut self, visit: &Visit, duration: Time) {
+        let period_count = (duration / self.timing.period_ns).clamp(0, ASYNCHRONY_PERIODS);
+        for period in (visit.period - period_count).min(visit.previous_period.max(visit.period - 1))..=visit.period {
+            self.update_late_hops(period..=period, |hops| hops.add_busy_worker(visit.role, duration));
+        }
     }
 
     /// A drop is recorded with the node's next block.
