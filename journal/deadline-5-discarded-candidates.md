@@ -25,5 +25,28 @@ second exception and killed short steps too: on real processes at 2 ms, it added
 
 A killed process takes its tables with it. A controller that runs on the worker cannot be interrupted.
 
-**What remains.** A step process can take 450 us to end its first slice, because one timer serves several batches. Two contested loops of 700 us on 3 workers
-at 2 ms, which is beyond the promised 400 us, missed 41 and 55% in two runs on a busy host, against 35 and 40% before, and 19 and 27% with sequential execution.
+## The first contested period
+
+**Cause.** The second exception above let a candidate run to its end. In the first contested period a decided step then waited for it, so eager execution missed a deadline that sequential execution met, in
+virtual time too. A step process could also take 450 us to end its first slice, because one timer serves several batches.
+
+**Fix.** The worker that finds the waiting step interrupts such candidates with a signal, which costs nothing in other periods. A first slice that preempts has its own timer.
+
+**Tests.** `the_first_contested_period_costs_no_deadline_that_sequential_execution_meets`, and on real step processes `an_interrupt_suspends_only_an_interruptible_step_which_can_then_finish`.
+The simulator models an interrupt by slices without a cost. The gain on real processes at 2 ms was not measured.
+
+## What remains
+
+**Workers that outnumber the cores.** Two loops of 2 ms at a period of 10 ms, a source that loses 30% of its frames, and four replicas with 3 workers each ran on 3 cores of a busy host. Of 400 deadlines, release 0.3.0
+missed 2 to 7 in three of four runs and 61 in one, the slices above 38 to 71, and sequential execution 0 to 7. A profile showed the same processor time for the steps in both eager versions, a few percent more
+for slices and new processes, and the cores about 90% occupied. Discarded steps take idle workers, but the cores are not idle.
+
+| Attempt | Result in alternating runs |
+|---|---|
+| A lower real-time priority for all candidates | Fewer misses in 8 of 8 pairs, but the median latency rose from 5.5 to 6.2 ms with one loop: a likely step is decided while it runs |
+| Only for alternative and discarded ones | No gain |
+| Interrupts instead of all slices | More misses, presumably because a wrong candidate runs for longer before it yields |
+
+None was kept. `tests/known_issues/deadlines/eager_on_shared_cores.py` is an expected failure.
+
+**A step of 942 us beside a liar** misses nothing in virtual time. On real processes that scenario leaves 80 us for a hop and none for the hand-over to a step process, and needs over 20 idle cores. It was not measured again.

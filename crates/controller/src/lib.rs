@@ -48,5 +48,5 @@ pub use plant::{GridTrace, NoisePlant, Plant, PlantSettings, TRACE_EVENT_KIND, T
 pub use program::{Program, TrialError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
-pub use step::{Step, StepContext, StepError, StepLimits, Suspension};
+pub use step::{Preemption, Step, StepContext, StepError, StepLimits, Suspension};
 pub use trips::EMPTY_RANGE;

@@ -98,6 +98,19 @@ pub struct StepLimits {
     pub timeout: i64,
     /// [`Step::duration`] must be measured, even if that adds a tenth to a short step.
     pub needs_durations: bool,
+    /// A batch that may be preempted has one step.
+    pub preemption: Preemption,
+}
+
+/// How a slow step gives up its worker to a more important one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Preemption {
+    /// The time slice only detects a hang, so it may end late.
+    Never,
+    /// [`StepRunner::interrupt_step`](crate::StepRunner::interrupt_step) may end the time slice.
+    Interrupt,
+    /// The time slice is short, and ends on time.
+    TimeSlices,
 }
 
 /// The unfinished execution of a step.

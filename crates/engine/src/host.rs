@@ -92,6 +92,10 @@ pub trait Host {
         program.finish_steps(limits.timeout, steps);
     }
 
+    /// Ends the time slice of each [interruptible](quorumloop_controller::Preemption::Interrupt) step of the node's other workers. A driver that
+    /// cannot do that must give such steps short slices.
+    fn interrupt_steps(&mut self) {}
+
     /// There is work that this worker will not reach soon.
     fn wake_workers(&mut self) {}
 

@@ -41,6 +41,11 @@ impl PublishedTimeline {
         self.offset.load(Relaxed)
     }
 
+    #[inline]
+    pub fn convert_monotonic_time(&self, monotonic: Time) -> Clock {
+        Clock { now: monotonic + self.get_offset(), monotonic }
+    }
+
     /// True once enough replicas have confirmed this process's time.
     #[inline]
     pub fn is_confirmed(&self) -> bool {

@@ -251,6 +251,10 @@ impl Host for FaultyHost<'_> {
         self.host.request_save();
     }
 
+    fn interrupt_steps(&mut self) {
+        self.host.interrupt_steps();
+    }
+
     fn wake_workers(&mut self) {
         self.host.wake_workers();
     }

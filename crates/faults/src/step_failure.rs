@@ -2,11 +2,14 @@
 
 use crate::WorkerState;
 use crate::origin::get_scenario_time;
-use quorumloop_controller::{Program, Step, StepContext, StepError, StepLimits, Suspension};
+use quorumloop_controller::{Preemption, Program, Step, StepContext, StepError, StepLimits, Suspension};
 use quorumloop_engine::{Host, StepFailure, Work};
 use quorumloop_scenario::FaultKind;
 use quorumloop_wire::Time;
 use std::time::Instant;
+
+/// No interrupt reaches a delay, so an interruptible one is suspended after this long. Unlike a step process, it loses no time by that.
+const INTERRUPTIBLE_SLICE: Time = 100_000;
 
 /// A step that has its result, but must first use up some time. It is suspended and resumed like a real one.
 pub struct DelayedResult {
@@ -22,8 +25,10 @@ struct Delay {
 }
 
 impl DelayedResult {
-    /// Does to `step` what [`Suspension::resume_step`] does.
-    pub fn start_delay(self, step: &mut Step, time_slice: Time) -> Time {
+    /// Gives `step` its first time slice, as [`Suspension::resume_step`] does a later one.
+    pub fn start_delay(self, step: &mut Step, limits: &StepLimits) -> Time {
+        let is_interruptible = limits.preemption == Preemption::Interrupt;
+        let time_slice = limits.time_slice.min(if is_interruptible { INTERRUPTIBLE_SLICE } else { Time::MAX });
         Delay { remaining_time: self.duration, delayed: self }.run_slice(step, time_slice)
     }
 }
@@ -87,7 +92,7 @@ impl WorkerState {
                     StepFailure::Timeout => (StepError::Timeout, limits.timeout),
                 };
                 let delayed = DelayedResult { result: Err(error), duration, is_virtual: self.injector.is_simulated };
-                host.note_work(Work::TimeSlice(delayed.start_delay(step, limits.time_slice)));
+                host.note_work(Work::TimeSlice(delayed.start_delay(step, limits)));
                 added_time += duration.min(limits.time_slice);
             }
         }
@@ -110,8 +115,7 @@ impl WorkerState {
             let now = get_scenario_time((injector.origin)(), host.read_clock().monotonic);
             let duration = injector.scenario.get_extra_step_time(loop_id, now);
             if duration > 0 {
-                DelayedResult { result: step.result.clone(), duration, is_virtual: false }
-                    .start_delay(step, limits.time_slice);
+                DelayedResult { result: step.result.clone(), duration, is_virtual: false }.start_delay(step, limits);
                 return duration.min(limits.time_slice);
             }
         }

@@ -266,6 +266,10 @@ impl Host for SystemHost {
         self.resources.step_runners[self.worker_index].execute_steps(limits, steps);
     }
 
+    fn interrupt_steps(&mut self) {
+        self.resources.step_runners.iter().for_each(StepRunner::interrupt_step);
+    }
+
     fn report_divergence(&mut self) {
         debug_assert!(false, "the two copies of a shard's state have diverged");
         tracing::error!("the two copies of a shard's state have diverged, which takes corrupt memory or a bug");

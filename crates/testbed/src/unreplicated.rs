@@ -1,7 +1,7 @@
 //! The baseline without replication: one node executes each step on the frames that it has received, and signs the
 //! setpoints. It has the engine's links, scheduling and records, so a comparison shows what agreement costs.
 
-use quorumloop_controller::{COMMAND_SOURCE, Step, StepContext, StepError, StepLimits};
+use quorumloop_controller::{COMMAND_SOURCE, Preemption, Step, StepContext, StepError, StepLimits};
 use quorumloop_engine::service::{
     Budget, ClockOutbox, Datagram, Lane, LaneTimeline, Service, WorkerContext, create_workers, send_outputs,
 };
@@ -72,6 +72,7 @@ impl Loop {
             batch_duration: Time::MAX,
             timeout: cluster.get_step_timeout(),
             needs_durations: false,
+            preemption: Preemption::Never,
         };
         host.execute_steps(&cluster.program, &limits, std::slice::from_mut(step));
         while let Some(suspension) = step.suspension.take() {

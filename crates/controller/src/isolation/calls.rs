@@ -12,7 +12,7 @@ use super::pool::{SharedPool, execute_batch, is_host_failure};
 use super::system::{lock_mutex, read_monotonic_time};
 use super::zygote::ProcessFactory;
 use crate::control_law::ControlLaw;
-use crate::{Step, StepContext, StepError, StepLimits, math};
+use crate::{Preemption, Step, StepContext, StepError, StepLimits, math};
 
 /// For how long a function of a few values may run or block. A worker waits for it, once per distinct argument.
 const QUERY_TIMEOUT: i64 = 4_000_000;
@@ -114,8 +114,14 @@ impl Isolation {
     /// Like [`execute_batch`], but returns only when each step has finished or has used `timeout`.
     fn finish_batch(&self, function: Function, timeout: i64, steps: &mut [Step]) {
         let pool = lock_mutex(&self.pools).pop().unwrap_or_default();
-        let limits = StepLimits { time_slice: timeout / 16, batch_duration: i64::MAX, timeout, needs_durations: true };
-        execute_batch(&self.factory, &pool, function, &limits, steps);
+        let limits = StepLimits {
+            time_slice: timeout / 16,
+            batch_duration: i64::MAX,
+            timeout,
+            needs_durations: true,
+            preemption: Preemption::Never,
+        };
+        execute_batch(&self.factory, (&pool, None), function, &limits, steps);
         for step in steps {
             while let Some(suspension) = step.suspension.take() {
                 suspension.resume_step(step, limits.time_slice);

@@ -28,6 +28,8 @@ pub const RETIRED: u8 = 0x80;
 pub const EXHAUSTED: u8 = 0x81;
 /// As [`PAUSED`], and the step has waited in a system call since the previous pause.
 pub const BLOCKED: u8 = 0x82;
+/// As [`PAUSED`], because a thread of the node has sent the timer's signal.
+pub const INTERRUPTED: u8 = 0x83;
 const TIMER_SIGNAL: c_int = libc::SIGALRM;
 const SIGNAL_STACK_SIZE: usize = 64 << 10;
 
@@ -134,13 +136,19 @@ fn count_waits() -> i64 {
 }
 
 /// Waits for the caller's next byte, and then returns into the step.
-extern "C" fn pause_step(_signal: c_int) {
-    // Otherwise the signal is from a timer that expired between two batches.
-    if read_monotonic_time() >= TIMER_EXPIRES_AT.load(Relaxed) {
-        send_answer(if count_waits() > WAIT_COUNT.load(Relaxed) { BLOCKED } else { PAUSED });
-        WAIT_COUNT.store(count_waits(), Relaxed);
-        start_timer();
-    }
+extern "C" fn pause_step(_signal: c_int, information: &libc::siginfo_t, _context: *mut c_void) {
+    let answer = match information.si_code {
+        // A signal for the process can reach a thread that a step has started.
+        libc::SI_USER if rustix::thread::gettid() != getpid() => return,
+        libc::SI_USER => INTERRUPTED,
+        // The signal is from a timer that expired between two batches.
+        _ if read_monotonic_time() < TIMER_EXPIRES_AT.load(Relaxed) => return,
+        _ if count_waits() > WAIT_COUNT.load(Relaxed) => BLOCKED,
+        _ => PAUSED,
+    };
+    send_answer(answer);
+    WAIT_COUNT.store(count_waits(), Relaxed);
+    start_timer();
 }
 
 /// Tells the caller the cause, and waits to be killed: ending now would keep the caller from its core for a millisecond.
@@ -170,13 +178,13 @@ fn install_handlers() -> io::Result<()> {
             return Err(io::Error::last_os_error());
         }
         libc::sigaltstack(&stack, null_mut());
-        let install_handler = |signal, handler: extern "C" fn(c_int), flags| {
+        let install_handler = |signal, handler: *const (), flags| {
             let mut action: libc::sigaction = std::mem::zeroed();
             (action.sa_sigaction, action.sa_flags) = (handler as usize, flags | libc::SA_ONSTACK);
             libc::sigaction(signal, &action, null_mut());
         };
-        install_handler(TIMER_SIGNAL, pause_step, libc::SA_RESTART);
-        FAULT_SIGNALS.iter().for_each(|&(signal, _)| install_handler(signal, report_fault, libc::SA_RESETHAND));
+        install_handler(TIMER_SIGNAL, pause_step as _, libc::SA_RESTART | libc::SA_SIGINFO);
+        FAULT_SIGNALS.iter().for_each(|&(signal, _)| install_handler(signal, report_fault as _, libc::SA_RESETHAND));
     }
     Ok(())
 }

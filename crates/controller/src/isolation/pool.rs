@@ -10,10 +10,10 @@ use std::sync::{Arc, Mutex};
 
 use super::exchange::get_slot_size;
 use super::function::Function;
-use super::process::{EXHAUSTION_ERROR, Process, Spare};
+use super::process::{EXHAUSTION_ERROR, InterruptTarget, Process, Spare};
 use super::system::{INITIALIZATION_TIMEOUT, lock_mutex, read_monotonic_time};
 use super::zygote::ProcessFactory;
-use crate::{Step, StepError, StepLimits, Suspension};
+use crate::{Preemption, Step, StepError, StepLimits, Suspension};
 
 /// Unused processes per pool. Up to this many failures at once wait for no fork.
 const SPARE_COUNT: usize = 3;
@@ -262,14 +262,20 @@ fn run_steps(
     process: &mut Process,
     (time_slice, timer_delay): (i64, i64),
     Range { start: requested_at, end: ends_at }: Range<i64>,
+    is_interruptible: bool,
 ) -> BatchEnd {
     let (mut step_index, mut started_at, mut wait_count) = (None, 0, 0);
     let (mut pause_delays, mut timeout) = (time_slice..=time_slice.max(timer_delay), time_slice + ANSWER_TIMEOUT);
     // The run time up to the first pause, which is known only if the batch has one step.
     let mut initial_run_time = None;
     loop {
-        if let Some(result) = process.run_batch(pause_delays, timeout) {
+        if let Some(result) = process.run_batch(pause_delays.clone(), timeout) {
             return result.map_or(BatchEnd::Crashed, |()| BatchEnd::Finished);
+        }
+        match (process.is_interrupted, is_interruptible) {
+            (true, true) => return BatchEnd::Paused((read_monotonic_time() - requested_at).min(time_slice)),
+            (true, false) => continue,
+            (false, _) => {}
         }
         (pause_delays, timeout) = (time_slice / 2..=time_slice / 2, time_slice);
         let step_count = process.get_step_count();
@@ -297,13 +303,14 @@ fn run_steps(
 /// Another worker may finish a step of `pool` at any time, so the lock is not held while a batch runs.
 pub fn execute_batch(
     factory: &Arc<ProcessFactory>,
-    pool: &SharedPool,
+    (pool, interrupt_target): (&SharedPool, Option<&InterruptTarget>),
     function: Function,
     limits: &StepLimits,
     steps: &mut [Step],
 ) {
     let (mut start, mut end, mut ends_at) = (0, steps.len(), None);
-    let mut timer_delay = SHARED_TIMER_DELAY.min(4 * limits.time_slice);
+    let has_exact_slice = limits.preemption == Preemption::TimeSlices;
+    let mut timer_delay = if has_exact_slice { 0 } else { SHARED_TIMER_DELAY.min(4 * limits.time_slice) };
     while start < steps.len() {
         if start == end {
             // The steps before a suspended one have been executed again.
@@ -324,7 +331,10 @@ pub fn execute_batch(
         process.write_batch(function, batch);
         let now = read_monotonic_time();
         let ends_at = *ends_at.get_or_insert(now.saturating_add(limits.batch_duration));
-        let result = run_steps(&mut process, (limits.time_slice, timer_delay), now..ends_at);
+        interrupt_target.inspect(|target| target.set_process(Some(&process)));
+        let result =
+            run_steps(&mut process, (limits.time_slice, timer_delay), now..ends_at, interrupt_target.is_some());
+        interrupt_target.inspect(|target| target.set_process(None));
         if let BatchEnd::Finished = result {
             let step_count = process.get_step_count();
             process.read_results(0, &mut batch[..step_count]);

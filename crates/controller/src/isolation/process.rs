@@ -4,6 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -11,7 +12,7 @@ use rustix::net::{RecvFlags, SendFlags, recv, send};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use super::child::{BLOCKED, EXHAUSTED, FINISHED, PAUSED, RETIRED};
+use super::child::{BLOCKED, EXHAUSTED, FINISHED, INTERRUPTED, PAUSED, RETIRED};
 use super::exchange::{Exchange, read_results, write_arguments};
 use super::function::Function;
 use super::system::{FAULT_SIGNALS, set_idle_priority};
@@ -30,7 +31,7 @@ pub struct Spare {
 pub struct Process {
     socket: OwnedFd,
     pid: Pid,
-    pidfd: OwnedFd,
+    pidfd: Arc<OwnedFd>,
     exchange: Exchange,
     /// The thread whose cores and priority the process has.
     caller: Option<libc::pthread_t>,
@@ -40,8 +41,27 @@ pub struct Process {
     pub is_running: bool,
     /// Its last answer was [`BLOCKED`].
     pub is_blocked: bool,
+    /// Its last answer was [`INTERRUPTED`].
+    pub is_interrupted: bool,
     /// It must get no further batch.
     pub is_retired: bool,
+}
+
+/// The process whose time slice another thread may end. No thread waits for the lock, because its holder may have stalled. An
+/// interrupt can therefore be lost, or reach a later batch.
+#[derive(Default)]
+pub struct InterruptTarget(Mutex<Option<Arc<OwnedFd>>>);
+
+impl InterruptTarget {
+    pub fn set_process(&self, process: Option<&Process>) {
+        _ = self.0.try_lock().map(|mut pidfd| *pidfd = process.map(|process| process.pidfd.clone()));
+    }
+
+    pub fn interrupt_process(&self) {
+        let pidfd = self.0.try_lock().ok().and_then(|mut pidfd| pidfd.take());
+        // If the process has ended, its caller's wait reports that.
+        pidfd.inspect(|pidfd| _ = pidfd_send_signal(pidfd, Signal::ALARM));
+    }
 }
 
 fn wait_for_message(socket: &OwnedFd, timeout: i64) -> bool {
@@ -74,12 +94,13 @@ impl Spare {
         Ok(Process {
             socket,
             pid,
-            pidfd,
+            pidfd: Arc::new(pidfd),
             exchange: Exchange::map_file(file.as_fd())?,
             caller: None,
             step_count: 0,
             is_running: false,
             is_blocked: false,
+            is_interrupted: false,
             is_retired: false,
         })
     }
@@ -111,16 +132,17 @@ impl Process {
             // If the process has ended, the wait reports that.
             _ = send(&self.socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
         }
-        self.is_blocked = false;
+        (self.is_blocked, self.is_interrupted) = (false, false);
         let mut answer = [u8::MAX];
         wait_for_message(&self.socket, timeout).then(|| _ = recv(&self.socket, &mut answer, RecvFlags::DONTWAIT))?;
         self.is_running = false;
         let cause = FAULT_SIGNALS.iter().find(|(signal, _)| *signal == answer[0].into()).map(|(_, cause)| *cause);
         (self.is_retired, self.is_blocked) = (answer == [RETIRED], answer == [BLOCKED]);
+        self.is_interrupted = answer == [INTERRUPTED];
         match answer {
             [FINISHED | RETIRED] if self.get_step_index() >= self.step_count => Some(Ok(())),
             [EXHAUSTED] => Some(Err(EXHAUSTION_ERROR)),
-            [PAUSED | BLOCKED] => None,
+            [PAUSED | BLOCKED | INTERRUPTED] => None,
             _ => Some(Err(StepError::Crash { signal: cause.unwrap_or("a call of exit, or SIGKILL") })),
         }
     }

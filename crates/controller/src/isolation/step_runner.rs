@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use super::function::Function;
 use super::pool::{Pool, SharedPool, execute_batch};
+use super::process::InterruptTarget;
 use super::system::{lock_mutex, read_monotonic_time};
 use crate::panics::silence_panics;
-use crate::{Program, Step, StepLimits};
+use crate::{Preemption, Program, Step, StepLimits};
 
 /// Steps on the calling thread between two checks of [`StepLimits::batch_duration`], unless each is timed anyway.
 const UNTIMED_STEP_COUNT: usize = 8;
@@ -18,6 +19,7 @@ const UNTIMED_STEP_COUNT: usize = 8;
 pub struct StepRunner {
     program: Program,
     pool: SharedPool,
+    interrupt_target: Arc<InterruptTarget>,
 }
 
 impl StepRunner {
@@ -27,14 +29,21 @@ impl StepRunner {
         if program.is_isolated() {
             pool.start_processes(&program.isolation.factory)?;
         }
-        Ok(Self { program: program.clone(), pool: Arc::new(pool.into()) })
+        Ok(Self { program: program.clone(), pool: Arc::new(pool.into()), interrupt_target: Arc::default() })
     }
 
     /// Finishes, suspends or defers each of `steps`.
     #[inline]
     pub fn execute_steps(&self, limits: &StepLimits, steps: &mut [Step]) {
         if self.program.is_isolated() {
-            return execute_batch(&self.program.isolation.factory, &self.pool, Function::Step, limits, steps);
+            let interrupt_target = (limits.preemption == Preemption::Interrupt).then_some(&*self.interrupt_target);
+            return execute_batch(
+                &self.program.isolation.factory,
+                (&self.pool, interrupt_target),
+                Function::Step,
+                limits,
+                steps,
+            );
         }
         silence_panics(|| {
             let started_at = read_monotonic_time();
@@ -51,6 +60,11 @@ impl StepRunner {
                 }
             }
         });
+    }
+
+    /// Suspends the [interruptible](Preemption::Interrupt) step that a step process is executing for another thread, if any.
+    pub fn interrupt_step(&self) {
+        self.interrupt_target.interrupt_process();
     }
 
     /// Gives `time_slice` to a step that has timed out, because it may be computing a table on first use. If it returns,

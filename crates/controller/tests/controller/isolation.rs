@@ -14,8 +14,13 @@ use crate::program::TestController;
 
 /// No trial run or warm-up reaches this period.
 pub const PERIOD: i64 = 7;
-const SHORT_LIMITS: StepLimits =
-    StepLimits { time_slice: 200_000, batch_duration: i64::MAX, timeout: 8_000_000, needs_durations: true };
+const SHORT_LIMITS: StepLimits = StepLimits {
+    time_slice: 200_000,
+    batch_duration: i64::MAX,
+    timeout: 8_000_000,
+    needs_durations: true,
+    preemption: Preemption::Never,
+};
 pub const LONG_LIMITS: StepLimits = StepLimits { timeout: 10_000_000_000, ..SHORT_LIMITS };
 
 /// The state and the setpoints of a step.

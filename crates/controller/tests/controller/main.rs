@@ -9,6 +9,7 @@ mod conversion;
 mod host_failures;
 mod isolation;
 mod optional_items;
+mod preemption;
 mod program;
 mod ride_through;
 mod trial;

@@ -6,6 +6,7 @@ use crate::Host;
 use crate::constants::{CHEAP_SLICE_MIN, LOOP_ROUND_DURATION};
 use crate::schedule::{Service, WorkerContext};
 use crossbeam_utils::CachePadded;
+use quorumloop_controller::Preemption;
 use quorumloop_protocol::{Clock, DECISION_HOP_COUNT, Priority, StepFailure};
 use quorumloop_wire::Time;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
@@ -128,10 +129,10 @@ impl ReplicaService {
         busy_lanes.count() + self.backlogs.slow_step_count.load(Relaxed) < worker_count
     }
 
-    /// True if the slow candidate for which this worker is counted must run in time slices. Short ones cost a step much time, so
+    /// Returns how the slow candidate for which this worker is counted gives up the worker. Short time slices cost a step much time, so
     /// they are avoided if no decided step should need the worker: because the others suffice, or because no recovery ballot is
-    /// likely, and the candidate ends before the decision of one is due.
-    pub(super) fn needs_preemption(&self, context: &WorkerContext<()>, clock: Clock) -> bool {
+    /// likely, and the candidate ends before the decision of one is due. If one is decided earlier nevertheless, it interrupts.
+    pub(super) fn select_preemption(&self, context: &WorkerContext<()>, clock: Clock) -> Preemption {
         let (node, backlogs, timing) = (&context.pool.node, &*self.backlogs, context.pool.node.cluster.settings.timing);
         let slow_loop_count: usize = backlogs.lanes.iter().map(|backlog| backlog.slow_loop_count.load(Relaxed)).sum();
         let has_quick_loops = backlogs.lanes.iter().any(|backlog| backlog.busy_from.load(Relaxed) < Time::MAX);
@@ -139,9 +140,17 @@ impl ReplicaService {
         let decided_at = timing.get_hop_time(timing.get_period(clock.now), DECISION_HOP_COUNT);
         let ends_in_time = clock.now + self.visit.steps.get_expected_duration() <= decided_at
             && !backlogs.lanes.iter().any(|backlog| backlog.has_contested_slow_loop.load(Relaxed));
-        get_candidate_slice(timing) >= CHEAP_SLICE_MIN
-            || needed_count > node.worker_count && !ends_in_time
-            || !self.is_finished(context, clock.monotonic)
+        let avoids_slices = get_candidate_slice(timing) < CHEAP_SLICE_MIN && self.is_finished(context, clock.monotonic);
+        match avoids_slices {
+            true if needed_count <= node.worker_count => Preemption::Never,
+            true if ends_in_time => Preemption::Interrupt,
+            _ => Preemption::TimeSlices,
+        }
+    }
+
+    /// True if no further candidate may start.
+    pub(super) fn are_workers_occupied(&self, worker_count: usize) -> bool {
+        self.backlogs.slow_step_count.load(Relaxed) + 1 >= worker_count
     }
 
     /// Returns the rank of the held step if it gets its next time slice before this worker serves a lane.

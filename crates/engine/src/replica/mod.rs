@@ -22,6 +22,7 @@ use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Wo
 use backlog::{BackgroundWork, Backlogs, Purpose};
 use copies::{ShardCopies, needs_standbys};
 pub(crate) use effects::VisitEffects;
+use quorumloop_controller::Preemption;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
@@ -161,21 +162,24 @@ impl ReplicaService {
             self.suspended_steps.add_steps(&mut self.visit.steps.suspended_steps, context.assignment.index, late_at);
         }
         // A sleeping worker knows neither of new slow steps nor of an earlier timer of its lane.
-        let has_new_steps =
-            std::iter::zip(self.backlogs.lanes[lane_index].get_waiting_priorities(), waiting_priorities)
-                .any(|(new, old)| new && !old);
+        let new_priorities = self.backlogs.lanes[lane_index].get_waiting_priorities();
+        let new_priorities @ [has_decided_step, has_likely_step, _] =
+            std::array::from_fn(|index| new_priorities[index] && !waiting_priorities[index]);
+        let has_new_steps = new_priorities.contains(&true);
+        if has_decided_step || has_likely_step && self.are_workers_occupied(node.worker_count) {
+            host.interrupt_steps();
+        }
         let is_usual_worker = node.get_usual_worker(lane_index) == context.assignment.index;
         if has_suspended_steps || has_new_steps || !is_usual_worker && lane.wake_at.load(Relaxed) < wake_at {
             host.wake_workers();
         }
         let Some(Outcome { task, caused_at, clock }) = result else { return };
         let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
-        let is_preemptible = is_speculating && self.needs_preemption(context, clock);
+        let preemption = if is_speculating { self.select_preemption(context, clock) } else { Preemption::Never };
         let WorkerContext { pool, sender, assignment, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         self.visit.clock_outbox.send_messages(node, lane, sender, host);
-        let monotonic = host.read_clock().monotonic;
-        let clock = Clock { now: monotonic + lane.timeline.get_offset(), monotonic };
+        let clock = lane.timeline.convert_monotonic_time(host.read_clock().monotonic);
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.visit.steps.get_expected_duration();
         assignment.renew_lease(pool, clock.monotonic);
         assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
@@ -217,7 +221,7 @@ impl ReplicaService {
             Task::VerifyCertificates(link_index) => {
                 self.visit.verifier.verify_certificates(node, lane, link_index, host)
             }
-            Task::ExecuteSteps => self.visit.steps.execute_steps(node, lane_index, is_preemptible, host),
+            Task::ExecuteSteps => self.visit.steps.execute_steps(node, lane_index, preemption, host),
         }
         self.unfinished_lane = Some(lane_index);
     }

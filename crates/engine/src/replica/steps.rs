@@ -10,7 +10,7 @@ use crate::constants::{
 use crate::visit_log::{EntryReader, EntryWriter};
 use crate::{Host, Node, Work};
 use arrayvec::ArrayVec;
-use quorumloop_controller::{Step, StepContext, StepError, StepLimits, Suspension};
+use quorumloop_controller::{Preemption, Step, StepContext, StepError, StepLimits, Suspension};
 use quorumloop_protocol::{Priority, Settings, StepFailure, StepJob, Timing};
 use quorumloop_wire::{Period, Time};
 use std::sync::{Arc, Weak};
@@ -316,14 +316,14 @@ impl StepBatch {
         }
     }
 
-    /// Passes all steps, which are from `lane_index`, to `host` in one call. With `is_preemptible`, that ends after a short time
-    /// slice unless they are decided.
-    pub fn execute_steps(&mut self, node: &Node, lane_index: usize, is_preemptible: bool, host: &mut dyn Host) {
+    /// Passes all steps, which are from `lane_index`, to `host` in one call. `preemption` applies unless they are decided.
+    pub fn execute_steps(&mut self, node: &Node, lane_index: usize, preemption: Preemption, host: &mut dyn Host) {
         let (timing, claimed_steps) = (node.cluster.settings.timing, &mut self.steps[..self.step_count]);
+        let preemption = if claimed_steps[0].job.priority < Priority::Carried { preemption } else { Preemption::Never };
         let time_slice_max = match node.worker_count {
             // No other worker can serve the lanes.
             1 => timing.period_ns / 2,
-            _ if is_preemptible && claimed_steps[0].job.priority < Priority::Carried => get_candidate_slice(timing),
+            _ if preemption == Preemption::TimeSlices => get_candidate_slice(timing),
             _ => Time::MAX,
         };
         let time_slice = compute_allowance(self.expected_duration, timing).min(time_slice_max);
@@ -334,6 +334,7 @@ impl StepBatch {
             batch_duration: if can_defer { time_slice } else { Time::MAX },
             timeout: node.cluster.get_step_timeout(),
             needs_durations: self.needs_timing,
+            preemption,
         };
         let is_pending = |step: &&mut ClaimedStep| step.job.failure.is_none();
         let mut steps = ArrayVec::<_, STEP_BATCH_SIZE_MAX>::new();
@@ -343,6 +344,9 @@ impl StepBatch {
         let started_at = host.read_clock().monotonic;
         host.execute_steps(&node.cluster.program, &limits, &mut steps);
         let total = host.read_clock().monotonic - started_at;
+        if limits.preemption == Preemption::Interrupt {
+            self.time_slice = time_slice.min(total);
+        }
         let executed_count = steps.iter().filter(|step| !step.is_deferred).count();
         // If the mean is not short, any one of the steps may have taken all the time. The next sample tells which.
         let duration =

@@ -226,7 +226,7 @@ impl Host for VirtualHost<'_> {
                 Err(StepError::Timeout) => limits.timeout,
                 _ => STEP_COST + self.scenario.get_extra_step_time(context.loop_id, started_at),
             };
-            let time = DelayedResult { result, duration, is_virtual: true }.start_delay(step, limits.time_slice);
+            let time = DelayedResult { result, duration, is_virtual: true }.start_delay(step, limits);
             self.effects.steps.push((context, started_at..started_at + time));
             self.now += time;
         }

@@ -129,6 +129,21 @@ fn discarded_candidates_cost_no_deadline_that_sequential_execution_meets() {
     }
 }
 
+/// Nothing announces the first contested period, and the steps are too long to wait for a discarded one.
+#[test]
+fn the_first_contested_period_costs_no_deadline_that_sequential_execution_meets() {
+    for (loop_count, worker_count, step_us) in [(2, 2, 942), (2, 3, 1190), (3, 4, 942)] {
+        for execution in ["sequential", "eager"] {
+            let keys = format!(
+                "duration_ms = 40; shard_count = 1; loop_count = {loop_count}; worker_count = {worker_count}; \
+                 execution = '{execution}'"
+            );
+            let fault = "kind = 'divergent_sensor', sources = ['ac'], at_ms = 10, duration_ms = 4, repeat_ms = 10";
+            Run::simulate(&format_keys(step_us, &keys), &[fault]).expect_no_miss();
+        }
+    }
+}
+
 #[test]
 fn steps_that_turn_slow_together_miss_nothing() {
     for (loop_count, worker_count, step_us) in [(40, 3, 450), (100, 4, 200), (6, 7, 5990), (12, 13, 5990)] {
