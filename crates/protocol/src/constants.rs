@@ -17,6 +17,8 @@ pub const STORED_FRAME_PERIODS: usize = 8;
 pub const BALLOT_START_HOP_COUNT: i64 = 3;
 /// A decision within this many hops of the tick leaves time for the step and the vote.
 pub const DECISION_HOP_COUNT: i64 = 7;
+/// One in this many ballots of a slot does not wait for its predecessor. Each could otherwise start too late to end in time.
+pub const EARLY_BALLOT_INTERVAL: Period = 4;
 /// A ballot is long if it is a multiple of this, and at least this far above the previous slot's period.
 pub const LONG_BALLOT_INTERVAL: Period = 32;
 /// Three rounds of [`LONG_TIMEOUT_PERIODS`] fit in a long ballot.
@@ -61,6 +63,8 @@ pub const DEFERRED_GROUP_COUNT_PER_SLOT: usize = 8;
 /// Loops that fetch a certificate and a log at once. With the largest state and frames, one peer's replies are 680 KiB,
 /// which leaves a third of its socket's buffer for votes.
 pub const TRANSFER_COUNT_MAX: usize = 16;
+/// The longest delay of the peers' datagrams that is taken for a queue of replies. Beyond it, the hops are just slow.
+pub const QUEUE_PERIODS_MAX: Period = 32;
 /// Loops are answered together while their certificates and readings have at most this many bytes. One loop can have more,
 /// so a lower limit would not shorten the longest reply.
 pub const REPLY_SIZE_MAX: usize = 16 << 10;

@@ -63,6 +63,8 @@ struct Slot {
     /// The ballot of this replica's last `STATUS`, or 0.
     ballot: Ballot,
     observed_at: Time,
+    /// The time of this replica's `PREPARE` in `ballot`, if that is a recovery ballot.
+    prepared_at: Option<Time>,
     committed_at: Time,
     /// The highest id in use. [`OBSERVED_ID`] is reserved.
     last_value_id: ValueId,

@@ -6,7 +6,7 @@ use super::tally::{
     OBSERVED_ID, ReplicaSlots, Tally, Vote, get_peer_indexes, group_recipients, select_majority, unite_slots,
 };
 use super::{Agreement, Context, MessageSink};
-use crate::{BALLOT_START_HOP_COUNT, LONG_TIMEOUT_PERIODS, SlotSet};
+use crate::{BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LONG_TIMEOUT_PERIODS, SlotSet};
 use quorumloop_wire::{
     Ballot, Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins,
 };
@@ -37,7 +37,7 @@ impl Agreement {
         }
         let relayed = self.send_relays(running, context, send);
         self.choose_values(running, context);
-        started | relayed | self.send_prepares(running, send)
+        started | relayed | self.send_prepares(running, context.now, send)
     }
 
     /// The votes of this replica in `slot`. Its observation is of period 0 if it has none.
@@ -75,6 +75,17 @@ impl Agreement {
         waiting - split
     }
 
+    /// The slots whose last ballot had slow rounds, and lacks only the peers' `PREPARE`s. A `STATUS` would rule out its `COMMIT`,
+    /// so the next ballot waits until it is due. That is early enough for timely hops, whatever a faulty replica does.
+    fn get_finishing_slots(&self, slots: SlotSet, now: Time) -> SlotSet {
+        let is_early = now < self.timing.get_hop_time(self.period, BALLOT_START_HOP_COUNT);
+        let late_at = self.timing.get_hop_time(self.period - 1, DECISION_HOP_COUNT - 1);
+        ((slots & self.masks.recovering) - self.masks.committed)
+            .keep_if(is_early)
+            .select_members(|slot| self.slots[slot].prepared_at >= Some(late_at))
+            .select_members(|slot| (self.period - self.ids[slot].previous_period) % EARLY_BALLOT_INTERVAL != 0)
+    }
+
     /// Rule S.
     fn send_statuses(&mut self, slots: SlotSet, now: Time, send: &mut impl MessageSink) -> SlotSet {
         let own = self.replica_index;
@@ -82,11 +93,12 @@ impl Agreement {
         if pending.is_empty() {
             return pending;
         }
-        let started = (pending - self.get_waiting_slots(pending, now)).select_members(|slot| {
+        let waiting = self.get_waiting_slots(pending, now) | self.get_finishing_slots(pending, now);
+        let started = (pending - waiting).select_members(|slot| {
             let ballot = self.statuses.get_due_ballot(slot);
             let is_enabled = ballot > self.slots[slot].ballot && ballot >= self.get_value_period(slot, OBSERVED_ID);
             if is_enabled {
-                self.slots[slot].ballot = ballot;
+                (self.slots[slot].ballot, self.slots[slot].prepared_at) = (ballot, None);
             }
             is_enabled
         });
@@ -258,7 +270,7 @@ impl Agreement {
     }
 
     /// The end of rule V. Only a replica that holds the readings prepares, so a decided value can always be executed.
-    fn send_prepares(&mut self, running: SlotSet, send: &mut impl MessageSink) -> SlotSet {
+    fn send_prepares(&mut self, running: SlotSet, now: Time, send: &mut impl MessageSink) -> SlotSet {
         let prepared = (running & self.statuses.unprepared).select_members(|slot| {
             let value_id = self.slots[slot].chosen_id.expect("an unprepared slot has a choice");
             let vote = Vote { ballot: self.slots[slot].ballot, value_id };
@@ -276,6 +288,7 @@ impl Agreement {
                     "a second prepare: {vote:?}"
                 );
                 self.prepares.store_vote(self.replica_index, slot, vote);
+                self.slots[slot].prepared_at = Some(now);
             }
             has_readings
         });

@@ -48,14 +48,35 @@ fn steps_that_started_under_a_load_explain_misses_until_they_have_finished() {
     assert!(run.report.missed_periods.iter().any(|missed| missed.period > 45), "{run}");
 }
 
-/// Hops of 600 us, as in an overloaded shard, suffice for ballot 0. A recovery ballot takes 1.3 periods, and each tick restarts it.
-#[test]
-#[should_panic(expected = "the misses outlast their cause")]
-fn known_issue_a_ballot_that_takes_longer_than_a_period_prolongs_an_overload() {
+/// One period is contested, while the correct replicas' hops are slow, as in an overloaded shard, but suffice for ballot 0.
+#[track_caller]
+fn check_slow_ballot(delay_us: u32, fault: &str, missed_count_max: u64) {
     let replicas = "['replica0', 'replica1', 'replica2']";
-    let link = format!("kind = 'link', from = {replicas}, to = {replicas}, delay_us = 600, at_ms = 20");
-    let faults = ["kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", &link, "kind = 'crash', node = 'replica3'"];
+    let link = format!("kind = 'link', from = {replicas}, to = {replicas}, delay_us = {delay_us}, at_ms = 20");
+    let faults = ["kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", &link, fault];
     Run::simulate("duration_ms = 100", &faults[1..]).expect_no_miss();
     let run = Run::simulate("duration_ms = 100", &faults);
-    assert!(run.report.missed_count <= 3, "the misses outlast their cause\n{run}");
+    assert!(run.report.missed_count <= missed_count_max, "the misses outlast their cause\n{run}");
+}
+
+const CRASH: &str = "kind = 'crash', node = 'replica3'";
+
+/// With hops of 600 us, a recovery ballot takes 1.3 periods.
+#[test]
+fn a_ballot_that_takes_longer_than_a_period_does_not_prolong_an_overload() {
+    check_slow_ballot(600, CRASH, 3);
+    check_slow_ballot(800, CRASH, 8);
+}
+
+/// A ballot that has waited for its predecessor starts too late here.
+#[test]
+fn slow_ballots_do_not_wait_for_each_other_indefinitely() {
+    check_slow_ballot(650, "kind = 'equivocate', node = 'replica3', withholds_commits = true", 5);
+}
+
+/// Three rounds then take longer than a period and 3 delay bounds.
+#[test]
+#[should_panic(expected = "the misses outlast their cause")]
+fn known_issue_hops_of_almost_half_a_period_prolong_an_overload() {
+    check_slow_ballot(850, CRASH, 8);
 }
