@@ -22,7 +22,22 @@ simulator has links of limited speed. On real nodes in network namespaces, the c
 **Cost.** One system call per burst, none in a usual period. On a slow link a rejoin takes at least 4 times the transfer of one copy: 20
 periods in the case, and 106 at 25 Mbit/s, in simulation and without a miss.
 
-**Still open.** A sender sees only its own host's queue. Behind a slower link elsewhere, each shard has its own window, so several shards
-overfill that link. They rejoined within 100 periods on real nodes, and after about 125 in simulation, where no queue overflows. If three copies take over 32 periods, they may never
-(`known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_cannot_see`), and other traffic on it waits.
-At 1 Mbit/s, one state of 16 kB cost one deadline, and 4 shards had not rejoined after 129 periods.
+## Several shards behind a queue that no sender sees
+
+Each shard has its own window, so several shards overfilled such a link, and rejoined after about 125 periods or never.
+
+**Cause.** A trace showed three copies of each certificate per peer. A window with room let a loop repeat its request after 2Δ, and a shard whose reply waited behind those of
+others took it as lost. A loop that had caught up then lagged by the queue's delay, and got another certificate although the log was smaller.
+
+**Fix.** The receiver can see the queue, because each datagram names its cause. While none arrives within a period, its windows are frozen, and it neither fetches nor proposes. Afterwards a loop asks for the log if that covers its lag, and a peer
+that sends no certificate no longer skips the slots before it. This applies only to states of more than one datagram.
+
+**Test.** `several_shards_catch_up_behind_a_queue_that_their_peers_cannot_see`. In simulation, 4 shards of 8 states at 50 Mbit/s rejoin in 17 periods after a pause, and in 28 after a restart.
+It was not run on real links.
+
+**Cost.** A lost request or part of a large state is repeated after 2 periods instead of 2Δ. One comparison per visit and link.
+
+**Still open.** If three copies of all states take longer than the 24 periods that a log holds, the replica may never rejoin
+(`known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_cannot_see`), and other traffic on that link waits. That needs one window for all shards of a node.
+With 8 shards at 12 Mbit/s, where hops exceed Δ in every period, the replica used to stay out. It now rejoins in 35 periods, but 23 of 960 deadlines are then missed
+(`known_issue_a_rejoin_costs_deadlines_on_links_that_are_too_slow_for_the_delay_bound`). A queue that drops parts is not simulated. At 1 Mbit/s, one state of 16 kB cost one deadline, and 4 shards had not rejoined after 129 periods.

@@ -15,7 +15,11 @@ impl Budget {
     /// Allows `token_count` tokens per `interval`, and `burst_count` at once.
     pub fn new(token_count: usize, interval: Time, burst_count: usize) -> Self {
         let token_interval = (interval / token_count as Time).max(1);
-        Self { full_at: AtomicI64::new(0), token_interval, burst_interval: token_interval * (burst_count as Time - 1) }
+        Self {
+            full_at: AtomicI64::new(Time::MIN / 2),
+            token_interval,
+            burst_interval: token_interval * (burst_count as Time - 1),
+        }
     }
 
     /// The monotonic time from which a token is available.

@@ -72,8 +72,8 @@ pub const UNSPECULATED_PERIODS: Period = 30_000;
 // Catching up
 
 /// After two copies of all large states, a peer gets one more in this many periods. It needs a third only if replies are lost,
-/// or fill a queue that this host does not see.
-pub const COPY_PERIODS: Period = 32;
+/// or fill a queue that this host does not see. Two such waits must fit into the 50 periods of a rejoin.
+pub const COPY_PERIODS: Period = 16;
 /// The peers whose keys one thread derives at the start. That takes about 5 ms of the rejoin.
 pub const THREAD_KEY_COUNT: usize = 110;
 /// Loops that are answered at once. They share their groups.

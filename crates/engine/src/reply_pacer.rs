@@ -6,7 +6,7 @@
 use crate::Host;
 use crate::budget::Budget;
 use crate::constants::{COPY_PERIODS, LOCK_RETRY_DELAY};
-use quorumloop_protocol::{CHECKPOINT_PERIODS, Settings, TRANSFER_COUNT_MAX, Timing};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Clock, Settings, TRANSFER_COUNT_MAX, Timing};
 use quorumloop_wire::{CHECKPOINT_PART_SIZE, Certificate, NodeId, REPLICA_COUNT, ShardId, Time};
 use spin::mutex::SpinMutex;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -53,8 +53,17 @@ impl ReplyPacer {
 
     /// The time at which to call [`Self::claim_allowance`].
     pub fn get_ready_time(&self, now: Time) -> Time {
-        let ready_at = self.copy_budget.iter().map(Budget::get_ready_time).fold(self.ready_at.load(Relaxed), Time::max);
-        if now < self.claimed_until.load(Relaxed) { now + LOCK_RETRY_DELAY } else { ready_at }
+        if now < self.claimed_until.load(Relaxed) { now + LOCK_RETRY_DELAY } else { self.ready_at.load(Relaxed) }
+    }
+
+    /// Returns the monotonic time at which the copy budget was last refilled. All replicas refill it at once, because a
+    /// certificate counts only if two of them offer it within a few periods.
+    fn get_refill_time(&self, clock: Clock) -> Time {
+        clock.monotonic - clock.now.rem_euclid(COPY_PERIODS * self.timing.period_ns)
+    }
+
+    pub fn allows_certificates(&self, clock: Clock) -> bool {
+        self.copy_budget.as_ref().is_none_or(|budget| self.get_refill_time(clock) >= budget.get_ready_time())
     }
 
     /// Returns the bytes that the caller may send. Unless that is 0, it must then call [`Self::release_allowance`].
@@ -100,14 +109,16 @@ impl ReplyPacer {
     }
 
     /// Call after sending `size` bytes of the allowance on the link of `shard`.
-    pub fn release_allowance(&self, shard: ShardId, size: usize, now: Time) {
+    pub fn release_allowance(&self, shard: ShardId, size: usize, clock: Clock) {
         // The holder of the lock may have stalled. One reply that goes uncounted costs less than waiting for it.
         if size > 0
             && let Some(mut burst) = self.burst.try_lock()
         {
-            (burst.size, burst.shard, burst.sent_at) = (burst.size + size, shard, now);
+            (burst.size, burst.shard, burst.sent_at) = (burst.size + size, shard, clock.monotonic);
         }
-        self.copy_budget.iter().for_each(|budget| budget.spend_tokens(size / CHECKPOINT_PART_SIZE, now));
+        if let Some(budget) = self.copy_budget.as_ref().filter(|_| self.allows_certificates(clock)) {
+            budget.spend_tokens(size / CHECKPOINT_PART_SIZE, self.get_refill_time(clock));
+        }
         self.claimed_until.store(Time::MIN, Relaxed);
     }
 }

@@ -1,8 +1,10 @@
 //! Limits the `FETCH`es whose replies can hold a certificate and a log, so that these fit the receiver's buffers. Each reply
 //! admits the next request, so a transfer runs as fast as the network and the replicas allow. The window shrinks while replies
 //! queue for over a period, because the votes behind them would make the loops that have caught up lag again.
+//!
+//! The replies of other shards can fill that queue too. They show only as a delay of all datagrams, during which the window is frozen.
 
-use crate::{CHECKPOINT_PERIODS, LoopSet, TRANSFER_COUNT_MAX};
+use crate::{CHECKPOINT_PERIODS, LOG_LENGTH, LoopSet, QUEUE_PERIODS_MAX, TRANSFER_COUNT_MAX};
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, WEAK_QUORUM_SIZE};
 
 #[derive(Clone)]
@@ -23,11 +25,19 @@ pub struct FetchWindow {
     unmoved_periods: Period,
     /// By peer: the loops in which it has voted in a later slot than the open one, in this period and in the last.
     leading_loops: [[LoopSet; 2]; REPLICA_COUNT],
+    /// Only then can certificates fill a queue.
+    has_large_states: bool,
+    /// The ticks since a peer's datagram arrived within a period of its cause.
+    delayed_periods: Period,
+    /// The ticks since any arrived.
+    silent_periods: Period,
+    /// The ticks since the last one at which [`Self::is_frozen`].
+    unfrozen_periods: Period,
 }
 
 impl FetchWindow {
     /// A new process has heard no votes yet, and presumes that its peers lead.
-    pub fn new() -> Self {
+    pub fn new(has_large_states: bool) -> Self {
         Self {
             admitted_loops: LoopSet::EMPTY,
             next_index: 0,
@@ -37,11 +47,19 @@ impl FetchWindow {
             sending_peers: ReplicaSet::EMPTY,
             unmoved_periods: 0,
             leading_loops: [[LoopSet::ALL; _]; _],
+            has_large_states,
+            delayed_periods: 0,
+            silent_periods: 0,
+            unfrozen_periods: LOG_LENGTH,
         }
     }
 
     /// `was_stopped` tells that the process did not run in the last period, and so knows as little as a new one.
     pub fn enter_period(&mut self, was_stopped: bool) {
+        self.delayed_periods = if was_stopped { 0 } else { self.delayed_periods + 1 };
+        self.silent_periods += 1;
+        self.unfrozen_periods = if self.is_frozen() { 0 } else { self.unfrozen_periods + 1 };
+        self.has_moved |= self.unfrozen_periods <= 1;
         let is_receiving = std::mem::take(&mut self.sending_peers).len() >= WEAK_QUORUM_SIZE;
         self.size = match (is_receiving, self.waiting_loops.is_empty()) {
             (true, false) => self.size.div_ceil(2),
@@ -51,7 +69,8 @@ impl FetchWindow {
         .min(TRANSFER_COUNT_MAX);
         // After a whole period without a reply, the rest are lost, unless they can be queued behind other certificates.
         self.unmoved_periods = if std::mem::take(&mut self.has_moved) { 0 } else { self.unmoved_periods + 1 };
-        let timeout_periods = if is_receiving { CHECKPOINT_PERIODS } else { 1 };
+        // A queue that a large reply has just joined takes one more period to show.
+        let timeout_periods = if is_receiving { CHECKPOINT_PERIODS } else { 1 + Period::from(self.has_large_states) };
         self.admitted_loops = self.admitted_loops.keep_if(self.unmoved_periods < timeout_periods);
         self.waiting_loops = self.admitted_loops;
         for loops in &mut self.leading_loops {
@@ -59,9 +78,34 @@ impl FetchWindow {
         }
     }
 
+    /// Call when datagrams of peers have arrived. `is_timely`: one has within a period of its cause. Returns true if that ends a freeze.
+    #[inline]
+    pub fn note_datagrams(&mut self, is_timely: bool) -> bool {
+        let was_frozen = self.is_frozen();
+        (self.delayed_periods, self.silent_periods) = (if is_timely { 0 } else { self.delayed_periods }, 0);
+        was_frozen && is_timely
+    }
+
+    /// True if no timely datagram has arrived since before the last period. A reply may then be queued, and not lost.
+    #[inline]
+    fn is_frozen(&self) -> bool {
+        self.has_large_states && (2..=QUEUE_PERIODS_MAX).contains(&self.delayed_periods)
+    }
+
+    /// True if the peers' datagrams do arrive, but late. Any reply, also to a differing observation, would only lengthen their queue.
+    pub fn is_queue_visible(&self) -> bool {
+        self.is_frozen() && self.silent_periods <= 1
+    }
+
+    /// True if a queue can explain that a loop lags by `lag` periods, and the peers' logs cover them. A certificate would fill
+    /// the queue again.
+    pub fn prefers_log(&self, lag: Period) -> bool {
+        self.unfrozen_periods < LOG_LENGTH && lag < LOG_LENGTH
+    }
+
     /// True while replies queue on the way to this replica. A loop that lags only by that delay must not ask for a certificate.
     pub fn is_congested(&self) -> bool {
-        self.size < TRANSFER_COUNT_MAX
+        self.size < TRANSFER_COUNT_MAX || self.is_frozen()
     }
 
     /// A window of certificates of one part fills no queue. If those are late, the hops are slow, and fewer requests only cost time.
@@ -82,9 +126,12 @@ impl FetchWindow {
         peer_loops.fold((LoopSet::EMPTY, LoopSet::EMPTY), unite).1
     }
 
-    /// Returns false if the window is full, also for an admitted loop: repeating its request would repeat the reply.
+    /// Returns false if the window is full, also for an admitted loop: repeating its request would repeat the reply. With a large
+    /// state, it never does so before its timeout.
     pub fn admit_request(&mut self, index: usize) -> bool {
-        let has_room = self.admitted_loops.count_members() < self.size;
+        let has_room = self.admitted_loops.count_members() < self.size
+            && !self.is_frozen()
+            && !(self.has_large_states && self.admitted_loops.contains(index));
         if has_room && !self.admitted_loops.contains(index) {
             self.admitted_loops.add_member(index);
             (self.has_moved, self.next_index) = (true, index + 1);

@@ -67,6 +67,12 @@ impl Replica {
         self.sending_at = monotonic;
     }
 
+    /// Tells whether the messages that are stored next have all arrived over a period after their cause, as from a long queue.
+    #[inline]
+    pub fn set_late_input(&mut self, is_late: bool) {
+        self.has_late_input = is_late;
+    }
+
     pub(super) fn postpone_fetches(&mut self, loops: LoopSet) {
         let fetch_at = self.get_postponed_fetch_time();
         let in_flight_until = self.sending_at + self.settings.timing.delay_bound_ns;
@@ -121,6 +127,9 @@ impl Replica {
         // The wake time is rounded up to a multiple of Δ. Half of Δ keeps jitter from moving it to the next one.
         let offset = clock.get_offset() - timing.delay_bound_ns / 2;
         self.fetch_check_at = Time::MAX;
+        if self.fetch_window.is_queue_visible() {
+            return;
+        }
         let outdated_loops = self.backlog.lasting_loops.select_members(|index| self.needs_certificate(index));
         let overtaken_loops = self.undecided_loops & self.fetch_window.get_overtaken_loops();
         let awaiting_loops = (self.undecided_loops - (self.voting_loops - self.minimal_quorum_loops))
@@ -154,7 +163,9 @@ impl Replica {
                     (recovery.checkpoints.certified.id, self.agreement.get_stored_votes(slot));
                 let is_current = !windowed_loops.contains(index)
                     && (self.is_voting(index) && self.period - head.period <= FRAME_PERIODS
-                        || self.fetch_window.is_congested());
+                        || self.fetch_window.is_congested())
+                    || !(awaiting_loops | outdated_loops).contains(index)
+                        && self.fetch_window.prefers_log(self.period - head.period);
                 let body = Body::Fetch(Request { certified, is_current, missing_value, stored_votes });
                 self.send_message(self.get_peers(), index, body, effects);
             }
@@ -188,6 +199,14 @@ impl Replica {
 
     pub fn has_request(&self, peer: usize) -> bool {
         !self.requests[peer].unanswered_loops.is_empty()
+    }
+
+    /// Forgets the requests of `peer` whose reply has a certificate. If they waited instead, each replica would answer them in another order.
+    pub fn drop_certificate_requests(&mut self, peer: usize) {
+        let loops = self.requests[peer].unanswered_loops;
+        self.requests[peer].unanswered_loops =
+            loops.select_members(|index| self.get_reply_certificate(peer, index).is_empty());
+        self.requests[peer].partial_reply = None;
     }
 
     /// Replies to the last `FETCH` of `peer` in at most `loop_count_max` loops. The caller decides when, so that replies
@@ -342,12 +361,15 @@ impl Replica {
 
     /// Returns the index of the first slot that `peer` needs, unless it is ahead or has stalled on an earlier epoch.
     fn find_first_reply_slot(&self, peer: usize, index: usize) -> Option<SlotIndex> {
-        let (open_slot, head) = (self.requests[peer].requests[index].0, self.log.heads[index]);
+        let ((open_slot, request), head) = (self.requests[peer].requests[index], self.log.heads[index]);
         let certified = self.recoveries[index].checkpoints.certified.id;
         let has_certificate = certified.epoch == head.position.epoch && certified <= head.position;
         // The certificate replaces the slots up to it, but only if another peer offers the same one.
         let is_replaced = |slot: &SlotIndex| {
-            has_certificate && certified.slot - slot >= LOG_REPLY_SLOT_COUNT && !self.is_stalled(index)
+            has_certificate
+                && !request.is_current
+                && certified.slot - slot >= LOG_REPLY_SLOT_COUNT
+                && !self.is_stalled(index)
         };
         let requested_slot = self.log.find_slot_index(index, open_slot).filter(|slot| !is_replaced(slot));
         requested_slot.or((has_certificate && open_slot < head.get_open_slot_id()).then_some(certified.slot + 1))

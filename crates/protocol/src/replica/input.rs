@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::{LoopSet, Rejection};
-use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Sample, SlotId};
+use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Sample, SlotId, Time};
 
 impl Replica {
     #[inline(always)]
@@ -21,6 +21,9 @@ impl Replica {
         let is_vote = !matches!(message_type, MessageType::Fetch | MessageType::Checkpoint | MessageType::Report);
         if !is_in_shard || (is_vote && ballot.max(slot.previous_period) > self.period + 1) {
             return Err(Rejection::OutOfRange);
+        }
+        if self.fetch_window.note_datagrams(!self.has_late_input) {
+            self.fetch_check_at = Time::MIN;
         }
         let mut result = Ok(());
         if is_vote {

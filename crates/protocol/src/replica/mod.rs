@@ -113,6 +113,8 @@ pub struct Replica {
     executor: Executor,
     backlog: Backlog,
     fetch_window: FetchWindow,
+    /// See [`Self::set_late_input`].
+    has_late_input: bool,
     progress: Box<[Progress]>,
     recoveries: Box<[Recovery]>,
     requests: [Requests; REPLICA_COUNT],
@@ -210,7 +212,8 @@ impl Replica {
             log: Log::new(frame_layout, loop_count),
             executor: Executor::new(settings, loop_count),
             backlog: Backlog::default(),
-            fetch_window: FetchWindow::new(),
+            fetch_window: FetchWindow::new(state_size > quorumloop_wire::CHECKPOINT_PART_SIZE),
+            has_late_input: false,
             progress: vec![Progress::default(); loop_count].into(),
             recoveries: loop_ids.map(create_recovery).collect(),
             requests: std::array::from_fn(|peer| Requests::new(get_loop_count(peer))),
@@ -294,7 +297,9 @@ impl Replica {
             let context = Context {
                 now: self.clock.now,
                 awaited_peers: self.select_recent_voters(STALL_PERIODS),
-                lagging_loops: self.select_lagging_loops(2) | self.backlog.lasting_loops,
+                lagging_loops: self.select_lagging_loops(2)
+                    | self.backlog.lasting_loops
+                    | self.loops.keep_if(self.fetch_window.is_queue_visible()),
                 catching_up_loops: self.backlog.catching_up_loops,
                 reset_loops: self.reset_loops,
             };

@@ -173,17 +173,54 @@ fn a_replica_catches_up_behind_a_queue_that_its_peers_cannot_see() {
     expect_timely_rejoin(simulate_slow_links("loop_count = 64; shard_count = 1", 20, 100, false, false));
 }
 
-/// The run ends 198 periods after the pause.
 #[test]
-fn several_shards_catch_up_eventually_behind_a_queue_that_their_peers_cannot_see() {
-    let run = simulate_slow_links("loop_count = 32; shard_count = 4; duration_ms = 4600", 20, 50, false, false);
-    assert!(run.report.missed_count == 0 && (1..190).contains(&run.report.rejoin_periods_max), "{run}");
+fn several_shards_catch_up_behind_a_queue_that_their_peers_cannot_see() {
+    for (keys, megabits_per_second, is_restart) in [
+        ("loop_count = 32; shard_count = 4", 50, false),
+        ("loop_count = 32; shard_count = 4", 50, true),
+        ("loop_count = 8; shard_count = 8", 16, false),
+    ] {
+        expect_timely_rejoin(simulate_slow_links(keys, 20, megabits_per_second, false, is_restart));
+    }
 }
 
+/// Three copies take 26 periods, which the peers' logs do not cover.
 #[test]
 #[should_panic(expected = "Rejoins over 50 periods")]
 fn known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_cannot_see() {
-    expect_timely_rejoin(simulate_slow_links("loop_count = 8; shard_count = 8", 20, 12, false, false));
+    expect_timely_rejoin(simulate_slow_links("loop_count = 32; shard_count = 4", 20, 25, false, false));
+}
+
+/// These links exceed the delay bound in every period, and have no room for the ballots that the returning replica starts.
+#[test]
+#[should_panic(expected = "Deadlines missed")]
+fn known_issue_a_rejoin_costs_deadlines_on_links_that_are_too_slow_for_the_delay_bound() {
+    let keys = "loop_count = 8; shard_count = 8; duration_ms = 2400";
+    expect_timely_rejoin(simulate_slow_links(keys, 20, 12, false, false));
+}
+
+/// Lost parts use up the peers' budgets for copies, at different loops.
+#[test]
+fn a_replica_rejoins_once_its_lossy_links_are_repaired() {
+    for seed in 1..=6 {
+        let keys =
+            format!("controller = 'large_state'; loop_count = 16; shard_count = 1; seed = {seed}; duration_ms = 420");
+        let faults = [
+            "kind = 'restart', node = 'replica3', at_ms = 10",
+            "kind = 'link', from = ['replica3'], to = ['replica0', 'replica1', 'replica2'], loss = 0.45, duration_ms = 310",
+            "kind = 'link', from = ['replica0', 'replica1', 'replica2'], to = ['replica3'], loss = 0.45, duration_ms = 310",
+        ];
+        Run::simulate_with_registry(&REGISTRY, format_scenario(&keys, &faults), false, |_| ()).expect_no_miss();
+    }
+}
+
+#[test]
+fn a_replica_rejoins_after_repeated_restarts() {
+    let keys = "controller = 'large_state'; loop_count = 64; shard_count = 1; duration_ms = 300";
+    let faults =
+        Vec::from_iter((1..=15).map(|index| format!("kind = 'restart', node = 'replica3', at_ms = {}", 13 * index)));
+    let run = Run::simulate_with_registry(&REGISTRY, format_scenario(keys, &faults), false, |_| ()).expect_no_miss();
+    run.expect_rejoin(3, 98..98);
 }
 
 #[test]

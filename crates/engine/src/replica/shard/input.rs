@@ -10,7 +10,7 @@ use crate::replica::steps::StepBatch;
 use crate::visit_log::Choices;
 use crate::{DropReason, Host, Record, Role, Work};
 use quorumloop_protocol::Clock;
-use quorumloop_wire::{Kind, LoopId, MessageGroup, Reader, Sample};
+use quorumloop_wire::{Kind, LoopId, MessageGroup, Reader, Sample, Time};
 
 impl ReplicaShard {
     /// Takes what the worker computed without the lock.
@@ -52,6 +52,10 @@ impl ReplicaShard {
         choices: &mut Choices,
         host: &mut dyn Host,
     ) {
+        let cause_times = lane.get_replica_links().map(|(link_index, ..)| inbox.caused_at[link_index]);
+        let is_late = cause_times.filter(|&time| time < Time::MAX).all(|time| time < clock.now - self.timing.period_ns);
+        // The visit log has no cause times.
+        self.replica.set_late_input(choices.choose_value(is_late.into()) != 0);
         // The `Verifier` and the timeline have handled the other kinds.
         let is_selected = |datagram: &Datagram| !matches!(datagram.kind, Kind::Checkpoints | Kind::Clock);
         let shifted_links = inbox.shifted_links;

@@ -168,6 +168,9 @@ impl ReplicaShard {
             if self.replica.has_request(peer)
                 && let size_max @ 1.. = choices.choose_value(sizes.allowed[peer] as u64) as usize
             {
+                if choices.choose_value(sizes.allows_certificates[peer].into()) == 0 {
+                    self.replica.drop_certificate_requests(peer);
+                }
                 let first_count = effects.outbox.count_datagrams(peer);
                 sizes.used[peer] = self.replica.answer_requests_within(peer, REPLY_LOOP_COUNT, size_max, effects);
                 link.reply_budget.spend_tokens(effects.outbox.count_datagrams(peer) - first_count, clock.monotonic);
