@@ -38,13 +38,13 @@ deadlines were missed, and none was reported as a violation.
 
 **Cause.** A hop includes processing, and no record told a descheduled worker from a busy one.
 
-**Fix.** A worker records for how long it has served its lanes without a pause, if that exceeds Δ. Each poll counts as Δ at most, so that a stall of the host does not count as work. On a real
+**Fix.** A worker with busy polling records for how long it has served its lanes without a pause, if that exceeds Δ. Each poll counts as Δ at most, so that a stall of the host does not count as work. On a real
 machine, a hop that would have been timely without that work of its two nodes excuses nothing: the miss is an `overload`, and a violation unless the scenario injects the load.
 
-The processor time of the thread was not used, because a hypervisor's pause can count as that.
+The first version did so with any polling. On two shared cores, the waits for a core then counted as work, and 3 of 5 default runs reported violations. The processor time of the thread was not used, because a hypervisor's pause can count as that.
 
 **Tests.** `a_late_hop_of_a_busy_worker_excuses_no_miss_on_a_real_machine`, `a_hop_that_is_late_beyond_the_work_of_its_nodes_excuses_a_miss_on_a_real_machine`.
 
 **Cost.** An addition per poll, and 9 bytes per block of an overloaded worker. `run` and `check` can now exit with 1 on a host that is too slow for its loops.
 
-**Limits.** One hop that is late for another reason still excuses up to 24 periods. That includes a wait for a core that several nodes share, and for pieces of work that are each shorter than Δ.
+**Still open.** Workers that sleep or yield record nothing, so their own load still excuses a miss: `known_issue_a_late_hop_of_a_busy_worker_on_a_shared_core_excuses_a_miss`. One hop that is late for another reason still excuses up to 24 periods. That includes a wait for pieces of work that are each shorter than Δ.

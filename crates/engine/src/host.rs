@@ -96,6 +96,11 @@ pub trait Host {
     /// cannot do that must give such steps short slices.
     fn interrupt_steps(&mut self) {}
 
+    /// False if other threads use this worker's core, so that the duration of a poll says nothing about its work.
+    fn has_own_core(&self) -> bool {
+        true
+    }
+
     /// There is work that this worker will not reach soon.
     fn wake_workers(&mut self) {}
 

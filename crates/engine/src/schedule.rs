@@ -242,10 +242,10 @@ impl<S: Service> ScheduledWorker<S> {
 
     /// Adds the last poll, which has ended by `now`, to the busy duration, and has that recorded if it exceeds the delay bound.
     #[inline]
-    fn update_busy_duration(&mut self, now: Time) {
+    fn update_busy_duration(&mut self, now: Time, host: &dyn Host) {
         let delay_bound = self.pool.node.cluster.settings.timing.delay_bound_ns;
         self.busy_duration = self.served_at.take().map_or(0, |at| self.busy_duration + (now - at).min(delay_bound));
-        if self.busy_duration > delay_bound {
+        if self.busy_duration > delay_bound && host.has_own_core() {
             for &lane_index in &self.context.assignment.usual_lanes {
                 self.pool.lanes[lane_index].busy_duration.fetch_max(self.busy_duration, Relaxed);
             }
@@ -287,7 +287,7 @@ fn request_overdue_work<State>(pool: &WorkerPool<State>, now: Time) -> Time {
 impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
-        self.update_busy_duration(now);
+        self.update_busy_duration(now, host);
         let held_step = self.service.holds_step();
         if !held_step {
             self.context.assignment.renew_lease(&self.pool, now);

@@ -255,6 +255,10 @@ impl Host for FaultyHost<'_> {
         self.host.interrupt_steps();
     }
 
+    fn has_own_core(&self) -> bool {
+        self.host.has_own_core()
+    }
+
     fn wake_workers(&mut self) {
         self.host.wake_workers();
     }

@@ -71,6 +71,8 @@ pub struct SystemHost {
     pub(crate) polled_lanes: Vec<bool>,
     /// The worker's last poll was idle, but skipped a lane that another worker was using.
     pub(crate) is_throttled: bool,
+    /// The worker polls without a pause, on a thread of its own.
+    pub(crate) has_own_core: bool,
     /// The worker has polled a lane since the last [`Self::spin_if_spare`].
     has_polled: bool,
     last_wake_count: u32,
@@ -107,6 +109,7 @@ impl SystemHost {
             clock: read_system_clock(),
             polled_lanes,
             is_throttled: false,
+            has_own_core: false,
             has_polled: false,
             last_wake_count: 0,
         })
@@ -264,6 +267,10 @@ impl Host for SystemHost {
 
     fn execute_steps(&mut self, _: &Program, limits: &StepLimits, steps: &mut [Step]) {
         self.resources.step_runners[self.worker_index].execute_steps(limits, steps);
+    }
+
+    fn has_own_core(&self) -> bool {
+        self.has_own_core
     }
 
     fn interrupt_steps(&mut self) {

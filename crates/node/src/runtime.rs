@@ -210,6 +210,7 @@ fn run_workers(
     is_stopping: &AtomicBool,
 ) {
     let timing = hosts[0].get_node().cluster.settings.timing;
+    hosts[0].has_own_core = polling == Polling::Busy && hosts.len() == 1;
     let sleeping_hosts = hosts.clone();
     let mut sleep = create_sleep(&sleeping_hosts);
     let mut duty_limit =

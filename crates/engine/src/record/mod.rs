@@ -97,7 +97,7 @@ pub enum Record<'a> {
         peer: NodeId,
         caused_at: Time,
     },
-    /// Since the last block, a worker has served its lanes for `duration` without a pause, which is over the delay bound. A poll counts
+    /// Since the last block, a worker with its own core has served its lanes for `duration` without a pause, which is over the delay bound. A poll counts
     /// as the delay bound at most, because the host may have stalled it.
     Busy {
         duration: Time,

@@ -255,6 +255,23 @@ fn a_late_hop_of_a_busy_worker_excuses_no_miss_on_a_real_machine() {
     assert!(violation_count > 0, "no seed overloads the nodes");
 }
 
+/// A worker without busy polling has no [`Record::Busy`].
+#[test]
+#[should_panic(expected = "no delay came from outside the nodes")]
+fn known_issue_a_late_hop_of_a_busy_worker_on_a_shared_core_excuses_a_miss() {
+    let faults = ["kind = 'divergent_sensor'", "kind = 'equivocate', node = 'replica3'"];
+    for seed in 1..=8 {
+        let keys = format!("seed = {seed}\nworker_count = 1\nshard_count = 1\nshard_size = 512");
+        let trace = Trace::simulate_text(&(format_scenario(6, 256, &faults) + &keys));
+        let trace = trace.rewrite_records(|_, record, writer| match record {
+            Record::Busy { .. } => {}
+            _ => writer.push_record(&record),
+        });
+        let report = relabel_as_real_run(&trace).create_report();
+        assert!(!get_causes(&report).contains(&MissCause::LateHop), "no delay came from outside the nodes: {report}");
+    }
+}
+
 #[test]
 fn a_hop_that_is_late_beyond_the_work_of_its_nodes_excuses_a_miss_on_a_real_machine() {
     let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
