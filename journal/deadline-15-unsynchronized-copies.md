@@ -10,4 +10,4 @@ all start with the requester's current window. It still answers the other reques
 
 **Tests.** `a_replica_rejoins_once_its_lossy_links_are_repaired`, `a_replica_rejoins_after_repeated_restarts`. On real nodes, all 25 attempts of the finder's case rejoined.
 
-**Cost.** After two wasted copies a rejoin can wait for up to 32 periods. In the finder's case, whose measurement includes the time to see all loops vote, 22 attempts took 15 to 23 periods, and 3 took 51 to 54.
+**Cost.** After two wasted copies a rejoin can wait for up to 16 periods, and a peer may get twice as many copies as before. With the former interval of 32 periods, 3 of those 25 attempts took 51 to 54 periods.
