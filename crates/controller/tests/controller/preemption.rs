@@ -16,6 +16,7 @@ fn call_with_step(program: &Program, execute: impl FnOnce(&mut Step)) -> Vec<f32
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "the step must last until it is interrupted")]
 fn an_interrupt_suspends_only_an_interruptible_step_which_can_then_finish() {
     let program = create_program(|_, input, setpoints| {
         let started_at = Instant::now();
