@@ -8,8 +8,7 @@ passed, the fourth and the liar supply a certificate, and the two vote in the sl
 **Cause.** The fence relies on a timeline that has reached the earlier process's. Two peers show that only if the correct one among them remembers it.
 
 **Fix.** A timeline is *verified* once it has reached the time of all 3 peers, or of 2 verified ones. Until then a replica votes only in an epoch whose `RESET` it has signed. In any other epoch its
-fence is that of a start at the verification. A rejoin needs the 3 peers in any case, and two restarts need a new epoch. Running
-[actuator nodes](state-21-unknown-outage.md) now also keep the timeline when the replicas lose it.
+fence is that of a start at the verification. A rejoin needs the 3 peers in any case, and two restarts need a new epoch.
 
 A loop that restarted itself had the same fault after a backward move of the timeline, which [protocol-24](protocol-24-swarm-without-fence-guard.md) had not examined. Its
 fence now stays above its last decided period.
@@ -21,6 +20,6 @@ peers before any vote would stall three replicas beside one that is down.
 
 **Cost.** The field `tentative` has a fourth value, which only replicas receive. If a liar has withheld its time since all correct replicas last started, one of them that restarts rejoins only with the next epoch.
 
-**What remains.** An epoch is named by its period. If the clocks are behind the start of the old epoch and no actuator node has kept running, a liar can delay the new epoch until that very
+**What remains.** An epoch is named by its period. If the clocks are behind the start of the old epoch, a liar can delay the new epoch until that very
 period, while the fourth replica stays cut off. Both epochs then have one name, and no fence can tell their slots apart. Every first start is such a timeline, so no number is safe to choose; only a random part in
 the name of every epoch, vote and certificate would be. `known_issue_a_new_epoch_on_a_lost_timeline_can_get_the_number_of_the_old_one` shows it.

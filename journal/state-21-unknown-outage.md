@@ -6,16 +6,19 @@ An independent test of the core under load found it. A command of 15 s lasted 20
 **Cause.** The replicas cannot tell that from an outage of 2 s with clocks 54 s behind: their disks and clocks show the
 same.
 
-**Fix.** A replica that has booted asks the shard's actuator nodes for their time. If all have a confirmed one and agree, it starts from that instead of its wall clock, though
-never below its saved period. It then treats that time as resumed, so neither two wrong clocks nor a liar move it, which also closes the rest of
-[protocol-2](protocol-2-tentative-clock-answers.md). Each site depends on its own actuator node in any case, so no other site's node gains anything: it can only withhold its answer.
-The actuator nodes in Rust already answered clock requests.
+**Fix.** A replica that has booted asks the shard's actuator nodes for their time. If all have a confirmed one and agree, it starts from that, though never below its saved period.
+It needs a second witness, its wall clock or a running peer, unless its clock is known to be behind. It then treats that time as resumed, so neither two wrong clocks nor a liar move it, which
+also closes the rest of [protocol-2](protocol-2-tentative-clock-answers.md) while one replica runs. Another site's node can only withhold its answer. The actuator nodes in Rust already answered clock requests.
 
-**Tests.** `disk_faults::a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_length_of_the_outage`, four tests in `timeline.rs` with five mutations, the swarm's
+**Failed attempt.** At first the actuator nodes' time replaced any wall clock. A false one could then move replicas that booted with correct clocks.
+
+**Tests.** `disk_faults::a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_length_of_the_outage`, five tests in `timeline.rs` with six mutations, the swarm's
 `timeline-actuator*`, and `NeverMoved` in `model/Timeline.tla`.
 
-**Cost.** Replicas that boot together wait 16 to 32 periods for an actuator node that is down or does not answer, within the 64 before a new epoch. If all actuator nodes of a shard have a
-wrong time, replicas that boot together take it. That happens if they were cut off since a backward move of the timeline. Two that boot then do not join a third while the fourth is down, just as they do not join a liar.
+**Cost.** Replicas that boot together wait 16 to 32 periods for an actuator node that is down or does not answer, within the 64 before a new epoch.
+If all actuator nodes of a shard have one false time, replicas that boot together take it if their clocks are behind, or beside a liar that confirms it. That breaks the promise that no device node moves the
+timeline, but only for sites whose own actuator node is faulty, or was cut off since a backward move. In the second case two such replicas do not join a third while the fourth is down.
+`known_issue_replicas_that_boot_with_clocks_behind_follow_a_false_actuator` shows the move.
 
 **What remains.** If an actuator node of the shard has restarted too, or is down, no node knows the length of the outage, and it counts as 2 s. Ending all timed commands then would lose confirmed ones after a short outage.
 Following a later correction of the clocks would let a wrong setting end them, and the manual promises that no setting changes a command.

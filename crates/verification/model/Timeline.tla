@@ -11,7 +11,7 @@
 (***************************************************************************)
 EXTENDS Integers, FiniteSets
 
-\* HasActuator: the actuator nodes keep running, and answer a replica before it acts on its peers' answers.
+\* HasActuator: the actuator nodes keep running, and so does a correct replica. Both answer a replica that has booted before it acts.
 CONSTANTS Replicas, HasLiar, HasActuator, BootCountMax
 
 \* 0 is the true time, and -1 the lowest time that the saved period allows.

@@ -1,8 +1,9 @@
 //! How a replica that has booted learns the timeline from the shard's actuator nodes, if those have kept running.
 //!
-//! A wall clock may be wrong after a boot, and a single peer may lie. Each site depends on its own actuator node in any case,
-//! so a time on which all of them agree is as reliable for each site as that node.
+//! A wall clock may be wrong after a boot, and a single peer may lie. A time on which all actuator nodes agree decides between
+//! those two. It counts alone only if the wall clock is known to be behind.
 
+use super::bounds::Answer;
 use super::{Timeline, UsedPeriods};
 use crate::{ACTUATOR_TIME_PERIODS, ANSWER_TIME_MAX, Clock};
 use quorumloop_wire::{ClockMessage, Time};
@@ -18,6 +19,19 @@ pub struct ActuatorBounds {
     range: Option<(Time, Time)>,
     /// The monotonic time from which the peers' answers would have sufficed without theirs.
     awaited_since: Option<Time>,
+    has_followed: bool,
+}
+
+impl ActuatorBounds {
+    fn find_complete_range(&self) -> Option<(Time, Time)> {
+        self.range.filter(|_| self.awaited_actuators == 0)
+    }
+
+    /// True if all actuator nodes have answered with an offset that is at most `distance_max` from `offset`.
+    pub fn is_near(&self, offset: Time, distance_max: Time) -> bool {
+        let range = self.find_complete_range();
+        range.is_some_and(|(lowest, highest)| (lowest - distance_max..=highest + distance_max).contains(&offset))
+    }
 }
 
 impl Timeline {
@@ -56,31 +70,38 @@ impl Timeline {
         }
         if self.actuators.awaited_actuators == 0 {
             self.update_wall_offset(wall);
-            self.follow_actuators(now);
             self.update_replica(wall, get_used_periods());
         }
     }
 
     /// Replaces the offset that the wall clock gave. The wall clock is more precise, so it stays if it is nearly right.
-    fn follow_actuators(&mut self, now: Time) {
-        let Some(range) = self.actuators.range else { return };
+    pub(super) fn follow_actuators(&mut self, now: Time) {
+        let range = self.actuators.find_complete_range();
+        let Some(range) = range.filter(|_| self.is_tentative && !self.actuators.has_followed) else { return };
         let target = self.bounds.estimate_offset(range, self.offset).max(self.get_unused_offset(now));
         if target.abs_diff(self.offset) > self.timing.get_tick(ACTUATOR_TIME_PERIODS) as u64 {
+            let is_witness = |answer: &Answer| {
+                !answer.is_from_wall_clock() && self.actuators.is_near(answer.lowest, self.get_boot_lead_max())
+            };
+            let is_credible =
+                target > self.offset && self.replica.is_clock_behind || self.bounds.get_answers().any(is_witness);
+            if !is_credible {
+                return;
+            }
             self.is_estimate = true;
             self.set_offset(target, true);
         }
-        self.is_resumed = true;
+        (self.is_resumed, self.actuators.has_followed) = (true, true);
     }
 
-    /// True if all actuator nodes have answered with a time that is at most `distance_max` from this replica's.
-    pub(super) fn is_near_actuators(&self, distance_max: Time) -> bool {
-        let range = self.actuators.range.filter(|_| self.actuators.awaited_actuators == 0);
-        range.is_some_and(|(lowest, highest)| (lowest - distance_max..=highest + distance_max).contains(&self.offset))
-    }
-
-    /// Returns true while the answers of running actuator nodes may still be on their way. `now` is monotonic.
+    /// Returns true while the answers of running actuator nodes, or that of a peer who confirms them, may still be on their
+    /// way. `now` is monotonic.
     pub(super) fn wait_for_actuators(&mut self, now: Time) -> bool {
-        self.get_awaited_actuators() != 0
+        let needs_witness = self.actuators.range.is_some()
+            && !self.actuators.has_followed
+            && self.bounds.get_answers().count() < self.bounds.get_quorum();
+        self.is_tentative
+            && (self.actuators.awaited_actuators != 0 || needs_witness)
             && now - *self.actuators.awaited_since.get_or_insert(now) < self.timing.get_tick(ACTUATOR_TIME_PERIODS)
     }
 }

@@ -36,7 +36,7 @@ pub struct ReplicaState {
     /// The monotonic time since which the offset has been in doubt.
     doubted_since: Option<Time>,
     /// The wall clock was behind a used period at the boot, so the offset says nothing about the length of the outage.
-    is_clock_behind: bool,
+    pub is_clock_behind: bool,
     /// See [`Timeline::find_single_peer_offset`].
     has_followed_single_peer: bool,
 }
@@ -119,7 +119,7 @@ impl Timeline {
     }
 
     /// Returns how far a correct peer's time can be ahead after its host has booted, without an error of its clock.
-    fn get_boot_lead_max(&self) -> Time {
+    pub(super) fn get_boot_lead_max(&self) -> Time {
         self.get_unused_time(CHECKPOINT_PERIODS)
     }
 
@@ -150,6 +150,7 @@ impl Timeline {
 
     pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
         let (timing, now) = (self.timing, wall.monotonic);
+        self.follow_actuators(now);
         let Some((peer_offset, is_estimate)) = self.find_peer_offset() else { return };
         if !self.is_established_offset(peer_offset) && self.wait_for_actuators(now) {
             return;
@@ -230,6 +231,6 @@ impl Timeline {
         let is_still_verified = self.is_verified && target >= self.offset;
         self.set_offset(target, self.is_tentative && !has_quorum);
         self.is_verified = is_still_verified || !self.is_tentative && self.bounds.verify_offset(target);
-        self.is_resumed |= self.is_tentative && self.is_near_actuators(self.get_boot_lead_max());
+        self.is_resumed |= self.is_tentative && self.actuators.is_near(self.offset, self.get_boot_lead_max());
     }
 }

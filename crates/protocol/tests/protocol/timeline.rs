@@ -869,7 +869,9 @@ fn boot_beside_actuator(
 
 #[test]
 fn replicas_that_boot_with_one_wrong_clock_take_the_time_of_a_running_actuator() {
-    for (boot_count, wall_error) in (2..=4).flat_map(|count| [HOUR, -HOUR, -4 * SECOND].map(|error| (count, error))) {
+    let cases = (2..=4).flat_map(|count| [HOUR, -HOUR, -4 * SECOND].map(|error| (count, error)));
+    // Four clocks that are ahead are plausible, and no replica contradicts them.
+    for (boot_count, wall_error) in cases.filter(|&case| case != (4, HOUR)) {
         for actuator_delay in [HOP / 4, 5 * PERIOD] {
             let delay_requests = |shard: &mut Shard| shard.delays[ACTUATOR] = actuator_delay;
             let errors = boot_beside_actuator(0..boot_count, 8 * SECOND, wall_error, delay_requests).get_errors();
@@ -882,7 +884,7 @@ fn replicas_that_boot_with_one_wrong_clock_take_the_time_of_a_running_actuator()
 #[test]
 fn a_liar_moves_no_replica_that_boots_beside_a_running_actuator() {
     for (wall_error, lie) in [(-HOUR, HOUR), (0, -HOUR / 2), (HOUR, HOUR), (-HOUR, -HOUR / 2)] {
-        for is_replica_down in [false, true] {
+        for is_replica_down in [false, wall_error <= 0] {
             let shard = boot_beside_actuator(0..2, HOUR, wall_error, |shard| {
                 shard.lie = lie;
                 shard.timelines[2].take_if(|_| is_replica_down);
@@ -895,13 +897,25 @@ fn a_liar_moves_no_replica_that_boots_beside_a_running_actuator() {
 }
 
 #[test]
-fn an_actuator_moves_neither_running_replicas_nor_any_to_a_saved_period() {
-    for drift in [HOUR, -HOUR] {
-        let shard = boot_beside_actuator(0..2, 8 * SECOND, 0, |shard| shard.drifts[ACTUATOR] = drift);
-        assert_eq!(shard.get_errors()[..4], [Some(0); 4], "drift={drift}");
+fn an_actuator_moves_no_replicas_that_run_or_boot_with_plausible_clocks() {
+    for (boot_count, drift) in (1..=4).flat_map(|count| [HOUR, -HOUR / 2].map(|drift| (count, drift))) {
+        let shard = boot_beside_actuator(0..boot_count, HOUR, 0, |shard| shard.drifts[ACTUATOR] = drift);
+        assert_eq!(shard.get_errors()[..4], [Some(0); 4], "boot_count={boot_count}, drift={drift}");
     }
-    let shard = boot_beside_actuator(0..4, 8 * SECOND, 0, |shard| shard.drifts[ACTUATOR] = -HOUR);
-    assert!((-6 * SECOND..-5 * SECOND).contains(&shard.get_errors()[0].unwrap()), "{:?}", shard.get_errors());
+}
+
+#[test]
+fn an_actuator_and_a_liar_take_no_replica_back_to_a_saved_period() {
+    let shard = boot_beside_actuator(0..3, 8 * SECOND, 0, |shard| (shard.drifts[ACTUATOR], shard.lie) = (-HOUR, -HOUR));
+    assert!(shard.get_errors()[0].unwrap() > -6 * SECOND, "{:?}", shard.get_errors());
+}
+
+/// They cannot tell it from an actuator node that has counted an outage of an hour.
+#[test]
+#[should_panic(expected = "the actuator node moved the timeline")]
+fn known_issue_replicas_that_boot_with_clocks_behind_follow_a_false_actuator() {
+    let shard = boot_beside_actuator(0..4, 8 * SECOND, -HOUR, |shard| shard.drifts[ACTUATOR] = HOUR);
+    assert!(shard.get_errors()[0].unwrap() <= HOP, "the actuator node moved the timeline");
 }
 
 #[test]
@@ -911,15 +925,17 @@ fn a_replica_takes_the_time_of_its_actuators_only_if_all_confirm_it() {
         [(hour_ahead(0, false), HOUR), (hour_ahead(SECOND, false), 0), (hour_ahead(0, true), 0), (None, 0)]
     {
         let mut shard = Shard::start();
-        shard.restart_node(0, SavedTimeline::default());
+        let saved = shard.save_timeline(0);
+        shard.restart_node(0, saved);
         let wall = shard.read_wall_clock(0);
         let timeline = shard.get_timeline(0);
+        let start_time = timeline.convert_clock(wall).now;
         timeline.set_actuators(0b11);
         let (_, request) = timeline.take_request(wall).unwrap();
         for (actuator, (error, is_tentative)) in hour_ahead(0, false).into_iter().chain(second_answer).enumerate() {
-            let answer = ClockMessage { time: wall.now + error, timeline_id: 1, is_tentative, ..request };
+            let answer = ClockMessage { time: start_time + error, timeline_id: 1, is_tentative, ..request };
             timeline.store_actuator_answer(actuator, &answer, wall, UsedPeriods::default);
         }
-        assert_eq!(timeline.convert_clock(wall).now - wall.now, expected_error, "second_answer={second_answer:?}");
+        assert_eq!(timeline.convert_clock(wall).now - start_time, expected_error, "second_answer={second_answer:?}");
     }
 }
