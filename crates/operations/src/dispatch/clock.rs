@@ -19,6 +19,9 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
 /// Between requests to a replica whose time is not confirmed yet.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The periods for which it is asked again, besides [`REQUEST_TIMEOUT`]. A confirmation after a boot takes up to 32.
+const CONFIRMATION_PERIOD_COUNT: Period = 64;
+
 /// The range is from the sending of the request to the arrival of the response.
 type Response = Result<(ClockResponse, Range<Instant>)>;
 
@@ -149,9 +152,11 @@ pub(super) fn find_shard(configuration: &Configuration, loop_id: LoopId) -> Resu
     })
 }
 
-/// Sends each response to `sender`, until one has the times of all of the node's shards or [`REQUEST_TIMEOUT`] has passed.
+/// Sends each response to `sender`, until one has the times of all of the node's shards or none can be expected.
 fn poll_times(configuration: &Configuration, node_id: NodeId, sender: &Sender<(NodeId, Response)>) {
-    let (deadline, mut response) = (Instant::now() + REQUEST_TIMEOUT, request_times(configuration, node_id));
+    let duration =
+        Duration::from_nanos(configuration.cluster.settings.timing.get_tick(CONFIRMATION_PERIOD_COUNT) as u64);
+    let (deadline, mut response) = (Instant::now() + REQUEST_TIMEOUT + duration, request_times(configuration, node_id));
     loop {
         let is_incomplete = response.as_ref().is_ok_and(|(response, _)| response.unconfirmed_shard_count > 0);
         if sender.send((node_id, response)).is_err() || !is_incomplete || Instant::now() >= deadline {
