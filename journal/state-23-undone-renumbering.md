@@ -11,11 +11,13 @@ an empty disk takes one that 2 of them report.
 
 If they do not answer at the start, the node has the same inputs as at a first installation. Waiting would leave its
 devices without safe setpoints, so it runs with its links disconnected and keeps asking. It then connects them, or exits
-with 2. Meanwhile `first_loop` marks the number as unconfirmed, so that a restart asks again.
+with 2. Meanwhile `first_loop` marks the number as unconfirmed, so that a restart asks again. An independent test had
+the numbers confirmed by replicas that still ran the former configuration, so one with another number now reports that.
 
 **Test.** `devices_that_are_opened_by_number_refuse_other_numbers_until_those_are_confirmed`,
 `a_device_node_with_an_empty_disk_learns_of_moved_numbers_from_the_replicas`,
-`a_device_node_with_an_empty_disk_that_starts_before_the_replicas_applies_nothing_under_moved_numbers`.
+`a_device_node_with_an_empty_disk_that_starts_before_the_replicas_applies_nothing_under_moved_numbers`,
+`replicas_that_still_run_with_the_former_numbers_do_not_confirm_the_new_ones`.
 
 **Cost.** Such a node hashes its executable at the start, and its first start takes a second longer while a replica is
 silent. At that start it needs the management port of 3 replicas, and connects up to 70 ms after they run. The replacement of its host needs the `carry_over` line of the last move again.

@@ -14,6 +14,7 @@ tell a true state under revoked keys from one that the fourth has forged with th
 fingerprint can make any binding match. So the loop waits for an import instead. A replica without a state asks each
 peer which loops it has stored, and does not propose the initial state while one names the loop, or before each has
 answered or failed to. The claim stays when its peer stops, so that a stall of that peer does not release the loop.
+A replica whose file shows that the loop has just been added does not wait.
 
 Three empty replicas that start while the fourth is down have the inputs of a first installation, with or without a
 change. They start from the initial state, as the promise for lost disks allows.
@@ -21,9 +22,11 @@ change. They start from the initial state, as the promise for lost disks allows.
 **Test.** `a_replica_with_an_empty_disk_converts_a_state_as_the_peer_that_reports_the_change`,
 `a_command_outlasts_a_new_period_beside_two_empty_disks_and_a_replica_that_is_down`,
 `three_new_hosts_wait_for_the_import_of_the_state_that_the_fourth_has`,
-`three_new_hosts_start_from_the_initial_state_once_the_fourth_has_deleted_its_own`.
+`three_new_hosts_start_from_the_initial_state_once_the_fourth_has_deleted_its_own`,
+`the_claim_of_one_replica_does_not_delay_an_added_loop`, and for the cost the expected failure
+`known_issue_a_false_claim_of_a_state_delays_the_first_start_of_a_site`.
 
 **Cost.** Management requests to each peer at a start with an empty disk. A faulty peer can choose among the
 configuration's `carry_over` lines that keep the commands. With a false claim it can delay a loop that no correct replica
-has a state of, such as a new one, until the operator stops it and restarts the others; the log names it. Beside a silent
+has a state of, as at a site's first start, until the operator stops it and restarts the others; the log names it. Beside a silent
 peer such a loop starts up to 1 s later.

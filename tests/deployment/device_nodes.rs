@@ -78,6 +78,15 @@ fn a_device_node_with_an_empty_disk_that_starts_before_the_replicas_applies_noth
 }
 
 #[test]
+fn replicas_that_still_run_with_the_former_numbers_do_not_confirm_the_new_ones() {
+    let mut site = create_two_sites();
+    start_replicas(&mut site);
+    add_loop_to_first_site(&site);
+    site.processes.insert("actuator1", real_devices::spawn_node(site.directory.path(), "actuator1"));
+    site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");
+}
+
+#[test]
 fn a_device_node_with_an_empty_disk_learns_of_moved_numbers_from_the_replicas() {
     let mut site = create_renumbered_site();
     start_replicas(&mut site);

@@ -83,8 +83,54 @@ fn three_new_hosts_start_from_the_initial_state_once_the_fourth_has_deleted_its_
     site.dispatch_active_power("site0/0", 300);
 }
 
+/// To the three new hosts, this is a first installation in which replica3 has made up a state with keys of its own.
+#[test]
+#[should_panic(expected = "one replica keeps three correct ones from starting")]
+fn known_issue_a_false_claim_of_a_state_delays_the_first_start_of_a_site() {
+    let site = start_site_with_three_new_hosts();
+    assert!(
+        site.fetch_node_status("replica0")["state"] == "voting",
+        "one replica keeps three correct ones from starting"
+    );
+}
+
+#[test]
+fn the_claim_of_one_replica_does_not_delay_an_added_loop() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.stop_all_nodes(Signal::TERM);
+    let copy_data = |source: &str, target: &str| {
+        assert!(
+            std::process::Command::new("cp")
+                .arg("-r")
+                .args([source, target].map(|name| site.get_path(name)))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    copy_data("data", "former_data");
+    copy_data("keys", "former_keys");
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    let configuration = fs::read(site.get_path("quorumloop.toml")).unwrap();
+    // replica3 gets a state of the added loop under keys that its peers never have.
+    REPLICA_NAMES[..3].iter().for_each(|name| _ = site.run_command(&format!("replace {name}"), 0));
+    site.start_with_new_logs(&crate::NODE_NAMES);
+    wait_until("replica3 saves the added loop", || site.read_checkpoint_file("replica3").certificates.contains_key(&1));
+    site.stop_all_nodes(Signal::KILL);
+    fs::write(site.get_path("quorumloop.toml"), configuration).unwrap();
+    for name in &REPLICA_NAMES[..3] {
+        for path in [format!("data/{name}/checkpoints"), format!("keys/{name}.key")] {
+            fs::rename(site.get_path(&format!("former_{path}")), site.get_path(&path)).unwrap();
+        }
+    }
+    site.start_with_new_logs(&["actuator0", "sensor0", "replica3"]);
+    site.start_with_new_logs(&REPLICA_NAMES[..3]);
+    wait_until("replica0 saves the added loop", || site.read_checkpoint_file("replica0").certificates.contains_key(&1));
+}
+
 /// Moves site0/2 from replicas 4 to 7 to replicas 0 to 3 with only the file of replica4. That has a command of 200 kW, and
-/// misses a later run with one of 50 kW if `has_later_run`.
+/// misses a later run with one of 50 kW if `has_later_run`. The disk of replica7 then loses that run too.
 fn move_loop_with_one_file(has_later_run: bool) -> Site {
     let mut site = Site::create_empty();
     let hosts = "--replicas N.1,N.2,N.3,N.4,N.5,N.6,N.7,N.8 --site N.9,N.10".replace('N', &site.subnet);
@@ -104,10 +150,12 @@ fn move_loop_with_one_file(has_later_run: bool) -> Site {
         is_stopped_together
     });
     if has_later_run {
+        let old_contents = fs::read(site.get_path("data/replica7/checkpoints")).unwrap();
         site.start_with_new_logs(&["actuator0", "sensor0", "replica5", "replica6", "replica7"]);
         wait_until("replica5 is voting", || site.fetch_node_status("replica5")["state"] == "voting");
         site.dispatch_active_power("site0/2", 50);
         site.stop_all_nodes(Signal::KILL);
+        fs::write(site.get_path("data/replica7/checkpoints"), old_contents).unwrap();
     }
     site.copy_import("replica4", &REPLICA_NAMES[..4]);
     site.edit_configuration("loop_count = 4", "loop_count = 6");
@@ -116,11 +164,11 @@ fn move_loop_with_one_file(has_later_run: bool) -> Site {
 }
 
 #[test]
-fn a_single_import_counts_once_a_second_former_replica_confirms_it() {
+fn a_single_import_counts_once_two_other_former_replicas_confirm_it() {
     let mut site = move_loop_with_one_file(false);
-    site.start_with_new_logs(&[&["actuator0", "sensor0"], &REPLICA_NAMES[..5]].concat());
-    site.wait_for_log("replica0", "not starting loop 2: no second former replica has confirmed the imported file");
-    site.start_with_new_logs(&REPLICA_NAMES[5..]);
+    site.start_with_new_logs(&[&["actuator0", "sensor0"], &REPLICA_NAMES[..6]].concat());
+    site.wait_for_log("replica0", "not starting loop 2: no 2 other former replicas have confirmed the imported file");
+    site.start_with_new_logs(&REPLICA_NAMES[6..]);
     site.wait_for_commanded_power(200.0);
 }
 

@@ -30,6 +30,8 @@ pub struct StoredState {
     pub loss: Option<StateLoss>,
     /// The loops that the file shows to have had a state to lose: not the initial one, nor one that the operator discards.
     pub started_loops: BTreeSet<LoopId>,
+    /// The loops that the configuration has gained since the file was written.
+    pub added_loops: BTreeSet<LoopId>,
     /// The file `periods` shows that the replica has run before.
     pub has_saved_periods: bool,
     /// The loops that it has run according to that file, or all of its loops without the file. Empty unless there is a `loss`.
@@ -190,22 +192,35 @@ impl Loader<'_> {
         }
     }
 
+    /// Returns the entry for the loop in the own file or an import, unless another file confirms its state.
+    fn find_inherited_doubt(&self, loop_id: LoopId) -> Option<&UnconfirmedImport> {
+        let sources = [&self.own].into_iter().chain(self.imports.iter().map(|(_, source)| source));
+        let sources = sources.filter(|source| source.candidates.contains_key(&loop_id));
+        let entries = sources.map(|source| (source, source.file.unconfirmed_imports.get(&source.stored_ids[&loop_id])));
+        let doubt = entries.clone().find_map(|(_, entry)| entry)?;
+        let is_confirmed = entries.filter(|(_, entry)| entry.is_none()).any(|(source, _)| {
+            source.find_writer_key().is_some_and(|key| doubt.witness_keys.contains(key))
+                || has_common_quorum(&source.writer.layout, source.stored_ids[&loop_id], self.current, loop_id)
+        });
+        (!is_confirmed && !is_accepted(self.node, &doubt.decision_id)).then_some(doubt)
+    }
+
     /// A confirmed command is on 3 of 4 disks, so the files of 2 former replicas have it. That of one which stopped
-    /// together with the loop usually does. Returns the loops for which a second former replica has to confirm that.
+    /// together with the loop usually does. Returns the loops for which other former replicas have to confirm that.
     fn check_import_counts(&self, refusals: &mut Refusals) -> BTreeMap<LoopId, UnconfirmedImport> {
         let mut unconfirmed_imports = BTreeMap::new();
         for loop_id in self.list_loops() {
-            let imports: Vec<_> = self.list_imports_of(loop_id).collect();
-            let Some((import, source)) = imports.first() else {
-                let stored = self.own.stored_ids.get(&loop_id).and_then(|id| self.own.file.unconfirmed_imports.get(id));
-                let is_open = |stored: &&UnconfirmedImport| {
-                    self.own.candidates.contains_key(&loop_id) && !is_accepted(self.node, &stored.decision_id)
-                };
-                unconfirmed_imports.extend(stored.filter(is_open).map(|stored| (loop_id, stored.clone())));
+            if let Some(doubt) = self.find_inherited_doubt(loop_id) {
+                unconfirmed_imports.insert(loop_id, doubt.clone());
                 continue;
-            };
+            }
+            let imports: Vec<_> = self.list_imports_of(loop_id).collect();
+            let Some((import, source)) = imports.first() else { continue };
+            let has_earlier_import =
+                self.own.stored_ids.get(&loop_id).is_some_and(|id| self.own.file.unconfirmed_imports.contains_key(id));
             let writers = imports.iter().map(|(import, _)| import.file.writer_id.ok_or(&import.path));
-            let has_own_copy = self.own.candidates.contains_key(&loop_id) && self.was_replica_of(source, loop_id);
+            let has_own_copy = self.own.candidates.contains_key(&loop_id)
+                && (has_earlier_import || self.was_replica_of(source, loop_id));
             let (stored_id, decision_id) = (source.stored_ids[&loop_id], format!("import-{:08x}", import.hash as u32));
             let layout = &source.writer.layout;
             if BTreeSet::from_iter(writers).len() + usize::from(has_own_copy) >= WEAK_QUORUM_SIZE
@@ -214,14 +229,13 @@ impl Loader<'_> {
             {
                 continue;
             }
-            let writer_key = import.file.writer_id.and_then(|node_id| layout.signing_keys.get(&node_id));
             let mut witness_keys = list_loop_keys(layout, stored_id);
-            witness_keys.retain(|key| Some(key) != writer_key);
+            witness_keys.retain(|key| Some(key) != source.find_writer_key());
             let unconfirmed = UnconfirmedImport { decision_id, witness_keys };
             let witnesses = unconfirmed.list_witnesses(&self.node.cluster);
             let obstacle = if !import.file.stopped_loops.contains(&stored_id) {
                 ImportObstacle::SingleFile(unconfirmed.decision_id)
-            } else if witnesses.iter().all(|&witness| witness == self.node.get_id()) {
+            } else if witnesses.iter().filter(|&&witness| witness != self.node.get_id()).count() < WEAK_QUORUM_SIZE {
                 ImportObstacle::NoWitness(unconfirmed.decision_id)
             } else {
                 unconfirmed_imports.insert(loop_id, unconfirmed);
@@ -347,6 +361,7 @@ fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> 
     refusals.into_result()?;
     loader.drop_discarded_candidates();
     let mut stored = loader.merge_sources();
+    stored.added_loops = loader.list_loops().filter(|loop_id| !loader.own.stored_ids.contains_key(loop_id)).collect();
     stored.file.unconfirmed_imports = unconfirmed_imports;
     stored.file.former_command_times = loader.list_former_command_times();
     stored.file.former_first_loops.clone_from(&file.former_first_loops);

@@ -65,7 +65,7 @@ impl<'a> Refusals<'a> {
                 format_remedy(id)
             ),
             ImportObstacle::NoWitness(id) => format!(
-                "it may lack the last command of {loop_name}, and no other former replica is in the configuration to \
+                "it may lack the last command of {loop_name}, and no 2 other former replicas are in the configuration to \
                  confirm it. Copy the file of a second former replica into {IMPORT_DIRECTORY}/ too. If no other is left, {}",
                 format_remedy(id)
             ),

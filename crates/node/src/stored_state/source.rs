@@ -49,6 +49,11 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
+    /// Returns the signing key of the file's writer. A file of version 1 or 2 does not name it.
+    pub fn find_writer_key(&self) -> Option<&[u8; 32]> {
+        self.writer.layout.signing_keys.get(&self.file.writer_id?)
+    }
+
     /// `file` must have a layout.
     pub fn open_file(file: &'a CheckpointFile, node: &Node, current: &Layout, refusals: &mut Refusals) -> Self {
         let (cluster, layout) = (&*node.cluster, file.layout.clone().expect("the file has a layout"));

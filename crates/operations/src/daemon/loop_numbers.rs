@@ -4,7 +4,7 @@ use super::failure::classify_system_error;
 use crate::management::{Handlers, Request, send_requests};
 use crate::recording::list_version_1_layouts;
 use crate::{Configuration, NodeConfiguration};
-use quorumloop_engine::hash_state;
+use quorumloop_engine::{LoopName, Sites, hash_state};
 use quorumloop_node::sync_parent_directory;
 use quorumloop_wire::{LoopId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
@@ -25,17 +25,25 @@ const RUNS_FILE_NAME: &str = "first_loop_runs";
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 
-/// For a site id. The response is the number of the site's first loop before it last moved.
+/// The response is the other number that the site's first loop has on the replica, or else the one before it last moved.
 #[derive(Serialize, Deserialize)]
-struct FormerNumberRequest(String);
+struct FormerNumberRequest {
+    site_id: String,
+    first_loop: LoopId,
+}
 
 impl Request for FormerNumberRequest {
     const NAME: &'static str = "former_first_loop";
     type Response = Option<LoopId>;
 }
 
-pub fn add_former_number_handler(handlers: &mut Handlers, former_first_loops: BTreeMap<String, LoopId>) {
-    handlers.add_handler(move |FormerNumberRequest(site_id)| Ok(former_first_loops.get(&site_id).copied()));
+pub fn add_former_number_handler(handlers: &mut Handlers, sites: &Sites, former_first_loops: BTreeMap<String, LoopId>) {
+    let sites = sites.clone();
+    handlers.add_handler(move |FormerNumberRequest { site_id, first_loop }| {
+        // The replica may not have restarted with the changed configuration yet.
+        let running = sites.find_loop(LoopName { site_id: &site_id, index: 0 }).filter(|&number| number != first_loop);
+        Ok(running.or(former_first_loops.get(&site_id).copied()))
+    });
 }
 
 /// Returns the former number of `first_loop` that 2 of its replicas report, or the number itself if 3 answer without that.
@@ -43,7 +51,7 @@ fn request_former_number(configuration: &Configuration, first_loop: LoopId) -> O
     let cluster = &configuration.cluster;
     let replicas =
         Vec::from_iter(cluster.find_shard(first_loop)?.replicas.iter().map(|&id| configuration.get_node(id)));
-    let request = FormerNumberRequest(cluster.get_loop_name(first_loop).site_id.into());
+    let request = FormerNumberRequest { site_id: cluster.get_loop_name(first_loop).site_id.into(), first_loop };
     let responses =
         Vec::from_iter(send_requests(configuration, &replicas, &request, REPLICA_TIMEOUT).into_iter().flatten());
     let numbers = responses.iter().flatten().copied();

@@ -337,9 +337,13 @@ impl Daemon {
         };
         if is_replica {
             let (file, configuration) = (&open_node.stored.file, &self.reloader.current_configuration);
-            loop_numbers::add_former_number_handler(&mut handlers, file.former_first_loops.clone());
+            loop_numbers::add_former_number_handler(
+                &mut handlers,
+                host.get_node().cluster.get_sites(),
+                file.former_first_loops.clone(),
+            );
             reported_changes::start_exchange(&mut handlers, host.get_node(), file, configuration, &telemetry.observer)?;
-            state_claims::start_exchange(&mut handlers, host.get_node(), file, configuration)?;
+            state_claims::start_exchange(&mut handlers, host.get_node(), &open_node.stored, configuration)?;
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;

@@ -7,8 +7,8 @@ use crate::Configuration;
 use crate::management::{Handlers, Request, send_request};
 use parking_lot::Mutex;
 use quorumloop_engine::Node;
-use quorumloop_node::{CheckpointFile, UnconfirmedImport};
-use quorumloop_wire::{LoopId, NodeId, Period, Time};
+use quorumloop_node::{StoredState, UnconfirmedImport};
+use quorumloop_wire::{LoopId, NodeId, Period, Time, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,7 +35,7 @@ impl Request for ClaimRequest {
 struct Claim {
     /// Those of which the replica has loaded a state, or has commands now.
     stored_loops: BTreeSet<String>,
-    /// See [`CheckpointFile::former_command_times`].
+    /// See [`quorumloop_node::CheckpointFile::former_command_times`].
     former_command_times: BTreeMap<String, Time>,
 }
 
@@ -66,13 +66,14 @@ impl AwaitedLoop {
                     .find(|id| claims.get(id).is_some_and(|claim| claim.stored_loops.contains(&self.name)));
                 (Period::from(holder.is_some() || !peers.all(|id| claims.contains_key(&id))), holder)
             }
-            // A confirmed command is on 3 of 4 disks, so any one former replica has it if the import lacks it.
+            // A confirmed command is on 3 of 4 disks, so if the import lacks it, at most the faulty witness does too.
             Doubt::SingleImport(_) => {
                 let find_period = |id| {
                     let time = *claims.get(&id)?.former_command_times.get(&self.name)?;
                     Some((node.cluster.settings.timing.get_period(time), Some(id)))
                 };
-                peers.filter_map(find_period).min().unwrap_or((Period::MAX, None))
+                let periods = BTreeSet::from_iter(peers.filter_map(find_period));
+                periods.into_iter().nth(WEAK_QUORUM_SIZE - 1).unwrap_or((Period::MAX, None))
             }
         }
     }
@@ -91,8 +92,8 @@ impl AwaitedLoop {
                  the former replicas' files from before the move, now `checkpoints.HASH.backup`, {DESTINATION}"
             )),
             (Doubt::SingleImport(import), None) => Some(format!(
-                "no second former replica has confirmed the imported file. Start one, or import its file too. If none is \
-                 left, put this line at the top of the configuration on every host, and restart: carry_over.{} = \
+                "no 2 other former replicas have confirmed the imported file. Start them, or import a second file. If \
+                 none is left, put this line at the top of the configuration on every host, and restart: carry_over.{} = \
                  \"everything\"",
                 import.decision_id
             )),
@@ -100,7 +101,7 @@ impl AwaitedLoop {
     }
 }
 
-fn list_awaited_loops(node: &Node, file: &CheckpointFile) -> Vec<AwaitedLoop> {
+fn list_awaited_loops(node: &Node, StoredState { file, added_loops, .. }: &StoredState) -> Vec<AwaitedLoop> {
     let loops = node.get_shards().flat_map(|shard| shard.loops.clone().map(move |loop_id| (shard, loop_id)));
     let awaited = loops.filter_map(|(shard, loop_id)| {
         let name = node.cluster.get_loop_name(loop_id).to_string();
@@ -109,6 +110,7 @@ fn list_awaited_loops(node: &Node, file: &CheckpointFile) -> Vec<AwaitedLoop> {
             None if file.certificates.contains_key(&loop_id) || file.discarded_times.contains_key(&name) => {
                 return None;
             }
+            None if added_loops.contains(&loop_id) => return None,
             None => (shard.replicas.to_vec(), Doubt::MissingState),
         };
         peers.retain(|&peer| peer != node.get_id());
@@ -174,13 +176,14 @@ impl Exchange {
     }
 }
 
-/// Answers with the claim of `file`, and asks for the claims that its loops need. Call it before the workers start.
+/// Answers with the claim of `stored`, and asks for the claims that its loops need. Call it before the workers start.
 pub fn start_exchange(
     handlers: &mut Handlers,
     node: &Node,
-    file: &CheckpointFile,
+    stored: &StoredState,
     configuration: &Arc<Mutex<Arc<Configuration>>>,
 ) -> std::io::Result<()> {
+    let file = &stored.file;
     let (loaded_loops, former_command_times, own_node) =
         (BTreeSet::from_iter(file.certificates.keys().copied()), file.former_command_times.clone(), node.clone());
     handlers.add_handler(move |ClaimRequest| {
@@ -194,7 +197,7 @@ pub fn start_exchange(
     });
     let exchange = Arc::new(Exchange {
         node: node.clone(),
-        loops: list_awaited_loops(node, file),
+        loops: list_awaited_loops(node, stored),
         claims: Mutex::default(),
         logged_remedies: Mutex::default(),
         configuration: configuration.clone(),

@@ -65,7 +65,7 @@ fn an_import_from_hosts_that_left_the_configuration_needs_a_decision() {
     assert!(refusal.contains("keys that are not in the configuration") && path.exists(), "{refusal}");
     deployment.carry_over(&refusal, "everything");
     let refusal = deployment.start_replica("replica0").err().unwrap();
-    assert!(refusal.contains("no other former replica is in the configuration") && path.exists(), "{refusal}");
+    assert!(refusal.contains("no 2 other former replicas are in the configuration") && path.exists(), "{refusal}");
     deployment.carry_over(&refusal, "everything");
     for _ in 0..2 {
         assert_eq!(deployment.list_commands("replica0"), ["site0/0 100"]);
@@ -111,6 +111,20 @@ fn a_single_import_stays_unconfirmed_through_a_restart_until_a_decision() {
     }
     deployment.carry_over(&format!("carry_over.{}", first[&2].decision_id), "everything");
     assert!(deployment.start_replica("replica0").unwrap().1.file.unconfirmed_imports.is_empty());
+}
+
+#[test]
+fn an_unconfirmed_import_stays_so_in_a_copy_until_the_file_of_a_second_former_replica_is_imported() {
+    let deployment = move_loop(|_| {});
+    let import_and_start = |source, target| {
+        deployment.import_file(source, target);
+        deployment.start_replica(target).unwrap().1.file.unconfirmed_imports
+    };
+    let unconfirmed = import_and_start("replica4", "replica0");
+    assert!(unconfirmed.contains_key(&2));
+    assert_eq!(import_and_start("replica0", "replica1"), unconfirmed);
+    assert_eq!(import_and_start("replica4", "replica1"), unconfirmed);
+    assert!(["replica0", "replica1"].into_iter().all(|target| import_and_start("replica5", target).is_empty()));
 }
 
 #[test]
