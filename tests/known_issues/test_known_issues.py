@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +19,12 @@ BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "
 FIRST_PORT = 12000
 PORTS_PER_SCRIPT = 250
 TIMEOUT_S = 400
+ATTEMPT_COUNT = 3
+# No stall causes these. The harnesses raise CalledProcessError for a failed setup command or a node's refusal to start.
+DEFECT_PATTERN = re.compile(
+    r"^(subprocess\.)?(Attribute|CalledProcess|FileNotFound|Import|Key|ModuleNotFound|Name|Syntax|Type)Error\b",
+    re.MULTILINE,
+)
 STALL_MONITOR = StallMonitor()
 
 
@@ -31,13 +38,13 @@ def read_index() -> list[object]:
         if not line.startswith("#"):
             entry, _, attributes = line.partition("|")
             bug_id, *command = entry.split()
-            marks = [pytest.mark.xfail(reason=bug_id, raises=BugShownError, strict="race" not in attributes.split())]
-            parameters.append(pytest.param(command, marks=marks, id="-".join(line.replace("|", "").split())))
+            is_race = "race" in attributes.split()
+            marks = [pytest.mark.xfail(reason=bug_id, raises=BugShownError, strict=not is_race)]
+            parameters.append(pytest.param(command, is_race, marks=marks, id="-".join(line.replace("|", "").split())))
     return parameters
 
 
-@pytest.mark.parametrize("command", read_index())
-def test_promise_holds(command: list[str], tmp_path: Path) -> None:
+def run_script(command: list[str], log_path: Path) -> int:
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     cores = sorted(os.sched_getaffinity(0))
     cores = cores[worker_index :: int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))] or cores
@@ -46,8 +53,7 @@ def test_promise_holds(command: list[str], tmp_path: Path) -> None:
         "QUORUMLOOP_INCLUDE": str(ROOT / "include"),
         "BASE_PORT": str(FIRST_PORT + PORTS_PER_SCRIPT * worker_index),
     }
-    script_path, log_path = DIRECTORY / command[0], tmp_path / "log"
-    started_at = time.monotonic()
+    script_path = DIRECTORY / command[0]
     with log_path.open("w") as log:
         process = subprocess.Popen(
             ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, "-B", str(script_path), *command[1:]],
@@ -58,16 +64,28 @@ def test_promise_holds(command: list[str], tmp_path: Path) -> None:
             process_group=0,
         )
     try:
-        exit_status = process.wait(TIMEOUT_S)
+        return process.wait(TIMEOUT_S)
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
-    output = log_path.read_text()
-    # An uncaught exception also exits with 1, but does not show the bug.
-    has_exception = "Traceback (most recent call last)" in output
-    if exit_status == 1 and not has_exception:
-        raise BugShownError(output)
-    # A script's setup and trigger need nodes that meet their deadlines.
-    if stall_s := STALL_MONITOR.measure_stall_s(started_at, time.monotonic()):
-        pytest.skip(f"inconclusive: exit_status={exit_status}, and the host stalled for {stall_s:.3f} s\n{output}")
-    assert exit_status == 0 and not has_exception, output
+
+
+@pytest.mark.parametrize(("command", "is_race"), read_index())
+def test_promise_holds(command: list[str], is_race: bool, tmp_path: Path) -> None:
+    exit_statuses, log_path = list[int](), tmp_path / "log"
+    for _ in range(1 if is_race else ATTEMPT_COUNT):
+        started_at = time.monotonic()
+        exit_status = run_script(command, log_path)
+        output = log_path.read_text()
+        assert not DEFECT_PATTERN.search(output), output
+        # An uncaught exception also exits with 1, but does not show the bug.
+        has_exception = "Traceback (most recent call last)" in output
+        if exit_status == 1 and not has_exception:
+            raise BugShownError(output)
+        # A script's setup and trigger need nodes that meet their deadlines.
+        if not STALL_MONITOR.measure_stall_s(started_at, time.monotonic()):
+            assert exit_status == 0 and not has_exception, output
+            return
+        exit_statuses.append(exit_status)
+    if any(exit_statuses):
+        pytest.skip(f"inconclusive: exit_statuses={exit_statuses}, and the host stalled in each attempt\n{output}")
