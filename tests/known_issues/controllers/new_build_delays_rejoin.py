@@ -1,4 +1,5 @@
-"""Trigger: a C controller with a parameter_hash has a step of a fifth of the period, and one replica is restarted with another build of the same control law.
+"""Trigger: a C controller with a parameter_hash has a step of a fifth of the period, and one replica is restarted with another build of the same control law,
+or with --peer-down with the same build while a peer is down.
 Expected: the replica votes again within 50 periods of its process's creation (B6, C6)."""
 
 from harness import *
@@ -7,7 +8,9 @@ defines = ["PARAMETER_HASH=1", f"STEP_ITERATION_COUNT={count_iterations(0.004)}"
 with Deployment("small.c", defines) as site:
     site.start_nodes(site.names)
     assert site.wait_until_applied(timeout_s=60), "the loops did not start"
-    if not IS_CONTROL:
+    if not IS_CONTROL and "--peer-down" in sys.argv:
+        site.stop_nodes(REPLICAS[3:])
+    elif not IS_CONTROL:
         compile_library(
             "small.c", site.directory / "new.so", defines + ["compute_constant=renamed_function", "GAINS=RENAMED_GAINS"]
         )
