@@ -390,4 +390,16 @@ mod tests {
         fs::write(&path, contents).unwrap();
         assert!(take_marker(directory.path()).loops.is_empty(), "the outdated file rules out a trip");
     }
+
+    #[test]
+    #[should_panic(expected = "the outdated file rules out a trip")]
+    fn known_issue_a_restored_file_of_release_0_3_0_lists_no_loop_after_a_boot() {
+        let directory = tempfile::tempdir().unwrap();
+        for is_restored in [false, true] {
+            fs::write(directory.path().join(FILE_NAME), "quorumloop-stopped-loops-1\nsite0/0\n").unwrap();
+            let loop_count = take_marker(directory.path()).loops.len();
+            assert!(is_restored || loop_count == 1, "an upgrade has lost the entry");
+            assert!(!is_restored || loop_count == 0, "the outdated file rules out a trip");
+        }
+    }
 }
