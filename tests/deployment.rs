@@ -143,9 +143,11 @@ impl Site {
         self.directory.path().join(name)
     }
 
+    /// Replaces the file atomically, because a node may be reading it.
     fn edit_configuration(&self, old: &str, new: &str) {
-        let path = self.get_path("quorumloop.toml");
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
+        let [path, new_path] = ["quorumloop.toml", "quorumloop.toml.edited"].map(|name| self.get_path(name));
+        fs::write(&new_path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
+        fs::rename(new_path, path).unwrap();
     }
 
     /// Writes `NAME.c`, and compiles it to `libNAME.so`.
