@@ -192,7 +192,7 @@ fn an_actuator_node_saves_its_applied_periods_but_not_those_of_an_outage() {
     wait_until("the outage has lasted 100 periods", || read_period() > expected_max + 50);
     site.stop_node("actuator0", Signal::TERM);
     let applications = site.list_applications("data/actuator0");
-    let expected_min = applications.last().map_or(1, |row| row["absolute_period"].as_i64().unwrap());
+    let expected_min = applications.last().unwrap()["absolute_period"].as_i64().unwrap();
     let (saved_period, expected) = (read_saved_period(&site), expected_min..=expected_max);
     assert!(expected.contains(&saved_period), "saved_period={saved_period}, expected {expected:?}");
 }
