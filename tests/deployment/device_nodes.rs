@@ -41,18 +41,10 @@ fn is_start_refused(site: &mut Site, name: &'static str) -> bool {
     process.try_wait().unwrap().is_some_and(|status| !status.success()) && site.processes.remove(name).is_some()
 }
 
-fn start_replicas(site: &mut Site) {
-    for name in &NODE_NAMES[2..] {
-        fs::write(site.get_path(&format!("{name}.log")), "").unwrap();
-        site.start_node(name);
-    }
-    NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "is running"));
-}
-
 /// Returns stopped nodes, whose replicas have run before the loops of site1 got other numbers.
 fn create_renumbered_site() -> Site {
     let mut site = create_two_sites();
-    start_replicas(&mut site);
+    site.start_with_new_logs(&NODE_NAMES[2..]);
     site.stop_all_nodes(Signal::TERM);
     add_loop_to_first_site(&site);
     site
@@ -68,7 +60,7 @@ fn a_device_node_with_an_empty_disk_that_starts_before_the_replicas_applies_noth
         site.processes.insert(name, real_devices::spawn_node(site.directory.path(), name));
         site.wait_for_log(name, "is running");
     }
-    start_replicas(&mut site);
+    site.start_with_new_logs(&NODE_NAMES[2..]);
     site.wait_for_log("sensor0", "the replicas have confirmed the loop numbers");
     wait_until("the replicas get frames from sensor0", || site.fetch_node_status("sensor0")["state"] == "running");
     site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");
@@ -89,7 +81,7 @@ fn replicas_that_still_run_with_the_former_numbers_do_not_confirm_the_new_ones()
 #[test]
 fn a_device_node_with_an_empty_disk_learns_of_moved_numbers_from_the_replicas() {
     let mut site = create_renumbered_site();
-    start_replicas(&mut site);
+    site.start_with_new_logs(&NODE_NAMES[2..]);
     fs::write(site.get_path("actuator1.log"), "").unwrap();
     assert!(is_start_refused(&mut site, "actuator1"));
     site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");

@@ -1,7 +1,7 @@
 //! What `dispatch` reports when other commands are pending, and when responses are delayed.
 
 use crate::Site;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use std::fs;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -74,14 +74,9 @@ fn start_site_with_pending_command() -> Site {
 #[test]
 fn replicas_that_restart_beside_silent_peers_accept_no_outdated_sequence() {
     let mut site = start_site_with_pending_command();
-    let signal_node = |site: &Site, name, signal| kill_process(Pid::from_child(&site.processes[name]), signal).unwrap();
-    ["replica2", "replica3"].into_iter().for_each(|name| signal_node(&site, name, Signal::STOP));
+    site.signal_nodes(&["replica2", "replica3"], Signal::STOP);
     ["replica0", "replica1"].into_iter().for_each(|name| site.stop_node(name, Signal::KILL));
-    for name in ["replica0", "replica1"] {
-        fs::write(site.get_path(&format!("{name}.log")), "").unwrap();
-        site.start_node(name);
-        site.wait_for_log(name, "is running");
-    }
+    ["replica0", "replica1"].into_iter().for_each(|name| site.start_with_new_logs(&[name]));
     let answers = Arc::new(Mutex::new(String::new()));
     let proxy_answers = answers.clone();
     site.start_proxies(move |request| {
@@ -102,7 +97,7 @@ fn replicas_that_restart_beside_silent_peers_accept_no_outdated_sequence() {
     };
     send_outdated_command(&mut site, "needs the pending commands of 2 peers");
     // One report does not make the command pending, but suffices to refuse a lower number.
-    signal_node(&site, "replica2", Signal::CONT);
+    site.signal_nodes(&["replica2"], Signal::CONT);
     send_outdated_command(&mut site, "sequence is 9, expected above 10");
 }
 

@@ -20,7 +20,7 @@ impl Site {
         });
     }
 
-    fn start_with_new_logs(&mut self, names: &[&'static str]) {
+    pub(crate) fn start_with_new_logs(&mut self, names: &[&'static str]) {
         for name in names {
             fs::write(self.get_path(&format!("{name}.log")), "").unwrap();
             self.start_node(name);

@@ -61,17 +61,7 @@ fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {
 fn a_host_is_judged_by_its_cores_stalls_and_buffers() {
     let judge = |loop_count, stall_count, socket_buffer_size| {
         let stalls = [vec![5_000_000; stall_count], vec![0; 5000]].concat();
-        let (core_count, worker_count, polling, step_time) = (4, 2, Polling::Busy, 2000);
-        let host = HostMeasurements {
-            core_count,
-            worker_count,
-            polling,
-            loop_count,
-            step_time,
-            stalls,
-            socket_buffer_size,
-            ..create_host()
-        };
+        let host = HostMeasurements { loop_count, step_time: 2000, stalls, socket_buffer_size, ..create_host() };
         evaluate_host(TIMING, host).into_iter().map(|finding| finding.outcome).collect::<Vec<_>>()
     };
     assert_eq!(judge(200, 0, Some(1 << 20)), [Outcome::Pass; 3]);
@@ -82,18 +72,8 @@ fn a_host_is_judged_by_its_cores_stalls_and_buffers() {
 #[test]
 fn more_polling_workers_than_cores_fail() {
     let judge = |polling| {
-        let (core_count, worker_count, loop_count, step_time, socket_buffer_size) = (2, 3, 1, 0, None);
-        let stalls = Vec::new();
-        let host = HostMeasurements {
-            core_count,
-            worker_count,
-            polling,
-            loop_count,
-            step_time,
-            stalls,
-            socket_buffer_size,
-            ..create_host()
-        };
+        let host =
+            HostMeasurements { core_count: 2, worker_count: 3, polling, loop_count: 1, step_time: 0, ..create_host() };
         evaluate_host(TIMING, host)[0].outcome
     };
     assert_eq!([Polling::Busy, Polling::Sleep].map(judge), [Outcome::Fail, Outcome::Pass]);
