@@ -141,16 +141,16 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [state-18](state-18-start-without-fsync.md): A slow `fsync` delayed or blocked a start
 - [state-19](state-19-transient-read-error.md): A transient read error ended a node for good
 - [state-20](state-20-long-periods.md): At long periods a restart lost seconds of state
-- [state-21](state-21-unknown-outage.md): A timed command runs too long after a reboot with clocks behind (open)
+- [state-21](state-21-unknown-outage.md): A timed command ran too long after a reboot with clocks behind
 - [state-22](state-22-actuator-periods.md): A restarted actuator node applied period numbers again
-- [state-23](state-23-undone-renumbering.md): A device node refused the undo of a renumbering (partly open)
+- [state-23](state-23-undone-renumbering.md): A device node refused the undo of a renumbering
 - [state-24](state-24-carry-over-commands.md): `"commands"` kept the controller's state
 - [state-25](state-25-superseded-command.md): A superseded command blocked a narrower range
 - [state-26](state-26-last-write.md): A failed write on SIGTERM was silent
 - [state-27](state-27-failed-replace.md): A failed `replace` left a mismatched key
 - [state-28](state-28-site-names.md): Site names were not validated
 - [state-29](state-29-unlisted-import.md): An import directory that could not be listed was ignored
-- [state-30](state-30-empty-disks-after-change.md): Replicas with empty disks could not use a state from before a change (partly open)
+- [state-30](state-30-empty-disks-after-change.md): Replicas with empty disks could not use a state from before a change
 - [state-31](state-31-discarded-state.md): A removed loop got a superseded command back
 - [state-32](state-32-replace-link.md): `replace` detached a symbolic link and reset the mode
 - [state-33](state-33-replaced-actuator-keeps-writing.md): The replacement of a host left the old actuator node running
@@ -160,6 +160,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [state-37](state-37-stale-shifts.md): Two saved shifts moved the timeline although all clocks were right
 - [state-38](state-38-remaining-line.md): A new disk applied a remaining `carry_over` line
 - [state-39](state-39-missed-periods.md): A restarted actuator node refused periods that it had only missed
+- [state-40](state-40-added-loop-reported-lost.md): A new loop was reported to have lost its state
 
 ### Commands
 
@@ -186,12 +187,17 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [command-21](command-21-new-numbering-dropped.md): A pending command of a new numbering was dropped
 - [command-22](command-22-failed-site-delays-trip.md): A failed site delayed the trip of the others
 - [command-23](command-23-status-2-after-sending.md): `dispatch` could exit with 2 after it had sent the command
-- [command-24](command-24-future-timestamp.md): A timestamp from the future locked out all later ones
+- [command-24](command-24-future-timestamp.md): A timestamp from the future locked out all later ones (partly open)
 - [command-25](command-25-covered-fallback.md): A fallback trip ended before it had been in force
 - [command-26](command-26-stored-highest-sequence.md): An outdated sequence ended a trip after the upgrade
 - [command-27](command-27-replaced-command-unsaved.md): A replaced command was reported as not saved
 - [command-28](command-28-delayed-issue.md): A command that waited for the clocks ended a newer trip
 - [command-29](command-29-backdated-issue.md): A delayed clock response backdated a command
+- [command-30](command-30-outdated-counter.md): An outdated counter value ended a trip once the history was full
+- [command-31](command-31-tentative-time.md): A command was dated by the clocks of replicas that had just booted
+- [command-32](command-32-refusal-after-key-change.md): A command in force was reported as refused after a change of the operator's key
+- [command-33](command-33-pending-after-key-change.md): A rolling restart lost pending commands after a change of the operator's key
+- [command-34](command-34-status-without-library.md): `status` and `replace` exited with 2 on a host without the controller's library
 
 ### Agreement, the timeline and links
 
@@ -219,8 +225,11 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [protocol-22](protocol-22-carried-step-never-runs.md): The step that a new epoch carries was scheduled as speculation
 - [protocol-23](protocol-23-restart-beside-wrong-clocks.md): Two wrong clocks moved a replica that had restarted without a boot
 - [protocol-24](protocol-24-swarm-without-fence-guard.md): The swarm violates agreement in `clock-async` 5370
-- [protocol-25](protocol-25-missed-backward-move.md): A replica that missed a backward move of the timeline stalls three correct ones (open)
+- [protocol-25](protocol-25-missed-backward-move.md): A replica that missed a backward move of the timeline stalled three correct ones
 - [protocol-29](protocol-29-saved-address-after-early-lookup.md): A slow start ignored the node's saved address
+- [protocol-30](protocol-30-second-vote-after-lost-disks.md): A replica that lost its disk and its time could vote twice
+- [protocol-31](protocol-31-tentative-pair-never-follows.md): Two replicas with one wrong clock adjusted to each other for good
+- [protocol-32](protocol-32-two-shifts.md): Nodes kept two shifts that were almost Δ apart
 
 ### The inverter and ride-through
 
@@ -255,6 +264,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-29](trip-29-unsaved-second-trip.md): A crash ended a loop's second trip, and two crashes ended any
 - [trip-30](trip-30-steps-after-a-long-ramp.md): A stop omitted the safe steps that follow a long ramp
 - [trip-31](trip-31-latch-blocks-higher-mode.md): The latch blocked a declared trip between a kept mode and the safe one
+- [trip-32](trip-32-restarted-delay.md): A trip did not clear under overload, and `status` gave no reason
+- [trip-33](trip-33-unreported-actuator-disk.md): An actuator node that could not write `periods` was Healthy
 
 ### The SunSpec gateway
 
@@ -292,6 +303,10 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-32](gateway-32-slow-table.md): A table with a long interval turned each trip into a lockout
 - [gateway-33](gateway-33-models-behind-unreadable-one.md): A restarted sensor node missed a battery alarm
 - [gateway-34](gateway-34-preempted-status-read.md): One late response made the gateway's own trip a lockout
+- [gateway-35](gateway-35-restart-before-write.md): A restart of the equipment just before a write lost a power limit
+- [gateway-36](gateway-36-late-read-of-another-table.md): One late read of another table made a trip a lockout
+- [gateway-37](gateway-37-closed-oldest-connection.md): The sensor node's second connection displaced the actuator node
+- [gateway-38](gateway-38-lost-opening-response.md): A lost response to the opening write was a lockout
 
 ### Users' controllers
 
@@ -316,6 +331,9 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [step-19](step-19-unconfirmed-fingerprint.md): A guarded rolling restart stopped three replicas
 - [step-20](step-20-finite-double-as-nan.md): `check-controller` took a finite sum for NaN
 - [step-21](step-21-fingerprint-and-file-limit.md): A fingerprint depended on `ulimit -n`
+- [step-22](step-22-unexecuted-step.md): A step that never ran counted as finished
+- [step-23](step-23-poisoned-lock.md): One panic failed every loop of its process for good
+- [step-24](step-24-carried-timeout.md): A carried step that timed out on two replicas stalled a loop for good
 
 ### Recordings, status and alerts
 
@@ -343,6 +361,20 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [evidence-22](evidence-22-start-with-wrong-clock.md): A start with a wrong clock gave false violations
 - [evidence-23](evidence-23-request-blocks-trip.md): A request that filled the budget kept the next trip from being saved
 - [evidence-24](evidence-24-trip-under-latch-is-no-incident.md): A trip under the latch was saved only as a miss
+- [evidence-25](evidence-25-continuous-request.md): `save-recording` confirmed a continuous recording that could not be written
+- [evidence-26](evidence-26-cold-start-outage.md): `check` hid the outage after a restart of all nodes
+- [evidence-27](evidence-27-restarted-actuator.md): A restarted actuator node hid what the replicas had saved before
+- [evidence-28](evidence-28-unreported-corruption.md): A corrupt segment dropped its incident, and `check` exited with 0
+- [evidence-29](evidence-29-latch-before-incident.md): `check` blamed latched misses on a stall
+- [evidence-30](evidence-30-later-trips.md): `check` named only the first of trips that were seconds apart
+- [evidence-31](evidence-31-first-recorded-state.md): At a period of 1 s, `replay` re-executed no step of a trip
+- [evidence-32](evidence-32-many-successive-faults.md): `check` reported 10 successive faulty replicas as violations
+- [evidence-33](evidence-33-start-incident.md): A plain start at a long period saved a major incident
+- [evidence-34](evidence-34-lossy-link.md): `--safe-to-stop` approved a stop beside a lossy link
+- [evidence-35](evidence-35-preflight-idle-step.md): `preflight` timed only steps without a command
+- [evidence-36](evidence-36-replace-check.md): The manual's script check passed beside a revoked key
+- [evidence-37](evidence-37-reused-periods-alert.md): `periods_reused` raised no alert
+- [evidence-38](evidence-38-more-misread-traces.md): Four more kinds of trace were misread
 
 ### Deadlines
 
@@ -360,6 +392,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [deadline-12](deadline-12-checker-allowances.md): The checker excused misses that the product caused
 - [deadline-13](deadline-13-oversized-shards.md): Nodes accepted shards that miss deadlines beside one liar
 - [deadline-14](deadline-14-preflight-speed.md): `preflight` passed hosts that cannot hold the period
+- [deadline-15](deadline-15-unsynchronized-copies.md): A replica never rejoined after its lossy links were repaired
 
 ### Tests and costs
 
