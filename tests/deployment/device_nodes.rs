@@ -72,7 +72,7 @@ fn a_device_node_with_an_empty_disk_that_starts_before_the_replicas_applies_noth
 #[test]
 fn replicas_that_still_run_with_the_former_numbers_do_not_confirm_the_new_ones() {
     let mut site = create_two_sites();
-    start_replicas(&mut site);
+    site.start_with_new_logs(&NODE_NAMES[2..]);
     add_loop_to_first_site(&site);
     site.processes.insert("actuator1", real_devices::spawn_node(site.directory.path(), "actuator1"));
     site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");
