@@ -24,6 +24,6 @@ then trips every loop (`commands_trips_and_an_expiry_survive_an_upgrade` failed)
 out no trip (`a_trip_outlasts_the_rollback_to_a_snapshot_or_to_a_file_of_release_0_3_0`,
 `an_entry_that_differs_from_the_last_output_rules_out_no_trip`).
 
-**Open.** After a rollback of all hosts and a boot of the actuator node's, every node's disk and memory equal those after an orderly stop and a
+**Open.** A restored file of version 1 with a new modification time [counts as written by a later run](trip-34-outdated-mirror.md). After a rollback of all hosts and a boot of the actuator node's, every node's disk and memory equal those after an orderly stop and a
 boot, which must not trip. Only the open breaker differs, and the controller trips on it. The expected failure is
 `known_issue_a_file_from_a_file_system_snapshot_lists_no_loop_after_a_boot`.

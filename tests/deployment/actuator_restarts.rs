@@ -184,12 +184,17 @@ fn periods_that_were_applied_beside_a_failed_disk_are_refused_after_a_crash() {
 #[test]
 fn a_stop_saves_the_last_applied_period() {
     let mut site = create_site(true);
-    // The periodic write covers the last application in one stop out of 25.
     for _ in 0..3 {
         site.start_actuator();
         wait_until("an application", || {
             site.read_actuator_samples("applied_periods_total").iter().any(|&count| count > 9.0)
         });
+        // The node stops after some more applications, and well before its next periodic write.
+        let (period, started_at) = (super::disk_faults::read_saved_period(&site), std::time::Instant::now());
+        while super::disk_faults::read_saved_period(&site) == period && started_at.elapsed().as_secs() < 2 {
+            std::thread::sleep(std::time::Duration::from_millis(2));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(60));
         site.stop_node("actuator0", Signal::TERM);
         let applications = site.list_applications("data/actuator0 --controller-library libfollower.so");
         let applied_period = applications.last().unwrap()["absolute_period"].as_i64().unwrap();
@@ -214,4 +219,26 @@ fn a_failed_or_slow_disk_raises_the_disk_alarm_of_an_actuator_node() {
         site.set_host_fault(HostFault::SyncDelayMs, 0);
         site.wait_for_recovery();
     }
+}
+
+#[test]
+fn a_trip_that_ended_beside_a_failed_disk_does_not_return_after_a_crash() {
+    let mut site = create_site(true);
+    site.start_with_trip(|_| {});
+    wait_until("the saved trip", || site.get_path(MARKER_FILE).exists());
+    site.set_host_fault(HostFault::WriteErrno, Errno::NOSPC.raw_os_error());
+    site.dispatch_setpoints([0.0, 3.0, 0.0], [0.0, 3.0, 0.0]);
+    site.stop_all_nodes(Signal::KILL);
+    site.set_host_fault(HostFault::WriteErrno, 0);
+    assert_eq!(site.read_mode_after_crash(false), 3.0);
+}
+
+#[test]
+fn a_replaced_node_ignores_the_trip_that_its_host_held_earlier() {
+    let mut site = create_site(true);
+    site.start_with_trip(|_| {});
+    site.stop_all_nodes(Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/actuator0")).unwrap();
+    site.run_command("replace actuator0", 0);
+    assert_eq!(site.read_mode_after_crash(false), 3.0);
 }

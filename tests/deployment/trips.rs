@@ -51,7 +51,12 @@ impl Site {
         let mut registry = Default::default();
         quorumloop_inverter::register_controllers(&mut registry);
         let configuration = Configuration::read_file(&self.get_path("quorumloop.toml"), &registry).unwrap();
-        _ = fs::remove_file(OutputMirror::get_path(&configuration.cluster, &self.get_path("data/actuator0")));
+        let public_key = &configuration.get_node_by_name("actuator0").unwrap().public_key;
+        _ = fs::remove_file(OutputMirror::get_path(
+            &configuration.cluster,
+            public_key,
+            &self.get_path("data/actuator0"),
+        ));
     }
 
     fn read_checkpoint_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
@@ -178,6 +183,7 @@ fn a_trip_outlasts_the_rollback_to_a_snapshot_or_to_a_file_of_release_0_3_0() {
         let (marker_path, link_path) = (site.get_path(MARKER_FILE), site.get_path("link"));
         NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
         let (files, marker) = (site.read_checkpoint_files(), fs::read(&marker_path).unwrap());
+        let modified_at = fs::metadata(&marker_path).unwrap().modified().unwrap();
         fs::hard_link(&marker_path, &link_path).unwrap();
         site.start_devices();
         assert_eq!(site.restart_replicas().last().unwrap(), "1");
@@ -185,10 +191,11 @@ fn a_trip_outlasts_the_rollback_to_a_snapshot_or_to_a_file_of_release_0_3_0() {
 
         NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
         site.roll_back_replicas(&files);
-        // A rollback restores the inode and its contents.
+        // A rollback restores the inode, its contents and its time.
         fs::rename(link_path, &marker_path).unwrap();
-        fs::write(marker_path, if is_snapshot { &marker[..] } else { b"quorumloop-stopped-loops-1\nsite0/0\n" })
+        fs::write(&marker_path, if is_snapshot { &marker[..] } else { b"quorumloop-stopped-loops-1\nsite0/0\n" })
             .unwrap();
+        fs::File::open(marker_path).unwrap().set_modified(modified_at).unwrap();
         site.start_devices();
         assert_eq!(site.restart_replicas(), ["3"; 25], "is_snapshot={is_snapshot}");
     }

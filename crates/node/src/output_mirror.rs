@@ -4,7 +4,7 @@
 use crate::saved_periods::{TIME_MAX, read_boot_id};
 use crate::system::mapping::Mapping;
 use quorumloop_engine::{Cluster, Node};
-use quorumloop_wire::Time;
+use quorumloop_wire::{PublicKey, Time};
 use rustix::fs::{MemfdFlags, OFlags, fstatfs, memfd_create};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,6 +16,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::SystemTime;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// systemd sets it. Under `DynamicUser`, it removes a service's files from [`DEFAULT_DIRECTORY`] at each stop.
@@ -29,6 +30,7 @@ const FIRST_SETPOINT: usize = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
+    started_at: Option<SystemTime>,
     setpoint_names: Vec<String>,
     loop_names: Vec<String>,
 }
@@ -44,6 +46,8 @@ pub struct LoopOutput {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NodeOutputs {
+    /// When their process started.
+    pub started_at: Option<SystemTime>,
     /// The file `periods` has existed, so its absence means that the operator has deleted it.
     pub has_saved_periods: bool,
     /// By loop name.
@@ -99,11 +103,12 @@ impl NodeOutputs {
             }
         };
         let loops = header.loop_names.iter().cloned().zip(words.chunks_exact(entry_size).map(decode_entry)).collect();
-        Some(Self { has_saved_periods: has_saved_periods != 0, loops })
+        Some(Self { started_at: header.started_at, has_saved_periods: has_saved_periods != 0, loops })
     }
 
     fn encode(&self, setpoint_names: Vec<String>) -> io::Result<Vec<u8>> {
-        let header = Header { setpoint_names, loop_names: self.loops.keys().cloned().collect() };
+        let header =
+            Header { started_at: self.started_at, setpoint_names, loop_names: self.loops.keys().cloned().collect() };
         let mut bytes = serde_json::to_vec(&header)?;
         bytes.resize((bytes.len() + 1).next_multiple_of(WORD_SIZE) - 1, b' ');
         bytes.push(b'\n');
@@ -140,10 +145,18 @@ pub struct OutputMirror {
 }
 
 impl OutputMirror {
-    pub fn get_path(cluster: &Cluster, data_directory: &Path) -> PathBuf {
+    /// A node that has been replaced has another `public_key`, and so ignores what a former host has kept.
+    pub fn get_path(cluster: &Cluster, public_key: &PublicKey, data_directory: &Path) -> PathBuf {
         let data_directory = data_directory.canonicalize().unwrap_or(data_directory.into());
-        let hash =
-            xxh3_128(&[&cluster.id, &read_boot_id().to_le_bytes()[..], data_directory.as_os_str().as_bytes()].concat());
+        let hash = xxh3_128(
+            &[
+                &cluster.id,
+                &read_boot_id().to_le_bytes()[..],
+                &public_key.signing,
+                data_directory.as_os_str().as_bytes(),
+            ]
+            .concat(),
+        );
         let directory = std::env::var_os(DIRECTORY_VARIABLE).and_then(|paths| std::env::split_paths(&paths).next());
         directory.unwrap_or(DEFAULT_DIRECTORY.into()).join(format!("quorumloop-outputs-1-{hash:032x}"))
     }
@@ -222,7 +235,11 @@ mod tests {
     #[test]
     fn other_setpoint_names_leave_only_the_periods_and_a_truncated_file_causes_no_panic() {
         let output = LoopOutput { applied_until: 7, may_have_forgotten_trip: true, setpoints: vec![0.5, -3.0] };
-        let outputs = NodeOutputs { has_saved_periods: true, loops: [("site\n0/0".into(), output.clone())].into() };
+        let outputs = NodeOutputs {
+            started_at: Some(SystemTime::UNIX_EPOCH),
+            has_saved_periods: true,
+            loops: [("site\n0/0".into(), output.clone())].into(),
+        };
         let names = ["power", "mode"].map(String::from);
         let bytes = outputs.encode(names.to_vec()).unwrap();
         assert_eq!(NodeOutputs::decode(&bytes, &names), Some(outputs));

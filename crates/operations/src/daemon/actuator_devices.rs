@@ -5,7 +5,7 @@ use super::write_monitor::WriteMonitor;
 use crate::alarm::{AlarmKind, Alarms};
 use quorumloop_engine::{ActuatorDevice, Cluster, Node};
 use quorumloop_node::{LoopOutput, MirroredLoop, NodeOutputs, OutputMirror, SavedPeriods};
-use quorumloop_wire::{LoopId, Period, Time};
+use quorumloop_wire::{LoopId, Period, PublicKey, Time};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
@@ -133,8 +133,14 @@ fn restore_output(cluster: &Cluster, held: Option<&[f32]>, applied_until: Time) 
 
 impl ActuatorDevices {
     /// Also raises the saved periods of `node` to those in the previous process's [`OutputMirror`].
-    pub fn new(node: &mut Node, first_period: Period, data_directory: &Path) -> io::Result<Self> {
-        let (cluster, mirror_path) = (node.cluster.clone(), OutputMirror::get_path(&node.cluster, data_directory));
+    pub fn new(
+        node: &mut Node,
+        public_key: &PublicKey,
+        first_period: Period,
+        data_directory: &Path,
+    ) -> io::Result<Self> {
+        let (cluster, mirror_path) =
+            (node.cluster.clone(), OutputMirror::get_path(&node.cluster, public_key, data_directory));
         let mut previous = NodeOutputs::read_file(&mirror_path, &cluster);
         let has_periods_file = SavedPeriods::get_path(data_directory).try_exists().ok();
         if previous.has_saved_periods && has_periods_file == Some(false) {
@@ -149,7 +155,11 @@ impl ActuatorDevices {
             let applied_until = previous.loops.get(&name.to_string()).map_or(0, |output| output.applied_until);
             (name.to_string(), restore_output(&cluster, stop_marker.find_setpoints(name), applied_until))
         });
-        let outputs = NodeOutputs { has_saved_periods: has_periods_file == Some(true), loops: loops.collect() };
+        let outputs = NodeOutputs {
+            started_at: Some(stop_marker.started_at),
+            has_saved_periods: has_periods_file == Some(true),
+            loops: loops.collect(),
+        };
         let mirror = OutputMirror::create_file(&mirror_path, &cluster, &outputs)?;
         stop_marker.start_saving_trips(&cluster.program, mirror.clone());
         let entries = outputs.loops.into_iter().zip(mirror.list_loops());

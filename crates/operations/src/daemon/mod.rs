@@ -273,8 +273,8 @@ impl Daemon {
         let mut node = self.create_device_node();
         let first_period = node.cluster.settings.timing.get_period(clock.now);
         let file = AppliedPeriods::read_from_directory(&mut node, &self.data_directory, clock.monotonic);
-        let mut devices =
-            ActuatorDevices::new(&mut node, first_period, &self.data_directory).map_err(classify_system_error)?;
+        let mut devices = ActuatorDevices::new(&mut node, &self.node.public_key, first_period, &self.data_directory)
+            .map_err(classify_system_error)?;
         self.applied_periods = Some((file, node.clone()));
         let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
         let workers = create_actuator_workers(node, clock, take_device);

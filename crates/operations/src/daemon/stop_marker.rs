@@ -50,6 +50,8 @@ impl FileIdentity {
 #[derive(Serialize, Deserialize)]
 struct Content {
     file: FileIdentity,
+    /// When the writer's process started.
+    started_at: Option<SystemTime>,
     setpoint_names: Vec<String>,
     loops: LoopSetpoints,
 }
@@ -59,6 +61,10 @@ pub struct StopMarker {
     declared_setpoints: Vec<f32>,
     setpoint_names: Vec<String>,
     loops: LoopSetpoints,
+    /// When the file's writer started, or its modification time if it does not say.
+    file_time: Option<SystemTime>,
+    /// Of this process. It is later than that of the file and of the previous outputs, whatever the clock does.
+    pub started_at: SystemTime,
     /// The entries that the file still has.
     written_trips: LoopSetpoints,
     /// The thread of [`save_trips`] ends without it.
@@ -72,10 +78,16 @@ fn open_file(directory: &Path) -> io::Result<File> {
 }
 
 /// Replaces the file atomically. The previous one is truncated, for a backup that consists of hard links.
-fn write_file(directory: &Path, setpoint_names: Vec<String>, loops: LoopSetpoints) -> io::Result<()> {
+fn write_file(
+    directory: &Path,
+    started_at: SystemTime,
+    setpoint_names: Vec<String>,
+    loops: LoopSetpoints,
+) -> io::Result<()> {
     let (previous_file, temporary_path) = (open_file(directory), directory.join(TEMPORARY_FILE_NAME));
     let mut file = File::create(&temporary_path)?;
-    let content = Content { file: FileIdentity::new(&file.metadata()?), setpoint_names, loops };
+    let content =
+        Content { file: FileIdentity::new(&file.metadata()?), started_at: Some(started_at), setpoint_names, loops };
     file.write_all(format!("{FILE_HEADER}{}\n", serde_json::to_string(&content)?).as_bytes())?;
     file.sync_all()?;
     fs::rename(temporary_path, directory.join(FILE_NAME))?;
@@ -137,11 +149,16 @@ fn save_trips(
     }
 }
 
-/// Returns `None` if `file` is invalid, is a copy, or has other `setpoint_names`.
-fn read_loops(file: &File, program: &Program, setpoint_names: &[String]) -> Option<LoopSetpoints> {
+/// Returns the loops and [`StopMarker::file_time`], or `None` if `file` is invalid, is a copy, or has other `setpoint_names`.
+fn read_loops(
+    file: &File,
+    program: &Program,
+    setpoint_names: &[String],
+) -> Option<(LoopSetpoints, Option<SystemTime>)> {
     let (text, metadata) = (io::read_to_string(file).ok()?, file.metadata().ok()?);
     if let Some(names) = text.strip_prefix(VERSION_1_HEADER) {
-        return Some(names.lines().map(|name| (name.to_owned(), program.get_default_setpoints())).collect());
+        let loops = names.lines().map(|name| (name.to_owned(), program.get_default_setpoints()));
+        return Some((loops.collect(), metadata.modified().ok()));
     }
     let (json, suffix) = text.strip_prefix(FILE_HEADER)?.split_once('\n')?;
     let content: Content = serde_json::from_str(json).ok()?;
@@ -150,7 +167,8 @@ fn read_loops(file: &File, program: &Program, setpoint_names: &[String]) -> Opti
     let is_original =
         content.file == FileIdentity::new(&metadata) && (content.file.created_at.is_some() || is_unchanged);
     let loops = if suffix.is_empty() { content.loops } else { filter_declared_trips(program, &content.loops) };
-    (is_original && content.setpoint_names == setpoint_names).then_some(loops)
+    (is_original && content.setpoint_names == setpoint_names)
+        .then_some((loops, content.started_at.or(metadata.modified().ok())))
 }
 
 /// Leaves only the declared trips among the file's `loops` in force, and returns those that it still has. They are not
@@ -180,6 +198,10 @@ fn invalidate_file(
     Ok(trips)
 }
 
+fn compute_later_time(time: SystemTime, earlier_time: Option<SystemTime>) -> SystemTime {
+    earlier_time.and_then(|earlier| earlier.checked_add(Duration::from_nanos(1))).map_or(time, |later| later.max(time))
+}
+
 impl StopMarker {
     /// Reads the file and invalidates all but its declared trips, so that it rules out no trip after a crash. If that fails,
     /// it lists only those.
@@ -187,12 +209,14 @@ impl StopMarker {
         let setpoint_names =
             Vec::from_iter(program.get_description().setpoints.iter().map(|setpoint| setpoint.name.clone()));
         let file = File::open(data_directory.join(FILE_NAME)).ok();
-        let loops = file.and_then(|file| read_loops(&file, program, &setpoint_names)).unwrap_or_default();
+        let (loops, file_time) = file.and_then(|file| read_loops(&file, program, &setpoint_names)).unwrap_or_default();
         let result = open_file(data_directory).and_then(|file| invalidate_file(data_directory, file, program, &loops));
         Self {
             directory: data_directory.into(),
             declared_setpoints: program.get_default_setpoints(),
             loops: if result.is_ok() { loops } else { filter_declared_trips(program, &loops) },
+            file_time,
+            started_at: compute_later_time(SystemTime::now(), file_time),
             written_trips: result.unwrap_or_default(),
             setpoint_names,
             trip_sender: None,
@@ -202,13 +226,21 @@ impl StopMarker {
     }
 
     /// Adds the trips among the previous process's last `outputs`. An entry that differs from those was not written when
-    /// that process stopped, so it rules out no trip.
+    /// that process stopped, so it rules out no trip, and its own trip has ended if that process applied setpoints without one.
     pub fn merge_outputs(&mut self, program: &Program, policy: Option<RideThrough>, outputs: &NodeOutputs) {
+        self.started_at = compute_later_time(self.started_at, outputs.started_at);
+        // A later process has run without this mirror, such as one of release 0.3.0.
+        if self.file_time > outputs.started_at {
+            return;
+        }
         for (name, output) in outputs.loops.iter().filter(|(_, output)| !output.setpoints.is_empty()) {
             if self.loops.get(name) == Some(&output.setpoints) && !output.may_have_forgotten_trip {
                 continue;
             }
-            let saved_trips = (self.loops.remove(name))
+            let has_no_trip = !output.may_have_forgotten_trip
+                && output.applied_until != 0
+                && find_declared_trips(program, &self.declared_setpoints, output.setpoints.iter().copied()).is_none();
+            let saved_trips = (self.loops.remove(name).filter(|_| !has_no_trip))
                 .and_then(|saved| find_declared_trips(program, &self.declared_setpoints, saved.into_iter()));
             let trips = Some(program.extract_trips(&output.setpoints, policy));
             let trips = trips.filter(|trips| *trips != self.declared_setpoints).or(saved_trips);
@@ -221,7 +253,7 @@ impl StopMarker {
         let ((sender, receiver), program) = (channel(), program.clone());
         let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
         let (declared, written_trips) = (self.declared_setpoints.clone(), self.written_trips.clone());
-        let monitor = self.trip_writes.clone();
+        let (monitor, started_at) = (self.trip_writes.clone(), self.started_at);
         let mut other_trips = filter_declared_trips(&program, &self.loops);
         mirror.list_loops().for_each(|(name, _)| _ = other_trips.remove(name));
         let result = std::thread::Builder::new().name("held-trips".into()).spawn(move || {
@@ -234,7 +266,8 @@ impl StopMarker {
             };
             save_trips(&declared, written_trips, poll_trips, |trips| {
                 let add_name = |error: io::Error| io::Error::new(error.kind(), format!("{FILE_NAME}: {error}"));
-                monitor.run_write(|| write_file(&directory, setpoint_names.clone(), trips).map_err(add_name));
+                monitor
+                    .run_write(|| write_file(&directory, started_at, setpoint_names.clone(), trips).map_err(add_name));
                 monitor.find_failure().is_none()
             });
         });
@@ -260,10 +293,10 @@ impl StopMarker {
         loops.append(&mut present);
         let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
         self.trip_sender = None;
-        let trip_thread = self.trip_thread.take();
+        let (trip_thread, started_at) = (self.trip_thread.take(), self.started_at);
         let result = write_with_timeout(STOP_TIMEOUT, move || {
             _ = trip_thread.map(JoinHandle::join);
-            write_file(&directory, setpoint_names, loops)
+            write_file(&directory, started_at, setpoint_names, loops)
         });
         if let Err(error) = result {
             tracing::warn!("cannot write {}: {error}", path.display());
@@ -314,7 +347,8 @@ mod tests {
     }
 
     fn write_setpoints(directory: &Path, setpoints: &[[f32; 2]]) {
-        write_file(directory, SETPOINT_NAMES.map(String::from).into(), create_loops(setpoints)).unwrap();
+        write_file(directory, SystemTime::UNIX_EPOCH, SETPOINT_NAMES.map(String::from).into(), create_loops(setpoints))
+            .unwrap();
     }
 
     #[test]
@@ -364,15 +398,35 @@ mod tests {
             ([100.0; 2], [80.0; 2], false, &[]),
             ([100.0; 2], [20.0, 80.0], false, &[[20.0, 100.0]]),
             ([50.0; 2], [20.0, 80.0], false, &[[20.0, 100.0]]),
-            ([50.0; 2], [80.0; 2], false, &[[50.0; 2]]),
+            ([50.0; 2], [80.0; 2], true, &[[50.0; 2]]),
+            ([50.0; 2], [80.0; 2], false, &[]),
         ] {
             let directory = tempfile::tempdir().unwrap();
             write_setpoints(directory.path(), &[saved]);
-            let output = LoopOutput { applied_until: 0, may_have_forgotten_trip, setpoints: setpoints.into() };
-            let outputs = NodeOutputs { loops: [("site0/0".into(), output)].into(), ..Default::default() };
+            let output = LoopOutput { applied_until: 1, may_have_forgotten_trip, setpoints: setpoints.into() };
+            let (started_at, loops) = (Some(SystemTime::UNIX_EPOCH), [("site0/0".into(), output)].into());
+            let outputs = NodeOutputs { started_at, loops, ..Default::default() };
             let mut marker = take_marker(directory.path());
             marker.merge_outputs(&Program::new(Limiter).unwrap(), None, &outputs);
             assert_eq!(marker.loops, create_loops(expected), "saved={saved:?}, setpoints={setpoints:?}");
+        }
+    }
+
+    #[test]
+    fn the_outputs_of_a_process_before_the_writer_of_the_file_are_ignored() {
+        for is_version_1 in [false, true] {
+            let (directory, started_at) = (tempfile::tempdir().unwrap(), SystemTime::UNIX_EPOCH);
+            let (names, saved) = (SETPOINT_NAMES.map(String::from).into(), create_loops(&[[100.0; 2]]));
+            write_file(directory.path(), SystemTime::now(), names, saved.clone()).unwrap();
+            if is_version_1 {
+                fs::write(directory.path().join(FILE_NAME), format!("{VERSION_1_HEADER}site0/0\n")).unwrap();
+            }
+            let output = LoopOutput { applied_until: 1, may_have_forgotten_trip: false, setpoints: vec![0.0; 2] };
+            let loops = [("site0/0".into(), output)].into();
+            let outputs = NodeOutputs { started_at: Some(started_at), loops, ..Default::default() };
+            let mut marker = take_marker(directory.path());
+            marker.merge_outputs(&Program::new(Limiter).unwrap(), None, &outputs);
+            assert_eq!(marker.loops, saved, "is_version_1={is_version_1}");
         }
     }
 
