@@ -28,7 +28,8 @@ has no lag. An ignored write then limits the next one and the feedback at once, 
 equipment begins to lag later, its power rises more slowly.
 
 **With a lag.** That rule needed 8 changes and no lag. The gateway now learns the lag itself, in cycles, and takes a write as ignored after twice
-that lag. Until it has 8 samples it only stops raising the value, since lowering it would make lagging equipment oscillate. The tests are
+that lag. Unless 8 samples show no lag, it only stops raising the value. The first fix also lowered it, and an independent test with a cached
+read-back, whose lag varies, made the power oscillate. The tests are `a_read_back_whose_lag_varies_does_not_take_back_a_step`,
 `a_clamp_ends_in_no_larger_step_than_the_lag_explains` and `equipment_whose_writes_lag_ramps_and_keeps_its_power`. After a node's start, the first
 ramp of lagging equipment is slower until 3 changes have shown the lag.
 

@@ -345,9 +345,14 @@ impl Function {
         // Without either, the function is in percent. A restart sets it to 0, or a power limit to 100.
         let is_reset_value = |percent: f64| percent == 0.0 || self.mode.is_none() && percent.round() >= 100.0;
         let is_marked = self.find_restart_marker(model).is_some_and(|marker| check_setting(model, marker).is_ok());
+        // A restart may keep the revert value, and shows then in a reset value that is not the setpoint.
+        let was_reset = |percent: f64| {
+            let setpoint = self.history.back().map_or(self.safe_value, |&(_, value)| self.clamp_setpoint(value));
+            is_reset_value(percent) && ((percent / self.base) as f32 - setpoint).abs() > TOLERANCE * self.limit
+        };
         let has_settings = match timer.or(mode) {
             Some(setting) => check_setting(model, setting).is_ok(),
-            None if is_marked || self.was_marked => is_marked,
+            None if is_marked || self.was_marked => is_marked && !self.point.decode_value(model).is_ok_and(was_reset),
             None => self.point.decode_value(model).is_ok_and(|percent| !is_reset_value(percent)),
         };
         self.activation = match (self.activation, self.get_enable_point().decode_integer(model)) {
@@ -494,7 +499,7 @@ impl Function {
         let mut value = self.limit_increase(setpoint, read_back)?;
         if self.read_back_lag.is_write_ignored() && value * read_back >= 0.0 {
             let mut magnitude_max = read_back.abs().max(self.safe_value.abs()) + TOLERANCE * self.limit;
-            if !self.read_back_lag.is_learned() {
+            if !self.read_back_lag.is_zero() {
                 // The last write may still take effect, and a lower one would then make the power oscillate.
                 magnitude_max = magnitude_max.max(self.decode_accepted_value() * value.signum());
             }
@@ -573,6 +578,24 @@ impl Function {
 mod tests {
     use super::*;
     use crate::test_support::create_model;
+
+    #[test]
+    fn a_read_back_whose_lag_varies_does_not_take_back_a_step() {
+        let mut function = Function::new(get_point(704, "WSet"), 1.0, 2500.0, 0.0, None);
+        let mut read_back = 2000;
+        (function.resolution, function.accepted_integer) = (1.0, read_back);
+        function.record_setpoint(read_back as f32);
+        for lag in [1, 2, 1, 1, 2, 1, 1, 1, 2, 1, 1, 12] {
+            let setpoint = 3000 - read_back;
+            for _ in 0..=lag {
+                function.record_setpoint(setpoint as f32);
+                let model = create_model(704, &[("704.WSet", read_back)]);
+                function.accepted_integer = function.limit_setpoint(setpoint as f32, &model).unwrap() as i128;
+                assert_eq!(function.accepted_integer, setpoint, "lag {lag}");
+            }
+            read_back = setpoint;
+        }
+    }
 
     #[test]
     fn a_setpoint_is_clamped_to_the_limit_and_to_the_range_of_its_point() {

@@ -70,8 +70,9 @@ pub struct PositionTracker {
     position: Position,
     /// The last known state of each indicator, and when it was read.
     contacts: BTreeMap<PointKey, (Contact, Instant)>,
-    /// The time of each switch's last opening write, until anything closes a switch.
-    opening_writes: BTreeMap<PointKey, Instant>,
+    /// The time of each switch's last answered opening write, or else of its first, and whether it was answered. They
+    /// count until anything closes a switch.
+    opening_writes: BTreeMap<PointKey, (Instant, bool)>,
     /// The switches that were written since [`Position::Closing`] began.
     closing_writes: BTreeSet<PointKey>,
 }
@@ -97,8 +98,10 @@ impl PositionTracker {
         if is_switch && contact > previous {
             self.opening_writes.clear();
         }
-        let is_explained = (self.opening_writes.iter())
-            .any(|(&switch, &written_at)| (!is_switch || switch == key) && read_at <= written_at + OPENING_TIMEOUT);
+        let is_explained = self.opening_writes.iter().any(|(&switch, &(written_at, is_answered))| {
+            // An unanswered write may never have arrived, so it explains nothing after a long time without a read.
+            (!is_switch || switch == key) && (if is_answered { read_at } else { now }) <= written_at + OPENING_TIMEOUT
+        });
         // A battery that restarts while it is held open initializes without connecting.
         let is_restart = previous == Contact::Precharging && self.position == Position::Open;
         if contact < previous && !is_explained && !is_restart {
@@ -106,8 +109,16 @@ impl PositionTracker {
         }
     }
 
-    pub fn record_opening_write(&mut self, table_index: usize, point: &'static Point, now: Instant) {
-        self.opening_writes.insert((table_index, &point.name), now);
+    pub fn record_opening_write(&mut self, table_index: usize, point: &'static Point, is_answered: bool, now: Instant) {
+        let key = (table_index, &*point.name);
+        if self.contacts.get(&key).is_some_and(|&(_, read_at)| now > read_at + OPENING_TIMEOUT) {
+            // A person may have opened the switch since its last read.
+            return;
+        }
+        let write = self.opening_writes.entry(key).or_insert((now, false));
+        if is_answered {
+            *write = (now, true);
+        }
     }
 
     /// `connects_at` is the end of the equipment's own delay.

@@ -42,7 +42,7 @@ impl ReadBackLag {
             && self.pending_count > 0
     }
 
-    pub fn is_learned(&self) -> bool {
-        self.samples.len() == SAMPLE_COUNT
+    pub fn is_zero(&self) -> bool {
+        self.samples == [0; SAMPLE_COUNT]
     }
 }

@@ -172,7 +172,7 @@ impl Writer {
                 // If it opens now, a person may have done that.
                 tracker.lock_out();
             } else if is_opening && may_be_applied {
-                tracker.record_opening_write(table_index, point, now);
+                tracker.record_opening_write(table_index, point, written.is_ok(), now);
             }
             if let Some(model) = model.filter(|_| !is_opening && switch.can_disconnect() && may_be_applied) {
                 tracker.record_closing_write(table_index, point, now + switch.decode_closing_delay(model));

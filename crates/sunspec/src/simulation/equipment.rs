@@ -57,6 +57,8 @@ pub enum Fault {
     Silence,
     /// Only reads get no response.
     ReadSilence,
+    /// Only writes are ignored.
+    WriteSilence,
     /// Later requests on the same connection wait too.
     Delay(Duration),
     Exception(u8),
@@ -132,6 +134,7 @@ async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexSt
         match fault {
             Some(Fault::Silence) => continue,
             Some(Fault::ReadSilence) if request[0] == READ_FUNCTION => continue,
+            Some(Fault::WriteSilence) if request[0] != READ_FUNCTION => continue,
             Some(Fault::Delay(delay)) => sleep(delay).await,
             _ => sleep(RESPONSE_TIME).await,
         }

@@ -251,3 +251,28 @@ fn known_issue_a_restart_before_a_write_does_not_disable_a_power_limit_without_a
     simulation.run_for(0.1);
     assert_restart_before_write_restores_power_limit(simulation);
 }
+
+#[test]
+fn a_restart_that_keeps_the_revert_value_does_not_disable_a_power_limit() {
+    let mut simulation = Simulation::start_at_power(&create_power_limit_table());
+    let mut equipment = simulation.get_equipment();
+    let revert_integer = equipment.get_integer("704.WMaxLimPctRvrt");
+    equipment.restart_firmware();
+    equipment.set_integer("704.WMaxLimPctRvrt", revert_integer);
+    drop(equipment);
+    simulation.wait_for_integer(3.0, "704.WMaxLimPctEna", 1);
+}
+
+#[test]
+fn an_unanswered_opening_write_does_not_explain_a_much_later_disconnection() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().faults.insert(802, Fault::WriteSilence);
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.run_for(0.2);
+    simulation.get_equipment().faults.insert(802, Fault::Silence);
+    simulation.run_for(20.0);
+    simulation.get_equipment().set_integer("802.SetOp", DISCONNECT);
+    simulation.get_equipment().faults.clear();
+    simulation.run_for(3.0);
+    assert!(simulation.get_alarm().contains(LOCKOUT_ALARM));
+}
