@@ -147,7 +147,7 @@ pub struct Connection {
     scan_at: Instant,
     /// Why the last scan has not read the list of models to its end.
     scan_error: Option<String>,
-    /// Where that scan ended, and the header that it read there, if any.
+    /// Where that scan ended or passed an unknown model that the equipment refuses to read, and the header that it read there, if any.
     list_end: Option<(u16, Option<[u16; 2]>)>,
     cycles_until_list_check: u32,
     list_check_at: Instant,
@@ -492,18 +492,23 @@ impl Connection {
 
     async fn scan_models(&mut self) -> Result<()> {
         let (mut address, mut counts) = (self.find_first_model().await?, HashMap::new());
-        let (mut previous_model_id, mut has_gap) = (0, false);
+        let (mut previous_model_id, mut has_gap, mut refused_address) = (0, false, None);
         self.cycles_until_list_check = LIST_CHECK_CYCLES;
         for _ in 0..MODEL_COUNT_MAX {
             let result = self.read_header(address).await;
             let header = result.as_ref().ok().copied().flatten();
-            self.list_end = Some((address, header));
+            self.list_end = Some((refused_address.unwrap_or(address), header.filter(|_| refused_address.is_none())));
             let Some([model_id, length]) = header else {
                 let Some(gap) = self.find_gap(address, previous_model_id).await else {
                     result?;
                     break;
                 };
-                gap.models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
+                if result.is_ok() && gap.next_model_id.is_none() {
+                    // A refusal may be permanent, so a length alone must not make its model a required one.
+                    refused_address.get_or_insert(address);
+                } else {
+                    gap.models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
+                }
                 (address, has_gap) = (gap.end_address, true);
                 continue;
             };

@@ -276,3 +276,14 @@ fn an_unanswered_opening_write_does_not_explain_a_much_later_disconnection() {
     simulation.run_for(3.0);
     assert!(simulation.get_alarm().contains(LOCKOUT_ALARM));
 }
+
+#[test]
+fn a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes() {
+    // The inverter's address shows model 802 as a vendor's.
+    let models = [(1, 66), (701, 153), (704, 65), (802, 62), (64001, 62)];
+    let mut simulation = Simulation::new(&split_table(&create_table("")), &models);
+    simulation.get_equipment().faults.insert(64001, Fault::Exception(ILLEGAL_ADDRESS));
+    simulation.restart_nodes();
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.wait_for_power(POWER_KW);
+}
