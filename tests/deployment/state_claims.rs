@@ -173,6 +173,17 @@ fn a_single_import_counts_once_two_other_former_replicas_confirm_it() {
 }
 
 #[test]
+fn a_single_import_whose_witnesses_have_all_been_replaced_logs_the_line_that_accepts_it() {
+    let mut site = move_loop_with_one_file(false);
+    site.start_with_new_logs(&["replica0"]);
+    wait_until("the import is deleted", || !site.get_path("data/replica0/import/replica4").exists());
+    site.stop_all_nodes(Signal::KILL);
+    REPLICA_NAMES[5..].iter().for_each(|name| _ = site.run_command(&format!("replace {name}"), 0));
+    site.start_with_new_logs(&["replica0"]);
+    site.wait_for_log("replica0", "carry_over.import-");
+}
+
+#[test]
 fn a_single_import_that_lacks_a_command_from_a_later_run_does_not_start_its_loop() {
     let mut site = move_loop_with_one_file(true);
     // The first start applies and deletes the imports.

@@ -364,8 +364,10 @@ fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> 
     stored.added_loops = loader.list_loops().filter(|loop_id| !loader.own.stored_ids.contains_key(loop_id)).collect();
     stored.file.unconfirmed_imports = unconfirmed_imports;
     stored.file.former_command_times = loader.list_former_command_times();
-    stored.file.former_first_loops.clone_from(&file.former_first_loops);
-    note_renumbered_sites(&loader.own.writer.layout, current, &mut stored.file);
+    for source in loader.imports.iter().map(|(_, source)| source).chain([&loader.own]) {
+        stored.file.former_first_loops.extend(source.file.former_first_loops.clone());
+        note_renumbered_sites(&source.writer.layout, current, &mut stored.file);
+    }
     Ok(stored)
 }
 
@@ -440,7 +442,9 @@ fn note_renumbered_sites(earlier: &Layout, current: &Layout, file: &mut Checkpoi
     let first_loops: std::collections::BTreeMap<_, _> = earlier.sites.0.iter().cloned().collect();
     for (site_id, loops) in &current.sites.0 {
         if let Some(earlier) = first_loops.get(site_id).filter(|earlier| earlier.start != loops.start) {
-            file.former_first_loops.insert(site_id.clone(), earlier.start);
+            if file.former_first_loops.insert(site_id.clone(), earlier.start) == Some(earlier.start) {
+                continue;
+            }
             tracing::info!(
                 "the loops of {site_id} keep their state, and are numbered from {} instead of {}",
                 loops.start,

@@ -137,7 +137,9 @@ impl Exchange {
 
     fn log_blocked_loops(&self, configuration: &Configuration) {
         let (claims, mut loops_by_remedy) = (self.claims.lock(), BTreeMap::<_, Vec<_>>::new());
-        for awaited in self.loops.iter().filter(|awaited| self.node.start_conditions.is_blocked(awaited.loop_id)) {
+        let is_blocked =
+            |awaited: &&AwaitedLoop| awaited.peers.is_empty() || self.node.start_conditions.is_blocked(awaited.loop_id);
+        for awaited in self.loops.iter().filter(is_blocked) {
             let peer_name =
                 awaited.find_required_period(&claims, &self.node).1.map(|id| &*configuration.get_node(id).name);
             if let Some(remedy) = awaited.describe_remedy(peer_name) {
@@ -203,6 +205,8 @@ pub fn start_exchange(
         configuration: configuration.clone(),
     });
     exchange.update_required_periods(&BTreeMap::new());
+    // No thread would log a loop whose witnesses have all left the configuration.
+    exchange.log_blocked_loops(&configuration.lock().clone());
     for &peer in BTreeSet::from_iter(exchange.loops.iter().flat_map(|awaited| &awaited.peers)) {
         let exchange = exchange.clone();
         std::thread::Builder::new().name("state-claims".into()).spawn(move || exchange.poll_peer(peer))?;

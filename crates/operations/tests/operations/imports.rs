@@ -165,3 +165,12 @@ fn the_backup_of_an_empty_disk_undoes_an_import() {
     deployment.restore_backup("replica4");
     assert_eq!(deployment.list_commands("replica4"), [""; 0]);
 }
+
+#[test]
+fn a_new_host_takes_the_former_loop_numbers_from_its_imports() {
+    let mut deployment = Deployment::new(4, 2, 1);
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    std::fs::remove_file(deployment.get_file_path("replica0")).unwrap();
+    deployment.import_file("replica1", "replica0");
+    assert_eq!(deployment.start_replica("replica0").unwrap().1.file.former_first_loops, [("site1".into(), 1)].into());
+}
