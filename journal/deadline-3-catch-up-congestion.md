@@ -32,6 +32,8 @@ others took it as lost. A loop that had caught up then lagged by the queue's del
 **Fix.** The receiver can see the queue, because each datagram names its cause. While none arrives within a period, its windows are frozen, and it neither fetches nor proposes. Afterwards a loop asks for the log if that covers its lag, and a peer
 that sends no certificate no longer skips the slots before it. This applies only to states of more than one datagram.
 
+The first version restarted the window's timeout with each freeze. The peers of a stalled loop are often silent, so a lost request was never repeated; the swarm's `links` 7300048 showed that, and is now a test.
+
 **Test.** `several_shards_catch_up_behind_a_queue_that_their_peers_cannot_see`. In simulation, 4 shards of 8 states at 50 Mbit/s rejoin in 17 periods after a pause, and in 28 after a restart.
 It was not run on real links.
 

@@ -59,7 +59,6 @@ impl FetchWindow {
         self.delayed_periods = if was_stopped { 0 } else { self.delayed_periods + 1 };
         self.silent_periods += 1;
         self.unfrozen_periods = if self.is_frozen() { 0 } else { self.unfrozen_periods + 1 };
-        self.has_moved |= self.unfrozen_periods <= 1;
         let is_receiving = std::mem::take(&mut self.sending_peers).len() >= WEAK_QUORUM_SIZE;
         self.size = match (is_receiving, self.waiting_loops.is_empty()) {
             (true, false) => self.size.div_ceil(2),
@@ -68,7 +67,8 @@ impl FetchWindow {
         }
         .min(TRANSFER_COUNT_MAX);
         // After a whole period without a reply, the rest are lost, unless they can be queued behind other certificates.
-        self.unmoved_periods = if std::mem::take(&mut self.has_moved) { 0 } else { self.unmoved_periods + 1 };
+        let unmoved_periods = self.unmoved_periods + Period::from(!self.is_frozen());
+        self.unmoved_periods = if std::mem::take(&mut self.has_moved) { 0 } else { unmoved_periods };
         // A queue that a large reply has just joined takes one more period to show.
         let timeout_periods = if is_receiving { CHECKPOINT_PERIODS } else { 1 + Period::from(self.has_large_states) };
         self.admitted_loops = self.admitted_loops.keep_if(self.unmoved_periods < timeout_periods);
@@ -87,8 +87,9 @@ impl FetchWindow {
     }
 
     /// True if no timely datagram has arrived since before the last period. A reply may then be queued, and not lost.
+    /// The peers of a stalled loop are silent for most periods too, so a freeze may only postpone a request.
     #[inline]
-    fn is_frozen(&self) -> bool {
+    pub fn is_frozen(&self) -> bool {
         self.has_large_states && (2..=QUEUE_PERIODS_MAX).contains(&self.delayed_periods)
     }
 
@@ -105,7 +106,7 @@ impl FetchWindow {
 
     /// True while replies queue on the way to this replica. A loop that lags only by that delay must not ask for a certificate.
     pub fn is_congested(&self) -> bool {
-        self.size < TRANSFER_COUNT_MAX || self.is_frozen()
+        self.size < TRANSFER_COUNT_MAX
     }
 
     /// A window of certificates of one part fills no queue. If those are late, the hops are slow, and fewer requests only cost time.

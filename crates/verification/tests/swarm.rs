@@ -31,10 +31,13 @@ fn pinned_schedules_pass() {
     });
 }
 
-/// In the first two, a replica lags by more than rule N carries. In the third, the actuator's timeline moves back.
+/// In the first two, a replica lags by more than rule N carries. In the third, the actuator's timeline moves back. In the fourth, a
+/// stalled loop with a large state must repeat a lost request.
 #[test]
 fn schedules_that_once_failed_pass() {
-    for (scenario, seed) in [("restart-byzantine-consistent", 20726), ("repair-async", 10172), ("timeline", 10304)] {
+    for (scenario, seed) in
+        [("restart-byzantine-consistent", 20726), ("repair-async", 10172), ("timeline", 10304), ("links", 7300048)]
+    {
         let summary = run_schedules(&get_scenario(scenario), seed..seed + 1, 1, 1);
         assert_eq!(summary.violations, BTreeMap::new(), "scenario={scenario}");
     }

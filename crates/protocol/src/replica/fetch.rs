@@ -150,7 +150,8 @@ impl Replica {
             };
             let get_due_time = |fetch_at: Time| first_time.max(fetch_at.saturating_add(offset));
             if clock.now >= get_due_time(self.progress[index].fetch_at) {
-                if windowed_loops.contains(index) && !self.fetch_window.admit_request(index) {
+                let is_postponed = self.fetch_window.is_frozen() && self.period - head.period >= LOG_LENGTH;
+                if is_postponed || windowed_loops.contains(index) && !self.fetch_window.admit_request(index) {
                     continue;
                 }
                 let (progress, recovery) = (&mut self.progress[index], &self.recoveries[index]);
