@@ -12,7 +12,11 @@ also closes the rest of [protocol-2](protocol-2-tentative-clock-answers.md) whil
 
 **Failed attempt.** At first the actuator nodes' time replaced any wall clock. A false one could then move replicas that booted with correct clocks.
 
-**Tests.** `disk_faults::a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_length_of_the_outage`, five tests in `timeline.rs` with six mutations, the swarm's
+An independent test then found two faults of the fix. Clocks that had continued from their shutdown looked plausible, so the difference to the actuator nodes' time was saved as a shift, and added
+to correct clocks at the next boot. Whatever a replica gains over its clock between a boot and its confirmation is now saved as a correction. And at a period of 500 ms a clock stayed if it was within 8 s; that is now at most 100 ms.
+
+**Tests.** `disk_faults::the_time_from_an_actuator_node_is_not_added_to_correct_clocks_at_the_next_boot`,
+`disk_faults::a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_length_of_the_outage`, six tests in `timeline.rs` with six mutations, the swarm's
 `timeline-actuator*`, and `NeverMoved` in `model/Timeline.tla`.
 
 **Cost.** Replicas that boot together wait 16 to 32 periods for an actuator node that is down or does not answer, within the 64 before a new epoch.

@@ -239,6 +239,25 @@ fn a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_lengt
     assert!(lag_s.abs() < 1.0, "the timeline lags behind the elapsed time by {lag_s} s");
 }
 
+/// After the first boot the clocks continue from the shutdown, so they are not behind the saved time.
+#[test]
+fn the_time_from_an_actuator_node_is_not_added_to_correct_clocks_at_the_next_boot() {
+    let mut site = create_site();
+    NODE_NAMES[3..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    for (wall_offset_ns, expected_shift_s) in [(-4_000_000_000_i64, 4.0), (0, 0.0)] {
+        site.set_host_fault(HostFault::WallOffsetNs, wall_offset_ns);
+        site.change_boot_id();
+        NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
+        site.wait_for_log("replica0", "is running");
+        wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+        // A boot within 2 s of the last write skips the rest of those.
+        let shift_s = read_timeline_shift_s(&site);
+        assert!((-1.0..3.0).contains(&(shift_s - expected_shift_s)), "shift_s={shift_s}, expected {expected_shift_s}");
+        NODE_NAMES[2..].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    }
+}
+
 /// No node has kept running. Timed commands expire by the timeline, so they run longer by its lag.
 #[test]
 #[should_panic(expected = "the timeline lags behind the elapsed time")]

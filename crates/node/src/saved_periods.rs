@@ -5,7 +5,7 @@ use crate::write_atomically;
 use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Shard, Sites};
 use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, ShardId, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -100,8 +100,8 @@ pub(crate) struct TimelineCollector {
     stored: SavedPeriods,
     /// For each shard that resumed under a wrong wall clock: its last shift under a plausible one.
     uncorrected_shifts: BTreeMap<ShardId, Time>,
-    /// The shards without a stored timeline, until the peers have confirmed one.
-    new_shards: BTreeSet<ShardId>,
+    /// For each shard whose time came from a plausible wall clock, until the peers have confirmed one: its shift at the start.
+    start_shifts: BTreeMap<ShardId, Time>,
 }
 
 impl TimelineCollector {
@@ -114,11 +114,11 @@ impl TimelineCollector {
         stored.0.sort_by_key(|entry| -(entry.time + entry.offset.map_or(0, |_| OFFSET_PREFERENCE)));
         let mut known_names = std::collections::HashSet::new();
         stored.0.retain(|entry| known_names.insert((entry.names.site_hash, entry.names.indexes.clone())));
-        let (mut timelines, mut uncorrected_shifts, mut new_shards) =
-            (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut timelines, mut uncorrected_shifts, mut start_shifts) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for shard in node.get_shards() {
             let Some(entry) = stored.select_entries(node.cluster.get_sites(), shard).next() else {
-                new_shards.insert(shard.id);
+                start_shifts.insert(shard.id, 0);
                 continue;
             };
             let (shift, uncorrected_shift) = entry.select_shift(wall.now);
@@ -126,9 +126,12 @@ impl TimelineCollector {
             let period = (node.cluster.settings.timing.get_period(entry.time - 1) + 1 - CHECKPOINT_PERIODS).max(0);
             timelines.insert(shard.id, SavedTimeline { period, shift, offset: entry.offset });
             uncorrected_shifts.extend(uncorrected_shift.map(|shift| (shard.id, shift)));
+            if entry.offset.is_none() && uncorrected_shift.is_none() {
+                start_shifts.insert(shard.id, shift);
+            }
         }
         node.saved_timelines = timelines.into();
-        Self { stored, uncorrected_shifts, new_shards }
+        Self { stored, uncorrected_shifts, start_shifts }
     }
 
     /// The wall clock has proved to be right, so the present shifts apply after the next boot.
@@ -139,8 +142,10 @@ impl TimelineCollector {
     /// Returns the part of `shift` that a right wall clock at the next boot would make wrong. The clock is in doubt if it
     /// is behind the timeline that this node has joined, or by `peer_difference` behind 2 clocks that are nearer to it.
     fn compute_correction(&mut self, shard_id: ShardId, shift: Time, peer_difference: Time) -> Time {
-        if self.new_shards.remove(&shard_id) && shift > CLOCK_ERROR_MIN {
-            self.uncorrected_shifts.insert(shard_id, 0);
+        if let Some(start_shift) = self.start_shifts.remove(&shard_id)
+            && shift.saturating_sub(start_shift) > CLOCK_ERROR_MIN
+        {
+            self.uncorrected_shifts.insert(shard_id, start_shift);
         }
         match self.uncorrected_shifts.get(&shard_id) {
             Some(&uncorrected_shift) => shift.saturating_sub(uncorrected_shift),
@@ -419,7 +424,7 @@ mod tests {
 
     #[test]
     fn a_clock_behind_those_of_the_peers_or_behind_a_joined_timeline_is_in_doubt() {
-        let mut collector = TimelineCollector { new_shards: [1, 2].into(), ..Default::default() };
+        let mut collector = TimelineCollector { start_shifts: [(1, 0), (2, 0)].into(), ..Default::default() };
         for (shard_id, shift, peer_difference, expected) in
             [(0, HOUR, HOUR, HOUR), (0, HOUR, 0, 0), (0, 0, HOUR, 0), (1, HOUR, 0, HOUR), (2, 0, 0, 0), (2, HOUR, 0, 0)]
         {

@@ -4,7 +4,7 @@
 //! those two. It counts alone only if the wall clock is known to be behind.
 
 use super::bounds::Answer;
-use super::{Timeline, UsedPeriods};
+use super::{PEER_SHIFT_TOLERANCE, Timeline, UsedPeriods};
 use crate::{ACTUATOR_TIME_PERIODS, ANSWER_TIME_MAX, Clock};
 use quorumloop_wire::{ClockMessage, Time};
 
@@ -79,7 +79,7 @@ impl Timeline {
         let range = self.actuators.find_complete_range();
         let Some(range) = range.filter(|_| self.is_tentative && !self.actuators.has_followed) else { return };
         let target = self.bounds.estimate_offset(range, self.offset).max(self.get_unused_offset(now));
-        if target.abs_diff(self.offset) > self.timing.get_tick(ACTUATOR_TIME_PERIODS) as u64 {
+        if target.abs_diff(self.offset) > PEER_SHIFT_TOLERANCE.min(self.timing.get_tick(ACTUATOR_TIME_PERIODS) as u64) {
             let is_witness = |answer: &Answer| {
                 !answer.is_from_wall_clock() && self.actuators.is_near(answer.lowest, self.get_boot_lead_max())
             };

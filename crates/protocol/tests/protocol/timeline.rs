@@ -4,7 +4,8 @@ use crate::fixture::{
     EPOCH, Node, PROOF, TIMING, create_certificate, create_checkpoint, create_clock, create_input, create_settings,
 };
 use quorumloop_protocol::{
-    ActuatorSet, Clock, FenceGuard, LoopSet, Replica, SavedTimeline, Settings, Timeline, TimelineRole, UsedPeriods,
+    ActuatorSet, Clock, FenceGuard, LoopSet, Replica, SavedTimeline, Settings, Timeline, TimelineRole, Timing,
+    UsedPeriods,
 };
 use quorumloop_wire::{
     Body, Checkpoint, CheckpointId, ClockMessage, Digest, EpochProposal, NUMBER_MAX, Period, Report, SlotId, SlotIndex,
@@ -938,4 +939,18 @@ fn a_replica_takes_the_time_of_its_actuators_only_if_all_confirm_it() {
         }
         assert_eq!(timeline.convert_clock(wall).now - start_time, expected_error, "second_answer={second_answer:?}");
     }
+}
+
+#[test]
+fn a_clock_that_is_a_few_long_periods_behind_yields_to_the_actuator() {
+    let timing = Timing::new(SECOND / 2, SECOND / 20);
+    let (settings, wall) = (Settings { timing, ..create_settings() }, Clock { now: START, monotonic: 30 * SECOND });
+    let mut timeline = Timeline::new(&settings, TimelineRole::Replica(0), wall, 1, 0);
+    let period = timing.get_period(START - 20 * SECOND);
+    timeline.restore_saved_timeline(SavedTimeline { period, shift: 0, offset: None }, wall);
+    timeline.set_actuators(1);
+    let (_, request) = timeline.take_request(wall).unwrap();
+    let answer = ClockMessage { time: START + 7 * SECOND, timeline_id: 1, ..request };
+    timeline.store_actuator_answer(0, &answer, wall, UsedPeriods::default);
+    assert_eq!(timeline.convert_clock(wall).now, answer.time);
 }
