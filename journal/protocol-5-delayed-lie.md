@@ -18,3 +18,6 @@ vouched for 8 periods and the fault may move after 4. It now vouches for 3, and 
 **Cost.** A division and a comparison per datagram, and one hash per clock message. After a start, or a pause or partition of over 24 periods, a link
 needs one exchange of clock messages before it carries votes. A link whose round trip exceeds 24 periods loses datagrams. A lie that
 the network delays by under 40 periods, or that waits in a stalled slot, can still combine with a second liar's.
+
+**Why it stays.** Shorter lifetimes cannot reach the 4 periods after which the fault may move, because a loop must still decide with hops of 5 periods, and a delayed lie looks like a slow vote. Asking the first sender again
+after the second has voted would prove that both stood behind the value at once, under any delay. That adds round trips to every rule that counts 2 peers, also within a contested period, and has not been built.

@@ -20,3 +20,7 @@ sign. Keeping the backlog's frames would cover only pauses of 16 slots, and no p
 **What no rule can avoid.** A liar that claims a restart, beside a replica that is cut off, sends the same messages as the real sequence. The lagging replica can then
 stall, trust its peer's state, or give that state up. The first is this bug. `scripts/check-model` shows that the second admits a forged value, and that the third
 can lose a decided slot without a restart, but no certified one. `known_issue_a_false_restart_beside_a_lagging_and_a_silent_replica_loses_uncertified_steps` shows it on the code.
+
+**Beside a liar.** One more attempt applied rule Y however many peers claim to remember their votes. One of 1,500 schedules of `leader-restart-byzantine` stalled with it as without it, so it was undone. It would also let a
+false restart beside one failed link lose steps, though 15,000 schedules of other scenarios did not show that. A liar can support the commit towards its holder and stay silent towards the other replica, exactly as a correct replica behind a failed link does. Only
+signed reports that the holder passes on would tell the two apart; that has not been built.

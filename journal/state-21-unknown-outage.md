@@ -26,4 +26,5 @@ timeline, but only for sites whose own actuator node is faulty, or was cut off s
 
 **What remains.** If an actuator node of the shard has restarted too, or is down, no node knows the length of the outage, and it counts as 2 s. Ending all timed commands then would lose confirmed ones after a short outage.
 Following a later correction of the clocks would let a wrong setting end them, and the manual promises that no setting changes a command.
-`known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s` shows it.
+`known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s` shows it. Clocks that are wrong but plausible are believed unless a replica has kept running, as
+`known_issue_a_liar_confirms_two_clocks_that_are_ahead_of_a_running_actuator` shows. An outage of under 2 s still counts as 2 s, whatever the actuator nodes say.

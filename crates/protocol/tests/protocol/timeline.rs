@@ -911,6 +911,14 @@ fn an_actuator_and_a_liar_take_no_replica_back_to_a_saved_period() {
     assert!(shard.get_errors()[0].unwrap() > -6 * SECOND, "{:?}", shard.get_errors());
 }
 
+/// No correct replica runs, and the actuator node alone overrides no plausible clock.
+#[test]
+#[should_panic(expected = "the liar confirmed the wrong clocks")]
+fn known_issue_a_liar_confirms_two_clocks_that_are_ahead_of_a_running_actuator() {
+    let shard = boot_beside_actuator(0..2, HOUR, HOUR, |shard| (shard.timelines[2], shard.lie) = (None, HOUR));
+    assert!(shard.get_errors()[0].is_none_or(|error| error <= HOP), "the liar confirmed the wrong clocks");
+}
+
 /// They cannot tell it from an actuator node that has counted an outage of an hour.
 #[test]
 #[should_panic(expected = "the actuator node moved the timeline")]
