@@ -18,3 +18,7 @@ of 2 s.
 
 **Open.** Two documented behaviours exclude each other. The SunSpec page says to raise the period for equipment whose poll takes over 50 ms,
 and that helps only because the age limit grows with it. With a fixed 100 ms, equipment whose poll takes longer has no valid reading at all.
+
+**Left to try.** Without the minimum, `test_field_equipment.py` now passed 7 of 7 runs beside stalls of up to 80 ms; the other gateway tests
+were not run. A complete fix also changes `get_age_limit` in the gateway and the limit of `stale_input`, and must refuse an `interval_ms` above
+half the period, which 0.3.0 recommends for slow equipment. Each late frame would then cost one period of standby.
