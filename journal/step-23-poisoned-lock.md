@@ -4,10 +4,9 @@ An independent test of users' controllers found it. A step panicked while it hel
 
 **Cause.** A panic kept its process, so the lock stayed poisoned.
 
-**Fix.** A panic at another location than the process's first one counts as a crash: the step is repeated in an unused process.
-Ending the process at every panic would cost a fork per period for any loop that keeps panicking.
+**Fix.** A panic ends its batch and retires its process. At first only a panic at a second location did, to save a fork per period. An independent
+test broke that with a helper function that panics, and with a scoped thread.
 
 **Test.** `a_panic_that_poisons_a_lock_fails_no_other_step`.
 
-**Cost.** A fork per period while loops keep panicking at two locations, or with a poisoned lock. A step that hides the poisoning and computes
-something else depends on a global variable, and is not detected.
+**Cost.** A fork per panic, as for a crash. The tables that rare branches have computed in that process are lost.

@@ -6,7 +6,7 @@ An independent test of users' controllers found it. A step that returned early o
 
 **Fix.** A process that holds over 512 MiB is retired between batches. If a step meets a limit on
 memory, threads or descriptors anyway, `errno` shows it. The step then counts as crashed, and is repeated in an unused process.
-Repeating every panic there was rejected: it costs a fork per period. A step can overwrite `errno`, so the loader also binds a C library's `malloc`,
+A step can overwrite `errno`, so the loader also binds a C library's `malloc`,
 `calloc`, `realloc`, `aligned_alloc` and `posix_memalign` to functions that record a failure.
 
 That left `mmap`, C++'s `new` and Rust's `try_reserve`. The rule is now independent of the function: a batch that ends above 576 MiB has no

@@ -22,9 +22,9 @@ use crate::control_law::ControlLaw;
 
 pub const FINISHED: u8 = 0;
 pub const PAUSED: u8 = TIMER_SIGNAL as u8;
-/// The batch has finished, and the process has leaked too much to execute another.
+/// The process must execute no further step: it has leaked too much, or a panic has ended the batch and may have poisoned a lock.
 pub const RETIRED: u8 = 0x80;
-/// The running step has met a limit on memory, threads or descriptors, or may have failed because of an earlier step's panic.
+/// The running step has met a limit on memory, threads or descriptors.
 pub const EXHAUSTED: u8 = 0x81;
 /// As [`PAUSED`], and the step has waited in a system call since the previous pause.
 pub const BLOCKED: u8 = 0x82;
@@ -55,50 +55,44 @@ pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file
     CONTROL.store(std::ptr::from_ref(exchange.get_control()).cast_mut(), Relaxed);
     mask_timer_signal(libc::SIG_BLOCK);
     install_handlers()?;
-    let (allocation_limit, mut panic_location) = (AllocationLimit::apply_limit(), None);
+    let allocation_limit = AllocationLimit::apply_limit();
     send(&socket, &getpid().as_raw_pid().to_ne_bytes(), SendFlags::NOSIGNAL)?;
     while retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::empty()))?.1 > 0 {
         WAIT_COUNT.store(i64::MAX, Relaxed);
         start_timer();
         mask_timer_signal(libc::SIG_UNBLOCK);
-        let result = execute_batch(law, &mut exchange, &mut panic_location);
+        let result = execute_batch(law, &mut exchange);
         mask_timer_signal(libc::SIG_BLOCK);
-        let answer = match result.map(|()| allocation_limit.as_ref().map_or(0, AllocationLimit::read_excess_size)) {
-            Some(0) => FINISHED,
-            Some(..=ALLOCATION_MARGIN) => RETIRED,
-            Some(_) | None => EXHAUSTED,
+        let answer = match (result, allocation_limit.as_ref().map_or(0, AllocationLimit::read_excess_size)) {
+            (Some(false), 0) => FINISHED,
+            (Some(_), ..=ALLOCATION_MARGIN) => RETIRED,
+            _ => EXHAUSTED,
         };
         send(&socket, &[answer], SendFlags::NOSIGNAL)?;
     }
     Ok(())
 }
 
-/// Returns `None` after a step that has exhausted a resource, or has panicked at another location than the process's
-/// first panic, which may have poisoned a lock.
-fn execute_batch(law: &ControlLaw, exchange: &mut Exchange, panic_location: &mut Option<String>) -> Option<()> {
+/// Returns true after a step that has panicked, and `None` after one that has exhausted a resource.
+fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) -> Option<bool> {
     let function = [exchange.get_control().function.load(Relaxed)];
     let function = Function::try_read_from_bytes(&function).expect("the caller has stored a function");
-    let (mut index, mut offset, mut started_at) = (0, 0, read_monotonic_time());
-    while index < exchange.get_control().step_count.load(Relaxed) {
+    let (mut index, mut offset, mut started_at, mut has_panicked) = (0, 0, read_monotonic_time(), false);
+    while index < exchange.get_control().step_count.load(Relaxed) && !has_panicked {
         // SAFETY: the caller does not access the slots until this process has answered.
         let slots = &mut unsafe { exchange.get_slots() }[offset..];
-        let mut has_further_panic = false;
         offset += detect_exhaustion(|| {
             execute_slot(slots, |step| {
                 function.call_directly(law, step);
-                if let Err(StepError::Panic { message }) = &step.result {
-                    let location = message.split_once(": ").map_or(&message[..], |(location, _)| location);
-                    has_further_panic = panic_location.get_or_insert_with(|| location.to_owned()) != location;
-                }
+                has_panicked = matches!(step.result, Err(StepError::Panic { .. }));
                 let ended_at = read_monotonic_time();
                 step.duration = Some(ended_at - std::mem::replace(&mut started_at, ended_at));
             })
-        })
-        .filter(|_| !has_further_panic)?;
+        })?;
         index += 1;
         exchange.get_control().step_index.store(index, Relaxed);
     }
-    Some(())
+    Some(has_panicked)
 }
 
 fn mask_timer_signal(action: c_int) {

@@ -174,7 +174,8 @@ impl Execution {
         // A hypervisor's pause can count as processor time, so that is limited by the waits.
         self.run_time += used_time;
         self.run_time = self.run_time.min(2 * self.waited_time);
-        result
+        // The previous step of the batch may have panicked just as this one was suspended.
+        result.map(|result| if self.index < self.process.get_step_count() { result } else { Err(START_ERROR) })
     }
 
     fn has_timed_out(&self, timeout: i64) -> bool {

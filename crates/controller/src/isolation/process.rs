@@ -123,7 +123,7 @@ impl Process {
     }
 
     /// Starts or continues the batch. Returns `None` if the process has paused, which it does after a time within
-    /// `pause_delays`, or has not answered within `timeout`.
+    /// `pause_delays`, or has not answered within `timeout`. A panic makes its step the last of the batch.
     pub fn run_batch(&mut self, pause_delays: RangeInclusive<i64>, timeout: i64) -> Option<Result<(), StepError>> {
         if !std::mem::replace(&mut self.is_running, true) {
             let control = self.exchange.get_control();
@@ -139,6 +139,9 @@ impl Process {
         let cause = FAULT_SIGNALS.iter().find(|(signal, _)| *signal == answer[0].into()).map(|(_, cause)| *cause);
         (self.is_retired, self.is_blocked) = (answer == [RETIRED], answer == [BLOCKED]);
         self.is_interrupted = answer == [INTERRUPTED];
+        if self.is_retired {
+            self.truncate_batch(self.get_step_index().saturating_sub(1));
+        }
         match answer {
             [FINISHED | RETIRED] if self.get_step_index() >= self.step_count => Some(Ok(())),
             [EXHAUSTED] => Some(Err(EXHAUSTION_ERROR)),

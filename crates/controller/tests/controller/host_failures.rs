@@ -124,14 +124,16 @@ fn a_leaking_step_that_overwrites_errno_keeps_its_results() {
 fn a_panic_that_poisons_a_lock_fails_no_other_step() {
     static TABLE: std::sync::Mutex<[f32; 2]> = std::sync::Mutex::new([3.0; 2]);
     let program = create_program(|_, input, setpoints| {
-        setpoints[0] = TABLE.lock().unwrap()[if input.period == PERIOD { input.loop_id as usize } else { 0 }];
+        let index = if input.period == PERIOD { input.loop_id as usize } else { 0 };
+        // Both panics, of the index and of the poisoned lock, end with one location and one text.
+        setpoints[0] = std::panic::catch_unwind(|| TABLE.lock().unwrap()[index]).expect("planted");
     });
     let runner = StepRunner::new(&program).unwrap();
     for loop_ids in [[0, 2, 1, 3, 0], [0, 1, 0, 1, 0]] {
         for (loop_id, outcome) in loop_ids.iter().zip(execute_batch(&runner, &program, &LONG_LIMITS, &loop_ids)) {
             match outcome {
                 Ok((_, setpoints)) => assert_eq!((*loop_id < 2, setpoints[0]), (true, 3.0)),
-                Err(error) => assert!(error.to_string().contains(&format!("the index is {loop_id}")), "{error}"),
+                Err(error) => assert!(*loop_id >= 2 && error.to_string().contains("planted"), "{loop_id}: {error}"),
             }
         }
     }
