@@ -133,10 +133,14 @@ fn check_initial_level(source: &dyn Source, voltages: &[Series], level: f64) -> 
     if is_above || is_below && !source.is_fault_record() {
         return Err(describe_doubt(source, &voltages[0], medians[0], level));
     }
-    // The recovery from a sag looks like the start of a swell.
-    let get_final_level = |series: &Series| series.compute_final_level(ENERGIZED_VOLTAGE_MIN_PU * level);
-    if voltages.iter().all(|series| get_final_level(series) / level > *NORMAL_VOLTAGES_PU.end()) {
-        return Err(describe_doubt(source, &voltages[0], get_final_level(&voltages[0]), level));
+    // The recovery from a sag looks like the start of a swell. Only a return to the initial level tells them apart.
+    let may_have_recovered = |series: &Series| {
+        let final_pu = series.compute_final_level() / level;
+        let has_fallen = final_pu < *NORMAL_VOLTAGES_PU.start() && !source.is_fault_record();
+        (if has_fallen { series.compute_extremes().1 / level } else { final_pu }) > *NORMAL_VOLTAGES_PU.end()
+    };
+    if voltages.iter().all(may_have_recovered) {
+        return Err(describe_doubt(source, &voltages[0], voltages[0].compute_extremes().1, level));
     }
     Ok(())
 }

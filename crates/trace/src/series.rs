@@ -124,9 +124,9 @@ impl Series {
         compute_median(self.get_values().take(INITIAL_SAMPLE_COUNT))
     }
 
-    /// Returns the median of the last samples that reach `value_min`.
-    pub fn compute_final_level(&self, value_min: f64) -> f64 {
-        compute_median(self.get_values().rev().filter(|&value| value >= value_min).take(INITIAL_SAMPLE_COUNT))
+    /// Returns the median of the last samples.
+    pub fn compute_final_level(&self) -> f64 {
+        compute_median(self.get_values().rev().take(INITIAL_SAMPLE_COUNT))
     }
 
     /// Returns the row index and the value of the first sample that `predicate` accepts.

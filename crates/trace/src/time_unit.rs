@@ -75,6 +75,13 @@ pub fn find_time_unit(column_name: &str, times: &[f64]) -> Option<TimeUnit> {
     if words.iter().any(|word| is_number(word) || is_factor(word)) {
         return None;
     }
+    // So may any word before the unit in brackets, as in "time (quarter hours)".
+    let bracket_words = split_words(column_name.rsplit_once(['(', '[']).map_or("", |(_, text)| text));
+    let unit_index = bracket_words.iter().position(|word| TimeUnit::parse_word(word).is_some()).unwrap_or(0);
+    let is_neutral = |word: &str| NEUTRAL_WORDS.contains(&word) || ["in", "unix", "epoch"].contains(&word);
+    if !bracket_words[..unit_index].iter().all(|word| is_neutral(word)) {
+        return None;
+    }
     // The last word of "time of day" is not a unit.
     if let Some(index) = words.array_windows().position(|[first, second]| first == "of" && second == "day") {
         words.remove(index + 1);

@@ -214,6 +214,11 @@ fn an_ambiguous_unit_separator_or_initial_voltage_is_refused() {
         ("time (hundredths of a second),f\n0,60\n1,60\n".into(), "set time_unit"),
         ("time (milli-seconds),f\n0,60\n1,60\n".into(), "set time_unit"),
         (sag.clone() + &String::from_iter((90..110).map(|time| format!("{time},0\n"))), "set nominal_voltage"),
+        ("time (quarter hours),f\n0,60\n1,60\n".into(), "set time_unit"),
+        (
+            sag.clone() + &String::from_iter((0..30).map(|row| format!("{},{}\n", 90 + row, 300 - 10 * row))),
+            "set nominal_voltage",
+        ),
         (sag, "set nominal_voltage"),
     ] {
         let error = read_trace(&text, &TraceOptions::default()).err().unwrap_or_default();
@@ -221,6 +226,14 @@ fn an_ambiguous_unit_separator_or_initial_voltage_is_refused() {
     }
     let decimal_commas = read_trace("time (s)\tf\n0\t50\n1\t50,125\n", &TraceOptions::default()).unwrap();
     assert_eq!(decimal_commas.interpolate_frequency_hz(1.0), Some(50.125));
+}
+
+#[test]
+#[should_panic(expected = "grouped digits were read as decimals")]
+fn known_issue_thousands_separators_that_could_be_decimal_marks_are_read_as_those() {
+    let result = read_trace("time (ms);f\n0;60\n1.024;60\n2.048;61\n", &TraceOptions::default());
+    let is_misread = result.is_ok_and(|trace| trace.interpolate_frequency_hz(1.0) != Some(60.0));
+    assert!(!is_misread, "grouped digits were read as decimals");
 }
 
 #[test]
