@@ -4,7 +4,7 @@ An independent test of the operator's tools ran a controller that idles until it
 
 **Cause.** The simulated loop never had a command.
 
-**Fix.** It also times 4 commands across the fields' ranges, and takes the highest mean. A user's steps run in a step process, so that a crash does not end `preflight`.
+**Fix.** It also times 4 commands across the fields' ranges, and takes the highest mean. An independent test then passed a step that is slow every 50th period, so the second longest of each 101 must fit as well. A user's steps run in a step process, so that a crash does not end `preflight`.
 
 **Test.** `preflight_times_the_steps_under_commands_and_survives_one_that_crashes`.
 

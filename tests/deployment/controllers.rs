@@ -44,7 +44,7 @@ fn preflight_times_the_steps_under_commands_and_survives_one_that_crashes() {
     compile_controller(
         &site,
         "if (input->command && input->command[0] == 1) __builtin_trap();
-        if (input->command && input->command[0] == 6) for (int index = 0; index < 25; index++) usleep(1000);",
+        if (input->command && input->command[0] == 6 && input->period % 40 == 1) for (int index = 0; index < 25; index++) usleep(1000);",
     );
     site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
     let table = site.run_command("preflight replica0 --wait-s 0 --duration-s 1", 1);

@@ -83,16 +83,19 @@ fn measure_period(program: &Program, closed_loop: &mut ClosedLoop, command: Opti
     Ok(duration)
 }
 
-/// Returns the mean time of a control step on the simulated plant, without a command or with the most costly of several.
-fn measure_step(configuration: &Configuration) -> Result<Time> {
+/// Returns the mean and the longest time of a control step on the simulated plant, each without a command or with the
+/// most costly of several.
+fn measure_step(configuration: &Configuration) -> Result<[Time; 2]> {
     let (program, period_ns) = (&configuration.cluster.program, configuration.cluster.settings.timing.period_ns);
     let measure_command = |command: Option<&[f32]>| {
         let plant = configuration.registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
         let mut closed_loop = ClosedLoop::new(program.clone(), plant, 0, period_ns);
         let durations = (0..=TIMED_STEP_COUNT).map(|_| measure_period(program, &mut closed_loop, command));
-        let durations = durations.collect::<Result<Vec<_>>>()?;
+        let mut durations = durations.collect::<Result<Vec<_>>>()?;
+        durations.sort_unstable();
         // The longest may include a stall of the host, or a table that is computed on first use.
-        anyhow::Ok((durations.iter().sum::<Time>() - durations.iter().max().unwrap_or(&0)) / TIMED_STEP_COUNT)
+        durations.pop();
+        anyhow::Ok([durations.iter().sum::<Time>() / TIMED_STEP_COUNT, durations.pop().unwrap_or(0)])
     };
     let fields = &program.get_description().command_fields;
     let create_command = |share: f32| {
@@ -100,7 +103,8 @@ fn measure_step(configuration: &Configuration) -> Result<Time> {
     };
     let commands = COMMAND_SHARES.map(create_command).into_iter().filter(|command| !command.is_empty());
     // A command under which the step fails has no time. `check-controller` reports it.
-    Ok(commands.flat_map(|command| measure_command(Some(&command))).fold(measure_command(None)?, Time::max))
+    let times = commands.flat_map(|command| measure_command(Some(&command)));
+    Ok(times.fold(measure_command(None)?, |first, second| [0, 1].map(|index| first[index].max(second[index]))))
 }
 
 /// Returns the median time of a signature, which stands for the processor's speed.
@@ -129,6 +133,7 @@ fn measure_host(
     let is_sharing = |other: &&NodeConfiguration| {
         other.kind == NodeKind::Replica && other.address.is_same_host(&node.address) && node.cores.is_empty()
     };
+    let [step_time, longest_step_time] = if is_replica { measure_step(configuration)? } else { [0; 2] };
     Ok(HostMeasurements {
         // Pinned cores may be isolated, and so outside the affinity of this process.
         core_count: count_cores().max(node.cores.len()),
@@ -137,7 +142,8 @@ fn measure_host(
         loop_count: configuration.cluster.count_loops_of(node.id),
         shard_count: if is_replica { configuration.cluster.get_shards_of(node.id).count() } else { 0 },
         sharing_node_count: configuration.nodes.iter().filter(is_sharing).count().max(1),
-        step_time: if is_replica { measure_step(configuration)? } else { 0 },
+        step_time,
+        longest_step_time,
         signing_time: measure_signing()?,
         stalls: measure_worker_stalls(scheduling, duration),
         socket_buffer_size: read_socket_limit("rmem_max").min(read_socket_limit("wmem_max")),

@@ -15,6 +15,7 @@ fn create_host() -> HostMeasurements {
         shard_count: 4,
         sharing_node_count: 1,
         step_time: 1000,
+        longest_step_time: 1000,
         signing_time: 10_000,
         stalls: Vec::new(),
         socket_buffer_size: None,
