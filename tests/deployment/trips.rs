@@ -176,29 +176,41 @@ fn a_restored_copy_of_stopped_loops_rules_out_no_trip() {
     assert_eq!(site.restart_replicas(), ["3"; 25]);
 }
 
+/// Returns the modes after a trip and the rollback of all nodes to an earlier stop.
+fn list_modes_after_rollback(is_snapshot: bool, restores_time: bool) -> Vec<String> {
+    let mut site = Site::start_at_power();
+    let (marker_path, link_path) = (site.get_path(MARKER_FILE), site.get_path("link"));
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    let (files, marker) = (site.read_checkpoint_files(), fs::read(&marker_path).unwrap());
+    let modified_at = fs::metadata(&marker_path).unwrap().modified().unwrap();
+    fs::hard_link(&marker_path, &link_path).unwrap();
+    site.start_devices();
+    assert_eq!(site.restart_replicas().last().unwrap(), "1");
+    site.trip_by_alarm();
+
+    NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    site.roll_back_replicas(&files);
+    // A rollback restores the inode and its contents.
+    fs::rename(link_path, &marker_path).unwrap();
+    fs::write(&marker_path, if is_snapshot { &marker[..] } else { b"quorumloop-stopped-loops-1\nsite0/0\n" }).unwrap();
+    if restores_time {
+        fs::File::open(marker_path).unwrap().set_modified(modified_at).unwrap();
+    }
+    site.start_devices();
+    site.restart_replicas()
+}
+
 #[test]
 fn a_trip_outlasts_the_rollback_to_a_snapshot_or_to_a_file_of_release_0_3_0() {
     for is_snapshot in [true, false] {
-        let mut site = Site::start_at_power();
-        let (marker_path, link_path) = (site.get_path(MARKER_FILE), site.get_path("link"));
-        NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
-        let (files, marker) = (site.read_checkpoint_files(), fs::read(&marker_path).unwrap());
-        let modified_at = fs::metadata(&marker_path).unwrap().modified().unwrap();
-        fs::hard_link(&marker_path, &link_path).unwrap();
-        site.start_devices();
-        assert_eq!(site.restart_replicas().last().unwrap(), "1");
-        site.trip_by_alarm();
-
-        NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::TERM));
-        site.roll_back_replicas(&files);
-        // A rollback restores the inode, its contents and its time.
-        fs::rename(link_path, &marker_path).unwrap();
-        fs::write(&marker_path, if is_snapshot { &marker[..] } else { b"quorumloop-stopped-loops-1\nsite0/0\n" })
-            .unwrap();
-        fs::File::open(marker_path).unwrap().set_modified(modified_at).unwrap();
-        site.start_devices();
-        assert_eq!(site.restart_replicas(), ["3"; 25], "is_snapshot={is_snapshot}");
+        assert_eq!(list_modes_after_rollback(is_snapshot, true), ["3"; 25], "is_snapshot={is_snapshot}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the restored file rules out the trip")]
+fn known_issue_a_trip_outlasts_a_file_of_release_0_3_0_that_is_restored_without_its_time() {
+    assert_eq!(list_modes_after_rollback(false, false), ["3"; 25], "the restored file rules out the trip");
 }
 
 #[test]

@@ -30,8 +30,11 @@ fn get_healthy_fleet() -> Fleet {
 }
 
 fn simulate_fleet(faults: &str) -> Fleet {
-    let (registry, text) =
-        (create_registry(), format!("controller = 'droop'\nloop_count = 4\nduration_ms = 800\n{faults}"));
+    simulate_scenario(&format!("duration_ms = 800\n{faults}"))
+}
+
+fn simulate_scenario(keys: &str) -> Fleet {
+    let (registry, text) = (create_registry(), format!("controller = 'droop'\nloop_count = 4\n{keys}"));
     let simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
     let cluster = simulator.setup.cluster.clone();
     let create_observer = |node_id: NodeId| {
@@ -225,6 +228,18 @@ fn a_lossy_link_between_two_replicas_blocks_the_stop_of_the_others() {
     for (from, to) in [("replica1", "replica2"), ("replica2", "replica1")] {
         let faults = format!("[[fault]]\nat_ms = 0\nkind = 'link'\nfrom = ['{from}']\nto = ['{to}']\nloss = 0.4");
         assert_eq!(simulate_fleet(&faults).get_stop_permissions(), [false, true, true, false], "{faults}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a stop is approved beside a lossy link")]
+fn known_issue_a_link_with_a_small_loss_blocks_a_stop() {
+    let keys = "duration_ms = 30_000\nperiod_us = 20_000\ndelay_bound_us = 2_500";
+    let fault = "[[fault]]\nat_ms = 0\nkind = 'link'\nfrom = ['replica1']\nto = ['replica2']\nloss = 0.005";
+    // A recent absent vote blocks the stop too.
+    for seed in 1..=4 {
+        let permissions = simulate_scenario(&format!("{keys}\nseed = {seed}\n{fault}")).get_stop_permissions();
+        assert!(!permissions[0] && !permissions[3], "a stop is approved beside a lossy link: seed={seed}");
     }
 }
 

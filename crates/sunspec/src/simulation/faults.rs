@@ -49,6 +49,12 @@ fn known_issue_nodes_with_empty_disks_trip_behind_an_unreadable_vendor_model() {
 }
 
 #[test]
+#[should_panic(expected = "not met within 10 s")]
+fn known_issue_nodes_with_empty_disks_trip_behind_two_unreadable_models_in_a_row() {
+    assert_trip_after_restart(&mut Simulation::new(&create_table(""), &STANDARD_MODELS), &[701, 703], Fault::Silence);
+}
+
+#[test]
 fn an_outdated_address_gets_no_write() {
     for fault in UNREADABLE_FAULTS {
         let mut old = Simulation::start_at_power(&create_table(""));
