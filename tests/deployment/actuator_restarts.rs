@@ -221,8 +221,8 @@ fn a_failed_or_slow_disk_raises_the_disk_alarm_of_an_actuator_node() {
     }
 }
 
-#[test]
-fn a_trip_that_ended_beside_a_failed_disk_does_not_return_after_a_crash() {
+/// The trip ends while the actuator node's disk is full. Returns the mode that the node holds after a crash.
+fn read_mode_after_unsaved_end_of_trip(is_power_loss: bool) -> f64 {
     let mut site = create_site(true);
     site.start_with_trip(|_| {});
     wait_until("the saved trip", || site.get_path(MARKER_FILE).exists());
@@ -230,7 +230,18 @@ fn a_trip_that_ended_beside_a_failed_disk_does_not_return_after_a_crash() {
     site.dispatch_setpoints([0.0, 3.0, 0.0], [0.0, 3.0, 0.0]);
     site.stop_all_nodes(Signal::KILL);
     site.set_host_fault(HostFault::WriteErrno, 0);
-    assert_eq!(site.read_mode_after_crash(false), 3.0);
+    site.read_mode_after_crash(is_power_loss)
+}
+
+#[test]
+fn a_trip_that_ended_beside_a_failed_disk_does_not_return_after_a_crash() {
+    assert_eq!(read_mode_after_unsaved_end_of_trip(false), 3.0);
+}
+
+#[test]
+#[should_panic(expected = "the ended trip has returned")]
+fn known_issue_a_trip_that_ended_beside_a_failed_disk_does_not_return_after_a_boot() {
+    assert_eq!(read_mode_after_unsaved_end_of_trip(true), 3.0, "the ended trip has returned");
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn replicas_that_still_run_with_the_former_numbers_do_not_confirm_the_new_ones()
 fn known_issue_replicas_with_new_disks_do_not_know_that_loop_numbers_have_moved() {
     let mut site = create_renumbered_site();
     NODE_NAMES[3..].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
-    site.start_replicas();
+    site.start_with_new_logs(&NODE_NAMES[2..]);
     fs::write(site.get_path("actuator1.log"), "").unwrap();
     assert!(is_start_refused(&mut site, "actuator1"), "the node accepts moved loop numbers");
 }
