@@ -107,3 +107,44 @@ widest on a host with many cores, and no test limits the share of its run that t
 | `a_trip_is_reported_and_outlasts_a_crash_…` | It deletes the newly saved trip to keep its premise. A new test keeps the file |
 | `device_nodes`, `wall_clock`, `controllers`, `commands/dispatch`, `stalls`, `check-sunspec` with 1,500 ms, other fixtures | Conditions replace sleeps and races; the same assertions |
 | `test_each_fault_stops_only_…` | -900 instead of -90 kvar, with the same clamp. That avoids, and does not fix, the wrong alarm when one ramp step reaches the command. That was fixed separately (trip-28), and the test has -90 again |
+
+# Third review: from 4fa787d to 4ac9421
+
+A third model that wrote none of the changes read those to existing tests, the swarm, the checker, the model, the mutations and
+`docs/promises.md`. Beside stalls of 5 to 80 ms on 4 cores, the new tests in `tests/deployment` passed 1 to 5 times each, and 6 scripts of known
+issues showed their bugs. It ran no mutation, swarm or model, no test in `examples`, and no script that is marked `alone`.
+
+## Weaker
+
+| Test or promise | What it now accepts | Coverage |
+|---|---|---|
+| SunSpec `test_each_fault_stops_only_…` | A scale factor changes only just before a read, so the test avoids the open gateway-11. Same limits | `known-k9-limits.py` and `a_write_with_an_outdated_scale_factor_…` |
+| `a_trip_outlasts_the_rollback_to_a_snapshot_…` | The restored file keeps its modification time. Without that, a file of 0.3.0 loses the trip | Added: the former case as an expected failure |
+| `timeline.rs`, boots beside a running actuator node; `NeverMoved` | Four clocks that are ahead, and two beside a liar while a replica is down, move the timeline. The model has 2 boots instead of 3. All were new in this range | The first follows the promise. Added: an expected failure for the second |
+| SunSpec, a short clamp | The replacement of the script also allows the ramp during twice the lag | An expected failure at a lag of 1 s |
+| `known_issue_an_undeclared_contactor_…` | It is gone because such a controller is refused. `trip_setpoints` can still list a contactor | Tests of the refusal and of both settings |
+| `tests/processes`, `read_outcome` | No start entry, if the report says that the recording is truncated. No stall is excused then | None needed |
+| Checker, `Record::Latched` | After lost records it trusts the actuator node's own record of its latch, and the first setpoints that it held | `a_recorded_latch_does_not_excuse_misses_…` |
+| Swarm, `clock-async` | It runs with the timeline and the fence guard, as a node does. That, and not the fix, may be why seed 5370 passes | The product's fault has its own test ([protocol-24](protocol-24-swarm-without-fence-guard.md)) |
+| `several_shards_catch_up_…` | At 12 Mbit/s, 8 shards now rejoin but miss deadlines. The other cases have a limit of 50 periods instead of 190 | An expected failure |
+
+## Justified, as strict, or stricter
+
+| Test | Change |
+|---|---|
+| `the_saved_period_…_advances_during_misses` | Reversed by [state-39](state-39-missed-periods.md). Tightened: its successor requires an application |
+| `wall_clock`, `timeline`, `flight_recorder` | Records on an unconfirmed clock are kept apart, and must exist |
+| `trips`, `imports`, `stop_marker`, the digest of `inverter-50hz` | They follow the output mirror, the second witness, and the last bit of a constant power |
+| The other removed expected failures and scripts | Each has a regression test with its trigger, or an expected failure for the remainder |
+| Swarm, lost slots; checker, late hops; `ramps::run_sequence`; -90 kvar | Narrower excuses |
+| `docs/promises.md` | A replica without its disk no longer counts as a liar. The clause on device nodes and the timeline was narrowed, and then restored |
+
+## Repaired
+
+| Test | Change |
+|---|---|
+| `test_known_issues.py` | Beside stalls, a defect in a script or a node's refusal to start fails, and so does a bug that is absent in 3 attempts. Only a failed setup is skipped |
+| `Site::edit_configuration` | It replaces the file atomically, because a starting node could read a truncated one |
+| `known_issue_replicas_with_new_disks_…` | It waits for the replicas, without which the node refuses nothing in any case |
+
+The expected failure for the first periods after an outage calls nothing when its period is applied, so no fix could make it pass.
