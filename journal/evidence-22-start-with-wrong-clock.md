@@ -19,4 +19,4 @@ a crash. Deleting the open segment at the correction missed closed segments and 
 `incidents_from_before_a_correction_of_the_clock_are_kept_and_marked`.
 
 **Cost.** In the parts on the timeline, such a node's periods before the correction are `unrecorded`. A correction drops the history in
-memory that no incident has claimed.
+memory that no incident has claimed, unless that is an outage (evidence-40).

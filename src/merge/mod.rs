@@ -13,7 +13,7 @@ use quorumloop_analysis::manifest::{self, Deployment, Driver, Manifest};
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
-use quorumloop_operations::recording::{IncidentFile, START_PERIODS};
+use quorumloop_operations::recording::{IncidentFile, get_cold_start_duration_max};
 use quorumloop_operations::{Configuration, NodeKind};
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::{Period, Time};
@@ -24,8 +24,6 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 const SECOND: Time = 1_000_000_000;
-/// A cold start that takes longer than this and than [`START_PERIODS`] is an outage, and its periods are checked.
-const COLD_START_DURATION: Time = 2 * SECOND;
 /// The keys that mean the same in a configuration and in a scenario.
 const SCENARIO_KEYS: [&str; 6] =
     ["controller", "period_us", "delay_bound_us", "candidate_limit", "early_votes", "ride_through"];
@@ -92,8 +90,7 @@ impl Merger<'_> {
                     self.has_application || block.any(|record| matches!(record, Ok(Record::Applied { .. })));
             }
             self.last_period = period;
-            let duration_max =
-                COLD_START_DURATION.max(self.configuration.cluster.settings.timing.get_tick(START_PERIODS));
+            let duration_max = get_cold_start_duration_max(self.configuration);
             let duration = block.clock.now.saturating_sub(*self.first_block_time.get_or_insert(block.clock.now));
             ensure!(!self.is_cold_start || self.first_period.is_some() || duration <= duration_max, LongColdStart);
             if self.first_period.is_none() && (self.has_application || !self.is_cold_start) {

@@ -334,3 +334,29 @@ fn the_alarms_of_a_start_at_a_long_period_are_no_incident() {
         assert!(file.severity == Severity::Minor || !file.cause.starts_with("alarm"), "{file:?}");
     }
 }
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn records_wait_in_memory_while_the_disk_stalls_for_6_seconds() {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    site.set_host_fault(HostFault::SyncDelayMs, 3_600_000);
+    site.start_virtual_host("actuator0");
+    site.wait_for_log("actuator0", "the disk is too slow");
+    wait_one_second();
+    site.set_host_fault(HostFault::SyncDelayMs, 0);
+    site.wait_for_log("actuator0", "cleared: cannot record");
+    assert!(site.run_command("save-recording", 1).contains("1 of 6 nodes"));
+    site.stop_node("actuator0", Signal::TERM);
+    let mut block_count = 0;
+    for segment in find_node_recordings(&site.get_path("data/actuator0")).concat() {
+        let mut reader = RecordingReader::open(&segment).unwrap();
+        let mut check_entry = |entry: Entry| {
+            assert!(!matches!(entry, Entry::Lost { .. }), "{entry:?}");
+            block_count += usize::from(matches!(entry, Entry::Block { .. }));
+            Ok(())
+        };
+        while reader.read_chunk(&mut check_entry).unwrap() {}
+    }
+    assert!(block_count > 0);
+}

@@ -135,3 +135,19 @@ fn misses_on_an_unconfirmed_clock_are_no_evidence_about_the_periods_that_they_na
     let text = site.run_command("replay data --loop 0", 0);
     assert!(text.contains("0 differ") && !text.contains("did not confirm"), "{text}");
 }
+
+#[test]
+fn a_correction_of_the_clock_does_not_hide_the_outage_before_it() {
+    let mut site = create_site();
+    site.set_host_fault(HostFault::WallOffsetNs, -SECOND_NS);
+    site.start_virtual_host("actuator0");
+    site.wait_for_log("actuator0", "is running");
+    std::thread::sleep(Duration::from_secs(3));
+    NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
+    site.wait_for_log("actuator0", "cleared: holding safe setpoints");
+    NODE_NAMES.iter().for_each(|name| site.wait_for_log(name, "is running"));
+    site.run_command("save-recording", 0);
+    let text = site.run_command("check data", 0);
+    let early_part = text.split("Part ").find(|part| part.contains("a clock that the replicas did not confirm"));
+    assert!(early_part.is_some_and(|part| part.contains("Deadlines missed")), "{text}");
+}

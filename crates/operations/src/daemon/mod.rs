@@ -4,6 +4,7 @@ mod actuator_devices;
 mod address_file;
 mod alarms;
 mod applied_periods;
+mod backlog;
 mod clock_monitor;
 mod device_health;
 mod directory_lock;

@@ -1,9 +1,13 @@
 //! Drains a node's record rings into its observer and its recording, on normal-priority threads.
 
+use super::backlog::{Backlog, QUEUE_CAPACITY};
 use crate::alarm::AlarmKind;
 use crate::configuration::settings::NodeSettings;
 use crate::observer::Observer;
-use crate::recording::{NoticeExchange, Recorder, RecorderInput, RecordingClock, Severity, Trigger, TriggerDetector};
+use crate::recording::{
+    NoticeExchange, Recorder, RecorderInput, RecordingClock, Severity, Trigger, TriggerDetector,
+    get_cold_start_duration_max,
+};
 use crate::report::{NodeReport, SharedSettings};
 use crate::{Configuration, NodeKind};
 use quorumloop_engine::Block;
@@ -23,8 +27,6 @@ use std::time::{Duration, Instant};
 /// Records from before a larger correction of the starting time are not on the timeline.
 const START_ERROR_MAX: Time = 500_000_000;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
-/// Drains that may wait for the disk, which is about 5 seconds. Further ones are missing from the recording.
-const QUEUE_CAPACITY: usize = 512;
 /// A state is certified within half this many periods.
 const CERTIFICATION_PERIODS: Period = 48;
 
@@ -57,6 +59,8 @@ struct Drain {
     has_sent_confirmation: bool,
     observer: SharedObserver,
     recorder: Option<SyncSender<RecorderInput>>,
+    backlog: Arc<Backlog>,
+    configuration: Arc<Configuration>,
     /// By lane: blocks that are missing from the recording since its last entry.
     lost_counts: Vec<u64>,
     detector: TriggerDetector,
@@ -93,9 +97,10 @@ impl Drain {
     fn record_change(&self, change: ProcessChange, monotonic: Time) {
         let (mut bytes, at) = (Vec::new(), monotonic + self.read_offset());
         encode_entry(&Entry::Process { node: self.host.get_node().get_id(), change, at }, &mut bytes);
-        self.recorder
-            .iter()
-            .for_each(|recorder| _ = recorder.send(RecorderInput::Entries(bytes.clone(), self.read_time_s())));
+        if let Some(recorder) = &self.recorder {
+            self.backlog.add_drain(bytes.len());
+            _ = recorder.send(RecorderInput::Entries(bytes, self.read_time_s()));
+        }
     }
 
     /// Returns the lane index, the shard and the bytes of each new block, in order of time.
@@ -129,7 +134,9 @@ impl Drain {
         let (is_confirmed, offset) = (self.clock.read_confirmed_time_s().is_some(), self.clock.read_offset());
         let send_input = |input| self.recorder.as_ref().is_some_and(|recorder| recorder.try_send(input).is_ok());
         let is_restarted = (offset - previous_offset).abs() > START_ERROR_MAX;
-        if is_restarted && !send_input(RecorderInput::TimeCorrection) {
+        let is_outage = self.configuration.get_node(self.host.get_node().get_id()).kind == NodeKind::Actuator
+            && read_system_clock().monotonic - self.created_at > get_cold_start_duration_max(&self.configuration);
+        if is_restarted && !send_input(RecorderInput::TimeCorrection { is_outage }) {
             return false;
         }
         self.has_sent_confirmation = self.has_sent_confirmation
@@ -155,6 +162,7 @@ impl Drain {
         }
         let Some(recorder) = &self.recorder else { return };
         let configuration = self.configurations.try_iter().last().or(self.unsent_configuration.take());
+        configuration.iter().for_each(|new| self.configuration = new.clone());
         self.unsent_configuration =
             configuration.filter(|new| recorder.try_send(RecorderInput::Configuration(new.clone())).is_err());
         // A trigger goes first, and waits while the queue is full.
@@ -170,6 +178,13 @@ impl Drain {
                 Block::parse(bytes).is_ok_and(|block| get_error(*shard, block).abs() <= START_ERROR_MAX)
             });
         }
+        let mut drop_blocks = |blocks: &mut Vec<(usize, ShardId, Vec<u8>)>, lost_counts: &mut [u64]| {
+            observer.totals.counters.lost_block_count += blocks.len() as u64;
+            blocks.drain(..).for_each(|(lane_index, ..)| lost_counts[lane_index] += 1);
+        };
+        if self.backlog.is_full(self.configuration.flight_recorder.memory_mib) {
+            drop_blocks(&mut blocks, &mut self.lost_counts);
+        }
         let mut entries = Vec::with_capacity(blocks.iter().map(|(.., bytes)| bytes.len() + 16).sum());
         for (shard, &block_count) in node.get_shards().zip(&self.lost_counts).filter(|(_, count)| **count > 0) {
             encode_entry(&Entry::Lost { node: node.get_id(), shard: shard.id, block_count }, &mut entries);
@@ -177,31 +192,46 @@ impl Drain {
         for &(_, shard, ref bytes) in &blocks {
             encode_entry(&Entry::Block { node: node.get_id(), shard, bytes }, &mut entries);
         }
-        if recorder.try_send(RecorderInput::Entries(entries, time_s)).is_ok() {
-            return self.lost_counts.fill(0);
+        let size = entries.len();
+        self.backlog.add_drain(size);
+        let is_sent = recorder.try_send(RecorderInput::Entries(entries, time_s)).is_ok();
+        if is_sent {
+            self.lost_counts.fill(0);
+        } else {
+            self.backlog.remove_drain(size);
+            drop_blocks(&mut blocks, &mut self.lost_counts);
         }
-        blocks.iter().for_each(|&(lane_index, ..)| self.lost_counts[lane_index] += 1);
-        observer.totals.counters.lost_block_count += blocks.len() as u64;
-        observer.alarms.set_alarm(AlarmKind::RecordingFailed, Some("the disk is too slow".into()));
+        if !is_sent || self.backlog.is_disk_slow() {
+            observer.alarms.set_alarm(AlarmKind::RecordingFailed, Some("the disk is too slow".into()));
+        }
     }
 }
 
 fn run_recorder(
     mut recorder: Recorder,
     inputs: Receiver<RecorderInput>,
+    backlog: Arc<Backlog>,
     observer: SharedObserver,
     notices: NoticeExchange,
     is_replica: bool,
     clock: RecordingClock,
 ) {
     for input in inputs {
+        if let RecorderInput::Entries(entries, _) = &input {
+            backlog.remove_drain(entries.len());
+        }
         recorder.set_confirmed_time(clock.read_confirmed_time_s());
         // Every node has replicas as peers, so only those need to pass a notice on.
         let is_announced = is_replica || !matches!(input, RecorderInput::Trigger { is_from_peer: true, .. });
         if let Some(trigger) = recorder.record_input(input).filter(|_| is_announced) {
             notices.announce_trigger(trigger);
         }
-        recorder.list_alarms().into_iter().for_each(|(kind, cause)| observer.set_alarm(kind, cause));
+        for (kind, cause) in recorder.list_alarms() {
+            // The drain's alarm lasts until the backlog is short again.
+            if kind != AlarmKind::RecordingFailed || !backlog.is_disk_slow() {
+                observer.set_alarm(kind, cause);
+            }
+        }
     }
     recorder.finish();
 }
@@ -240,6 +270,8 @@ impl Telemetry {
             has_sent_confirmation: false,
             observer: observer.clone(),
             recorder: recorder.clone(),
+            backlog: Arc::default(),
+            configuration: configuration.clone(),
             lost_counts: vec![0; node.get_shards().count()],
             detector: TriggerDetector::new(configuration),
             unsent_trigger: None,
@@ -253,7 +285,8 @@ impl Telemetry {
             let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
             let is_replica = configuration.get_node(node.get_id()).kind == NodeKind::Replica;
             let recorder = Recorder::new(configuration.clone(), data_directory);
-            let run = move || run_recorder(recorder, inputs, observer, notices, is_replica, clock);
+            let backlog = drain.backlog.clone();
+            let run = move || run_recorder(recorder, inputs, backlog, observer, notices, is_replica, clock);
             telemetry.threads.push(Builder::new().name("recorder".into()).spawn(run)?);
         }
         let is_stopping = telemetry.is_stopping.clone();

@@ -5,6 +5,7 @@
 
 mod clock;
 mod controller_file;
+mod gap_file;
 mod history;
 mod incident_file;
 mod json_file;
@@ -29,15 +30,22 @@ pub use triggers::{Severity, Trigger, TriggerDetector};
 use crate::configuration::layout::parse_version_1_layout;
 use crate::{Configuration, init};
 use quorumloop_engine::Layout;
+use quorumloop_wire::Time;
 use std::io;
 use std::path::{Path, PathBuf};
 
 /// Covers the time from a start of all nodes to the first application, which is about 75 periods.
 pub const START_PERIODS: i64 = 100;
+const COLD_START_DURATION: Time = 2_000_000_000;
 /// In a node's data directory.
 const DIRECTORY_NAME: &str = "recording";
 /// Levels of directories that are searched for recordings.
 const SEARCH_DEPTH: usize = 4;
+
+/// A cold start that takes longer is an outage, and its periods are checked.
+pub fn get_cold_start_duration_max(configuration: &Configuration) -> Time {
+    COLD_START_DURATION.max(configuration.cluster.settings.timing.get_tick(START_PERIODS))
+}
 
 /// Returns the segments of each node's recording in or below `directory`.
 pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {

@@ -1,5 +1,6 @@
 //! Passes a node's entries to the disk: all of them, or only the seconds around each incident.
 
+use super::gap_file::GapFile;
 use super::history::History;
 use super::retention::DAY_S;
 use super::segments::{SegmentWriter, measure_seconds};
@@ -8,6 +9,8 @@ use crate::Configuration;
 use crate::alarm::AlarmKind;
 use crate::configuration::read_text;
 use crate::configuration::settings::SettingsFile;
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::decode_entries;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -30,7 +33,10 @@ pub enum RecorderInput {
     /// Encoded entries, possibly none, and the time on the timeline at which they were drained.
     Entries(Vec<u8>, i64),
     /// The replicas have corrected the time with which the node started, so the entries so far have wrong periods.
-    TimeCorrection,
+    TimeCorrection {
+        /// The node has signaled misses for longer than a cold start takes, so those entries are saved.
+        is_outage: bool,
+    },
     /// The replicas have confirmed the time of the entries since the start or the last correction.
     TimeConfirmation,
     /// A reload has changed the configuration.
@@ -52,8 +58,12 @@ pub struct Recorder {
     /// The bytes that minor incidents have written. It falls at the rate that [`MINOR_BUDGET_SHARE`] allows.
     minor_size: f64,
     is_ignoring_minor_triggers: bool,
-    /// The time and the cause of the last failed write of a continuous recording.
-    last_gap: Option<(i64, String)>,
+    /// From lost blocks, or from a failed write of a continuous recording.
+    last_gap: Option<GapFile>,
+    /// The last one that is in the data directory.
+    saved_gap: Option<GapFile>,
+    /// The second of the last attempt to write it.
+    gap_write_time_s: i64,
     /// Why the disk cannot be written, or a continuous recording has a gap.
     disk_failure: Option<String>,
     /// The most severe incident that waits in memory, and why it does.
@@ -63,6 +73,8 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(configuration: Arc<Configuration>, data_directory: PathBuf) -> Self {
+        let saved_gap = GapFile::read_from(&data_directory).inspect_err(|error| tracing::warn!("{error:#}"));
+        let saved_gap = saved_gap.ok().flatten().filter(|_| configuration.flight_recorder.continuous);
         Self {
             writer: SegmentWriter::new(data_directory, configuration.recording_budget_mib),
             history: History::new(),
@@ -70,7 +82,9 @@ impl Recorder {
             now_s: 0,
             minor_size: 0.0,
             is_ignoring_minor_triggers: false,
-            last_gap: None,
+            last_gap: saved_gap.clone(),
+            saved_gap,
+            gap_write_time_s: 0,
             disk_failure: None,
             unsaved_incident: None,
             failed_at: None,
@@ -95,13 +109,17 @@ impl Recorder {
         match input {
             RecorderInput::Entries(entries, time_s) if is_continuous => {
                 self.now_s = time_s;
-                self.last_gap = self.disk_failure.clone().map(|cause| (time_s, cause)).or(self.last_gap.take());
+                self.note_gap(&entries, time_s, self.disk_failure.clone());
                 if !entries.is_empty() && may_write {
                     let result = self.writer.write_entries(&entries, &self.configuration);
                     self.note_continuous_write(result);
                 }
+                if std::mem::replace(&mut self.gap_write_time_s, time_s) != time_s {
+                    self.save_gap();
+                }
             }
             RecorderInput::Entries(entries, time_s) => {
+                self.note_gap(&entries, time_s, None);
                 self.history.push_entries(&entries, time_s, &self.configuration).expect("this process encoded them");
                 let elapsed_s = time_s - std::mem::replace(&mut self.now_s, time_s);
                 let recovered_size = self.get_minor_size_max() * elapsed_s.max(0) as f64 / DAY_S as f64;
@@ -110,7 +128,10 @@ impl Recorder {
                     self.save_pending_seconds();
                 }
             }
-            RecorderInput::TimeCorrection => {
+            RecorderInput::TimeCorrection { is_outage } => {
+                if is_outage {
+                    self.mark_history(Severity::Major, "an outage before the replicas corrected the clock");
+                }
                 self.history.close_second();
                 self.save_pending_seconds();
                 self.history.discard_seconds();
@@ -129,7 +150,7 @@ impl Recorder {
                 self.save_pending_seconds();
                 let unsaved_request =
                     self.unsaved_incident.clone().filter(|(severity, _)| *severity >= Severity::Request);
-                let gap = is_continuous.then(|| self.find_recent_gap()).flatten();
+                let gap = self.disk_failure.clone().filter(|_| is_continuous).or_else(|| self.find_recent_gap());
                 _ = sender.send(unsaved_request.map(|(_, cause)| cause).or(gap));
             }
         }
@@ -141,27 +162,56 @@ impl Recorder {
         self.failed_at = self.disk_failure.is_some().then(Instant::now);
     }
 
-    /// Returns why a continuous recording lacks records of the last `history_s`, which a request asks for.
+    /// Notes a gap at `time_s` if there is a `write_failure`, or if `entries` report lost blocks.
+    fn note_gap(&mut self, entries: &[u8], time_s: i64, write_failure: Option<String>) {
+        let mut has_lost_blocks = false;
+        let visit_entry = |entry| {
+            has_lost_blocks |= matches!(entry, Entry::Lost { .. });
+            Ok(())
+        };
+        decode_entries(entries, visit_entry).expect("this process encoded them");
+        let cause = write_failure.or_else(|| has_lost_blocks.then(|| "the disk or the host was too slow".into()));
+        self.last_gap = cause.map(|cause| GapFile::new(time_s, cause)).or(self.last_gap.take());
+    }
+
+    /// After a failure, the next call tries again.
+    fn save_gap(&mut self) {
+        if self.last_gap != self.saved_gap
+            && self.last_gap.as_ref().is_some_and(|gap| gap.write_to(&self.writer.data_directory).is_ok())
+        {
+            self.saved_gap = self.last_gap.clone();
+        }
+    }
+
+    /// Returns why the recording lacks records of the last `history_s`, which a request asks for.
     fn find_recent_gap(&self) -> Option<String> {
-        self.disk_failure.clone().or_else(|| {
-            let (time_s, cause) = self.last_gap.as_ref()?;
-            let age_s = (self.now_s - time_s).max(0);
-            (age_s < self.configuration.flight_recorder.history_s as i64)
-                .then(|| format!("the recording has a gap that ended {age_s} s ago: {cause}"))
-        })
+        let GapFile { end_s, cause, .. } = self.last_gap.as_ref()?;
+        // A gap is in the future if the clock has been corrected since.
+        let age_s = self.now_s.abs_diff(*end_s);
+        (age_s < self.configuration.flight_recorder.history_s as u64)
+            .then(|| format!("the recording has a gap that ended {age_s} s ago: {cause}"))
+    }
+
+    /// Marks all seconds in memory to be saved. The peers are not told.
+    fn mark_history(&mut self, severity: Severity, cause: &str) {
+        self.history.close_second();
+        let trigger = Trigger { severity, cause: cause.into(), time_s: self.now_s };
+        let interval_s = self.get_history_interval(self.now_s);
+        self.history.mark_incident(IncidentFile::new(trigger, interval_s), self.now_s);
     }
 
     /// Saves the history, which would otherwise end with the process.
     pub fn finish(mut self) {
-        self.history.close_second();
-        let trigger = Trigger { severity: Severity::Minor, cause: "a node was stopped".into(), time_s: self.now_s };
-        let interval_s = self.get_history_interval(self.now_s);
-        self.history.mark_incident(IncidentFile::new(trigger, interval_s), self.now_s);
+        self.mark_history(Severity::Minor, "a node was stopped");
         // The operator may have raised the budget for a waiting incident, and be restarting the node to apply that.
         if self.unsaved_incident.is_some() {
             self.writer.budget_mib = self.writer.budget_mib.max(self.read_configured_budget_mib().unwrap_or(0));
         }
         self.save_pending_seconds();
+        if self.configuration.flight_recorder.continuous {
+            self.note_gap(&[], self.now_s, self.disk_failure.clone());
+            self.save_gap();
+        }
         for (kind, cause) in self.list_alarms() {
             cause.inspect(|cause| tracing::warn!("{}: {cause}", kind.get_definition().subject));
         }

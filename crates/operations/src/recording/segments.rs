@@ -53,7 +53,7 @@ struct IncidentWrite<'a> {
 
 /// After an error, the next write starts a new segment.
 pub struct SegmentWriter {
-    data_directory: PathBuf,
+    pub data_directory: PathBuf,
     segment: Option<Segment>,
     has_directory: bool,
     /// Of all segments but the open one, when they were last listed.

@@ -417,7 +417,7 @@ fn incidents_from_before_a_correction_of_the_clock_are_kept_and_marked() {
             std::fs::write(&obstacle, "").unwrap();
         }
         node.record_incident(Severity::Request, 1000);
-        node.recorder.record_input(RecorderInput::TimeCorrection);
+        node.recorder.record_input(RecorderInput::TimeCorrection { is_outage: false });
         _ = std::fs::remove_file(obstacle);
         node.record_incident(Severity::Major, 90 * DAY_S);
         let list_markers = |node: &Node| {
@@ -431,5 +431,81 @@ fn incidents_from_before_a_correction_of_the_clock_are_kept_and_marked() {
         // The request is not 90 days old.
         node.fill_budget(Severity::Major, 90 * DAY_S + 20);
         assert_eq!(node.list_saved_seconds()[..6], Vec::from_iter(995..1001));
+    }
+}
+
+impl Node {
+    /// Returns why a request at `time_s` is refused.
+    fn request_recording(&mut self, time_s: i64) -> Option<String> {
+        self.trigger_incident(Severity::Request, time_s);
+        let (sender, confirmation) = std::sync::mpsc::sync_channel(1);
+        self.recorder.record_input(RecorderInput::Confirmation(sender));
+        confirmation.recv().unwrap()
+    }
+
+    fn record_lost_blocks(&mut self, time_s: i64) {
+        let mut entries = Vec::new();
+        encode_entry(&Entry::Lost { node: 0, shard: 0, block_count: 600 }, &mut entries);
+        self.recorder.record_input(RecorderInput::Entries(entries, time_s));
+    }
+
+    /// Ends the recorder as a crash does, and starts a continuous one.
+    fn restart_continuous_recorder(&mut self) {
+        let (_directory, configuration) = create_configuration(CONTINUOUS_KEYS).unwrap();
+        self.recorder = Recorder::new(Arc::new(configuration), self.directory.path().join("node"));
+    }
+}
+
+const CONTINUOUS_KEYS: &str = "flight_recorder = { continuous = true }";
+
+#[test]
+fn a_request_is_refused_for_history_s_after_blocks_were_lost() {
+    for keys in ["", CONTINUOUS_KEYS] {
+        let mut node = Node::new(keys);
+        node.record_seconds(1000..1002);
+        node.record_lost_blocks(1008);
+        node.record_seconds(1008..1068);
+        assert!(node.request_recording(1067).is_some_and(|cause| cause.contains("a gap that ended 59 s ago")));
+        node.record_seconds(1068..1069);
+        assert_eq!(node.request_recording(1068), None);
+    }
+}
+
+#[test]
+fn the_gap_of_a_continuous_recording_is_known_after_a_restart() {
+    let mut node = Node::new(CONTINUOUS_KEYS);
+    node.record_seconds(1000..1002);
+    node.record_lost_blocks(1008);
+    node.restart_continuous_recorder();
+    node.record_seconds(1010..1011);
+    assert!(node.request_recording(1010).is_some_and(|cause| cause.contains("a gap that ended 2 s ago")));
+    node.record_seconds(1068..1069);
+    assert_eq!(node.request_recording(1068), None);
+}
+
+#[test]
+#[should_panic(expected = "the request is confirmed despite the gap")]
+fn known_issue_a_restart_forgets_a_gap_if_the_data_directory_was_unwritable_until_then() {
+    let mut node = Node::new(CONTINUOUS_KEYS);
+    let obstacle = node.directory.path().join("node");
+    std::fs::write(&obstacle, "").unwrap();
+    node.record_seconds(1000..1010);
+    std::fs::remove_file(obstacle).unwrap();
+    node.restart_continuous_recorder();
+    node.record_seconds(1010..1011);
+    assert!(node.request_recording(1010).is_some(), "the request is confirmed despite the gap");
+}
+
+#[test]
+fn an_outage_before_a_correction_of_the_clock_is_saved_and_marked() {
+    for (is_outage, expected_seconds) in [(true, 1000..1010), (false, 0..0)] {
+        let mut node = Node::with_unconfirmed_clock("");
+        node.record_seconds(1000..1010);
+        node.recorder.record_input(RecorderInput::TimeCorrection { is_outage });
+        node.recorder.record_input(RecorderInput::TimeConfirmation);
+        node.record_seconds(1008..1020);
+        assert_eq!(node.list_saved_seconds(), Vec::from_iter(expected_seconds));
+        let segments = find_node_recordings(node.directory.path()).concat();
+        assert!(segments.iter().all(|segment| read_time_marker(segment).is_some()));
     }
 }
