@@ -311,7 +311,7 @@ impl Executor {
             return;
         };
         std::mem::swap(&mut candidate.result, &mut job.result);
-        if std::mem::replace(&mut candidate.progress, Progress::Done(job.failure)) == Progress::Overdue {
+        if std::mem::replace(&mut candidate.progress, Progress::Done(job.failure)) != Progress::Running {
             self.update_waiting_loops(index);
         }
     }

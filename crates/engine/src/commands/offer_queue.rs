@@ -17,7 +17,7 @@ struct Entry {
     command: Command,
     /// The slots that were decided since it became due, and since the last command took effect.
     idle_slot_count: usize,
-    /// The periods in which a step with it has crashed or timed out.
+    /// The periods in which a decided step with it has crashed or timed out.
     abort_count: usize,
     abort_period: Option<Period>,
 }
@@ -61,10 +61,11 @@ impl OfferQueue {
         self.entries.retain(|entry| period < entry.command.get_entry_periods().end);
     }
 
-    /// The step of `period` with the command `frame` has crashed or timed out.
+    /// The decided step of `period` with the command `frame` has crashed or timed out.
     pub fn note_aborted_step(&mut self, frame: &[u8], period: Period) {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.command.encode()[..] == *frame) {
-            entry.abort_count += usize::from(entry.abort_period.replace(period) != Some(period));
+            entry.abort_count += usize::from(entry.abort_period < Some(period));
+            entry.abort_period = entry.abort_period.max(Some(period));
         }
     }
 

@@ -6,7 +6,7 @@ use super::offer_queue::OfferQueue;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
 use quorumloop_controller::COMMAND_SOURCE;
-use quorumloop_protocol::{Clock, LoopSet, Replica, StepJob};
+use quorumloop_protocol::{Clock, LoopSet, Priority, Replica, StepJob};
 use quorumloop_wire::{Certificate, LoopId, Period, Sample};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -64,8 +64,9 @@ impl CommandOffers {
     }
 
     /// Keeps a command on which the finished step `job` has crashed or timed out from ending one epoch after another.
+    /// An undecided value may have a faulty replica's readings, so its abort counts only once the replica has decided it.
     pub fn note_step_result(&mut self, index: usize, job: &mut StepJob) {
-        if job.failure.is_some_and(|failure| failure.is_abort()) {
+        if job.priority == Priority::Decided && job.failure.is_some_and(|failure| failure.is_abort()) {
             let period = job.period;
             self.loops[index].pending.note_aborted_step(job.get_arguments().0.frames[COMMAND_SOURCE], period);
         }
@@ -88,6 +89,9 @@ impl CommandOffers {
             self.pending_loops.set_member(index, !pending.is_empty());
             if !pending.has_due_command(period) {
                 continue;
+            }
+            if let Some((aborted_period, frame)) = replica.find_aborted_command(index) {
+                pending.note_aborted_step(frame, *aborted_period);
             }
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.
             let history = program.get_command_history(replica.get_state(index));

@@ -71,6 +71,8 @@ struct Recovery {
     alarmed_at: Time,
     /// The slot before the last decided one whose step was aborted. A restart of the loop keeps it.
     aborted_after: Option<CheckpointId>,
+    /// See [`Replica::find_aborted_command`]. A restart of the loop keeps it. It is rare, so it is boxed.
+    aborted_command: Option<Box<(Period, Vec<u8>)>>,
 }
 
 /// The state machine of one replica of a shard. An `index` argument counts from the shard's first loop.
@@ -187,6 +189,7 @@ impl Replica {
                 origin: Default::default(),
                 alarmed_at: clock.monotonic,
                 aborted_after: None,
+                aborted_command: None,
             }
         };
         let get_loop_count = |peer| if peer == replica_index { 0 } else { loop_count };

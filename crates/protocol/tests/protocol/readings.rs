@@ -4,7 +4,7 @@ use crate::fixture::{
     EPOCH, Node, create_checkpoint, create_input, create_settings, create_value, decode_message, encode_status,
     get_slot_id,
 };
-use quorumloop_protocol::{FRAME_PERIODS, LoopSet, StepJob};
+use quorumloop_protocol::{FRAME_PERIODS, LoopSet, Priority, StepJob};
 use quorumloop_wire::{Body, MessageType, ReplicaSet, Request, SlotIndex, Status, StoredVotes, Value};
 
 fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
@@ -282,4 +282,22 @@ fn the_digest_of_another_period_is_not_adopted() {
     node.receive_observation(&[3], 1, create_input(EPOCH, b"true"));
     node.observe_slot(1);
     assert!(node.has_sent(1, |body| body == Body::Observed(create_input(EPOCH + 1, b"true").compute_digest())));
+}
+
+/// A worker would otherwise poll a loop that has no step to claim.
+#[test]
+fn the_result_of_a_step_whose_repetition_was_deferred_leaves_no_waiting_step() {
+    let mut node = Node::start_voting(0);
+    let [mut first_job, mut second_job] = [(); 2].map(|()| StepJob::new(&create_settings()));
+    let input = create_input(EPOCH + 1, b"else");
+    node.observe_slot(1);
+    node.receive_message(&[1, 2, 3], 1, Body::Prepare(0, input.compute_value()));
+    node.receive_message(&[3], 1, Body::Readings(input));
+    node.replica.apply_rules(&mut node.recorder);
+    assert!(node.replica.claim_step(0, &mut first_job));
+    node.replica.repeat_steps(LoopSet::ALL);
+    assert!(node.replica.claim_step(0, &mut second_job));
+    node.replica.return_step(0, second_job.candidate_id);
+    node.replica.complete_step(&mut first_job);
+    assert!(node.replica.get_waiting_loops(Priority::Alternative).is_empty());
 }

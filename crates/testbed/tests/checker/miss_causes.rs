@@ -4,10 +4,11 @@ use crate::fixture::{PERIOD_NS, Trace, format_scenario};
 use quorumloop_analysis::manifest::Driver;
 use quorumloop_analysis::monitor::Monitor;
 use quorumloop_analysis::report::{Check, MissCause, MissedPeriod, Report, Stage};
-use quorumloop_engine::{Clock, Decision, DropReason, Record};
+use quorumloop_engine::{Clock, Decision, DropReason, Record, RestartCause, StepFailure};
 use quorumloop_files::entry::Entry;
 use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_wire::{Period, decode_floats, encode_floats};
+use std::collections::BTreeSet;
 
 const MISSED_PERIOD: Period = 60;
 
@@ -327,4 +328,34 @@ fn a_second_faulty_replica_and_a_stopped_actuator_are_named() {
     };
     assert_eq!((get_count("replica2"), get_count("actuators")), (10u64, 5u64), "{:?}", report.miss_attribution);
     assert_eq!(report.consecutive_miss_max, 10);
+}
+
+/// The partition makes the stall, and the edited manifest hides it. Two replicas repeat one step every 10 periods.
+#[test]
+fn repeated_aborts_of_one_step_do_not_explain_a_stall_of_over_250_periods() {
+    for failure in [StepFailure::Crash, StepFailure::Timeout] {
+        let partition = "at_ms = 20, kind = 'partition', sides = [['replica0', 'replica1'], ['replica2', 'replica3']]";
+        let trace = Trace::simulate(700, &[partition]);
+        let trace = trace.edit_manifest(|manifest| manifest.scenario = format_scenario(700, 1, &[]));
+        let mut planted_blocks = BTreeSet::new();
+        let trace = trace.rewrite_records(|origin, record, writer| {
+            writer.push_record(&record);
+            let is_affected = origin.period >= 10 && [0, 1].map(get_replica_node).contains(&origin.node);
+            if is_affected && planted_blocks.insert((origin.node, origin.period / 10)) {
+                let period = trace.first_period + 10;
+                writer.push_record(&Record::StepFailed { loop_id: 0, period, failure, cause: b"" });
+                writer.push_record(&Record::Restarted { loop_id: 0, cause: RestartCause::StepFailed });
+            }
+        });
+        assert!(planted_blocks.len() > 4, "{planted_blocks:?}");
+        for trace in [relabel_as_real_run(&trace), trace] {
+            let report = trace.create_report();
+
+            assert!(
+                report.violations.iter().any(|violation| violation.check == Check::RecoveryTime),
+                "{failure:?}\n{report}"
+            );
+            assert!(report.miss_causes[&MissCause::StepFailed] >= 250, "{failure:?}\n{report}");
+        }
+    }
 }

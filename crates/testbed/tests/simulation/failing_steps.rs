@@ -2,7 +2,7 @@
 
 use crate::fixture::{RECOVERY_PERIODS_MAX, Run, format_scenario};
 use quorumloop_analysis::report::MissCause;
-use quorumloop_controller::{Channel, Controller, Description, Input, Plant, Registry, Setpoint, Source};
+use quorumloop_controller::{Channel, CommandField, Controller, Description, Input, Plant, Registry, Setpoint, Source};
 use quorumloop_engine::Record;
 use quorumloop_scenario::get_replica_node;
 use quorumloop_wire::{LoopId, Period};
@@ -194,7 +194,7 @@ impl Controller for DefectiveController {
             channels: vec![Channel::new("reading", "")],
             sources: vec![Source::new("sensor", [0])],
             setpoints: vec![Setpoint::new("step_count", "", 0.0)],
-            command_fields: Vec::new(),
+            command_fields: vec![CommandField::new("unused", 0.0..=1.0)],
         }
     }
 
@@ -244,6 +244,24 @@ fn a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_s
         assert!(step_counts.windows(2).all(|pair| pair[1] == pair[0] + 1.0), "{step_counts:?}");
         assert_eq!((run.report.self_repair_count, run.report.epoch_change_count), (0, 0), "{run}");
     }
+}
+
+/// Replica 3 crashes on its own reading beside the command, which needs its offer once replica 2 is connected again.
+#[test]
+fn a_crash_on_a_value_that_is_never_decided_does_not_drop_the_command_in_it() {
+    let mut registry = Registry::default();
+    registry.register(DefectiveController(|| std::process::abort()), |_: &_| ConstantPlant, &[]).unwrap();
+    let keys = "controller = 'defective'; duration_ms = 200; \
+                command = [{ at_ms = 20, values = [1], to = ['replica2', 'replica3'] }]";
+    let faults = [
+        "kind = 'divergent_sensor', at_ms = 19.9, duration_ms = 2",
+        "kind = 'partition', sides = [['replica2'], ['replica0', 'replica1', 'replica3']], at_ms = 15, duration_ms = 20",
+    ];
+    let run = Run::simulate_with_registry(&registry, format_scenario(keys, &faults), false, |_| ()).expect_no_miss();
+    assert_eq!(list_failed_loops(&run, 3), [0].into(), "{run}");
+    let commands =
+        run.get_decisions(0).filter(|(_, decision)| decision.frames[quorumloop_controller::COMMAND_SOURCE] != 0);
+    assert_eq!(commands.count(), 1, "{run}");
 }
 
 /// The slot has no frame, so replicas that have restarted can decide it again from each other's `DECIDED` alone.

@@ -46,8 +46,17 @@ struct LoopState {
     commands: CommandDurability,
     /// By replica: the period and the duration of its last [`Record::LateStep`].
     late_steps: [Option<(Period, Time)>; REPLICA_COUNT],
+    aborts: [AbortedSteps; REPLICA_COUNT],
     /// `None` if a fault of the scenario alters the frames, or separates their periods from the actuator's.
     feedback: Option<FeedbackCheck>,
+}
+
+/// The periods of one replica's aborted steps. To repeat a step for which it has restarted the loop is no new fault.
+#[derive(Default)]
+struct AbortedSteps {
+    last_period: Option<Period>,
+    /// `last_period` at the last restart for a failed step.
+    restarted_period: Option<Period>,
 }
 
 /// The origin of a block.
@@ -135,6 +144,7 @@ impl ShardChecker {
                 replicas: Default::default(),
                 commands: CommandDurability::default(),
                 late_steps: Default::default(),
+                aborts: Default::default(),
                 actuation: Actuation::new(cluster),
                 feedback: FeedbackCheck::for_loop(scenario, loop_id),
             }

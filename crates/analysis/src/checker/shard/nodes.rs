@@ -200,6 +200,7 @@ impl ShardChecker {
                 ACTUATOR_ROLE => state.actuation.note_new_process(cluster),
                 replica => {
                     state.replicas[replica].note_restart(created_period);
+                    state.aborts[replica] = Default::default();
                     state.history.positions[replica] = Default::default();
                 }
             }

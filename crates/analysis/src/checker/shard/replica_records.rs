@@ -116,6 +116,13 @@ impl ShardChecker {
 
     fn note_failed_step(&mut self, visit: &Visit, loop_id: LoopId, period: Period, failure: StepFailure) -> Result<()> {
         let index = self.get_loop_index(loop_id)?;
+        if failure.is_abort() {
+            let aborts = &mut self.loops[index].aborts[visit.role];
+            aborts.last_period = Some(period);
+            if aborts.restarted_period == Some(period) {
+                return Ok(());
+            }
+        }
         let last_period = if failure.is_abort() { visit.period.max(period) } else { period };
         self.timeline.update_periods(period..=last_period, |facts| {
             facts.failed_steps[visit.role].add_member(index);
@@ -147,8 +154,13 @@ impl ShardChecker {
         if self.nodes[visit.role].flipped_loops.contains(index) {
             self.loops[index].replicas[visit.role].note_corruption(visit.period);
         }
+        let aborts = &mut self.loops[index].aborts[visit.role];
+        let is_repeated = cause == RestartCause::StepFailed
+            && aborts.last_period.is_some_and(|period| aborts.restarted_period.replace(period) == Some(period));
         if let Some(facts) = self.timeline.find_facts(visit.period) {
-            facts.restarts[visit.role].add_member(index);
+            if !is_repeated {
+                facts.restarts[visit.role].add_member(index);
+            }
             statistics.self_repair_count += u64::from(cause != RestartCause::ClockSteppedBack);
         }
         Ok(())
