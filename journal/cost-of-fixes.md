@@ -24,3 +24,14 @@ After the fixes of scheduling, catch-up and sleeping workers, four alternating r
 
 The median latency is 5% higher, and no run had a violation. An independent test saw 35 to 45% more on 13 loaded cores, but its new build had no
 link-time optimization; equal builds were not compared on so few cores.
+
+After the fixes of the actuator node's mirror, slow ballots and interrupts, five alternating runs each, after one warm-up each:
+
+| | 392cc06 | 7cfbbf3 |
+|---|---|---|
+| Missed deadlines per million | 0, 0, 0, 0, 0 (warm-up: 134) | 0, 0, 0, 0, 198 (warm-up: 0) |
+| p50, us | 342, 318, 306, 287, 284 | 334, 317, 322, 320, 301 |
+| p99, us | 445, 436, 406, 435, 415 | 437, 426, 473, 478, 430 |
+| Longest rejoin, periods | 12, 13, 13, 12, 10 | 13, 13, 13, 13, 12 |
+
+The median is again 5% higher, within the old commit's range, and no run had a violation.

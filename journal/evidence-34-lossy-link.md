@@ -9,5 +9,5 @@ A stop was also approved after two `[[replica]]` tables had been swapped in the 
 
 **Test.** `a_lossy_link_between_two_replicas_blocks_the_stop_of_the_others`, `a_stop_is_unsafe_while_the_file_has_other_keys_than_the_remaining_replicas`.
 
-**Cost.** A counter per clock message. An exchange takes place every 16 periods, so the check sees about 0.3% of loss at 2 ms, 3% at 20 ms, and none at 400 ms.
+**Cost.** A counter per clock message. An exchange takes place every 16 periods, so slight loss goes unseen: 0.5% at 20 ms does in simulation. On real processes an independent test saw all 7 settings from 2 to 95% refused.
 Five restarts or long pauses of one replica delay the next stop by up to 30 s.
