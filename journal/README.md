@@ -143,7 +143,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [state-20](state-20-long-periods.md): At long periods a restart lost seconds of state
 - [state-21](state-21-unknown-outage.md): A timed command ran too long after a reboot with clocks behind
 - [state-22](state-22-actuator-periods.md): A restarted actuator node applied period numbers again
-- [state-23](state-23-undone-renumbering.md): A device node refused the undo of a renumbering
+- [state-23](state-23-undone-renumbering.md): A device node refused the undo of a renumbering (partly open)
 - [state-24](state-24-carry-over-commands.md): `"commands"` kept the controller's state
 - [state-25](state-25-superseded-command.md): A superseded command blocked a narrower range
 - [state-26](state-26-last-write.md): A failed write on SIGTERM was silent
@@ -198,6 +198,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [command-32](command-32-refusal-after-key-change.md): A command in force was reported as refused after a change of the operator's key
 - [command-33](command-33-pending-after-key-change.md): A rolling restart lost pending commands after a change of the operator's key
 - [command-34](command-34-status-without-library.md): `status` and `replace` exited with 2 on a host without the controller's library
+- [command-35](command-35-speculative-abort.md): A crash on a value that was never decided dropped the command in it
 
 ### Agreement, the timeline and links
 
@@ -266,6 +267,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-31](trip-31-latch-blocks-higher-mode.md): The latch blocked a declared trip between a kept mode and the safe one
 - [trip-32](trip-32-restarted-delay.md): A trip did not clear under overload, and `status` gave no reason
 - [trip-33](trip-33-unreported-actuator-disk.md): An actuator node that could not write `periods` was Healthy
+- [trip-34](trip-34-outdated-mirror.md): A cleared trip returned from an outdated output mirror or file
 
 ### The SunSpec gateway
 
@@ -375,6 +377,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [evidence-36](evidence-36-replace-check.md): The manual's script check passed beside a revoked key
 - [evidence-37](evidence-37-reused-periods-alert.md): `periods_reused` raised no alert
 - [evidence-38](evidence-38-more-misread-traces.md): Four more kinds of trace were misread
+- [evidence-39](evidence-39-gap-from-a-slow-disk.md): `save-recording` confirmed a recording with a gap from a slow disk
+- [evidence-40](evidence-40-outage-before-a-clock-correction.md): `check` hid an outage that ended with a correction of the clock
 
 ### Deadlines
 
@@ -393,6 +397,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [deadline-13](deadline-13-oversized-shards.md): Nodes accepted shards that miss deadlines beside one liar
 - [deadline-14](deadline-14-preflight-speed.md): `preflight` passed hosts that cannot hold the period
 - [deadline-15](deadline-15-unsynchronized-copies.md): A replica never rejoined after its lossy links were repaired
+- [deadline-16](deadline-16-stale-waiting-step.md): A finished step still counted as waiting
+- [deadline-17](deadline-17-repeated-abort-excuse.md): The checker excused an endless stall after an aborted step
 
 ### Tests and costs
 
