@@ -14,7 +14,7 @@ Found by an independent test of the gateway's fixes. With `revert_timeout_s = 0`
 is now the evidence: one that a restart does not give locks out (`test_only_a_command_enables_a_power_limit_without_a_revert_timer`).
 
 **At the reset value.** At 0, or a limit of 100%, all the function's registers equalled those after a restart. The gateway now writes a revert
-value one count from the safe value, which has no effect without a timer, and takes only its loss as a restart
+value one count from its default ([gateway-43](gateway-43-marker-replaced-revert-value.md)), which has no effect without a timer, and takes only its loss as a restart
 (`a_power_limit_that_is_disabled_at_its_reset_value_waits_for_a_command`). An independent test then lost a limit of 30% on equipment that keeps its revert
 value through a restart, so a reset value that is not the setpoint still counts as a restart
 (`a_restart_that_keeps_the_revert_value_does_not_disable_a_power_limit`). Such equipment needs a `dispatch` if it restarts while the setpoint is its reset value.

@@ -18,7 +18,7 @@ until a read confirms its id, so an outdated address changes no other point. The
 `test_restarted_nodes_with_empty_disks_trip_behind_an_unreadable_model`. A scan takes up to 8 more reads and one per saved address, of which one
 may time out. An unreadable model with the length of model 802 counts as that model, so the node writes nothing until it can read it, as
 [gateway-4](gateway-4-unknown-control.md) requires. An independent test showed that this stopped all writes to equipment that always refuses
-a vendor's model of that length, so a refused model counts only by a saved address (`a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes`).
+a vendor's model of that length, so a refused model counts only by a saved address, or as the only possible battery ([gateway-42](gateway-42-refused-battery.md)).
 
 **Open.** With an empty disk, nothing gives the length of an unreadable model that has no fixed one, or of two in a row
 (`known_issue_nodes_with_empty_disks_trip_behind_an_unreadable_vendor_model`). Trying every address was rejected: each try of a silent model costs a

@@ -1,6 +1,6 @@
 //! The Modbus TCP connection to one piece of equipment: it connects, finds the models, and reads and writes points.
 
-use crate::model_gaps::{END_MODEL_ID, Gap, list_gaps};
+use crate::model_gaps::{BATTERY_MODEL_ID, END_MODEL_ID, Gap, list_gaps, list_known_models};
 use crate::points::{Point, count_model_registers, get_point};
 use crate::socket::{Socket, SocketHandle};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -147,8 +147,10 @@ pub struct Connection {
     scan_at: Instant,
     /// Why the last scan has not read the list of models to its end.
     scan_error: Option<String>,
-    /// Where that scan ended or passed an unknown model that the equipment refuses to read, and the header that it read there, if any.
+    /// Where that scan ended, and the header that it read there, if any.
     list_end: Option<(u16, Option<[u16; 2]>)>,
+    /// The headers before `list_end` that the equipment has refused in that scan.
+    refused_addresses: Vec<u16>,
     cycles_until_list_check: u32,
     list_check_at: Instant,
     list_check_timeout: Duration,
@@ -194,6 +196,7 @@ impl Connection {
             scan_at: now,
             scan_error: Some("the list of models has not been read".into()),
             list_end: None,
+            refused_addresses: Vec::new(),
             cycles_until_list_check: 0,
             list_check_at: now,
             list_check_timeout: Duration::MAX,
@@ -444,11 +447,13 @@ impl Connection {
         }
     }
 
+    fn collect_known_addresses(&self) -> HashMap<u16, u16> {
+        self.fallback_addresses.iter().chain(&self.model_addresses).map(|(&id, &address)| (id, address)).collect()
+    }
+
     /// Returns the gap that starts at the unreadable header at `address`. At most one read waits for its timeout.
     async fn find_gap(&mut self, address: u16, previous_model_id: u16) -> Option<Gap> {
-        let mut known_addresses = self.fallback_addresses.clone();
-        known_addresses.extend(&self.model_addresses);
-        let mut gaps = list_gaps(address, previous_model_id, &known_addresses);
+        let mut gaps = list_gaps(address, previous_model_id, &self.collect_known_addresses());
         gaps.sort_by_key(|gap| self.silent_gap_addresses.contains(&gap.end_address));
         self.restore_connection().await;
         for gap in gaps {
@@ -492,21 +497,28 @@ impl Connection {
 
     async fn scan_models(&mut self) -> Result<()> {
         let (mut address, mut counts) = (self.find_first_model().await?, HashMap::new());
-        let (mut previous_model_id, mut has_gap, mut refused_address) = (0, false, None);
+        let (mut previous_model_id, mut has_gap, mut battery_address, mut scan_result) = (0, false, None, Ok(()));
+        self.refused_addresses.clear();
         self.cycles_until_list_check = LIST_CHECK_CYCLES;
         for _ in 0..MODEL_COUNT_MAX {
             let result = self.read_header(address).await;
             let header = result.as_ref().ok().copied().flatten();
-            self.list_end = Some((refused_address.unwrap_or(address), header.filter(|_| refused_address.is_none())));
+            self.list_end = Some((address, header));
             let Some([model_id, length]) = header else {
                 let Some(gap) = self.find_gap(address, previous_model_id).await else {
-                    result?;
+                    // A refusal does not end the list where an earlier scan has read a header.
+                    let models = list_known_models(address, &self.collect_known_addresses());
+                    if result.is_ok() && models.first().is_some_and(|&(_, start)| start == address) {
+                        models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
+                        has_gap = true;
+                    }
+                    scan_result = result.map(|_| ());
                     break;
                 };
-                if result.is_ok() && gap.next_model_id.is_none() {
-                    // A refusal may be permanent, so a length alone must not make its model a required one.
-                    refused_address.get_or_insert(address);
-                } else {
+                self.refused_addresses.extend(result.is_ok().then_some(address));
+                battery_address = battery_address.or(gap.may_be_battery(address).then_some(address));
+                // A refusal may be permanent, so a length alone must not make its model a required one.
+                if result.is_err() || gap.next_model_id.is_some() {
                     gap.models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
                 }
                 (address, has_gap) = (gap.end_address, true);
@@ -519,30 +531,48 @@ impl Connection {
             let Some(next_address) = next_address.filter(|_| ![0, END_MODEL_ID].contains(&model_id)) else { break };
             (address, previous_model_id) = (next_address, model_id);
         }
-        if !has_gap {
+        // Unless the list has a battery elsewhere, a refused model of its length may be one in local control.
+        if let Some(address) = battery_address.filter(|_| !counts.contains_key(&BATTERY_MODEL_ID)) {
+            self.record_model(BATTERY_MODEL_ID, address, false, &mut counts);
+        }
+        if !has_gap && scan_result.is_ok() {
             for model_id in self.guessed_model_ids.drain() {
                 self.model_addresses.remove(&model_id);
                 self.instance_counts.remove(&model_id);
             }
             self.instance_counts.extend(counts);
         }
-        Ok(())
+        scan_result
     }
 
-    /// Scans again if the list of models no longer ends where it did.
+    /// Returns whether the equipment answers at one of `refused_addresses`, or has another header at `list_end`.
+    async fn detect_list_change(&mut self) -> bool {
+        let refused_headers = self.refused_addresses.iter().map(|&address| (address, None));
+        for (address, last_header) in Vec::from_iter(self.list_end.into_iter().chain(refused_headers)) {
+            if self.read_header(address).await.is_ok_and(|header| header != last_header) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Scans again if the list of models has changed.
     async fn check_model_list(&mut self) {
         self.cycles_until_list_check = self.cycles_until_list_check.saturating_sub(1);
         let is_due = self.cycles_until_list_check == 0 && self.list_check_at <= Instant::now();
-        let Some((address, last_header)) = self.list_end.filter(|_| is_due) else { return };
-        let mut header = timeout(self.list_check_timeout, self.read_header(address)).await.unwrap_or_else(|error| {
+        if !is_due || self.list_end.is_none() {
+            return;
+        }
+        let duration = self.list_check_timeout.saturating_mul(1 + self.refused_addresses.len() as u32);
+        let mut has_changed = timeout(duration, self.detect_list_change()).await.unwrap_or_else(|_| {
             (self.client, self.may_restore) = (Err("no response at the end of the list of models".into()), true);
-            Err(error.into())
+            false
         });
         if self.was_closed_by_equipment() {
             self.restore_connection().await;
-            header = self.read_header(address).await;
+            has_changed = self.detect_list_change().await;
         }
-        if header.is_ok_and(|header| header != last_header) {
+        if has_changed {
             _ = self.scan_models().await;
         }
         self.list_check_timeout = Duration::MAX;

@@ -97,6 +97,8 @@ pub struct Function {
     activation: Activation,
     /// The last read of the enabled function has shown [`Self::find_restart_marker`].
     was_marked: bool,
+    /// The point's value in that read.
+    enabled_value: Option<f64>,
     /// It follows a falling read-back, and is kept until the read-back exceeds it.
     saturation: Option<Saturation>,
     /// Of the last cycle that followed the setpoint.
@@ -158,6 +160,7 @@ impl Function {
             new_resolution: None,
             activation: Activation::Enabled,
             was_marked: false,
+            enabled_value: None,
             saturation: None,
             previous_read_back: f32::NAN,
             read_back_lag: ReadBackLag::default(),
@@ -330,13 +333,18 @@ impl Function {
     }
 
     /// Returns a setting that only a restart of the equipment removes, for a function that has no other. It is a revert
-    /// value one count from the safe value, which no equipment has by default, and which has no effect without a timer.
+    /// value one count from its default of 0 or 100%. Any other revert value was commissioned, and gives no marker.
     fn find_restart_marker(&self, model: &[u16]) -> Option<(&'static Point, i128)> {
         let has_timer =
             self.revert_timeout_s.is_some() || self.get_related_point("RvrtTms").decode_integer(model) != Some(0);
-        let safe_integer = self.scale_setpoint(self.declared_safe_value, model).ok()?;
-        let integer = if safe_integer > 1 { safe_integer - 1 } else { safe_integer + 1 };
-        (!has_timer && self.mode.is_none_or(|mode| mode == 0)).then(|| (self.get_revert_point(), integer))
+        if has_timer || self.mode.is_some_and(|mode| mode != 0) {
+            return None;
+        }
+        let (point, full_integer) = (self.get_revert_point(), self.point.scale_value(100.0, model).ok()?);
+        match point.decode_integer(model)? {
+            0 | 1 => Some((point, 1)),
+            integer => (full_integer - 1..=full_integer).contains(&integer).then_some((point, full_integer - 1)),
+        }
     }
 
     fn update_activation(&mut self, model: &[u16]) {
@@ -345,10 +353,13 @@ impl Function {
         // Without either, the function is in percent. A restart sets it to 0, or a power limit to 100.
         let is_reset_value = |percent: f64| percent == 0.0 || self.mode.is_none() && percent.round() >= 100.0;
         let is_marked = self.find_restart_marker(model).is_some_and(|marker| check_setting(model, marker).is_ok());
-        // A restart may keep the revert value, and shows then in a reset value that is not the setpoint.
+        // A restart may keep the revert value, and shows then in a change to a reset value that is not the setpoint.
         let was_reset = |percent: f64| {
             let setpoint = self.history.back().map_or(self.safe_value, |&(_, value)| self.clamp_setpoint(value));
-            is_reset_value(percent) && ((percent / self.base) as f32 - setpoint).abs() > TOLERANCE * self.limit
+            let has_changed = self.enabled_value.is_some_and(|enabled_value| enabled_value != percent);
+            has_changed
+                && is_reset_value(percent)
+                && ((percent / self.base) as f32 - setpoint).abs() > TOLERANCE * self.limit
         };
         let has_settings = match timer.or(mode) {
             Some(setting) => check_setting(model, setting).is_ok(),
@@ -357,7 +368,7 @@ impl Function {
         };
         self.activation = match (self.activation, self.get_enable_point().decode_integer(model)) {
             (_, Some(ENABLED)) => {
-                self.was_marked = is_marked;
+                (self.was_marked, self.enabled_value) = (is_marked, self.point.decode_value(model).ok());
                 Activation::Enabled
             }
             (Activation::Enabled, Some(0)) if has_settings => Activation::DisabledLocally,

@@ -226,6 +226,10 @@ impl LoopState {
         self.mappings.iter().any(SetpointMapping::can_disconnect)
     }
 
+    fn has_disconnecting_switch(&self, table: &TableStatus) -> bool {
+        self.mappings[table.mapping_indexes.clone()].iter().any(SetpointMapping::can_disconnect)
+    }
+
     /// Takes the result of the reads that a table with this `interval` began at `started_at`.
     pub fn update_position(&mut self, table_index: usize, interval: Duration, started_at: Instant, is_success: bool) {
         let table = &mut self.tables[table_index];
@@ -238,10 +242,7 @@ impl LoopState {
         let (setpoints, is_readable) = (self.read_setpoints(), self.is_readable());
         let applied_period = self.find_applied_period(&setpoints);
         let oldest_read = self.tables.iter().map(|table| Some(table.last_read?.0)).min().flatten();
-        let can_open = |table: &TableStatus| {
-            table.is_connected
-                && self.mappings[table.mapping_indexes.clone()].iter().any(SetpointMapping::can_disconnect)
-        };
+        let can_open = |table: &TableStatus| table.is_connected && self.has_disconnecting_switch(table);
         let has_switch = can_open(&self.tables[table_index]);
         let request = match self.opening_requested_at {
             // No switch can be written, and the next connection reads the indicators first.
@@ -281,6 +282,14 @@ impl LoopState {
     pub fn is_opening_pending(&mut self) -> bool {
         self.read_setpoints();
         self.opening_requested_at.is_some() && !self.tracker.may_open() && self.check_control().is_ok()
+    }
+
+    /// Returns whether a pending opening waits for this table. It does not while only unreachable other tables have a switch.
+    pub fn is_preemption_due(&mut self, table_index: usize) -> bool {
+        self.is_opening_pending()
+            && (self.tables.iter().enumerate()).any(|(index, table)| {
+                (index == table_index || table.is_connected) && self.has_disconnecting_switch(table)
+            })
     }
 
     pub fn is_ready_to_close(&self) -> bool {

@@ -3,9 +3,12 @@
 use std::collections::HashMap;
 
 pub const END_MODEL_ID: u16 = 0xffff;
+/// It has the point for local control.
+pub const BATTERY_MODEL_ID: u16 = 802;
+const BATTERY_MODEL_LENGTH: u16 = 62;
 /// The id and the length of the models that have a fixed length, by id.
 const STANDARD_LENGTHS: [(u16, u16); 8] =
-    [(1, 66), (1, 65), (701, 153), (702, 50), (703, 17), (704, 65), (713, 7), (802, 62)];
+    [(1, 66), (1, 65), (701, 153), (702, 50), (703, 17), (704, 65), (713, 7), (BATTERY_MODEL_ID, BATTERY_MODEL_LENGTH)];
 
 /// A guess at the unreadable part of the list.
 pub struct Gap {
@@ -18,6 +21,12 @@ pub struct Gap {
 }
 
 impl Gap {
+    /// Returns whether this gap, which starts at `address`, has the length of a battery model and no known model.
+    pub fn may_be_battery(&self, address: u16) -> bool {
+        self.end_address - address == BATTERY_MODEL_LENGTH + 2
+            && (self.next_model_id.is_none() || self.models.is_empty())
+    }
+
     /// Returns whether `header`, read at `end_address`, supports this guess.
     pub fn matches_header(&self, header: [u16; 2]) -> bool {
         match self.next_model_id {
@@ -27,12 +36,18 @@ impl Gap {
     }
 }
 
-/// Returns the guesses for the unreadable header at `address`, the likeliest first. `previous_model_id` is that of the
-/// model before it, and `known_addresses` are from earlier scans, by model id.
-pub fn list_gaps(address: u16, previous_model_id: u16, known_addresses: &HashMap<u16, u16>) -> Vec<Gap> {
+/// Returns the id and the address of each of `known_addresses` from `address` on, in the order of the list.
+pub fn list_known_models(address: u16, known_addresses: &HashMap<u16, u16>) -> Vec<(u16, u16)> {
     let mut models = Vec::from_iter(known_addresses.iter().map(|(&id, &start)| (id, start)));
     models.retain(|&(_, start)| start >= address);
     models.sort_unstable_by_key(|&(id, start)| (start, id));
+    models
+}
+
+/// Returns the guesses for the unreadable header at `address`, the likeliest first. `previous_model_id` is that of the
+/// model before it, and `known_addresses` are from earlier scans, by model id.
+pub fn list_gaps(address: u16, previous_model_id: u16, known_addresses: &HashMap<u16, u16>) -> Vec<Gap> {
+    let models = list_known_models(address, known_addresses);
     let known_gaps =
         models.iter().enumerate().filter(|(_, (_, start))| *start > address).map(|(index, &(id, start))| Gap {
             models: models[..index].to_vec(),

@@ -277,11 +277,11 @@ impl Cycle for Writer {
     }
 
     fn create_preemption(&self) -> Option<Preemption> {
-        let state = self.state.clone();
+        let (state, table_index) = (self.state.clone(), self.table_index);
         Some(Preemption {
             interval: self.group.interval,
             delay_max: compute_response_delay_max(self.group.interval),
-            is_due: Box::new(move || state.lock().is_opening_pending()),
+            is_due: Box::new(move || state.lock().is_preemption_due(table_index)),
             // Without its indicators, the opening locks the loop out.
             is_model_required: |model_id| INDICATORS.iter().any(|&(id, _)| id == model_id),
         })

@@ -90,6 +90,8 @@ pub struct Equipment {
     pub connection_count_max: usize,
     /// At `connection_count_max`, it closes the oldest connection instead of the new one.
     pub closes_oldest_connection: bool,
+    /// It closes each new connection to this port.
+    pub unreachable_port: Option<u16>,
     /// The connections that it has closed for a newer one.
     pub eviction_count: usize,
     /// The firmware restarts just before the next write of this point.
@@ -107,6 +109,9 @@ fn accept_connection(shared: Arc<Mutex<Equipment>>, port: u16) -> DuplexStream {
         // A connection that the client has closed before ends first.
         sleep(RESPONSE_TIME).await;
         let equipment = &mut *shared.lock();
+        if equipment.unreachable_port == Some(port) {
+            return;
+        }
         let connections = equipment.connections.entry(port).or_default();
         connections.retain(|task| !task.is_finished());
         if connections.len() >= equipment.connection_count_max {
@@ -177,6 +182,7 @@ impl Equipment {
             accepted_power_max_kw: i32::MAX.into(),
             connection_count_max: 2,
             closes_oldest_connection: false,
+            unreachable_port: None,
             eviction_count: 0,
             restarting_point: None,
             has_closed_under_power: false,
@@ -198,6 +204,15 @@ impl Equipment {
         let range = self.model_ranges.values().max_by_key(|range| range.start).unwrap().clone();
         let model = self.registers[range.clone()].to_vec();
         self.registers.splice(range.start..self.registers.len() - 2, model.repeat(count));
+    }
+
+    pub fn remove_end_model(&mut self) {
+        self.registers.truncate(self.registers.len() - 2);
+    }
+
+    /// Writes the header of the model that was listed as `model_id`.
+    pub fn set_header(&mut self, model_id: u16, header: [u16; 2]) {
+        self.registers[self.model_ranges[&model_id].start..][..2].copy_from_slice(&header);
     }
 
     pub fn close_connections(&mut self) {

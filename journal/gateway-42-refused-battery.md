@@ -1,0 +1,22 @@
+# A refused battery model counted as remote control
+
+**Found by.** An independent test of the gateway's fixes.
+
+**How it showed.** In local control, an unmapped model 802 began to answer with exception 2. The restarted actuator node wrote, without an alarm, if its
+disk was empty or the list had no end model.
+
+**Cause.** Since a fix of [gateway-33](gateway-33-models-behind-unreadable-one.md), a refused model did not count by its length. A saved address counted
+only if a readable header followed it.
+
+**Fix.** A refused model of length 62 counts as model 802 again, unless the list has that model elsewhere or an earlier scan has read another id there.
+A refusal at a saved address does not end the list.
+
+**Tests.** `a_refused_battery_gets_no_writes_from_a_node_with_an_empty_disk`, `a_refused_battery_without_an_end_model_gets_no_writes_from_a_restarted_node`,
+`a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes_to_a_battery`.
+
+**Cost.** Equipment without a battery model that always refuses a vendor's model of length 62 gets no write, and raises an alarm
+(`known_issue_a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes`). Its responses equal those of a refused battery, and a write in local
+control is worse. After the last model is removed from a list without an end model, `sunspec_models/` must be deleted.
+
+**Open.** With an empty disk, a refused battery that neither a standard model nor the end model follows looks like the end of the list
+(`known_issue_a_refused_battery_without_an_end_model_gets_no_writes_from_a_node_with_an_empty_disk`). A mapped point of model 802 makes it required.
