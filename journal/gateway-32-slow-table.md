@@ -11,3 +11,7 @@ own intervals, even if it had no switch.
 **Test.** `test_a_table_with_a_long_interval_neither_delays_a_trip_nor_locks_out`.
 
 **Cost.** One more cycle per table and trip.
+
+**At the start.** That test failed once, without feedback for 60 s. A table that finishes its first cycle before another has read `802.LocRemCtl` fails,
+and waited a whole interval for its next cycle. The other tables now start a cycle once the control mode is known
+(`a_table_with_a_long_interval_that_is_read_first_does_not_delay_the_start`).

@@ -92,6 +92,8 @@ pub struct LoopState {
     setpoints: Output<Setpoints>,
     /// Some of them were agreed ones.
     has_applied: bool,
+    /// [`Self::check_control`] has succeeded after a read.
+    has_had_control: bool,
     /// When the setpoints were first seen to open a switch, while they do.
     opening_requested_at: Option<Instant>,
     is_following: bool,
@@ -121,6 +123,7 @@ impl LoopState {
             period,
             setpoints,
             has_applied: false,
+            has_had_control: false,
             opening_requested_at: None,
             is_following: false,
             is_confirmed,
@@ -238,6 +241,11 @@ impl LoopState {
         if self.check_control().is_err() {
             self.tables.iter_mut().for_each(|table| table.has_safe_values = false);
             return self.interrupt_feedback();
+        }
+        if !std::mem::replace(&mut self.has_had_control, true) {
+            // The cycles of the tables that were read earlier have failed, and their intervals may be long.
+            let other_tables = self.tables.iter().enumerate().filter(|&(index, _)| index != table_index);
+            other_tables.for_each(|(_, table)| table.wakeup.notify_one());
         }
         let (setpoints, is_readable) = (self.read_setpoints(), self.is_readable());
         let applied_period = self.find_applied_period(&setpoints);

@@ -434,3 +434,16 @@ fn the_restart_marker_changes_only_a_default_revert_value_by_one_count() {
 fn known_issue_a_commissioned_revert_value_of_zero_is_kept() {
     assert_eq!(measure_revert_integer(0), 0, "the revert value has changed");
 }
+
+#[test]
+fn a_table_with_a_long_interval_that_is_read_first_does_not_delay_the_start() {
+    let slow_table = format!(
+        "[[site.sunspec]]\naddresses = [\"127.0.0.1:{BATTERY_PORT}\"]\ninterval_ms = 60000\nheartbeat_timeout_s = 0\n\
+         channels = {{ state_of_health = \"802.SoC\" }}\n"
+    );
+    let mut simulation = Simulation::new(&(create_table("") + &slow_table), &STANDARD_MODELS);
+    simulation.get_equipment().faults.insert(703, Fault::Delay(Duration::from_millis(100)));
+    simulation.restart_nodes();
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.wait_for_power(POWER_KW);
+}
