@@ -309,6 +309,11 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-36](gateway-36-late-read-of-another-table.md): One late read of another table made a trip a lockout
 - [gateway-37](gateway-37-closed-oldest-connection.md): The sensor node's second connection displaced the actuator node
 - [gateway-38](gateway-38-lost-opening-response.md): A lost response to the opening write was a lockout
+- [gateway-39](gateway-39-late-battery-behind-refused-model.md): A late battery behind a refused model was never found
+- [gateway-40](gateway-40-preempted-other-table.md): A trip of an unreachable battery stopped the writes to the inverter
+- [gateway-41](gateway-41-disabled-limit-during-trip.md): A node that restarted during a trip enabled a disabled power limit
+- [gateway-42](gateway-42-refused-battery.md): A refused battery model counted as remote control
+- [gateway-43](gateway-43-marker-replaced-revert-value.md): The restart marker replaced a commissioned revert value
 
 ### Users' controllers
 
