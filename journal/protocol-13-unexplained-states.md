@@ -10,3 +10,5 @@ The project's own records named both. An independent test of the data path showe
 certificate, or one that 2 peers propose. That run had corrupted a second replica while a stall kept the first from repairing itself, and a stalled replica signs its idle
 state. `rejoin::a_new_epoch_starts_from_a_corrupted_state_only_if_two_replicas_have_it` reproduces that in the simulator: two replicas with the same corruption certify
 it, and one alone never does. Those are two liars, which the promises exclude. The audit's own messages were not captured.
+
+**Cost.** None, as nothing was changed.

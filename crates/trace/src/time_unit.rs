@@ -33,6 +33,8 @@ const FACTOR_WORDS: [&str; 13] = [
     "micro",
     "nano",
 ];
+/// The symbols that scale the unit after them, as in "time_m_sec".
+const PREFIX_SYMBOLS: [&str; 8] = ["k", "c", "m", "u", "\u{b5}", "\u{3bc}", "n", "p"];
 
 impl TimeUnit {
     pub(super) fn get_duration_s(self) -> f64 {
@@ -72,7 +74,10 @@ pub fn find_time_unit(column_name: &str, times: &[f64]) -> Option<TimeUnit> {
     let is_number = |word: &str| word.trim_start_matches('x').starts_with(|character: char| character.is_ascii_digit());
     let is_factor =
         |word: &str| FACTOR_WORDS.contains(&word.trim_end_matches('s')) && TimeUnit::parse_word(word).is_none();
-    if words.iter().any(|word| is_number(word) || is_factor(word)) {
+    let has_prefix_symbol = words
+        .array_windows()
+        .any(|[first, second]| PREFIX_SYMBOLS.contains(&&**first) && TimeUnit::parse_word(second).is_some());
+    if has_prefix_symbol || words.iter().any(|word| is_number(word) || is_factor(word)) {
         return None;
     }
     // So may any word before the unit in brackets, as in "time (quarter hours)".

@@ -214,6 +214,8 @@ fn an_ambiguous_unit_separator_or_initial_voltage_is_refused() {
         ("time (hundredths of a second),f\n0,60\n1,60\n".into(), "set time_unit"),
         ("time (milli-seconds),f\n0,60\n1,60\n".into(), "set time_unit"),
         (sag.clone() + &String::from_iter((90..110).map(|time| format!("{time},0\n"))), "set nominal_voltage"),
+        ("time_m_sec,f\n0,60\n1,60\n".into(), "set time_unit"),
+        ("time_u_s,f\n0,60\n1,60\n".into(), "set time_unit"),
         ("time (quarter hours),f\n0,60\n1,60\n".into(), "set time_unit"),
         (
             sag.clone() + &String::from_iter((0..30).map(|row| format!("{},{}\n", 90 + row, 300 - 10 * row))),
