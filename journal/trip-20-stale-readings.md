@@ -19,6 +19,13 @@ of 2 s.
 **Open.** Two documented behaviours exclude each other. The SunSpec page says to raise the period for equipment whose poll takes over 50 ms,
 and that helps only because the age limit grows with it. With a fixed 100 ms, equipment whose poll takes longer has no valid reading at all.
 
-**Left to try.** Without the minimum, `test_field_equipment.py` now passed 7 of 7 runs beside stalls of up to 80 ms; the other gateway tests
-were not run. A complete fix also changes `get_age_limit` in the gateway and the limit of `stale_input`, and must refuse an `interval_ms` above
-half the period, which 0.3.0 recommends for slow equipment. Each late frame would then cost one period of standby.
+**Failed attempt.** The inverter's limit was made strict again, and six real nodes ran a site at 100 kW for 60 s, without a fault (one run each, on a loaded host).
+
+| Period, `interval_ms`, time per request | Dips to 0 with the minimum | With the strict limit |
+|---|---|---|
+| 80, 80, 38 ms | 0 | 2 |
+| 200, 200, 90 ms | 0 | 5 |
+| 200, 100, 5 ms | 0 | 0 |
+
+The first two rows follow the manual of 0.3.0, so a strict `get_age_limit` would have to refuse them. Their remedy is a period of twice the poll, which makes every reading and trip later
+than it is now, so users gain nothing from the refusal. Equipment that is fast enough for the third row gets the limit of 100 ms already with a period of 50 ms or less.

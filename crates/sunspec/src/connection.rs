@@ -37,7 +37,8 @@ const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_m
 /// Each response multiplies the time of an earlier, slower one by this.
 const RESPONSE_TIME_DECAY: f32 = 0.98;
 const CLOSED_CAUSE: &str = "the connection was closed";
-/// The end of the list of models is read once in this many cycles, to find models that appear late.
+/// The end of the list of models and each refused header are read once in this many cycles, to find models that appear
+/// late. Each read has a cycle of its own, because two could make the readings stale.
 const LIST_CHECK_CYCLES: u32 = 25;
 /// The time until the next such read, after one has cost the connection.
 const LIST_CHECK_BACKOFF: Duration = Duration::from_secs(60);
@@ -88,7 +89,8 @@ struct Backoff {
 pub struct Preemption {
     /// Between two calls of `is_due`.
     pub interval: Duration,
-    /// A response is late this long after twice the usual time, and at once if its model has not responded before.
+    /// A response is late this long after twice the usual time. If its model's last access has cost the connection, it is
+    /// late after the shorter of the two.
     pub delay_max: Duration,
     pub is_due: Box<dyn Fn() -> bool + Send + Sync>,
     /// Takes a model id. The urgent requests depend on such a model, so a preempted read of it is repeated once.
@@ -113,6 +115,8 @@ async fn await_unless_preempted<F: Future>(
 
 pub struct Connection {
     pub endpoint: Endpoint,
+    /// Only other tables of the loop map model 802, so the length of a refused model does not make it that model.
+    pub has_battery_elsewhere: bool,
     request_timeout: Duration,
     /// The error is why the last connection ended or failed.
     client: Result<client::Context, String>,
@@ -149,8 +153,15 @@ pub struct Connection {
     scan_error: Option<String>,
     /// Where that scan ended, and the header that it read there, if any.
     list_end: Option<(u16, Option<[u16; 2]>)>,
-    /// The headers before `list_end` that the equipment has refused in that scan.
+    /// The headers before `list_end` that the equipment has refused in that scan. If the list has ended in a refusal
+    /// without the optional model 802, also the refused ends of its gaps.
     refused_addresses: Vec<u16>,
+    /// [`Self::read_optional_model`] was called for model 802.
+    is_battery_optional: bool,
+    /// Of the next check: 0 for `list_end`, and from 1 on for `refused_addresses`.
+    list_check_index: usize,
+    /// `list_end` has not been read on this connection.
+    is_list_end_outdated: bool,
     cycles_until_list_check: u32,
     list_check_at: Instant,
     list_check_timeout: Duration,
@@ -176,6 +187,7 @@ impl Connection {
         let now = Instant::now();
         Self {
             endpoint,
+            has_battery_elsewhere: false,
             request_timeout,
             client: Err("not connected".into()),
             socket: SocketHandle::default(),
@@ -197,6 +209,9 @@ impl Connection {
             scan_error: Some("the list of models has not been read".into()),
             list_end: None,
             refused_addresses: Vec::new(),
+            is_battery_optional: false,
+            list_check_index: 0,
+            is_list_end_outdated: false,
             cycles_until_list_check: 0,
             list_check_at: now,
             list_check_timeout: Duration::MAX,
@@ -338,7 +353,7 @@ impl Connection {
     async fn replace_client(&mut self) {
         self.detect_pause();
         (self.connect_at, self.scan_at) = (Instant::now() + RETRY_INTERVAL, Instant::now());
-        (self.may_restore, self.cycles_until_list_check) = (false, 0);
+        (self.may_restore, self.cycles_until_list_check, self.is_list_end_outdated) = (false, 0, true);
         self.client = self.connect_client().await.map_err(|error| format!("cannot connect: {error}"));
         self.active_at = Instant::now();
     }
@@ -383,9 +398,11 @@ impl Connection {
         let is_preemptible = self.is_retrying_loss || self.silent_connection_count == 0;
         let (preemption, sent_at) = (self.preemption.as_ref().filter(|_| is_preemptible), Instant::now());
         let divisor = if self.is_repeating_preempted_read { REPEATED_READ_DELAY_DIVISOR } else { 1 };
-        let wait_min = preemption
-            .filter(|_| !self.is_retrying_loss)
-            .map_or(Duration::ZERO, |preemption| preemption.delay_max / divisor + 2 * self.response_time);
+        let wait_min = preemption.map_or(Duration::ZERO, |preemption| match self.is_retrying_loss {
+            // The loss may have been an outage of the link, so the response gets its usual time.
+            true => preemption.delay_max.min(2 * self.response_time),
+            false => preemption.delay_max / divisor + 2 * self.response_time,
+        });
         let result =
             await_unless_preempted(timeout(self.request_timeout, client.call(request)), preemption, wait_min).await;
         self.was_preempted = result.is_none();
@@ -452,13 +469,16 @@ impl Connection {
     }
 
     /// Returns the gap that starts at the unreadable header at `address`. At most one read waits for its timeout.
-    async fn find_gap(&mut self, address: u16, previous_model_id: u16) -> Option<Gap> {
+    /// `refused_ends` takes the ends that the equipment refuses.
+    async fn find_gap(&mut self, address: u16, previous_model_id: u16, refused_ends: &mut Vec<u16>) -> Option<Gap> {
         let mut gaps = list_gaps(address, previous_model_id, &self.collect_known_addresses());
         gaps.sort_by_key(|gap| self.silent_gap_addresses.contains(&gap.end_address));
         self.restore_connection().await;
         for gap in gaps {
             self.check_connection().ok()?;
-            let header = self.read_header(gap.end_address).await.ok().flatten();
+            let result = self.read_header(gap.end_address).await;
+            refused_ends.extend(matches!(result, Ok(None)).then_some(gap.end_address));
+            let header = result.ok().flatten();
             if !self.is_connected() && !self.silent_gap_addresses.insert(gap.end_address) {
                 // Each gap has had its turn.
                 self.silent_gap_addresses = [gap.end_address].into();
@@ -499,24 +519,31 @@ impl Connection {
         let (mut address, mut counts) = (self.find_first_model().await?, HashMap::new());
         let (mut previous_model_id, mut has_gap, mut battery_address, mut scan_result) = (0, false, None, Ok(()));
         self.refused_addresses.clear();
-        self.cycles_until_list_check = LIST_CHECK_CYCLES;
+        (self.cycles_until_list_check, self.list_check_index, self.is_list_end_outdated) =
+            (LIST_CHECK_CYCLES, 0, false);
         for _ in 0..MODEL_COUNT_MAX {
             let result = self.read_header(address).await;
             let header = result.as_ref().ok().copied().flatten();
             self.list_end = Some((address, header));
             let Some([model_id, length]) = header else {
-                let Some(gap) = self.find_gap(address, previous_model_id).await else {
-                    // A refusal does not end the list where an earlier scan has read a header.
+                let mut refused_ends = Vec::new();
+                let Some(gap) = self.find_gap(address, previous_model_id, &mut refused_ends).await else {
+                    // A refusal does not end the list if an earlier scan has read a header there or later.
                     let models = list_known_models(address, &self.collect_known_addresses());
-                    if result.is_ok() && models.first().is_some_and(|&(_, start)| start == address) {
+                    if result.is_ok() && !models.is_empty() {
                         models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
                         has_gap = true;
+                    }
+                    if result.is_ok() && self.is_battery_optional && !counts.contains_key(&BATTERY_MODEL_ID) {
+                        // A battery may appear behind a model that stays refused.
+                        self.refused_addresses.extend(refused_ends);
                     }
                     scan_result = result.map(|_| ());
                     break;
                 };
                 self.refused_addresses.extend(result.is_ok().then_some(address));
-                battery_address = battery_address.or(gap.may_be_battery(address).then_some(address));
+                let may_be_battery = gap.may_be_battery(address) && (result.is_err() || !self.has_battery_elsewhere);
+                battery_address = battery_address.or(may_be_battery.then_some(address));
                 // A refusal may be permanent, so a length alone must not make its model a required one.
                 if result.is_err() || gap.next_model_id.is_some() {
                     gap.models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
@@ -545,10 +572,9 @@ impl Connection {
         scan_result
     }
 
-    /// Returns whether the equipment answers at one of `refused_addresses`, or has another header at `list_end`.
-    async fn detect_list_change(&mut self) -> bool {
-        let refused_headers = self.refused_addresses.iter().map(|&address| (address, None));
-        for (address, last_header) in Vec::from_iter(self.list_end.into_iter().chain(refused_headers)) {
+    /// Returns whether the equipment has another header than the last one at any address of `last_headers`.
+    async fn detect_list_change(&mut self, last_headers: &[(u16, Option<[u16; 2]>)]) -> bool {
+        for &(address, last_header) in last_headers {
             if self.read_header(address).await.is_ok_and(|header| header != last_header) {
                 return true;
             }
@@ -563,14 +589,18 @@ impl Connection {
         if !is_due || self.list_end.is_none() {
             return;
         }
-        let duration = self.list_check_timeout.saturating_mul(1 + self.refused_addresses.len() as u32);
-        let mut has_changed = timeout(duration, self.detect_list_change()).await.unwrap_or_else(|_| {
+        let refused_address = self.list_check_index.checked_sub(1).map(|index| self.refused_addresses[index]);
+        let list_end = self.list_end.filter(|_| refused_address.is_none() || self.is_list_end_outdated);
+        let last_headers = Vec::from_iter(list_end.into_iter().chain(refused_address.map(|address| (address, None))));
+        self.list_check_index = (self.list_check_index + 1) % (1 + self.refused_addresses.len());
+        let duration = self.list_check_timeout.saturating_mul(last_headers.len() as u32);
+        let mut has_changed = timeout(duration, self.detect_list_change(&last_headers)).await.unwrap_or_else(|_| {
             (self.client, self.may_restore) = (Err("no response at the end of the list of models".into()), true);
             false
         });
         if self.was_closed_by_equipment() {
             self.restore_connection().await;
-            has_changed = self.detect_list_change().await;
+            has_changed = self.detect_list_change(&last_headers).await;
         }
         if has_changed {
             _ = self.scan_models().await;
@@ -584,7 +614,8 @@ impl Connection {
                 self.list_check_at = Instant::now() + LIST_CHECK_BACKOFF;
             }
         }
-        self.cycles_until_list_check = LIST_CHECK_CYCLES;
+        self.cycles_until_list_check = LIST_CHECK_CYCLES.div_ceil(1 + self.refused_addresses.len() as u32);
+        self.is_list_end_outdated = false;
     }
 
     async fn find_model_address(&mut self, model_id: u16) -> Result<u16> {
@@ -630,13 +661,24 @@ impl Connection {
         }
     }
 
+    /// Returns whether the header at a confirmed `address` still shows the whole model.
+    async fn confirm_header(&mut self, model_id: u16, address: u16) -> bool {
+        let is_match = |[id, length]: [u16; 2]| id == model_id && length >= count_model_registers(model_id) - 2;
+        !self.unconfirmed_model_ids.contains(&model_id)
+            && self.read_header(address).await.is_ok_and(|header| header.is_some_and(is_match))
+    }
+
     async fn fetch_model(&mut self, model_id: u16) -> Result<Vec<u16>> {
         let (address, count) = (self.find_model_address(model_id).await?, count_model_registers(model_id));
         let result = self.read_registers(address, count).await;
         // An update of the firmware can move the models while a Modbus bridge keeps the connection open.
         let has_moved = match &result {
             Ok(registers) => registers[0] != model_id,
-            Err(error) => error.downcast_ref() == Some(&ExceptionCode::IllegalDataAddress),
+            // A trip needs the address of a model whose data alone is refused.
+            Err(error) => {
+                error.downcast_ref() == Some(&ExceptionCode::IllegalDataAddress)
+                    && !self.confirm_header(model_id, address).await
+            }
         };
         if has_moved {
             self.model_addresses.remove(&model_id);
@@ -681,6 +723,7 @@ impl Connection {
 
     /// Returns `None` if the equipment has never listed the model.
     pub async fn read_optional_model(&mut self, model_id: u16) -> Result<Option<&[u16]>> {
+        self.is_battery_optional |= model_id == BATTERY_MODEL_ID;
         if self.scan_error.is_some() {
             _ = self.read_model(model_id).await;
         }

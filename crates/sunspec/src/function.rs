@@ -447,6 +447,12 @@ impl Function {
         self.check_timer(model).map(|()| self.is_near_safe_value(actual))
     }
 
+    /// Returns whether `model` has a new scale factor, with which the read-back is beyond the recent setpoints.
+    fn has_rescaled_output(&self, model: &[u16]) -> bool {
+        let is_unexpected = |actual| !self.is_within_history(actual, Some(self.safe_value));
+        !self.has_confirmed_resolution(model) && self.decode_setpoint(self.point, model).is_ok_and(is_unexpected)
+    }
+
     /// Fails if the equipment is no longer as [`Self::prepare_function`] left it, or the response is wrong.
     fn check_preparation(&self, model: &[u16]) -> Result<()> {
         let point = self.point;
@@ -455,7 +461,10 @@ impl Function {
         let is_expected = self.is_within_history(actual, Some(self.safe_value));
         if !self.has_confirmed_resolution(model) {
             // The last write may have come after the change.
-            ensure!(is_expected, OutputLost(format!("{point} reads {actual} after its scale factor has changed")));
+            ensure!(
+                !self.has_rescaled_output(model),
+                OutputLost(format!("{point} reads {actual} after its scale factor has changed"))
+            );
             bail!("the scale factor of {point} has changed");
         }
         for setting in self.list_revert_settings(model)?.into_iter().chain(self.list_activation_settings()) {
@@ -536,6 +545,7 @@ impl Function {
         let limited_value = match preparation {
             Ok(()) => self.limit_setpoint(value, model)?,
             Err(_) if value == self.safe_value && (value == 0.0 || self.has_confirmed_resolution(model)) => value,
+            Err(_) if self.safe_value == 0.0 && self.has_rescaled_output(model) => 0.0,
             Err(_) => return preparation,
         };
         let (integer, safe_integer) =

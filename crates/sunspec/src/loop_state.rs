@@ -96,6 +96,8 @@ pub struct LoopState {
     has_had_control: bool,
     /// When the setpoints were first seen to open a switch, while they do.
     opening_requested_at: Option<Instant>,
+    /// After the last reads, the setpoints have opened a switch and the position has permitted that.
+    was_opening_due: bool,
     is_following: bool,
     /// The equipment has the agreed setpoints, because it follows them or because they are safe.
     is_confirmed: Arc<AtomicBool>,
@@ -125,6 +127,7 @@ impl LoopState {
             has_applied: false,
             has_had_control: false,
             opening_requested_at: None,
+            was_opening_due: false,
             is_following: false,
             is_confirmed,
             interrupted_at: Instant::now(),
@@ -233,6 +236,11 @@ impl LoopState {
         self.mappings[table.mapping_indexes.clone()].iter().any(SetpointMapping::can_disconnect)
     }
 
+    fn wake_other_tables(&self, table_index: usize) {
+        let other_tables = self.tables.iter().enumerate().filter(|&(index, _)| index != table_index);
+        other_tables.for_each(|(_, table)| table.wakeup.notify_one());
+    }
+
     /// Takes the result of the reads that a table with this `interval` began at `started_at`.
     pub fn update_position(&mut self, table_index: usize, interval: Duration, started_at: Instant, is_success: bool) {
         let table = &mut self.tables[table_index];
@@ -244,8 +252,7 @@ impl LoopState {
         }
         if !std::mem::replace(&mut self.has_had_control, true) {
             // The cycles of the tables that were read earlier have failed, and their intervals may be long.
-            let other_tables = self.tables.iter().enumerate().filter(|&(index, _)| index != table_index);
-            other_tables.for_each(|(_, table)| table.wakeup.notify_one());
+            self.wake_other_tables(table_index);
         }
         let (setpoints, is_readable) = (self.read_setpoints(), self.is_readable());
         let applied_period = self.find_applied_period(&setpoints);
@@ -267,6 +274,11 @@ impl LoopState {
         };
         let find_command = || self.commands.find_command(self.loop_id);
         self.tracker.update_position(request, is_readable, applied_period, find_command, Instant::now());
+        let is_opening_due = self.opening_requested_at.is_some() && self.tracker.may_open();
+        if !std::mem::replace(&mut self.was_opening_due, is_opening_due) && is_opening_due {
+            // Their switches have waited for this read.
+            self.wake_other_tables(table_index);
+        }
         self.is_following &= self.is_closed();
     }
 

@@ -39,6 +39,11 @@ pub trait Cycle: Send + 'static {
         Arc::default()
     }
 
+    /// Returns the longest wait for the next cycle, if the last one has failed.
+    fn find_retry_delay(&self) -> Option<Duration> {
+        None
+    }
+
     fn create_preemption(&self) -> Option<Preemption> {
         None
     }
@@ -99,6 +104,7 @@ pub async fn repeat_cycles(
         // Repeating a cycle that has lost the connection keeps the readings within their age limits.
         let is_repeated = was_connected && !connection.is_connected();
         start_at = Instant::now().max(if is_repeated { start_at } else { start_at + interval });
+        start_at = cycle.find_retry_delay().map_or(start_at, |delay| start_at.min(Instant::now() + delay));
         let wait_for_stop = async { is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok() };
         select_first(wait_for_stop, wakeup.notified()).await;
         start_at = start_at.min(Instant::now());

@@ -20,11 +20,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tokio_modbus::ExceptionCode;
 
 /// The time after the node's start in which settings that the equipment does not show yet raise no alarm.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
 /// The cycles that a stopping node repeats while they fail.
 const STOP_RETRY_COUNT: usize = 2;
+/// With a longer interval, this lets a failed cycle be repeated 3 times before the loop holds the safe values.
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(200);
 
 pub struct Writer {
     group: Arc<EquipmentGroup>,
@@ -38,6 +41,10 @@ pub struct Writer {
     status_models: BTreeMap<u16, Vec<u16>>,
     /// When this cycle began.
     was_opening_pending: bool,
+    /// This cycle has not written a switch that must open, because another table's read was outstanding.
+    has_deferred_opening: bool,
+    /// The end of the first of the successive cycles that have failed to read or write.
+    failed_since: Option<Instant>,
     started_at: Instant,
 }
 
@@ -71,6 +78,8 @@ impl Writer {
             filter: ResponseFilter::new(group.clone()),
             status_models: BTreeMap::new(),
             was_opening_pending: false,
+            has_deferred_opening: false,
+            failed_since: None,
             started_at: Instant::now(),
         }
     }
@@ -114,6 +123,7 @@ impl Writer {
     async fn read_equipment(&mut self, connection: &mut Connection) -> (Result<()>, Result<()>) {
         let (mut result, mut grid_result) = (connection.start_cycle().await, Ok(()));
         self.status_models.clear();
+        self.has_deferred_opening = false;
         // This notes a request to open, so that the reads below count as later than it.
         self.was_opening_pending = self.state.lock().is_opening_pending();
         let (started_at, was_local) = (Instant::now(), self.state.lock().is_local());
@@ -147,7 +157,9 @@ impl Writer {
                 state.check_control()?;
                 let setpoints = state.read_setpoints();
                 if is_opening {
-                    switch.find_opening_integer(model, setpoints.values[*index]).filter(|_| state.tracker.may_open())
+                    let integer = switch.find_opening_integer(model, setpoints.values[*index]);
+                    self.has_deferred_opening |= integer.is_some() && !state.tracker.may_open();
+                    integer.filter(|_| state.tracker.may_open())
                 } else {
                     let may_close = setpoints.applied_period.is_some()
                         && state.is_ready_to_close()
@@ -166,8 +178,11 @@ impl Writer {
             let was_connected = connection.is_connected();
             let written = connection.write_integer(point, integer.into()).await;
             let (tracker, now) = (&mut self.state.lock().tracker, Instant::now());
-            // A write without a response may have taken effect.
-            let may_be_applied = written.is_ok() || was_connected && !connection.is_connected();
+            // A write without a response may have taken effect, also behind a bridge.
+            let is_bridge_timeout =
+                written.as_ref().is_err_and(|error| error.downcast_ref() == Some(&ExceptionCode::GatewayTargetDevice));
+            let may_be_applied =
+                written.is_ok() || was_connected && !connection.is_connected() || is_opening && is_bridge_timeout;
             if switch.is_stuck() {
                 // If it opens now, a person may have done that.
                 tracker.lock_out();
@@ -239,6 +254,7 @@ impl Writer {
         let started_at = Instant::now();
         let (result, grid_result) = self.read_equipment(connection).await;
         let result = result.and(self.write_setpoints(connection).await);
+        self.failed_since = result.is_err().then(|| self.failed_since.unwrap_or_else(Instant::now));
         self.state.lock().update_state(
             self.table_index,
             result.is_ok(),
@@ -276,6 +292,11 @@ impl Cycle for Writer {
         self.state.lock().tables[self.table_index].wakeup.clone()
     }
 
+    /// The delay doubles, so a lasting failure returns to the table's interval.
+    fn find_retry_delay(&self) -> Option<Duration> {
+        self.failed_since.map(|failed_since| failed_since.elapsed().max(RETRY_DELAY_MIN))
+    }
+
     fn create_preemption(&self) -> Option<Preemption> {
         let (state, table_index) = (self.state.clone(), self.table_index);
         Some(Preemption {
@@ -294,7 +315,9 @@ impl Cycle for Writer {
             connection.wait_for_retry().await;
             match self.update_equipment(connection).await.0 {
                 Err(error) if !error.is::<LocalControl>() => ensure!(retries.next().is_some(), error),
-                _ if self.state.lock().is_opening_pending() => tokio::time::sleep(self.group.interval).await,
+                _ if self.state.lock().is_opening_pending() || self.has_deferred_opening => {
+                    _ = tokio::time::timeout(self.group.interval, self.get_wakeup().notified()).await;
+                }
                 _ => return Ok(()),
             }
             connection.clear_backoffs();

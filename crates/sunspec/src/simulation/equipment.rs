@@ -67,6 +67,10 @@ pub enum Fault {
     WriteException(u8),
     /// Each write takes effect, and then the connection closes.
     LostWriteResponse,
+    /// Each write takes effect, and then fails with this exception.
+    AppliedWriteException(u8),
+    /// Each read of more than a header fails with this exception.
+    DataException(u8),
 }
 
 pub struct Equipment {
@@ -77,6 +81,8 @@ pub struct Equipment {
     model_ranges: BTreeMap<u16, Range<usize>>,
     /// By model id.
     pub faults: BTreeMap<u16, Fault>,
+    /// By port: the time for each response, instead of 1 ms.
+    pub port_delays: BTreeMap<u16, Duration>,
     /// The point and the integer of each accepted write.
     pub writes: Vec<(String, i128)>,
     /// After each request and each period.
@@ -96,6 +102,11 @@ pub struct Equipment {
     pub eviction_count: usize,
     /// The firmware restarts just before the next write of this point.
     pub restarting_point: Option<&'static str>,
+    /// `704.WSet_SF` rises by 1 just before the next write of `704.WSet`.
+    pub is_rescaling_due: bool,
+    rescaled_at: Option<Instant>,
+    /// From that write until `704.WSet` was 0.
+    pub rescaled_duration: Duration,
     /// It has closed the contactor while `704.WSet` was not 0.
     pub has_closed_under_power: bool,
     /// By port, oldest first.
@@ -141,7 +152,10 @@ async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexSt
             Some(Fault::ReadSilence) if request[0] == READ_FUNCTION => continue,
             Some(Fault::WriteSilence) if request[0] != READ_FUNCTION => continue,
             Some(Fault::Delay(delay)) => sleep(delay).await,
-            _ => sleep(RESPONSE_TIME).await,
+            _ => {
+                let port_delay = equipment.lock().port_delays.get(&port).copied();
+                sleep(port_delay.unwrap_or(RESPONSE_TIME)).await;
+            }
         }
         let response = equipment.lock().answer_request(index, &request, fault);
         let mut response = response.unwrap_or_else(|exception| vec![request[0] | 0x80, exception]);
@@ -174,6 +188,7 @@ impl Equipment {
             registers,
             model_ranges,
             faults: BTreeMap::new(),
+            port_delays: BTreeMap::new(),
             writes: Vec::new(),
             powers_kw: vec![0.0],
             write_delay: Duration::ZERO,
@@ -185,6 +200,9 @@ impl Equipment {
             unreachable_port: None,
             eviction_count: 0,
             restarting_point: None,
+            is_rescaling_due: false,
+            rescaled_at: None,
+            rescaled_duration: Duration::ZERO,
             has_closed_under_power: false,
             connections: BTreeMap::new(),
             revert_at: None,
@@ -219,6 +237,10 @@ impl Equipment {
         self.connections.values_mut().flat_map(std::mem::take).for_each(|task| task.abort());
     }
 
+    pub fn close_port_connections(&mut self, port: u16) {
+        self.connections.remove(&port).into_iter().flatten().for_each(|task| task.abort());
+    }
+
     pub fn get_integer(&self, name: &str) -> i128 {
         let point = self.find_point(name);
         point.decode_integer(&self.registers[self.model_ranges[&point.model_id].clone()]).unwrap()
@@ -249,6 +271,13 @@ impl Equipment {
         if (name, integer) == ("802.SetOp", CONNECT) {
             self.has_closed_under_power |= self.get_integer("704.WSet") != 0;
             self.set_integer("701.ConnSt", 1);
+        }
+        if name == "704.WSet" && std::mem::take(&mut self.is_rescaling_due) {
+            self.set_integer("704.WSet_SF", self.get_integer("704.WSet_SF") + 1);
+            self.rescaled_at = Some(Instant::now());
+        }
+        if let Some(rescaled_at) = self.rescaled_at.take_if(|_| (name, integer) == ("704.WSet", 0)) {
+            self.rescaled_duration = rescaled_at.elapsed();
         }
         self.set_integer(name, if name == "704.WSet" { integer.min(self.clamp_kw * COUNTS_PER_KW) } else { integer });
         let timeout_s = self.get_integer("704.WSetRvrtTms");
@@ -285,6 +314,7 @@ impl Equipment {
         let (count, model_id) = (usize::from(request[4]), self.find_model_id(index));
         match (fault, request[0]) {
             (Some(Fault::Exception(exception)), _) => Err(exception),
+            (Some(Fault::DataException(exception)), READ_FUNCTION) if count > 2 => Err(exception),
             (_, READ_FUNCTION) => {
                 let mut registers = self.registers.get(index..index + count).ok_or(ILLEGAL_ADDRESS)?.to_vec();
                 if fault == Some(Fault::Zeros) {
@@ -311,7 +341,10 @@ impl Equipment {
                 self.writes.push((name.clone(), integer));
                 self.delayed_writes.push_back((Instant::now() + self.write_delay, name, integer));
                 self.advance_time();
-                Ok(request[..5].to_vec())
+                match fault {
+                    Some(Fault::AppliedWriteException(exception)) => Err(exception),
+                    _ => Ok(request[..5].to_vec()),
+                }
             }
         }
     }

@@ -1,9 +1,10 @@
 //! Trips and lockouts beside unreadable models, connection limits and restarts.
 
 use super::equipment::{
-    BATTERY_PORT, BRIDGE_TIMEOUT, CONNECT, DISCONNECT, Fault, ILLEGAL_ADDRESS, INVERTER_PORT, STANDARD_MODELS,
+    BATTERY_PORT, BRIDGE_TIMEOUT, BUSY, CONNECT, DISCONNECT, Fault, ILLEGAL_ADDRESS, INVERTER_PORT, STANDARD_MODELS,
 };
-use super::{POWER_KW, RUN, Simulation, TRIP, create_table, split_table};
+use super::{POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
+use std::sync::Arc;
 use std::time::Duration;
 
 const UNREADABLE_FAULTS: [Fault; 3] =
@@ -199,6 +200,41 @@ fn a_lost_response_to_the_opening_write_does_not_lock_out() {
 }
 
 #[test]
+fn a_bridge_timeout_of_the_opening_write_does_not_lock_out() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().faults.insert(802, Fault::AppliedWriteException(BRIDGE_TIMEOUT));
+    simulation.dispatch_power(0.0, TRIP);
+    assert_trip_without_lockout(simulation, 0.5);
+}
+
+#[test]
+#[should_panic(expected = "the gateway's own trip has locked out")]
+fn known_issue_an_outage_after_the_opening_write_does_not_lock_out() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().faults.insert(802, Fault::LostWriteResponse);
+    simulation.get_equipment().connection_count_max = 0;
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.wait_for_integer(1.0, "802.SetOp", DISCONNECT);
+    simulation.run_for(6.0);
+    simulation.get_equipment().connection_count_max = 2;
+    assert_trip_without_lockout(simulation, 4.0);
+}
+
+#[test]
+fn a_trip_during_an_outage_of_a_slow_battery_does_not_lock_out() {
+    let mut simulation = Simulation::start_at_power(&split_table(&create_table("")));
+    simulation.get_equipment().port_delays.insert(BATTERY_PORT, Duration::from_millis(44));
+    simulation.run_for(1.0);
+    simulation.get_equipment().unreachable_port = Some(BATTERY_PORT);
+    simulation.get_equipment().close_connections();
+    simulation.run_for(1.0);
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.run_for(1.0);
+    simulation.get_equipment().unreachable_port = None;
+    assert_trip_without_lockout(simulation, 4.0);
+}
+
+#[test]
 #[should_panic(expected = "the gateway's own trip has locked out")]
 fn known_issue_two_late_status_reads_do_not_lock_out_a_trip() {
     let mut simulation = Simulation::start_at_power(&create_table(""));
@@ -300,19 +336,34 @@ fn a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes_to_a_ba
 }
 
 #[test]
-#[should_panic(expected = "not met within 30 s")]
-fn known_issue_a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes() {
+fn a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes_beside_a_separate_battery() {
     // The inverter's address shows model 802 as a vendor's.
     assert_power_beside_refused_vendor_model(&split_table(&create_table("")));
 }
 
 /// Returns nodes that do not run yet, and whose only table maps no point of model 802.
 fn create_simulation_without_battery_points() -> Simulation {
+    create_simulation_with_models(&STANDARD_MODELS)
+}
+
+/// As [`create_simulation_without_battery_points`]. `models` has the id and the length of each model.
+fn create_simulation_with_models(models: &[(u16, u16)]) -> Simulation {
     // Any other port shows all models.
     let tables = split_table(&create_table("")).replace(&INVERTER_PORT.to_string(), "5020");
-    let mut simulation = Simulation::new(&tables, &STANDARD_MODELS);
+    let mut simulation = Simulation::new(&tables, models);
     simulation.groups.truncate(1);
+    Arc::get_mut(&mut simulation.groups[0]).unwrap().has_mapped_battery = false;
     simulation
+}
+
+#[test]
+#[should_panic(expected = "not met within 5 s")]
+fn known_issue_a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes() {
+    let mut simulation = create_simulation_without_battery_points();
+    simulation.get_equipment().set_header(802, [64001, 62]);
+    simulation.get_equipment().faults.insert(802, Fault::Exception(ILLEGAL_ADDRESS));
+    simulation.restart_nodes();
+    simulation.wait_for_integer(5.0, "704.WSetEna", 1);
 }
 
 #[track_caller]
@@ -446,4 +497,157 @@ fn a_table_with_a_long_interval_that_is_read_first_does_not_delay_the_start() {
     simulation.restart_nodes();
     simulation.dispatch_power(POWER_KW, RUN);
     simulation.wait_for_power(POWER_KW);
+}
+
+#[test]
+fn one_failed_cycle_of_a_table_with_a_long_interval_keeps_the_power() {
+    let slow_table = format!(
+        "[[site.sunspec]]\naddresses = [\"127.0.0.1:{BATTERY_PORT}\"]\ninterval_ms = 10000\nheartbeat_timeout_s = 0\n\
+         channels = {{ state_of_health = \"802.SoC\" }}\n"
+    );
+    let mut simulation = Simulation::start_at_power(&(create_table("") + &slow_table));
+    simulation.take_powers_kw();
+    simulation.get_equipment().unreachable_port = Some(BATTERY_PORT);
+    simulation.get_equipment().close_port_connections(BATTERY_PORT);
+    let mut period_indexes = 0..600;
+    while simulation.get_alarm().is_empty() {
+        assert!(period_indexes.next().is_some(), "no cycle has failed");
+        simulation.run_period();
+    }
+    simulation.run_for(0.3);
+    simulation.get_equipment().unreachable_port = None;
+    simulation.run_for(12.0);
+    assert_constant_power(&simulation);
+}
+
+#[track_caller]
+fn assert_constant_power(simulation: &Simulation) {
+    let power_min_kw = simulation.take_powers_kw().into_iter().fold(f32::MAX, f32::min);
+    assert!(power_min_kw >= POWER_KW - TOLERANCE_KW, "the power has dipped to {power_min_kw} kW");
+}
+
+#[test]
+fn the_check_of_refused_models_keeps_the_readings_recent() {
+    let models = [(1, 66), (802, 62), (701, 153), (702, 50), (704, 65), (713, 7), (703, 17)];
+    let mut simulation = Simulation::new(&split_table(&create_table("")), &models);
+    simulation.get_equipment().faults.extend([702, 713].map(|model_id| (model_id, Fault::Exception(ILLEGAL_ADDRESS))));
+    simulation.get_equipment().port_delays.insert(INVERTER_PORT, Duration::from_millis(42));
+    simulation.restart_nodes();
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.wait_for_power(POWER_KW);
+    simulation.take_powers_kw();
+    simulation.run_for(20.0);
+    assert_constant_power(&simulation);
+}
+
+#[test]
+fn a_trip_is_written_to_a_model_whose_data_is_refused() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().faults.insert(802, Fault::DataException(ILLEGAL_ADDRESS));
+    simulation.run_for(1.0);
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.wait_for_integer(0.2, "802.SetOp", DISCONNECT);
+}
+
+/// The battery has the switch and `interval_ms = 1000`. The inverter answers later.
+fn start_with_slow_battery_table() -> Simulation {
+    let address = format!("{BATTERY_PORT}\"]\n");
+    let tables = split_table(&create_table(""))
+        .replace("dc_voltage = \"802.V\"\n", "")
+        .replace("switch_status =", "dc_voltage = { constant = 1340 }\nswitch_status =")
+        .replace(&address, &format!("{address}interval_ms = 1000\nrevert_timeout_s = 0\n"));
+    let simulation = Simulation::start_at_power(&tables);
+    simulation.get_equipment().port_delays.insert(INVERTER_PORT, Duration::from_millis(10));
+    simulation
+}
+
+#[test]
+fn a_switch_in_a_table_with_a_long_interval_opens_after_the_last_read() {
+    let mut simulation = start_with_slow_battery_table();
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.wait_for_integer(0.3, "802.SetOp", DISCONNECT);
+}
+
+#[test]
+fn a_stopping_node_opens_a_switch_that_has_waited_for_another_table() {
+    for delay_ms in (10..300).step_by(10) {
+        let tables = split_table(&create_table("")).replace("802.SetOp", "703.ES").replace("3 = 2 }", "3 = 0 }");
+        let (rest, switch) = tables.split_at(tables.rfind("mode =").unwrap());
+        let mut simulation = Simulation::start_at_power(&rest.replace("cooling =", &format!("{switch}cooling =")));
+        let delays = [(INVERTER_PORT, 20), (BATTERY_PORT, delay_ms)];
+        simulation.get_equipment().port_delays.extend(delays.map(|(port, ms)| (port, Duration::from_millis(ms))));
+        simulation.run_for(0.5);
+        simulation.dispatch_power(0.0, TRIP);
+        simulation.run_period();
+        simulation.stop_writers();
+        assert_eq!(simulation.get_equipment().get_integer("703.ES"), 0, "delay_ms is {delay_ms}");
+    }
+}
+
+/// The equipment always refuses model 713, which directly precedes the unmapped model 802.
+fn create_simulation_with_refused_model_before_battery() -> Simulation {
+    let simulation = create_simulation_with_models(&[(1, 66), (701, 153), (704, 65), (713, 7), (802, 62)]);
+    simulation.get_equipment().faults.insert(713, Fault::Exception(ILLEGAL_ADDRESS));
+    simulation.get_equipment().set_integer("802.LocRemCtl", 1);
+    simulation
+}
+
+#[test]
+fn a_late_battery_directly_behind_a_refused_model_is_found() {
+    let mut simulation = create_simulation_with_refused_model_before_battery();
+    simulation.get_equipment().faults.insert(802, Fault::Exception(ILLEGAL_ADDRESS));
+    simulation.restart_nodes();
+    simulation.wait_for_integer(5.0, "704.WSetEna", 1);
+    simulation.get_equipment().faults.remove(&802);
+    simulation.run_for(2.0);
+    assert_no_writes(&mut simulation);
+}
+
+#[test]
+fn a_refused_battery_directly_behind_a_refused_model_gets_no_writes_from_a_restarted_node() {
+    let mut simulation = create_simulation_with_refused_model_before_battery();
+    simulation.get_equipment().remove_end_model();
+    simulation.restart_nodes();
+    simulation.run_for(2.0);
+    simulation.get_equipment().faults.insert(802, Fault::Exception(ILLEGAL_ADDRESS));
+    simulation.restart_nodes();
+    assert_no_writes(&mut simulation);
+}
+
+#[test]
+fn a_write_with_an_outdated_scale_factor_lasts_one_cycle() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().is_rescaling_due = true;
+    simulation.wait_for_integer(1.0, "704.WSet", 0);
+    let duration = simulation.get_equipment().rescaled_duration;
+    assert!(!duration.is_zero() && duration <= Duration::from_millis(45), "the wrong value has lasted {duration:?}");
+}
+
+#[test]
+#[should_panic(expected = "not met within 5 s")]
+fn known_issue_a_restart_that_keeps_the_revert_value_at_the_reset_value_does_not_disable_a_power_limit() {
+    let mut simulation = Simulation::start_at_power(&create_power_limit_table());
+    simulation.get_equipment().set_integer("704.WMaxLimPct", 10_000);
+    simulation.get_equipment().faults.insert(704, Fault::WriteException(BUSY));
+    simulation.run_for(0.5);
+    let mut equipment = simulation.get_equipment();
+    let revert_integer = equipment.get_integer("704.WMaxLimPctRvrt");
+    equipment.restart_firmware();
+    equipment.set_integer("704.WMaxLimPctRvrt", revert_integer);
+    equipment.faults.clear();
+    drop(equipment);
+    simulation.wait_for_integer(5.0, "704.WMaxLimPctEna", 1);
+}
+
+#[test]
+#[should_panic(expected = "not met within 40 s")]
+fn known_issue_a_lost_closing_write_is_repeated() {
+    let mut simulation = Simulation::start_at_power(&create_table("").replace("3 = 2 }", "2 = 2, 3 = 2 }"));
+    simulation.get_equipment().set_integer("701.VL1", 450);
+    simulation.wait_for_integer(2.0, "802.SetOp", DISCONNECT);
+    simulation.get_equipment().faults.insert(802, Fault::WriteSilence);
+    simulation.get_equipment().set_integer("701.VL1", 400);
+    simulation.run_for(5.0);
+    simulation.get_equipment().faults.clear();
+    simulation.wait_for_integer(40.0, "802.SetOp", CONNECT);
 }

@@ -167,9 +167,16 @@ impl Simulation {
 
     /// Stops the nodes as SIGTERM does.
     fn terminate_nodes(&mut self) {
-        let (_, mut actuator, [_, mut writers]) = self.nodes.take().unwrap();
+        let (setpoints, actuator) =
+            (self.configuration.cluster.program.get_default_setpoints(), &mut self.nodes.as_mut().unwrap().1);
+        self.runtime.block_on(async { actuator.signal_miss(self.period, &setpoints) });
+        self.stop_writers();
+    }
+
+    /// Stops the nodes, with the last setpoints as the safe ones.
+    fn stop_writers(&mut self) {
+        let (_, _actuator, [_, mut writers]) = self.nodes.take().unwrap();
         self.runtime.block_on(async {
-            actuator.signal_miss(self.period, &self.configuration.cluster.program.get_default_setpoints());
             writers.iter().for_each(|writer| writer.stop_sender.send_replace(()));
             for writer in &mut writers {
                 (&mut writer.task).await.unwrap();
