@@ -21,5 +21,8 @@ may time out. An unreadable model with the length of model 802 counts as that mo
 a vendor's model of that length, so a refused model counts only by a saved address, or as the only possible battery ([gateway-42](gateway-42-refused-battery.md)).
 
 **Open.** With an empty disk, nothing gives the length of an unreadable model that has no fixed one, or of two in a row
-(`known_issue_nodes_with_empty_disks_trip_behind_an_unreadable_vendor_model`). Trying every address was rejected: each try of a silent model costs a
-timeout and a connection, and among hundreds of tries a measurement can look like a header, behind which the node would write.
+(`known_issue_nodes_with_empty_disks_trip_behind_an_unreadable_vendor_model`).
+
+**Failed attempt.** A scan tried every length from 256 down, and accepted only the exact id and length of a standard model. In the simulation, with 10 ms per request, the trip of both open cases then
+came after 1 to 9 s. But on equipment without an end model, one refused battery model delayed a voltage trip to as much as 2.4 s, against 0.3 s without the search, and each start took 1.7 s longer.
+The skipped registers can also hide a battery in local control.
