@@ -52,6 +52,27 @@ fn preflight_times_the_steps_under_commands_and_survives_one_that_crashes() {
 }
 
 #[test]
+fn preflight_fails_a_step_that_exceeds_the_period_once_in_100_periods() {
+    let site = Site::new(1);
+    compile_controller(&site, "if (input->period % 100 == 50) for (int index = 0; index < 25; index++) usleep(1000);");
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
+    let table = site.run_command("preflight replica0 --wait-s 0 --duration-s 1", 1);
+    assert!(table.lines().any(|line| line.starts_with("fail") && line.contains(" cores, ")), "{table}");
+}
+
+#[test]
+fn preflight_fails_a_step_that_times_out_under_a_command() {
+    let site = Site::new(1);
+    compile_controller(
+        &site,
+        "if (input->command && input->command[0] == 6 && input->period == 50) for (volatile int index = 0;;) index = 1;",
+    );
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
+    let table = site.run_command("preflight replica0 --wait-s 0 --duration-s 1", 1);
+    assert!(table.lines().any(|line| line.starts_with("fail") && line.contains(" cores, ")), "{table}");
+}
+
+#[test]
 fn a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run() {
     let mut site = start_site(CHANGEABLE_TRIAL);
     fs::write(site.get_path("slow"), "").unwrap();

@@ -13,7 +13,7 @@ use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result};
 use findings::{compute_percentiles, create_finding};
 use probe::{Prober, get_probe_address, start_responder};
-use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Step};
+use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Step, StepError};
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};
 use quorumloop_wire::{Keyring, SecretKey, Time};
@@ -27,7 +27,10 @@ const WAKE_INTERVAL: Duration = Duration::from_micros(500);
 /// A peer that has sent no probe for this long has finished.
 const PEER_IDLE_TIMEOUT: Time = 1_000_000_000;
 const STEP_TIMEOUT: Time = 2_000_000_000;
-const TIMED_STEP_COUNT: Time = 100;
+/// A run of timed steps has at least this many, and goes on for [`TIMED_RUN_DURATION`] or up to the maximum.
+const TIMED_STEP_COUNT_MIN: usize = 101;
+const TIMED_STEP_COUNT_MAX: usize = 2000;
+const TIMED_RUN_DURATION: Duration = Duration::from_millis(250);
 /// The timed commands have each field at this share of its range.
 const COMMAND_SHARES: [f32; 4] = [0.0, 1.0 / 3.0, 2.0 / 3.0, 1.0];
 const TIMED_SIGNATURE_COUNT: u32 = 2000;
@@ -87,23 +90,38 @@ fn measure_period(program: &Program, closed_loop: &mut ClosedLoop, command: Opti
 /// most costly of several.
 fn measure_step(configuration: &Configuration) -> Result<[Time; 2]> {
     let (program, period_ns) = (&configuration.cluster.program, configuration.cluster.settings.timing.period_ns);
-    let measure_command = |command: Option<&[f32]>| {
+    let start_run = || {
         let plant = configuration.registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
-        let mut closed_loop = ClosedLoop::new(program.clone(), plant, 0, period_ns);
-        let durations = (0..=TIMED_STEP_COUNT).map(|_| measure_period(program, &mut closed_loop, command));
-        let mut durations = durations.collect::<Result<Vec<_>>>()?;
-        durations.sort_unstable();
-        // The longest may include a stall of the host, or a table that is computed on first use.
-        durations.pop();
-        anyhow::Ok([durations.iter().sum::<Time>() / TIMED_STEP_COUNT, durations.pop().unwrap_or(0)])
+        ClosedLoop::new(program.clone(), plant, 0, period_ns)
+    };
+    let measure_command = |command: Option<&[f32]>| {
+        let (mut closed_loop, end) = (start_run(), Instant::now() + TIMED_RUN_DURATION);
+        let mut steps = std::iter::repeat_with(|| measure_period(program, &mut closed_loop, command));
+        let mut durations = steps.by_ref().take(TIMED_STEP_COUNT_MIN).collect::<Result<Vec<_>>>()?;
+        let further_steps = steps.take(TIMED_STEP_COUNT_MAX - TIMED_STEP_COUNT_MIN).map_while(Result::ok);
+        durations.extend(further_steps.take_while(|_| Instant::now() < end));
+        // The same steps are timed again, so that neither a stall of the host nor a table that is computed on first use counts.
+        let mut closed_loop = start_run();
+        for duration in &mut durations {
+            *duration = measure_period(program, &mut closed_loop, command)?.min(*duration);
+        }
+        // Only a loop's start has the first step.
+        let durations = &durations[1..];
+        anyhow::Ok([
+            durations.iter().sum::<Time>() / durations.len() as Time,
+            durations.iter().copied().fold(0, Time::max),
+        ])
     };
     let fields = &program.get_description().command_fields;
     let create_command = |share: f32| {
         Vec::from_iter(fields.iter().map(|field| (1.0 - share) * field.range.start() + share * field.range.end()))
     };
     let commands = COMMAND_SHARES.map(create_command).into_iter().filter(|command| !command.is_empty());
-    // A command under which the step fails has no time. `check-controller` reports it.
-    let times = commands.flat_map(|command| measure_command(Some(&command)));
+    // A command under which the step fails has no time, unless it times out. `check-controller` reports it.
+    let times = commands.filter_map(|command| match measure_command(Some(&command)) {
+        Err(error) if matches!(error.downcast_ref(), Some(StepError::Timeout)) => Some([0, STEP_TIMEOUT]),
+        result => result.ok(),
+    });
     Ok(times.fold(measure_command(None)?, |first, second| [0, 1].map(|index| first[index].max(second[index]))))
 }
 
@@ -150,21 +168,17 @@ fn measure_host(
     })
 }
 
-fn measure_link(prober: &Prober, options: &PreflightOptions, interval: Duration) -> LinkMeasurements {
-    let (mut link, started_at) = (LinkMeasurements::default(), Instant::now());
-    while prober.send_probe().is_none() {
+fn measure_link(prober: &Prober, options: &PreflightOptions, interval: Duration) -> std::io::Result<LinkMeasurements> {
+    let started_at = Instant::now();
+    loop {
+        if let Some(sample) = prober.send_probe() {
+            return prober.measure_link(options.duration, interval, sample.round_trip);
+        }
         if started_at.elapsed() >= options.peer_timeout || prober.find_insufficient_mtu().is_some() {
-            return link;
+            return Ok(LinkMeasurements::default());
         }
         std::thread::sleep(RETRY_INTERVAL);
     }
-    let end = Instant::now() + options.duration;
-    while Instant::now() < end {
-        link.samples.extend(prober.send_probe());
-        link.probe_count += 1;
-        std::thread::sleep(interval);
-    }
-    link
 }
 
 fn connect_prober(local: IpAddr, remote: SocketAddr) -> Result<Prober> {
@@ -178,7 +192,7 @@ fn check_link(
     timing: Timing,
     peer_name: &str,
     prober: &Result<Prober>,
-    measure_link: impl Fn(&Prober) -> LinkMeasurements,
+    measure_link: impl Fn(&Prober) -> std::io::Result<LinkMeasurements>,
 ) -> Finding {
     let create_failure = |measurement, advice: &str| {
         create_finding(&format!("link to {peer_name}"), measurement, Some((Outcome::Fail, advice.into())))
@@ -189,7 +203,10 @@ fn check_link(
             return create_failure(format!("{error:#}"), "correct its address, its DNS record or the route to it");
         }
     };
-    let link = measure_link(prober);
+    let link = match measure_link(prober) {
+        Ok(link) => link,
+        Err(error) => return create_failure(format!("cannot start a thread: {error}"), "raise the limit on threads"),
+    };
     match prober.find_insufficient_mtu() {
         Some(mtu) => create_failure(format!("the path MTU is {mtu}"), "raise the MTU to 1500 on every hop"),
         None => evaluate_link(timing, peer_name, &link),

@@ -3,16 +3,19 @@
 //! A probe has the size of the largest datagram, so that it can test the MTU. An answer is no larger than its request, and
 //! goes only to the configured hosts. Probes are not authenticated: they inform a person, and no node acts on them.
 
+use super::LinkMeasurements;
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const REQUEST: Time = Time::from_le_bytes(*b"QLPROBE?");
 /// In a request's third word: a running node compares clocks, so `preflight` need not wait for the sender to finish.
@@ -110,6 +113,51 @@ impl Prober {
         self.exchange_probe(CLOCK_PROBE)
     }
 
+    /// Sends probes for `duration` without waiting for their answers, so that an outage counts with its share of the time.
+    /// They are `interval` plus the shortest round trip apart, which does not overload a slow link. That starts as
+    /// `first_round_trip`.
+    pub fn measure_link(
+        &self,
+        duration: Duration,
+        interval: Duration,
+        first_round_trip: Time,
+    ) -> io::Result<LinkMeasurements> {
+        let (unanswered_times, round_trip_min) = (Mutex::new(BTreeSet::new()), AtomicI64::new(first_round_trip));
+        let (end, mut link) = (Instant::now() + duration, LinkMeasurements::default());
+        let send_probes = || {
+            while Instant::now() < end {
+                let sent_at = read_system_clock().monotonic;
+                unanswered_times.lock().insert(sent_at);
+                _ = self.0.send(&encode_probe([REQUEST, sent_at, 0]));
+                std::thread::sleep(interval + Duration::from_nanos(round_trip_min.load(Relaxed) as u64));
+            }
+        };
+        std::thread::scope(|scope| {
+            let (sender, mut sampled_at) = (std::thread::Builder::new().spawn_scoped(scope, send_probes)?, 0);
+            loop {
+                let is_sending = !sender.is_finished();
+                match receive_probe(&self.0) {
+                    Ok((Some([ANSWER, sent_at, peer_time]), _)) if unanswered_times.lock().remove(&sent_at) => {
+                        let received = read_system_clock();
+                        let round_trip = received.monotonic - sent_at;
+                        round_trip_min.fetch_min(round_trip, Relaxed);
+                        if sent_at < sampled_at {
+                            link.overlapping_count += 1;
+                            continue;
+                        }
+                        let clock_offset = peer_time.saturating_sub(received.now - round_trip / 2);
+                        link.samples.push(ProbeSample { round_trip, clock_offset });
+                        sampled_at = received.monotonic;
+                    }
+                    Err(_) if !is_sending => break,
+                    _ => {}
+                }
+            }
+            link.probe_count = link.samples.len() + link.overlapping_count + unanswered_times.lock().len();
+            Ok(link)
+        })
+    }
+
     fn exchange_probe(&self, purpose: Time) -> Option<ProbeSample> {
         let sent = read_system_clock();
         self.0.send(&encode_probe([REQUEST, sent.monotonic, purpose])).ok()?;
@@ -124,5 +172,33 @@ impl Prober {
                 });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The responder sends each answer twice, except to the probes whose time of sending `is_lost`.
+    fn measure_lost_share(is_lost: fn(Time) -> bool) -> f64 {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        std::thread::spawn(move || {
+            while let Ok((Some([_, sent_at, _]), sender)) = receive_probe(&socket) {
+                for _ in (0..2).filter(|_| !is_lost(sent_at)) {
+                    _ = socket.send_to(&encode_probe([ANSWER, sent_at, 0]), sender);
+                }
+            }
+        });
+        let prober = Prober::connect_socket(address.ip(), address).unwrap();
+        let link = prober.measure_link(Duration::from_secs(2), Duration::from_millis(1), 0).unwrap();
+        link.count_lost_probes() as f64 / link.probe_count as f64
+    }
+
+    #[test]
+    fn an_outage_of_a_link_counts_with_its_share_of_the_time() {
+        let lost_share = measure_lost_share(|sent_at| sent_at % 500_000_000 < 200_000_000);
+        assert!((0.15..0.85).contains(&lost_share), "lost_share={lost_share}, expected about 0.4");
     }
 }
