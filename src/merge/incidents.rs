@@ -15,6 +15,23 @@ const GAP_MIN: Time = 600_000_000_000;
 
 type Segments = BTreeMap<usize, Vec<PathBuf>>;
 
+/// A new timeline can reuse the seconds of the former one, so only the monotonic clock orders the segments of both. Returns
+/// `None` unless `paths` are of one process, so that no boot has reset that clock.
+fn sort_by_monotonic_time(paths: &[PathBuf]) -> Option<Vec<PathBuf>> {
+    let (mut segments, mut first_boot_s) = (Vec::new(), None);
+    for path in paths {
+        let mut source = Source::new([path.clone()]);
+        let is_restart = source.peek_entry()?.is_creation && !segments.is_empty();
+        let (monotonic, boot_s) = source.find_monotonic_time()?;
+        if is_restart || boot_s.abs_diff(*first_boot_s.get_or_insert(boot_s)) > 1 {
+            return None;
+        }
+        segments.push((monotonic, path.clone()));
+    }
+    segments.sort_by_key(|&(monotonic, _)| monotonic);
+    Some(segments.into_iter().map(|(_, path)| path).collect())
+}
+
 /// Returns the segments whose incident file, or lack of one, `is_selected`. The operator's request can save older seconds
 /// after newer ones, so they are sorted by time.
 fn select_segments(
@@ -25,6 +42,9 @@ fn select_segments(
     let select = |(&index, paths): (&usize, &Vec<PathBuf>)| {
         let mut paths: Vec<_> = paths.iter().filter(|&path| is_selected(files.get(path))).cloned().collect();
         paths.sort_by_key(|path| files.get(path).map(|file| file.interval_s.start));
+        if paths.len() > 1 && files.contains_key(&paths[0]) {
+            paths = sort_by_monotonic_time(&paths).unwrap_or(paths);
+        }
         (!paths.is_empty()).then_some((index, paths))
     };
     segments.iter().filter_map(select).collect()

@@ -41,6 +41,7 @@ pub struct Source {
     is_stopped: bool,
     /// The Unix time of the last block on the node's wall clock.
     last_block_s: i64,
+    last_block_monotonic: Option<Time>,
 }
 
 impl Source {
@@ -56,6 +57,7 @@ impl Source {
             has_orderly_stop: false,
             is_stopped: false,
             last_block_s: 0,
+            last_block_monotonic: None,
         }
     }
 
@@ -88,6 +90,11 @@ impl Source {
     /// The timeline's time minus the node's wall clock, in the last block that was read.
     pub fn get_shift_s(&self) -> i64 {
         self.last_block_at / 1_000_000_000 - self.last_block_s
+    }
+
+    /// Returns the monotonic time of the last block that was read, and the Unix time at which that clock was 0.
+    pub fn find_monotonic_time(&self) -> Option<(Time, i64)> {
+        self.last_block_monotonic.map(|monotonic| (monotonic, self.last_block_s - monotonic / 1_000_000_000))
     }
 
     pub fn take_entry(&mut self) -> Option<TimedEntry> {
@@ -127,6 +134,7 @@ impl Source {
             Entry::Block { bytes, .. } => {
                 let Block { clock, shift, .. } = Block::parse(bytes)?;
                 (self.last_block_at, self.last_block_s) = (clock.now, clock.now.saturating_sub(shift) / 1_000_000_000);
+                self.last_block_monotonic = Some(clock.monotonic);
             }
             // A process change has its time on the wall clock, which is behind a shifted timeline.
             Entry::Process { at, .. } => *at = self.last_block_at.max(*at),

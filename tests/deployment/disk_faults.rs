@@ -174,6 +174,38 @@ fn a_restarted_actuator_node_refuses_the_period_numbers_of_a_lost_timeline() {
     wait_until("an application", || has_applied(&site));
 }
 
+#[test]
+fn check_counts_the_misses_of_reused_period_numbers_and_keeps_both_timelines_in_order() {
+    let mut site = Site::new(1);
+    site.edit_configuration("continuous = true", "history_s = 600");
+    site.prepare_virtual_hosts();
+    site.start_nodes();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    // The former timeline so gets a segment that starts later than the first one of the new timeline.
+    site.run_command("save-recording", 0);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let stop_time = quorumloop_node::read_system_clock().now;
+    NODE_NAMES[2..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    NODE_NAMES[2..].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.set_host_fault(HostFault::WallOffsetNs, stop_time - 7_000_000_000 - quorumloop_node::read_system_clock().now);
+    NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_log("actuator0", "has already applied");
+    site.wait_for_alarm("actuator0", "period numbers reused", false);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    site.run_command("save-recording", 0);
+
+    let outcomes = site
+        .export_records("data")
+        .into_iter()
+        .filter(|record| record["type"] == "applied" || record["type"] == "missed");
+    let periods = Vec::from_iter(outcomes.map(|record| record["period"].as_i64().unwrap()));
+    let steps = Vec::from_iter(periods.array_windows().map(|[first, second]| first - second).filter(|&step| step > 25));
+    assert_eq!(steps.len(), 1, "the timeline has moved back once: steps={steps:?}");
+    let text = site.run_command("check data", 0);
+    let missed_count: i64 = text.split("\nmissed").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
+    assert!(missed_count >= steps[0], "reused_period_count={}: {text}", steps[0]);
+}
+
 /// Returns 0 if the actuator node has no file.
 pub fn read_saved_period(site: &Site) -> i64 {
     let bytes = fs::read(site.get_path("data/actuator0/periods")).unwrap_or_default();

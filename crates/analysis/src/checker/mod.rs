@@ -23,6 +23,7 @@ mod outcome;
 mod probe;
 mod recovery;
 mod replica;
+mod reused_periods;
 mod roles;
 mod search;
 mod shard;

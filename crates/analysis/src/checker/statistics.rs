@@ -86,6 +86,8 @@ pub struct Statistics {
     pub stage_latencies: [Durations; Stage::ALL.len()],
     pub applied_count: u64,
     pub unrecorded_count: u64,
+    /// The loop periods whose numbers an earlier timeline had used.
+    pub reused_period_count: u64,
     pub early_applied_count: u64,
     pub consecutive_miss_max: u64,
     pub miss_causes: BTreeMap<MissCause, u64>,
@@ -167,6 +169,7 @@ impl Statistics {
         self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge_latencies(part));
         self.applied_count += other.applied_count;
         self.unrecorded_count += other.unrecorded_count;
+        self.reused_period_count += other.reused_period_count;
         self.early_applied_count += other.early_applied_count;
         self.consecutive_miss_max = self.consecutive_miss_max.max(other.consecutive_miss_max);
         add_counts(&mut self.miss_causes, other.miss_causes);
@@ -200,7 +203,7 @@ impl Statistics {
         self.stage_latencies.iter_mut().chain([&mut self.latency]).for_each(Durations::flush_run);
         let (periods, usage) = (coverage.get_checked_periods(), coverage.usage.unwrap_or_default());
         let (loop_count, period_count) = (setup.scenario.loop_count, periods.end - periods.start);
-        let loop_period_count = loop_count as u64 * period_count as u64;
+        let loop_period_count = loop_count as u64 * period_count as u64 + self.reused_period_count;
         let missed_count = self.miss_causes.values().sum();
         self.violations.iter_mut().for_each(|violation| violation.period -= periods.start);
         self.discontinuities.iter_mut().for_each(|discontinuity| discontinuity.period -= periods.start);

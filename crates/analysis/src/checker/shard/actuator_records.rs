@@ -110,6 +110,9 @@ impl ShardChecker {
             let has_correct_voter = signers.is_empty() || signers.to_bits() & !possible_liars.to_bits() != 0;
             let application = Application { vote, voters, early_slot, latency, has_correct_voter };
             state.history.check_application(application, context);
+            if let Some(reused_periods) = &mut state.reused_periods {
+                reused_periods.note_application(period, context.statistics);
+            }
             loops.add_member(index);
             (count, early_count) = (count + 1, early_count + u64::from(early_slot.is_some()));
         }
@@ -135,6 +138,9 @@ impl ShardChecker {
         self.loops[index].actuation.check_miss(start, end - start, setpoints, context);
         if let Some(feedback) = &mut self.loops[index].feedback {
             feedback.note_report(&self.feedback_layout, end - 1, setpoints, context);
+        }
+        if let Some(reused_periods) = &mut self.loops[index].reused_periods {
+            reused_periods.note_misses(start..end, self.timing, statistics);
         }
         let (true_start, true_end) = (start - visit.period_shift, end - visit.period_shift);
         self.timeline.update_periods(true_start..=true_end - 1, |facts| {

@@ -18,6 +18,7 @@ use super::late_hops::LateHops;
 use super::liveness::Liveness;
 use super::node_state::NodeState;
 use super::replica::ReplicaState;
+use super::reused_periods::ReusedPeriods;
 use super::roles::{ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, select_replicas, split_role};
 use super::signatures::SignatureVerifier;
 use super::statistics::Statistics;
@@ -43,6 +44,8 @@ struct LoopState {
     history: History,
     replicas: [ReplicaState; REPLICA_COUNT],
     actuation: Actuation,
+    /// `None` unless the recording is of a deployment.
+    reused_periods: Option<ReusedPeriods>,
     commands: CommandDurability,
     /// By replica: the period and the duration of its last [`Record::LateStep`].
     late_steps: [Option<(Period, Time)>; REPLICA_COUNT],
@@ -146,6 +149,7 @@ impl ShardChecker {
                 late_steps: Default::default(),
                 aborts: Default::default(),
                 actuation: Actuation::new(cluster),
+                reused_periods: setup.manifest.deployment.is_some().then(ReusedPeriods::default),
                 feedback: FeedbackCheck::for_loop(scenario, loop_id),
             }
         });

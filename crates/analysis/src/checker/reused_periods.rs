@@ -1,0 +1,55 @@
+//! Counts the misses of a loop whose replicas have begun a new timeline behind the former one.
+//!
+//! The actuator node signals misses until the reused numbers have passed. Each such number so has two outcomes, of which
+//! at least one is a miss, and the check of the periods in order sees only the other.
+
+use super::statistics::Statistics;
+use crate::report::MissCause;
+use quorumloop_engine::Timing;
+use quorumloop_wire::{Period, Time};
+use std::ops::Range;
+
+/// The correction of a starting clock, or an ordinary one, moves the timeline back by less than both of these.
+const STEP_DURATION_MIN: Time = 500_000_000;
+const STEP_PERIOD_COUNT_MIN: Period = 4;
+
+#[derive(Default)]
+pub struct ReusedPeriods {
+    applied_period: Period,
+    /// The highest period with an outcome.
+    last_period: Period,
+    /// The periods that the former timeline has used, and the present one has yet to pass.
+    remaining_periods: Range<Period>,
+    consecutive_miss_count: u64,
+}
+
+impl ReusedPeriods {
+    pub fn note_application(&mut self, period: Period, statistics: &mut Statistics) {
+        if period > self.applied_period {
+            self.note_outcomes(period..period + 1, statistics);
+            self.applied_period = period;
+        }
+    }
+
+    pub fn note_misses(&mut self, periods: Range<Period>, timing: Timing, statistics: &mut Statistics) {
+        let step_min = timing.get_period(STEP_DURATION_MIN).max(STEP_PERIOD_COUNT_MIN);
+        if self.remaining_periods.is_empty() && periods.start < self.applied_period.saturating_sub(step_min) {
+            (self.remaining_periods, self.consecutive_miss_count) = (periods.start..self.last_period + 1, 0);
+        }
+        self.note_outcomes(periods, statistics);
+    }
+
+    fn note_outcomes(&mut self, periods: Range<Period>, statistics: &mut Statistics) {
+        self.last_period = self.last_period.max(periods.end - 1);
+        if self.remaining_periods.is_empty() {
+            return;
+        }
+        self.remaining_periods.start = periods.end;
+        if let count @ 1.. = periods.end.min(self.remaining_periods.end).saturating_sub(periods.start) {
+            statistics.reused_period_count += count as u64;
+            *statistics.miss_causes.entry(MissCause::FaultLimit).or_default() += count as u64;
+            self.consecutive_miss_count += count as u64;
+            statistics.consecutive_miss_max = statistics.consecutive_miss_max.max(self.consecutive_miss_count);
+        }
+    }
+}
