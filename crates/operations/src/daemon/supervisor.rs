@@ -9,7 +9,7 @@ use super::peers::Peers;
 use super::reload::Reloader;
 use super::telemetry::Telemetry;
 use crate::observer::Observer;
-use crate::recording::{START_PERIODS, Severity};
+use crate::recording::{Severity, get_start_duration};
 use quorumloop_node::{SystemHost, read_system_clock};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
@@ -20,8 +20,6 @@ use std::time::{Duration, Instant};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ALARM_INTERVAL: Duration = Duration::from_millis(500);
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-/// Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
-const START_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Signals {
@@ -69,7 +67,8 @@ pub fn supervise_node(
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
     let (started_at, mut probed_at, mut is_starting) = (Instant::now(), Instant::now(), true);
     let timing = host.get_node().cluster.settings.timing;
-    let start_duration = START_DURATION.max(Duration::from_nanos(timing.get_tick(START_PERIODS) as u64));
+    // Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
+    let start_duration = Duration::from_nanos(get_start_duration(timing) as u64);
     while !signals.is_stopping() {
         if signals.needs_reload.swap(false, Relaxed) {
             reloader.reload_configuration(host, &mut peers, telemetry);

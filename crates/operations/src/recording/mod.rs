@@ -29,7 +29,7 @@ pub use triggers::{Severity, Trigger, TriggerDetector};
 
 use crate::configuration::layout::parse_version_1_layout;
 use crate::{Configuration, init};
-use quorumloop_engine::Layout;
+use quorumloop_engine::{Layout, Timing};
 use quorumloop_wire::Time;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -37,6 +37,7 @@ use std::path::{Path, PathBuf};
 /// Covers the time from a start of all nodes to the first application, which is about 75 periods.
 pub const START_PERIODS: i64 = 100;
 const COLD_START_DURATION: Time = 2_000_000_000;
+const START_DURATION: Time = 5_000_000_000;
 /// In a node's data directory.
 const DIRECTORY_NAME: &str = "recording";
 /// Levels of directories that are searched for recordings.
@@ -45,6 +46,11 @@ const SEARCH_DEPTH: usize = 4;
 /// A cold start that takes longer is an outage, and its periods are checked.
 pub fn get_cold_start_duration_max(configuration: &Configuration) -> Time {
     COLD_START_DURATION.max(configuration.cluster.settings.timing.get_tick(START_PERIODS))
+}
+
+/// For this long after a node's start, its alarms and its wait for the first setpoints are no incident.
+pub(crate) fn get_start_duration(timing: Timing) -> Time {
+    START_DURATION.max(timing.get_tick(START_PERIODS))
 }
 
 /// Returns the segments of each node's recording in or below `directory`.

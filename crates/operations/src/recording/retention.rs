@@ -1,6 +1,7 @@
 //! Decides which segments give way to new records, when the budget or the disk is full.
 
 use super::{IncidentFile, Severity};
+use quorumloop_node::read_system_clock;
 use std::cmp::Ordering;
 use std::path::PathBuf;
 
@@ -48,7 +49,10 @@ pub fn select_replaced_segments<'a>(
     now_s: Option<i64>,
 ) -> Option<Vec<&'a StoredSegment>> {
     let add_rank = |segment: &'a StoredSegment| {
-        let now_s = now_s.filter(|_| segment.has_confirmed_time);
+        // An incident from a release without a timeline in its file must also be old by the wall clock.
+        let is_on_timeline = segment.incident.as_ref().is_none_or(IncidentFile::is_on_timeline);
+        let now_s_max = if is_on_timeline { i64::MAX } else { read_system_clock().now / 1_000_000_000 };
+        let now_s = now_s.filter(|_| segment.has_confirmed_time).map(|now_s| now_s.min(now_s_max));
         Some((rank_segment(segment.incident.as_ref(), incident, now_s)?, segment))
     };
     let mut candidates: Vec<_> = segments.iter().filter_map(add_rank).collect();
@@ -66,6 +70,26 @@ pub fn select_replaced_segments<'a>(
 mod tests {
     use super::*;
     use crate::recording::Trigger;
+
+    #[test]
+    fn a_trip_of_release_0_3_0_does_not_age_by_a_timeline_that_is_ahead_of_the_wall_clock() {
+        let wall_s = read_system_clock().now / 1_000_000_000;
+        let now_s = wall_s + 40 * DAY_S;
+        let minor = IncidentFile::new(
+            Trigger { severity: Severity::Minor, cause: String::new(), time_s: now_s },
+            now_s..now_s + 1,
+        );
+        for (version, age_s, expected) in [(2, 60, false), (2, 31 * DAY_S, true), (3, 60, true)] {
+            let trigger_s = wall_s - age_s;
+            let file = serde_json::json!({
+                "version": version, "severity": "trip", "cause": "", "trigger_s": trigger_s, "interval_s": trigger_s..trigger_s + 1
+            });
+            let incident = Some(serde_json::from_value(file).unwrap());
+            let segments = [StoredSegment { path: PathBuf::new(), size: 100, has_confirmed_time: true, incident }];
+            let is_replaced = select_replaced_segments(&segments, Some(&minor), 100, Some(now_s)).is_some();
+            assert_eq!(is_replaced, expected, "version={version}, age_s={age_s}");
+        }
+    }
 
     #[test]
     fn nothing_is_selected_unless_it_frees_enough() {

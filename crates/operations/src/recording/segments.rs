@@ -199,16 +199,16 @@ impl SegmentWriter {
         incident: &IncidentFile,
         future_count: u64,
     ) -> Result<()> {
-        let mut unsaved = Vec::new();
+        // A failure on an earlier segment must not keep the incident's own seconds from being written.
+        let (mut unsaved, mut result) = (Vec::new(), Ok(()));
         for second in seconds {
             if let Some((directory, severity)) = &mut second.saved {
-                self.raise_severity(directory, incident)?;
-                *severity = incident.severity;
+                result = result.and(self.raise_severity(directory, incident).map(|()| *severity = incident.severity));
             } else {
                 unsaved.push(&mut **second);
             }
         }
-        let Some(first) = unsaved.first() else { return Ok(()) };
+        let Some(first) = unsaved.first() else { return result };
         let (overhead_size, unsaved_count) =
             (measure_metadata(&first.configuration)? + WRITE_OVERHEAD_SIZE, unsaved.len() as u64);
         let (size_max, mut size) =
@@ -235,7 +235,7 @@ impl SegmentWriter {
                 (second.saved, second.chunks) = (Some((directory.clone(), incident.severity)), Vec::new());
             }
         }
-        Ok(())
+        result
     }
 
     fn raise_severity(&mut self, directory: &Path, incident: &IncidentFile) -> Result<()> {

@@ -1,9 +1,10 @@
 //! Finds the misses and trips in a node's records. Only a change counts, so a lasting condition is one incident.
 
+use super::get_start_duration;
 use super::settings::TripCondition;
 use crate::Configuration;
 use quorumloop_engine::{ApplicationRow, Block, Cluster, Item, Record};
-use quorumloop_wire::{LoopId, decode_floats};
+use quorumloop_wire::{LoopId, Time, decode_floats};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -42,6 +43,8 @@ pub struct TriggerDetector {
     trip_condition: Option<TripCondition>,
     /// By loop id.
     loops: Vec<LoopState>,
+    /// The monotonic time of the first block.
+    started_at: Option<Time>,
     /// The first of the most severe events since [`Self::take_trigger`].
     event: Option<(Severity, LoopId, &'static str)>,
     /// Set when a trip starts or ends, and by a trip in the first setpoints.
@@ -55,18 +58,21 @@ impl TriggerDetector {
             trip_condition: configuration.flight_recorder.find_trip_condition(cluster.program.get_description()),
             loops: vec![LoopState::default(); cluster.get_loop_count() as usize],
             cluster,
+            started_at: None,
             event: None,
             has_new_trip: false,
         }
     }
 
     pub fn observe_block(&mut self, block: Block) {
+        let uptime = block.clock.monotonic - *self.started_at.get_or_insert(block.clock.monotonic);
+        let has_start_ended = uptime > get_start_duration(self.cluster.settings.timing);
         for item in block.read_items().flatten() {
             match item {
                 Item::Applications(run) => {
                     for ApplicationRow { loop_id, setpoints, .. } in run {
                         let miss_count = self.loops[loop_id as usize].consecutive_miss_count.replace(0);
-                        if miss_count >= Some(OUTAGE_MISS_COUNT) {
+                        if miss_count.map_or(has_start_ended, |count| count >= OUTAGE_MISS_COUNT) {
                             self.note_event(Severity::Major, loop_id, "resumed after an outage");
                         }
                         self.note_setpoints(loop_id, setpoints);

@@ -282,6 +282,22 @@ fn a_trip_of_unknown_age_or_kind_is_not_replaced_by_a_minor_incident() {
 }
 
 #[test]
+fn a_trip_is_saved_beside_an_unreadable_incident_file_within_its_lead_time() {
+    let mut node = Node::new("");
+    node.record_incident(Severity::Minor, 1000);
+    let path = find_node_recordings(node.directory.path()).concat()[0].join("incident.json");
+    let bytes = std::fs::read(&path).unwrap();
+    std::fs::write(&path, "{").unwrap();
+    node.record_seconds(1004..1006);
+    node.trigger_incident(Severity::Trip, 1005);
+    node.record_seconds(1006..1009);
+    node.retry_saving();
+    assert!(node.find_incident_alarm().is_some());
+    std::fs::write(&path, bytes).unwrap();
+    assert!(node.has_incident(1005), "{:?}", node.list_saved_seconds());
+}
+
+#[test]
 fn the_start_and_the_end_of_a_trip_request_a_save() {
     let mut detector = TriggerDetector::new(&create_configuration("").unwrap().1);
     let requests = [3.0, 3.0, 0.0, 1.0, 3.0].map(|mode| {
@@ -322,6 +338,24 @@ fn only_changes_after_the_start_are_triggers() {
     });
     let [minor, major, trip] = [Severity::Minor, Severity::Major, Severity::Trip].map(Some);
     assert_eq!(severities, [None, None, None, None, minor, None, None, minor, major, None, major, trip, None]);
+}
+
+#[test]
+fn the_first_application_is_a_trigger_if_the_node_has_waited_for_over_5_seconds() {
+    for (wait_s, expected) in [(5, None), (6, Some(Severity::Major))] {
+        let mut detector = TriggerDetector::new(&create_configuration("").unwrap().1);
+        let (loop_id, setpoints, voters) = (1, &[0; 16][..], ReplicaSet::ALL);
+        let application = || Record::Applied { loop_id, epoch: 0, period: 2, voters, delay: 0, setpoints };
+        let miss = Record::Missed { loop_id, first_period: 1, period_count: 1, setpoints };
+        let severities = [(0, miss), (wait_s, application()), (60, application())].map(|(time_s, record)| {
+            let mut writer = BlockWriter::new(100);
+            writer.start_block(Clock { now: 1, monotonic: (1000 + time_s) * 1_000_000_000 });
+            writer.push_record(&record);
+            detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
+            detector.take_trigger(0).map(|trigger| trigger.severity)
+        });
+        assert_eq!(severities, [None, expected, None], "wait_s={wait_s}");
+    }
 }
 
 #[test]
