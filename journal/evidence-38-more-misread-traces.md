@@ -8,7 +8,7 @@ An independent test varied the files of [evidence-13](evidence-13-misread-traces
 A rise above 1.1 pu needs a return to the initial level; an independent test had hidden the recovery from a first fix behind a slow decay.
 The manual said that over 10 missing samples read as a failed sensor; 10 do, and the sentence is corrected.
 
-**Test.** Seven rows of `an_ambiguous_unit_separator_or_initial_voltage_is_refused`.
+**Test.** Eight rows of `an_ambiguous_unit_separator_or_initial_voltage_is_refused`. It fails without any one of the five rules.
 
 **Cost.** A column such as `50`, `50,120` and a swell that ends in an outage are refused until the file or `nominal_voltage` is explicit.
 

@@ -190,6 +190,47 @@ int pthread_create(void *thread, void *attributes, void *function, void *argumen
 }
 "#;
 
+/// An `LD_PRELOAD` library with which the thread of number `FAILED_THREAD` does not start. The earlier ones get time to run.
+const FAILED_THREAD_SOURCE: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int pthread_create(void *thread, void *attributes, void *function, void *argument) {
+    static _Atomic int thread_count;
+    int (*create_thread)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+    if (thread_count++ != atoi(getenv("FAILED_THREAD"))) return create_thread(thread, attributes, function, argument);
+    fputs("injected EAGAIN\n", stderr);
+    usleep(100000);
+    return EAGAIN;
+}
+"#;
+
+#[test]
+fn exit_status_2_means_that_nothing_was_sent_whichever_thread_cannot_start() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.compile_library("failed_thread", FAILED_THREAD_SOURCE);
+    let mut unsent_powers_kw = Vec::new();
+    for thread_number in 0.. {
+        let mut command = site.create_command(&format_dispatch("--all", 100 + thread_number));
+        command.env("LD_PRELOAD", site.get_path("libfailed_thread.so")).env("FAILED_THREAD", thread_number.to_string());
+        let output = crate::run_with_timeout(&mut command);
+        unsent_powers_kw.extend((output.status.code() == Some(2)).then_some(100 + thread_number));
+        if !String::from_utf8_lossy(&output.stderr).contains("injected EAGAIN") {
+            break;
+        }
+    }
+    for name in &crate::NODE_NAMES[2..] {
+        let log = fs::read_to_string(site.get_path(&format!("{name}.log"))).unwrap();
+        assert!(log.contains("active_power_kw=1"), "{log}");
+        let is_logged = |power_kw| log.contains(&format!("active_power_kw={power_kw} "));
+        assert!(!unsent_powers_kw.iter().any(is_logged), "unsent_powers_kw={unsent_powers_kw:?}: {log}");
+    }
+}
+
 #[test]
 fn a_thread_that_cannot_start_after_a_submission_gives_exit_status_1() {
     let mut site = Site::new(1);

@@ -1,5 +1,8 @@
 //! Real processes on the files that version 0.1.0 wrote, and after changes of the configuration.
 
+#[cfg(target_arch = "x86_64")]
+#[path = "commit_f191e5d.rs"]
+mod commit_f191e5d;
 #[path = "release_0_2_0.rs"]
 mod release_0_2_0;
 #[path = "release_0_3_0.rs"]

@@ -212,6 +212,7 @@ fn an_ambiguous_unit_separator_or_initial_voltage_is_refused() {
         ("time (s);voltage (V)\n0;990\n1;990\n2;1.005\n".into(), "line 4: \"1.005\""),
         ("time (ms)\tf\n0\t60\n1,000\t60\n2,000\t60\n".into(), "line 3: \"1,000\""),
         ("time (hundredths of a second),f\n0,60\n1,60\n".into(), "set time_unit"),
+        ("time (seconds times ten),f\n0,60\n1,60\n".into(), "set time_unit"),
         ("time (milli-seconds),f\n0,60\n1,60\n".into(), "set time_unit"),
         (sag.clone() + &String::from_iter((90..110).map(|time| format!("{time},0\n"))), "set nominal_voltage"),
         ("time_m_sec,f\n0,60\n1,60\n".into(), "set time_unit"),
