@@ -108,6 +108,18 @@ tests:
         exp_alerts:
           - exp_labels: { node: actuator0, site: east, peer: sensor0, reason: devices_differ, severity: critical }
             exp_annotations: { summary: "actuator0 refuses sensor0, because only one of them is simulated." }
+  - name: only an actuator node can report a restart loop, and the alert outlasts the report
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_restart_loop{instance="a",node="actuator0"}', values: 0 1 0 }
+      - { series: 'quorumloop_restart_loop{instance="b",role="replica",node="actuator1"}', values: 1 1 1 }
+    alert_rule_test:
+      - { eval_time: 0s, alertname: QuorumloopRestartLoop }
+      - eval_time: 30s
+        alertname: QuorumloopRestartLoop
+        exp_alerts:
+          - exp_labels: { instance: a, node: actuator0, severity: critical }
+            exp_annotations: { summary: "actuator0 keeps restarting, and misses deadlines each time." }
   - name: only an actuator node can report reused periods
     interval: 15s
     input_series:

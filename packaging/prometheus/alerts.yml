@@ -40,6 +40,12 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} misses more than 1,000 ppm of its deadlines."
+      - alert: QuorumloopRestartLoop
+        expr: max_over_time(quorumloop_restart_loop{role!="replica"}[5m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.node }} keeps restarting, and misses deadlines each time."
       - alert: QuorumloopDeadlineMarginLow
         expr: >
           histogram_quantile(0.999, rate(quorumloop_actuation_latency_seconds_bucket{role!="replica"}[5m]))

@@ -181,6 +181,59 @@ fn periods_that_were_applied_beside_a_failed_disk_are_refused_after_a_crash() {
     assert!(first_period > last_period, "period {first_period} was applied after period {last_period}");
 }
 
+/// The host loses power at the first application after an outage, so `periods` keeps its contents from just before that.
+#[test]
+#[should_panic(expected = "the node would apply periods again")]
+fn known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_power_loss() {
+    // After a boot, a node refuses the periods up to 2 s after the saved one.
+    const REFUSED_PERIOD_COUNT: i64 = 2_000_000_000 / PERIOD_NS;
+    let mut site = create_site(true);
+    site.start_actuator();
+    site.wait_for_recovery();
+    wait_until("the applied periods are saved", || site.get_path("data/actuator0/periods").exists());
+    site.signal_nodes(REPLICA_NAMES, Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    // A write that precedes the application then lasts for several polls.
+    site.set_host_fault(HostFault::SyncDelayMs, 500);
+    let read_applied_count = || site.read_actuator_samples("applied_periods_total")[0];
+    let (applied_count, mut saved_period) = (read_applied_count(), super::disk_faults::read_saved_period(&site));
+    let resume_period = quorumloop_node::read_system_clock().now / PERIOD_NS;
+    site.signal_nodes(REPLICA_NAMES, Signal::CONT);
+    wait_until("an application after the outage", || {
+        let (period, has_applied) =
+            (super::disk_faults::read_saved_period(&site), read_applied_count() > applied_count);
+        saved_period = if has_applied { saved_period } else { period };
+        has_applied
+    });
+    assert!(
+        saved_period + REFUSED_PERIOD_COUNT >= resume_period,
+        "the node would apply periods again: saved_period={saved_period}, resume_period={resume_period}"
+    );
+}
+
+#[test]
+fn an_actuator_node_that_keeps_crashing_degrades_its_site() {
+    let mut site = create_site(true);
+    for _ in 0..3 {
+        site.start_actuator();
+        assert_eq!(site.read_actuator_samples("restart_loop"), [0.0]);
+        site.stop_node("actuator0", Signal::KILL);
+    }
+    // A stall of the host can outlast the 10 s of one report.
+    wait_until("the status and the metrics show the restart loop", || {
+        site.start_actuator();
+        let output = site.create_command("status --json").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let is_reported =
+            status["sites"][0]["has_recurring_misses"] == true && site.read_actuator_samples("restart_loop") == [1.0];
+        if !is_reported {
+            site.stop_node("actuator0", Signal::KILL);
+        }
+        is_reported
+    });
+    wait_until("the report has ended", || site.read_actuator_samples("restart_loop") == [0.0]);
+}
+
 #[test]
 fn a_stop_saves_the_last_applied_period() {
     let mut site = create_site(true);

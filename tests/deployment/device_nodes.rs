@@ -78,6 +78,56 @@ fn replicas_that_still_run_with_the_former_numbers_do_not_confirm_the_new_ones()
     site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");
 }
 
+fn restart_with_empty_disk(site: &mut Site, name: &'static str) {
+    site.stop_node(name, Signal::KILL);
+    fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap();
+    site.start_with_new_logs(&[name]);
+}
+
+fn wait_for_former_number(site: &Site, name: &str) {
+    wait_until(&format!("{name} has saved the former number of site1, and no other"), || {
+        site.read_checkpoint_file(name).former_first_loops == [("site1".into(), 1)].into()
+    });
+}
+
+#[test]
+fn replicas_that_get_new_disks_in_turn_keep_the_former_loop_numbers_beside_a_liar() {
+    let mut site = create_renumbered_site();
+    site.start_with_new_logs(&NODE_NAMES[2..]);
+    site.stop_node("replica0", Signal::TERM);
+    let (mut file, path) = (site.read_checkpoint_file("replica0"), site.get_path("data/replica0/checkpoints"));
+    // The cluster id follows the magic number and the version.
+    let cluster_id = *fs::read(&path).unwrap()[12..].first_chunk().unwrap();
+    file.former_first_loops = [("site0".into(), 7), ("site1".into(), 7)].into();
+    fs::write(path, file.encode(&cluster_id)).unwrap();
+    site.start_with_new_logs(&["replica0"]);
+    for name in &NODE_NAMES[3..] {
+        restart_with_empty_disk(&mut site, name);
+        wait_for_former_number(&site, name);
+    }
+    for name in ["actuator0", "actuator1"] {
+        site.processes.insert(name, real_devices::spawn_node(site.directory.path(), name));
+    }
+    site.wait_for_log("actuator1", "carry_over.site1-from-1-to-2");
+    wait_until("actuator0 has confirmed its loop numbers", || {
+        fs::read_to_string(site.get_path("data/actuator0/first_loop")).is_ok_and(|text| text.ends_with(" 0\n"))
+    });
+}
+
+#[test]
+fn a_replica_with_a_new_disk_takes_the_former_loop_numbers_from_peers_that_restart_after_it() {
+    let mut site = create_two_sites();
+    site.start_with_new_logs(&NODE_NAMES[2..]);
+    add_loop_to_first_site(&site);
+    restart_with_empty_disk(&mut site, "replica0");
+    for name in &NODE_NAMES[3..] {
+        site.stop_node(name, Signal::TERM);
+        site.start_with_new_logs(&[name]);
+    }
+    wait_for_former_number(&site, "replica0");
+}
+
+/// The three disks are lost at once, so only one replica reports the former number.
 #[test]
 #[should_panic(expected = "the node accepts moved loop numbers")]
 fn known_issue_replicas_with_new_disks_do_not_know_that_loop_numbers_have_moved() {

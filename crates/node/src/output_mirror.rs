@@ -31,6 +31,8 @@ const FIRST_SETPOINT: usize = 2;
 #[derive(Serialize, Deserialize)]
 struct Header {
     started_at: Option<SystemTime>,
+    #[serde(default)]
+    short_run_count: u32,
     setpoint_names: Vec<String>,
     loop_names: Vec<String>,
 }
@@ -48,6 +50,8 @@ pub struct LoopOutput {
 pub struct NodeOutputs {
     /// When their process started.
     pub started_at: Option<SystemTime>,
+    /// How many processes in a row had a successor soon after their start, up to that one.
+    pub short_run_count: u32,
     /// The file `periods` has existed, so its absence means that the operator has deleted it.
     pub has_saved_periods: bool,
     /// By loop name.
@@ -103,12 +107,21 @@ impl NodeOutputs {
             }
         };
         let loops = header.loop_names.iter().cloned().zip(words.chunks_exact(entry_size).map(decode_entry)).collect();
-        Some(Self { started_at: header.started_at, has_saved_periods: has_saved_periods != 0, loops })
+        Some(Self {
+            started_at: header.started_at,
+            short_run_count: header.short_run_count,
+            has_saved_periods: has_saved_periods != 0,
+            loops,
+        })
     }
 
     fn encode(&self, setpoint_names: Vec<String>) -> io::Result<Vec<u8>> {
-        let header =
-            Header { started_at: self.started_at, setpoint_names, loop_names: self.loops.keys().cloned().collect() };
+        let header = Header {
+            started_at: self.started_at,
+            short_run_count: self.short_run_count,
+            setpoint_names,
+            loop_names: self.loops.keys().cloned().collect(),
+        };
         let mut bytes = serde_json::to_vec(&header)?;
         bytes.resize((bytes.len() + 1).next_multiple_of(WORD_SIZE) - 1, b' ');
         bytes.push(b'\n');
@@ -236,6 +249,7 @@ mod tests {
     fn other_setpoint_names_leave_only_the_periods_and_a_truncated_file_causes_no_panic() {
         let output = LoopOutput { applied_until: 7, may_have_forgotten_trip: true, setpoints: vec![0.5, -3.0] };
         let outputs = NodeOutputs {
+            short_run_count: 3,
             started_at: Some(SystemTime::UNIX_EPOCH),
             has_saved_periods: true,
             loops: [("site\n0/0".into(), output.clone())].into(),

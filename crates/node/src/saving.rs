@@ -94,7 +94,9 @@ impl LayoutTracker {
     /// Call it after collecting the certificates, so that `file` names the keys of each. Returns true after a change.
     fn apply_updates(&mut self, host: &SystemHost, file: &mut CheckpointFile) -> bool {
         let (node, mut updates) = (host.get_node(), host.get_store().lock_updates());
-        let has_changes = !updates.layouts.is_empty() || updates.initial_starts.is_some();
+        let has_changes =
+            !updates.layouts.is_empty() || updates.initial_starts.is_some() || !updates.former_first_loops.is_empty();
+        file.former_first_loops.append(&mut updates.former_first_loops);
         for layout in updates.layouts.drain(..) {
             file.replace_keys(layout, node.get_shards().flat_map(|shard| shard.loops.clone()).collect());
             self.revocation_periods = node.get_shards().map(|shard| (shard.id, read_period(node, shard) + 1)).collect();

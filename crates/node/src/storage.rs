@@ -197,6 +197,8 @@ pub struct FileUpdates {
     pub layouts: Vec<Layout>,
     /// Replaces [`CheckpointFile::initial_starts`].
     pub initial_starts: Option<BTreeMap<LoopId, InitialStart>>,
+    /// Extends [`CheckpointFile::former_first_loops`].
+    pub former_first_loops: BTreeMap<String, LoopId>,
 }
 
 /// The hand-over between the workers and the thread that writes.

@@ -197,6 +197,8 @@ impl Exposition<'_> {
         self.families.add_value("applied_periods_total", help, deadlines.applied_count as f64);
         let help = "Loop periods signalled as missed.";
         self.families.add_value("missed_periods_total", help, deadlines.missed_count as f64);
+        let help = "1 in the first 10 s of a process that is one of several in quick succession.";
+        self.families.add_value("restart_loop", help, f64::from(deadlines.is_restart_loop));
         let mut samples = Vec::new();
         for (&loop_id, values) in &report.setpoints {
             for (setpoint, value) in self.configuration.cluster.program.get_description().setpoints.iter().zip(values) {

@@ -171,6 +171,8 @@ pub struct Deadlines {
     pub recent_missed_count: u64,
     /// The share of the recent periods that were missed by a loop that had recently resumed after earlier misses.
     pub recurring_miss_ppm: u64,
+    /// The process has recently started, as the last of several in quick succession.
+    pub is_restart_loop: bool,
     /// The least time that a recent application had left before its deadline.
     pub recent_margin_us: Option<i64>,
 }

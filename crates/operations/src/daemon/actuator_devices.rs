@@ -14,6 +14,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+/// A node is in a restart loop once [`RESTART_LOOP_RUN_COUNT`] processes in a row had a successor within this time of their start.
+const SHORT_RUN_DURATION: std::time::Duration = std::time::Duration::from_secs(60);
+const RESTART_LOOP_RUN_COUNT: u32 = 3;
+
 /// The time for a device's own thread to output the safe setpoints before the process exits.
 const FLUSH_DURATION: Duration = Duration::from_millis(250);
 
@@ -109,6 +113,8 @@ pub struct ActuatorDevices {
     stop_marker: StopMarker,
     pub mirror: OutputMirror,
     pub period_writes: WriteMonitor,
+    /// The node keeps restarting. No process counts the periods between two of them as missed.
+    pub is_restart_loop: bool,
     /// By loop name, until [`Self::wrap_device`] takes them.
     initial_outputs: BTreeMap<String, (LoopOutput, MirroredLoop)>,
     /// The node's first period, for a device that has had no call.
@@ -155,7 +161,11 @@ impl ActuatorDevices {
             let applied_until = previous.loops.get(&name.to_string()).map_or(0, |output| output.applied_until);
             (name.to_string(), restore_output(&cluster, stop_marker.find_setpoints(name), applied_until))
         });
+        let run_duration = previous.started_at.and_then(|time| stop_marker.started_at.duration_since(time).ok());
+        let was_short_run = run_duration.is_some_and(|duration| duration < SHORT_RUN_DURATION);
+        let short_run_count = if was_short_run { previous.short_run_count.saturating_add(1) } else { 0 };
         let outputs = NodeOutputs {
+            short_run_count,
             started_at: Some(stop_marker.started_at),
             has_saved_periods: has_periods_file == Some(true),
             loops: loops.collect(),
@@ -170,6 +180,7 @@ impl ActuatorDevices {
             stop_marker,
             mirror,
             period_writes: WriteMonitor::default(),
+            is_restart_loop: short_run_count >= RESTART_LOOP_RUN_COUNT,
             initial_outputs,
             first_period,
             latches,

@@ -1,14 +1,16 @@
 //! Keeps device code that selects its hardware by loop number from driving another loop's, once the numbers have moved.
 
 use super::failure::classify_system_error;
-use crate::management::{Handlers, Request, send_requests};
+use crate::management::{Handlers, Request, send_request, send_requests};
 use crate::recording::list_version_1_layouts;
 use crate::{Configuration, NodeConfiguration};
-use quorumloop_engine::{LoopName, Sites, hash_state};
-use quorumloop_node::sync_parent_directory;
+use parking_lot::Mutex;
+use quorumloop_engine::{LoopName, hash_state};
+use quorumloop_node::{CheckpointFile, SystemHost, sync_parent_directory};
 use quorumloop_wire::{LoopId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
@@ -24,6 +26,8 @@ const RUNS_FILE_NAME: &str = "first_loop_runs";
 /// Of one request for the former number.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval between a replica's requests to its peers doubles within this range.
+const PEER_REQUEST_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(5);
 
 /// The response is the other number that the site's first loop has on the replica, or else the one before it last moved.
 #[derive(Serialize, Deserialize)]
@@ -37,13 +41,83 @@ impl Request for FormerNumberRequest {
     type Response = Option<LoopId>;
 }
 
-pub fn add_former_number_handler(handlers: &mut Handlers, sites: &Sites, former_first_loops: BTreeMap<String, LoopId>) {
-    let sites = sites.clone();
+/// By site id.
+type FirstLoops = BTreeMap<String, LoopId>;
+
+/// Between replicas. The response is the [`CheckpointFile::former_first_loops`] of one that runs with the same sites.
+#[derive(Serialize, Deserialize)]
+struct FormerNumbersRequest {
+    sites_hash: u64,
+}
+
+impl Request for FormerNumbersRequest {
+    const NAME: &'static str = "former_first_loops";
+    type Response = FirstLoops;
+}
+
+/// Reports the former numbers in `file`, and adds those that it lacks from the peers, as a replica with a new disk must.
+pub fn start_exchange(
+    handlers: &mut Handlers,
+    host: &SystemHost,
+    file: &CheckpointFile,
+    configuration: &Arc<Mutex<Arc<Configuration>>>,
+) -> std::io::Result<()> {
+    let sites = host.get_node().cluster.get_sites().clone();
+    let request = FormerNumbersRequest { sites_hash: hash_state(&serde_json::to_vec(&sites)?) };
+    let former_first_loops = Arc::new(Mutex::new(file.former_first_loops.clone()));
+    let numbers = former_first_loops.clone();
     handlers.add_handler(move |FormerNumberRequest { site_id, first_loop }| {
         // The replica may not have restarted with the changed configuration yet.
         let running = sites.find_loop(LoopName { site_id: &site_id, index: 0 }).filter(|&number| number != first_loop);
-        Ok(running.or(former_first_loops.get(&site_id).copied()))
+        Ok(running.or(numbers.lock().get(&site_id).copied()))
     });
+    let (numbers, own_sites_hash) = (former_first_loops.clone(), request.sites_hash);
+    handlers.add_handler(move |FormerNumbersRequest { sites_hash }| {
+        anyhow::ensure!(sites_hash == own_sites_hash, "the replica runs with other sites or loop counts");
+        Ok(numbers.lock().clone())
+    });
+    let (host, configuration) = (host.clone(), configuration.clone());
+    let poll = move || poll_peers(&host, &request, &former_first_loops, &configuration);
+    std::thread::Builder::new().name("loop-numbers".into()).spawn(poll).map(drop)
+}
+
+/// Returns once each of the replica's sites has a former number, or all its other replicas have reported none.
+fn poll_peers(
+    host: &SystemHost,
+    request: &FormerNumbersRequest,
+    former_first_loops: &Mutex<FirstLoops>,
+    configuration: &Mutex<Arc<Configuration>>,
+) {
+    let (cluster, own_id) = (&host.get_node().cluster, host.get_node().get_id());
+    let mut pending_sites = Vec::from_iter(cluster.get_sites().0.iter().filter_map(|(site_id, loops)| {
+        let replicas = &cluster.find_shard(loops.start)?.replicas;
+        let peers = Vec::from_iter(replicas.iter().copied().filter(|&id| id != own_id));
+        (replicas.contains(&own_id) && !former_first_loops.lock().contains_key(site_id)).then_some((site_id, peers))
+    }));
+    let (mut responses, mut interval) = (BTreeMap::new(), *PEER_REQUEST_INTERVALS.start());
+    while !pending_sites.is_empty() {
+        let configuration = configuration.lock().clone();
+        for &peer in BTreeSet::from_iter(pending_sites.iter().flat_map(|(_, peers)| peers)) {
+            let response = send_request(&configuration, configuration.get_node(peer), request, REPLICA_TIMEOUT);
+            responses.extend(response.ok().map(|response| (peer, response)));
+        }
+        pending_sites.retain(|&(site_id, ref peers)| {
+            let numbers = Vec::from_iter(peers.iter().filter_map(|peer| responses.get(peer)?.get(site_id).copied()));
+            let Some(number) = find_agreed_number(&numbers) else {
+                return !numbers.is_empty() || !peers.iter().all(|peer| responses.contains_key(peer));
+            };
+            former_first_loops.lock().insert(site_id.clone(), number);
+            host.get_store().lock_updates().former_first_loops.insert(site_id.clone(), number);
+            false
+        });
+        std::thread::sleep(interval);
+        interval = (2 * interval).min(*PEER_REQUEST_INTERVALS.end());
+    }
+}
+
+/// Returns a number that 2 replicas have reported, so that at least one of them is correct.
+fn find_agreed_number(numbers: &[LoopId]) -> Option<LoopId> {
+    numbers.iter().copied().find(|&number| numbers.iter().filter(|&&other| other == number).count() >= WEAK_QUORUM_SIZE)
 }
 
 /// Returns the former number of `first_loop` that 2 of its replicas report, or the number itself if 3 answer without that.
@@ -54,9 +128,7 @@ fn request_former_number(configuration: &Configuration, first_loop: LoopId) -> O
     let request = FormerNumberRequest { site_id: cluster.get_loop_name(first_loop).site_id.into(), first_loop };
     let responses =
         Vec::from_iter(send_requests(configuration, &replicas, &request, REPLICA_TIMEOUT).into_iter().flatten());
-    let numbers = responses.iter().flatten().copied();
-    let agreed =
-        numbers.clone().find(|&number| numbers.clone().filter(|&other| other == number).count() >= WEAK_QUORUM_SIZE);
+    let agreed = find_agreed_number(&Vec::from_iter(responses.iter().flatten().copied()));
     agreed.or((responses.len() >= QUORUM_SIZE).then_some(first_loop))
 }
 

@@ -329,6 +329,10 @@ impl Daemon {
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
+        if actuator_devices.as_ref().is_some_and(|devices| devices.is_restart_loop) {
+            tracing::warn!("this node keeps restarting, and its loops miss their deadlines each time");
+            telemetry.observer.lock_observer().note_restart_loop(open_node.host.read_clock().monotonic);
+        }
         let start_saving =
             |((file, node), devices)| applied_periods::start_saving(file, node, devices, telemetry.observer.clone());
         let period_saving = self.applied_periods.zip(actuator_devices.as_ref()).map(start_saving).transpose()?;
@@ -338,11 +342,7 @@ impl Daemon {
         };
         if is_replica {
             let (file, configuration) = (&open_node.stored.file, &self.reloader.current_configuration);
-            loop_numbers::add_former_number_handler(
-                &mut handlers,
-                host.get_node().cluster.get_sites(),
-                file.former_first_loops.clone(),
-            );
+            loop_numbers::start_exchange(&mut handlers, &host, file, configuration)?;
             reported_changes::start_exchange(&mut handlers, host.get_node(), file, configuration, &telemetry.observer)?;
             state_claims::start_exchange(&mut handlers, host.get_node(), &open_node.stored, configuration)?;
         }

@@ -22,6 +22,8 @@ pub struct DeadlineCounter {
     seconds: [Second; RECENT_DURATION_S],
     /// The monotonic time of each loop's last application that ended an interruption.
     resumption_times: BTreeMap<LoopId, Time>,
+    /// The monotonic time of the process's start, if that was part of a restart loop.
+    pub looping_start_time: Option<Time>,
 }
 
 impl DeadlineCounter {
@@ -62,7 +64,9 @@ impl DeadlineCounter {
             self.seconds.iter().filter(|second| monotonic / 1_000_000_000 - second.index < RECENT_DURATION_S as i64);
         let period_count: u64 = recent.clone().map(|second| second.applied_count + second.missed_count).sum();
         let recurring_miss_count: u64 = recent.clone().map(|second| second.recurring_miss_count).sum();
+        let is_recent = |time: Time| monotonic - time < RECENT_DURATION_S as Time * 1_000_000_000;
         Deadlines {
+            is_restart_loop: self.looping_start_time.is_some_and(is_recent),
             recurring_miss_ppm: recurring_miss_count.saturating_mul(1_000_000) / period_count.max(1),
             recent_missed_count: recent.clone().map(|second| second.missed_count).sum(),
             recent_margin_us: recent

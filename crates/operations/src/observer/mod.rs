@@ -137,6 +137,11 @@ impl Observer {
         }
     }
 
+    /// `started_at` is the monotonic time of this process's start.
+    pub(crate) fn note_restart_loop(&mut self, started_at: Time) {
+        self.deadlines.looping_start_time = Some(started_at);
+    }
+
     /// Returns the last period that this process has applied in each of its shards, or 0.
     pub(crate) fn list_applied_periods(&self) -> Vec<Period> {
         let get_last_period =

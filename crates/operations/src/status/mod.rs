@@ -224,7 +224,8 @@ impl SiteStatus {
             applied_count: deadlines.map(|deadlines| deadlines.applied_count),
             missed_count: deadlines.map(|deadlines| deadlines.missed_count),
             recent_missed_count: deadlines.map(|deadlines| deadlines.recent_missed_count),
-            has_recurring_misses: deadlines.is_some_and(|deadlines| deadlines.recurring_miss_ppm > MISS_PPM_MAX),
+            has_recurring_misses: deadlines
+                .is_some_and(|deadlines| deadlines.recurring_miss_ppm > MISS_PPM_MAX || deadlines.is_restart_loop),
             recent_margin_us: deadlines.and_then(|deadlines| deadlines.recent_margin_us),
             timeline_shift_s: report
                 .and_then(|report| report.shards.values().map(|shard| shard.shift_ns).max())

@@ -492,19 +492,6 @@ fn known_issue_an_actuator_node_forgets_the_periods_that_it_applied_beside_a_fai
 }
 
 #[test]
-#[should_panic(expected = "the node would apply periods again")]
-fn known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_power_loss() {
-    let deployment = Deployment::new(4, 1, 1);
-    let (node, directory) = (&mut deployment.create_node("actuator0"), &deployment.get_data_directory("actuator0"));
-    fs::create_dir(directory).unwrap();
-    AppliedPeriods::read_from_directory(node, directory, 0).save_periods(node, &[PERIOD]).unwrap();
-    // The node applies this period after an outage of 20 s, and its host loses power before the write.
-    let applied_period = PERIOD + 10_000;
-    AppliedPeriods::read_from_directory(node, directory, (applied_period + 1) * 2_000_000);
-    assert!(node.saved_timelines[&0].period >= applied_period, "the node would apply periods again");
-}
-
-#[test]
 fn a_trip_that_release_0_3_0_has_ended_stays_ended_unless_it_has_returned_before_the_upgrade() {
     const TRIP: f32 = 3.0;
     for (stop_period, is_converted) in [(29, false), (27, true), (30, false), (30, true)] {
