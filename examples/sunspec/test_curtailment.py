@@ -3,6 +3,8 @@
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -26,14 +28,21 @@ setpoints = {{ power_limit = {{ point = "704.WMaxLimPct", limit = 100 }}, contac
     return deployment
 
 
-def test_neither_an_error_nor_the_revert_timer_ends_a_held_trip(tmp_path: Path) -> None:
-    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
+@contextmanager
+def run_tripped_deployment(directory: Path, initial_point: str) -> Iterator[tuple[Deployment, FieldEquipment, Loop]]:
+    """Dispatches a power limit of 0% once `initial_point` is at 100%, and waits until the equipment has it."""
+    deployment, equipment = create_curtailment_deployment(directory, '"unused"', 1), FieldEquipment()
     equipment.implement_power_limit()
     with serve_equipment(equipment), deployment.run_nodes():
         loop = Loop(deployment, 0, equipment)
-        loop.wait_for_integer("704.WMaxLimPctRvrt", 10_000)
+        loop.wait_for_integer(initial_point, 10_000)
         deployment.run_command("dispatch", "--all", "percent=0")
         loop.wait_for_integer("704.WMaxLimPct", 0)
+        yield deployment, equipment, loop
+
+
+def test_neither_an_error_nor_the_revert_timer_ends_a_held_trip(tmp_path: Path) -> None:
+    with run_tripped_deployment(tmp_path, "704.WMaxLimPctRvrt") as (deployment, equipment, loop):
         write_count, equipment.model_exceptions = len(equipment.writes), {704: BUSY}
         time.sleep(2)
         equipment.model_exceptions = {}
@@ -45,13 +54,7 @@ def test_neither_an_error_nor_the_revert_timer_ends_a_held_trip(tmp_path: Path) 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path, signal_number: int) -> None:
-    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
-    equipment.implement_power_limit()
-    with serve_equipment(equipment), deployment.run_nodes():
-        loop = Loop(deployment, 0, equipment)
-        loop.wait_for_integer("704.WMaxLimPct", 10_000)
-        deployment.run_command("dispatch", "--all", "percent=0")
-        loop.wait_for_integer("704.WMaxLimPct", 0)
+    with run_tripped_deployment(tmp_path, "704.WMaxLimPct") as (deployment, equipment, loop):
         for process in deployment.processes.values():
             process.send_signal(signal_number)
         deployment.processes["actuator0"].wait(TIMEOUT_S)
