@@ -1,10 +1,12 @@
 //! Trips and protection timers of the inverter across lost state, and the conditions that it reports.
 
 use crate::real_devices::{OUTPUTS_FILE, READINGS_FILE, RESET_FILE};
+use crate::virtual_hosts::HostFault;
 use crate::{NODE_NAMES, Site, wait_until};
 use quorumloop_inverter::site::channel::{BATTERY_ALARMS, CELL_TEMPERATURES, FREQUENCY, PHASE_VOLTAGES};
 use quorumloop_node::OutputMirror;
 use quorumloop_operations::Configuration;
+use rustix::io::Errno;
 use rustix::process::Signal;
 use std::fs;
 use std::path::PathBuf;
@@ -144,6 +146,26 @@ fn the_power_returns_after_an_orderly_restart_of_all_nodes_and_a_deferred_stop_i
     wait_until("the metric", || site.scrape_metrics(1).contains(r#"condition="command deferred""#));
     site.impose_reading(FREQUENCY, 60.0);
     site.wait_for_recovery();
+}
+
+#[test]
+fn the_power_returns_after_a_stop_during_which_no_thread_could_start() {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_recovery();
+    site.dispatch_power("--delay-ms 250", 0);
+    let wait_for_running_mode = |site: &Site| {
+        wait_until("mode 1", || site.scrape_metrics(6).contains(r#"setpoint="mode",unit=""} 1"#));
+    };
+    wait_for_running_mode(&site);
+    site.set_host_fault(HostFault::ThreadErrno, Errno::AGAIN.raw_os_error());
+    site.stop_all_nodes(Signal::TERM);
+    assert!(site.get_path(MARKER_FILE).exists(), "the stop has not written {MARKER_FILE}");
+    site.set_host_fault(HostFault::ThreadErrno, 0);
+    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_recovery();
+    wait_for_running_mode(&site);
 }
 
 #[test]

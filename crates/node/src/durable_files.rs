@@ -43,7 +43,7 @@ pub fn write_with_timeout(
     result.recv_timeout(timeout).unwrap_or_else(|_| Err(create_write_timeout(timeout)))
 }
 
-pub(crate) fn create_write_timeout(timeout: Duration) -> io::Error {
+pub fn create_write_timeout(timeout: Duration) -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {timeout:?}"))
 }
 

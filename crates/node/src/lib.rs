@@ -23,7 +23,8 @@ mod warm_up;
 pub use checkpoint_writer::CheckpointWriter;
 pub use disk_space::DiskSpace;
 pub use durable_files::{
-    create_directory_durably, replace_contents, sync_parent_directory, write_atomically, write_with_timeout,
+    create_directory_durably, create_write_timeout, replace_contents, sync_parent_directory, write_atomically,
+    write_with_timeout,
 };
 pub use host::{SystemHost, read_system_clock};
 pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE};

@@ -6,15 +6,14 @@
 use super::write_monitor::WriteMonitor;
 use quorumloop_controller::{Program, RideThrough};
 use quorumloop_engine::LoopName;
-use quorumloop_node::{NodeOutputs, OutputMirror, STOP_TIMEOUT, write_with_timeout};
+use quorumloop_node::{NodeOutputs, OutputMirror, STOP_TIMEOUT, create_write_timeout, write_with_timeout};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
-use std::thread::JoinHandle;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant, SystemTime};
 
 const FILE_NAME: &str = "stopped_loops";
@@ -67,9 +66,9 @@ pub struct StopMarker {
     pub started_at: SystemTime,
     /// The entries that the file still has.
     written_trips: LoopSetpoints,
-    /// The thread of [`save_trips`] ends without it.
-    trip_sender: Option<Sender<()>>,
-    trip_thread: Option<JoinHandle<()>>,
+    /// The thread of [`save_trips`] ends with the write of the loops that it receives, and sends the result. At a stop, no
+    /// new thread may be able to start.
+    final_write: Option<(Sender<LoopSetpoints>, Receiver<io::Result<()>>)>,
     pub trip_writes: WriteMonitor,
 }
 
@@ -219,8 +218,7 @@ impl StopMarker {
             started_at: compute_later_time(SystemTime::now(), file_time),
             written_trips: result.unwrap_or_default(),
             setpoint_names,
-            trip_sender: None,
-            trip_thread: None,
+            final_write: None,
             trip_writes: WriteMonitor::default(),
         }
     }
@@ -250,15 +248,17 @@ impl StopMarker {
 
     /// From now on the file has the declared trips in `mirror`, and keeps those of all other loops.
     pub fn start_saving_trips(&mut self, program: &Program, mirror: OutputMirror) {
-        let ((sender, receiver), program) = (channel(), program.clone());
+        let ((sender, receiver), (result_sender, results), program) = (channel(), channel(), program.clone());
         let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
         let (declared, written_trips) = (self.declared_setpoints.clone(), self.written_trips.clone());
         let (monitor, started_at) = (self.trip_writes.clone(), self.started_at);
         let mut other_trips = filter_declared_trips(&program, &self.loops);
         mirror.list_loops().for_each(|(name, _)| _ = other_trips.remove(name));
         let result = std::thread::Builder::new().name("held-trips".into()).spawn(move || {
+            let mut final_loops = Err(RecvTimeoutError::Timeout);
             let poll_trips = || {
-                let is_running = receiver.recv_timeout(TRIP_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout);
+                final_loops = receiver.recv_timeout(TRIP_POLL_INTERVAL);
+                let is_running = final_loops == Err(RecvTimeoutError::Timeout);
                 let trips = mirror.list_loops().filter_map(|(name, entry)| {
                     find_declared_trips(&program, &declared, entry.load_setpoints()).map(|trips| (name.into(), trips))
                 });
@@ -270,9 +270,12 @@ impl StopMarker {
                     .run_write(|| write_file(&directory, started_at, setpoint_names.clone(), trips).map_err(add_name));
                 monitor.find_failure().is_none()
             });
+            if let Ok(loops) = final_loops {
+                _ = result_sender.send(write_file(&directory, started_at, setpoint_names, loops));
+            }
         });
-        self.trip_thread = result.inspect_err(|error| tracing::warn!("cannot save the held trips: {error}")).ok();
-        self.trip_sender = Some(sender);
+        let thread = result.inspect_err(|error| tracing::warn!("cannot save the held trips: {error}")).ok();
+        self.final_write = thread.map(|_| (sender, results));
     }
 
     pub fn find_setpoints(&self, name: LoopName) -> Option<&[f32]> {
@@ -291,13 +294,16 @@ impl StopMarker {
         let mut loops = self.loops.clone();
         loops.retain(|_, setpoints| !has_new_trip || is_trip(setpoints));
         loops.append(&mut present);
-        let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
-        self.trip_sender = None;
-        let (trip_thread, started_at) = (self.trip_thread.take(), self.started_at);
-        let result = write_with_timeout(STOP_TIMEOUT, move || {
-            _ = trip_thread.map(JoinHandle::join);
-            write_file(&directory, started_at, setpoint_names, loops)
-        });
+        let result = match self.final_write.take() {
+            Some((sender, results)) if sender.send(loops.clone()).is_ok() => {
+                results.recv_timeout(STOP_TIMEOUT).unwrap_or_else(|_| Err(create_write_timeout(STOP_TIMEOUT)))
+            }
+            _ => {
+                let (directory, names, started_at) =
+                    (self.directory.clone(), self.setpoint_names.clone(), self.started_at);
+                write_with_timeout(STOP_TIMEOUT, move || write_file(&directory, started_at, names, loops))
+            }
+        };
         if let Err(error) = result {
             tracing::warn!("cannot write {}: {error}", path.display());
         }
