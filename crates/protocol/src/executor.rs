@@ -344,12 +344,12 @@ impl Executor {
         }
     }
 
-    /// Lets other workers claim the steps of `loops` that are running.
-    pub fn repeat_running_steps(&mut self, loops: LoopSet) {
+    /// Lets other workers claim the steps of `loops` that are running, except the candidates of `excluded_ids`.
+    pub fn repeat_running_steps(&mut self, loops: LoopSet, excluded_ids: &[u64]) {
         for index in loops {
             let candidates = self.loops[index].candidates.iter_mut();
             candidates
-                .filter(|candidate| candidate.progress == Progress::Running)
+                .filter(|candidate| candidate.progress == Progress::Running && !excluded_ids.contains(&candidate.id))
                 .for_each(|candidate| candidate.progress = Progress::Overdue);
             self.update_waiting_loops(index);
         }

@@ -303,10 +303,15 @@ impl ShardCopies {
         self.overdue_at.store(visit.wall.monotonic + node.cluster.settings.timing.delay_bound_ns, Relaxed);
         visit.is_repeat |= lane.needs_repeat.load(Relaxed) && lane.needs_repeat.swap(false, Relaxed);
         visit.is_stopping = node.is_stopping.load(Relaxed);
-        visit.suspended_loops = match state.needs_suspensions(&mut visit.steps) {
-            true => self.suspensions.lock().update_suspensions(&mut visit.steps, visit.wall.monotonic),
-            false => Default::default(),
-        };
+        visit.suspended_loops = Default::default();
+        visit.resumable_ids.clear();
+        if state.needs_suspensions(&mut visit.steps) {
+            let mut suspensions = self.suspensions.lock();
+            visit.suspended_loops = suspensions.update_suspensions(&mut visit.steps, visit.wall.monotonic);
+            if visit.is_repeat {
+                visit.resumable_ids.extend(suspensions.list_resumable_ids(visit.wall.monotonic));
+            }
+        }
         if let Some(mut commands) = self.commands.try_lock().filter(|commands| commands.is_active()) {
             visit.steps.get_results().for_each(|step| commands.note_step_result(step.loop_index, &mut step.job));
             commands.offer_commands(&state.replica, state.convert_clock(visit.wall), &mut visit.command_frames);

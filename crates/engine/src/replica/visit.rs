@@ -49,6 +49,8 @@ pub struct Visit {
     pub is_repeat: bool,
     pub is_stopping: bool,
     pub suspended_loops: SuspendedLoops,
+    /// With `is_repeat`, the candidate ids of the suspended steps that no stalled worker holds.
+    pub resumable_ids: Vec<u64>,
     /// The encoded frames of the operator commands that are due.
     pub command_frames: Vec<u8>,
     /// These two hold results before the visit, and its task afterwards.
@@ -76,6 +78,7 @@ impl Visit {
             is_repeat: false,
             is_stopping: false,
             suspended_loops: Default::default(),
+            resumable_ids: Vec::new(),
             command_frames: Vec::with_capacity(shard_size * (32 + settings.frame_layout.get_total_size())),
             steps,
             verifier: Verifier::new(settings, shard_size),
@@ -112,6 +115,8 @@ impl Visit {
             writer.write_word(loops.into_iter().count() as u64);
             loops.into_iter().for_each(|index| writer.write_word(index as u64));
         }
+        writer.write_word(self.resumable_ids.len() as u64);
+        self.resumable_ids.iter().for_each(|&candidate_id| writer.write_word(candidate_id));
         writer.write_vector(&self.command_frames);
         self.steps.write_results(writer);
         self.verifier.write_results(writer);
@@ -124,6 +129,8 @@ impl Visit {
             (Clock { now: now as Time, monotonic: monotonic as Time }, Purpose::ALL[purpose as usize]);
         [self.is_repeat, self.is_stopping] = reader.read_words().map(|flag| flag != 0);
         self.suspended_loops = std::array::from_fn(|_| (0..reader.read_size()).map(|_| reader.read_size()).collect());
+        self.resumable_ids.clear();
+        self.resumable_ids.extend((0..reader.read_size()).flat_map(|_| reader.read_words::<1>()));
         reader.read_vector(&mut self.command_frames);
         self.steps.read_results(reader);
         self.verifier.read_results(reader);
@@ -157,7 +164,10 @@ impl Visit {
         self.command_frames.clear();
         state.set_conditions(self.is_stopping, self.suspended_loops);
         let sending_at = choices.choose_value(host.read_clock().monotonic as u64) as Time;
-        state.advance_loops(self.is_repeat, clock, sending_at, effects);
+        if self.is_repeat {
+            state.repeat_work(&self.resumable_ids, effects);
+        }
+        state.advance_loops(clock, sending_at, effects);
         let task = match self.purpose {
             Purpose::Urgent => (state.take_outputs(batch, clock).map(Task::SignOutputs))
                 .or_else(|| state.take_early_outputs(batch, clock).then_some(Task::SignEarlyOutputs))

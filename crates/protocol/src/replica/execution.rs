@@ -99,9 +99,10 @@ impl Replica {
         self.executor.find_step_priority(index, candidate_id, prepared_value)
     }
 
-    /// Offers the running steps of `loops` again, in case the thread that holds them has stalled. `FETCH` recovers its messages.
-    pub fn repeat_steps(&mut self, loops: LoopSet) {
-        self.executor.repeat_running_steps(self.loops & loops);
+    /// Offers the running steps again, except the candidates of `excluded_ids`, in case the thread that holds them has stalled.
+    /// `FETCH` recovers its messages.
+    pub fn repeat_steps(&mut self, excluded_ids: &[u64]) {
+        self.executor.repeat_running_steps(self.loops, excluded_ids);
     }
 
     /// With `is_wide` off, no alternative is a candidate, and after a discarded observation not even the next. That

@@ -4,7 +4,7 @@ use crate::fixture::{
     EPOCH, Node, create_checkpoint, create_input, create_settings, create_value, decode_message, encode_status,
     get_slot_id,
 };
-use quorumloop_protocol::{FRAME_PERIODS, LoopSet, Priority, StepJob};
+use quorumloop_protocol::{FRAME_PERIODS, Priority, StepJob};
 use quorumloop_wire::{Body, MessageType, ReplicaSet, Request, SlotIndex, Status, StoredVotes, Value};
 
 fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
@@ -266,7 +266,7 @@ fn a_repeated_step_without_readings_keeps_the_result_of_its_first_worker() {
     node.replica.apply_rules(&mut node.recorder);
     assert!(node.replica.claim_step(0, &mut first_job) && first_job.get_arguments().0 == input);
     node.receive_message(&[3], 1, Body::Readings(create_input(EPOCH + 1, b"fake")));
-    node.replica.repeat_steps(LoopSet::ALL);
+    node.replica.repeat_steps(&[]);
     assert!(!node.replica.claim_step(0, &mut second_job));
     node.replica.complete_step(&mut first_job);
     node.receive_message(&[1, 2], 1, Body::Logged(input));
@@ -295,7 +295,7 @@ fn the_result_of_a_step_whose_repetition_was_deferred_leaves_no_waiting_step() {
     node.receive_message(&[3], 1, Body::Readings(input));
     node.replica.apply_rules(&mut node.recorder);
     assert!(node.replica.claim_step(0, &mut first_job));
-    node.replica.repeat_steps(LoopSet::ALL);
+    node.replica.repeat_steps(&[]);
     assert!(node.replica.claim_step(0, &mut second_job));
     node.replica.return_step(0, second_job.candidate_id);
     node.replica.complete_step(&mut first_job);

@@ -63,3 +63,23 @@ fn known_issue_a_stall_under_an_actuator_nodes_lock_stops_its_shard() {
         assert!(run.report.missed_count < 64, "one stalled worker stopped a shard\n{run}");
     }
 }
+
+/// The observations of every second period are slow, so they are suspended while other workers execute the alternatives.
+#[test]
+fn a_stalled_step_is_repeated_beside_a_suspended_candidate_of_its_loop() {
+    let faults = [
+        "kind = 'divergent_sensor', sources = ['ac']",
+        "kind = 'crash', node = 'replica3'",
+        "kind = 'stall', node = 'replica0', share = 0.15, longest_us = 8000",
+    ];
+    // With these seeds, a stall begins in the step of the alternative that is then decided.
+    for (seed, worker_count, step_us, observation_us) in [(3, 6, 200, 1000), (4, 3, 300, 1500)] {
+        let format_load = |ms| format!("{{ extra_step_us = {observation_us}, at_ms = {ms}, duration_ms = 0.15 }}");
+        let loads = Vec::from_iter((10..300).step_by(4).map(format_load)).join(", ");
+        let keys = format!(
+            "seed = {seed}; duration_ms = 300; controller = 'inverter'; loop_count = 1; worker_count = {worker_count}; \
+             load = [{{ extra_step_us = {step_us} }}, {loads}]"
+        );
+        Run::simulate(&keys, &faults).expect_no_miss();
+    }
+}

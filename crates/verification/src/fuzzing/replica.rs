@@ -295,7 +295,7 @@ impl ReplicaFuzzer {
         }
         replica.get_early_output_loops().into_iter().for_each(|index| _ = replica.take_early_output(index));
         replica.set_speculation(script.take_index(LOOP_COUNT), script.take_index(2) == 0);
-        replica.repeat_steps(LoopSet::ALL);
+        replica.repeat_steps(&[]);
         replica.save_certificates(|_, bytes| Certificate::parse(bytes).is_ok());
         assert!(replica.get_wake_time() > self.clock.now);
     }

@@ -8,7 +8,7 @@ use super::schedule::{CLOCK_STEP_MAX, FIRST_LOOP_ID, HOP, MONOTONIC_ORIGIN, Sche
 use super::step::{create_state, execute_step, get_first_checkpoint, read_state_hash};
 use crate::proposal::Proposal;
 use crate::random::Random;
-use quorumloop_protocol::{Clock, LoopSet, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
+use quorumloop_protocol::{Clock, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
 use quorumloop_wire::{
     Body, CheckpointId, GroupWriter, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value,
 };
@@ -155,7 +155,7 @@ impl<'a> Process<'a> {
             self.replica.apply_rules(&mut self.outbox);
             self.wake_at = now + self.replica.get_wake_time() - clock.now;
             if self.random.draw_chance(self.repeat_percent) {
-                self.replica.repeat_steps(LoopSet::ALL);
+                self.replica.repeat_steps(&[]);
             }
         }
         self.send_votes();

@@ -47,7 +47,7 @@ impl ReplicaShard {
     #[inline]
     pub(super) fn set_suspended_loops(&mut self, loops: SuspendedLoops) {
         let previous_loops = self.suspended_loops;
-        [self.suspended_loops, self.held_loops, self.overdue_loops] = loops;
+        [self.suspended_loops, self.held_loops] = loops;
         for index in self.suspended_loops - previous_loops {
             self.replica.widen_speculation(index);
             // Until a suspended step returns, the loop may be one that hangs on each of its discarded observations.

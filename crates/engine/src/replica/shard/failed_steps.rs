@@ -35,9 +35,8 @@ impl ReplicaShard {
     }
 }
 
-/// The loops with a suspended step that is not discarded, those with two decided ones, and those whose suspended step a stalled
-/// worker holds.
-pub type SuspendedLoops = [LoopSet; 3];
+/// The loops with a suspended step that is not discarded, and those with two decided ones.
+pub type SuspendedLoops = [LoopSet; 2];
 
 /// The loop and the candidate id of each suspended step of a shard, with its token.
 #[derive(Default)]
@@ -61,20 +60,24 @@ impl Suspensions {
             }
         }
         self.0.sort_unstable_by_key(|&(_, candidate_id, _)| candidate_id);
-        let [mut suspended_loops, mut decided_loops, mut held_loops, mut overdue_loops] = [LoopSet::EMPTY; 4];
+        let [mut suspended_loops, mut decided_loops, mut held_loops] = [LoopSet::EMPTY; 3];
         let mut previous_id = None;
         for (index, candidate_id, token) in self.get_tokens() {
             suspended_loops.add_member(index);
-            if token.is_overdue(now) {
-                overdue_loops.add_member(index);
-            } else if token.find_priority() >= Some(Priority::Carried)
+            if !token.is_overdue(now)
+                && token.find_priority() >= Some(Priority::Carried)
                 && previous_id.replace(candidate_id) != Some(candidate_id)
             {
                 held_loops.set_member(index, decided_loops.contains(index));
                 decided_loops.add_member(index);
             }
         }
-        [suspended_loops, held_loops, overdue_loops]
+        [suspended_loops, held_loops]
+    }
+
+    /// Lists the candidate ids of the suspended steps that no stalled worker holds. `now` is monotonic.
+    pub fn list_resumable_ids(&self, now: Time) -> impl Iterator<Item = u64> {
+        self.get_tokens().filter(move |(.., token)| !token.is_overdue(now)).map(|(_, candidate_id, _)| candidate_id)
     }
 
     /// Tells the workers which steps `replica` has decided or discarded.

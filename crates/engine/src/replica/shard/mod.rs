@@ -43,8 +43,6 @@ pub struct ReplicaShard {
     suspended_loops: LoopSet,
     /// They have two decided ones, so they execute nothing. That bounds the processes which a hanging loop takes.
     held_loops: LoopSet,
-    /// A stalled worker holds their suspended step.
-    overdue_loops: LoopSet,
     /// They execute only decided values.
     unspeculated_loops: LoopSet,
     /// The monotonic time of the replica's next timer.
@@ -90,7 +88,6 @@ impl ReplicaShard {
             quick_result_count: 0,
             suspended_loops: LoopSet::EMPTY,
             held_loops: LoopSet::EMPTY,
-            overdue_loops: LoopSet::EMPTY,
             unspeculated_loops: LoopSet::EMPTY,
             wake_at: clock.monotonic,
             started_loops: (LoopSet::EMPTY, Time::MIN),
@@ -115,14 +112,16 @@ impl ReplicaShard {
         self.set_suspended_loops(suspended_loops);
     }
 
+    /// Queues the outputs and the running steps again, except the suspended steps of `resumable_ids`. A copy of a suspended step
+    /// would take half of its time, so only a stall of its own worker justifies one.
+    pub fn repeat_work(&mut self, resumable_ids: &[u64], effects: &mut VisitEffects) {
+        self.replica.repeat_steps(resumable_ids);
+        effects.outputs =
+            (0..self.estimates.len()).filter(|&index| self.replica.find_output(index).is_some()).collect();
+    }
+
     /// Applies the replica's rules, and queues what they yield. `sending_at` is the monotonic time after storing the input.
-    pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, sending_at: Time, effects: &mut VisitEffects) {
-        if is_repeat {
-            // A copy of a suspended step would take half of its time, so only a stall of its own worker justifies one.
-            self.replica.repeat_steps(LoopSet::ALL - (self.suspended_loops - self.overdue_loops));
-            effects.outputs =
-                (0..self.estimates.len()).filter(|&index| self.replica.find_output(index).is_some()).collect();
-        }
+    pub fn advance_loops(&mut self, clock: Clock, sending_at: Time, effects: &mut VisitEffects) {
         if self.deferral_count == 0 {
             self.replica.set_sending_time(sending_at);
             self.replica.apply_rules(effects);
