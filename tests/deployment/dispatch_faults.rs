@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, Once, mpsc};
+use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
 
 /// Its step crashes for `active_power_kw` = 13.
 const FRAGILE_CONTROLLER: &str = r#"
@@ -111,6 +111,35 @@ fn a_late_command_is_repeated_over_a_newer_one_only_if_it_is_latching() {
         site.run_command(&format_dispatch("--config proxied.toml --all", 0, late_mode), expected_status);
         wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
     }
+}
+
+/// Only 2 replicas get the first attempt in time, so `dispatch` repeats it.
+#[test]
+fn a_trip_is_not_repeated_after_later_commands_have_evicted_its_record() {
+    let site = start_site(1);
+    let (release, has_submitted) = (Arc::new(OnceLock::new()), AtomicBool::new(false));
+    let proxy_release = release.clone();
+    site.start_proxies(move |request| {
+        has_submitted.fetch_or(request.is_submission(), Relaxed);
+        if has_submitted.load(Relaxed) && !(request.is_submission() && request.replica < 2) {
+            proxy_release.wait();
+        }
+        request.forward_to_replica()
+    });
+    let spawn_dispatch = |options: &str, mode| {
+        let mut command = site.create_command(&format_dispatch(options, 0, mode));
+        command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let mut trip = spawn_dispatch("--config proxied.toml --all --delay-ms 600", TRIP);
+    let has_mode = |mode| site.fetch_commands()[0]["values"][2][1] == f64::from(mode);
+    wait_until("status shows the trip", || has_mode(TRIP));
+    let mut processes =
+        [250, 300, 350, 400].map(|delay_ms| spawn_dispatch(&format!("--all --delay-ms {delay_ms}"), RUN));
+    processes.iter_mut().for_each(|process| _ = process.wait().unwrap());
+    release.set(()).unwrap();
+    trip.wait().unwrap();
+    wait_until("status shows a command", || has_mode(TRIP) || has_mode(RUN));
+    assert!(has_mode(RUN), "the trip took effect twice");
 }
 
 #[test]

@@ -133,6 +133,11 @@ impl CommandHistory {
         self.records.first()
     }
 
+    /// Lists the commands that the state keeps, newest first.
+    pub fn list_records(&self) -> impl DoubleEndedIterator<Item = &AcceptedCommand> {
+        self.records.iter()
+    }
+
     /// Returns the period in which `command`, or another attempt of it, took effect.
     pub fn find_effect_period(&self, command: &Command, period_ns: i64) -> Option<i64> {
         let accepted = self.records.iter().find(|accepted| accepted.command.is_attempt_of(command, period_ns));

@@ -2,11 +2,17 @@
 
 use crate::constants::PENDING_COMMAND_COUNT_MAX;
 use crate::{Cluster, Role, Shard};
-use quorumloop_controller::{COMMAND_HISTORY_LENGTH, Command, CommandHistory, CommandRules, OrderError, Program};
+use arrayvec::ArrayVec;
+use quorumloop_controller::{
+    AcceptedCommand, COMMAND_HISTORY_LENGTH, Command, CommandHistory, CommandRules, OrderError, Program,
+};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// The latching commands that a replica remembers per loop after their eviction from the state.
+const EVICTED_LATCH_COUNT_MAX: usize = 8;
 
 /// One replica's view of a loop's commands.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -17,15 +23,56 @@ pub struct CommandStatus {
     pub certified: CommandHistory,
     /// Those in the certified state that is on the replica's disk.
     pub saved: CommandHistory,
+    /// The last latching ones that later commands have evicted from `certified`. No rule of the step refuses their repetitions.
+    evicted_latches: ArrayVec<AcceptedCommand, EVICTED_LATCH_COUNT_MAX>,
 }
 
 impl CommandStatus {
+    /// Returns the period in which an attempt of `command` took effect, if a certified state has shown that.
+    pub fn find_effect_period(&self, command: &Command, period_ns: i64) -> Option<Period> {
+        self.certified.find_effect_period(command, period_ns).or_else(|| self.find_evicted_period(command, period_ns))
+    }
+
+    /// As [`Self::find_effect_period`], if the disk holds that command, or a later one in place of its evicted record.
+    pub fn find_saved_period(&self, command: &Command, period_ns: i64) -> Option<Period> {
+        self.saved.find_effect_period(command, period_ns).or_else(|| {
+            let saved_period = self.saved.find_newest()?.effect_period;
+            self.find_evicted_period(command, period_ns).filter(|&effect_period| effect_period < saved_period)
+        })
+    }
+
+    fn find_evicted_period(&self, command: &Command, period_ns: i64) -> Option<Period> {
+        let evicted = self.evicted_latches.iter().find(|evicted| evicted.command.is_attempt_of(command, period_ns));
+        evicted.map(|evicted| evicted.effect_period)
+    }
+
+    /// Replaces `certified` with `history`, and remembers the latching commands that this has evicted.
+    pub(super) fn update_certified(&mut self, history: CommandHistory, cluster: &Cluster) {
+        let previous = std::mem::replace(&mut self.certified, history);
+        let (certified, period_ns) = (&self.certified, cluster.settings.timing.period_ns);
+        for accepted in previous.list_records().rev() {
+            // Without a later command, the state was lost or replaced, and a repetition must restore the latching one.
+            if certified.find_newest().is_some_and(|newest| newest.effect_period > accepted.effect_period)
+                && certified.find_effect_period(&accepted.command, period_ns).is_none()
+                && cluster.program.is_latching_command(&accepted.command.values)
+            {
+                if self.evicted_latches.is_full() {
+                    self.evicted_latches.remove(0);
+                }
+                self.evicted_latches.push(accepted.clone());
+            }
+        }
+    }
+
     /// Drops the pending commands that have taken effect, or no longer can.
     pub(super) fn drop_finished_commands(&mut self, cluster: &Cluster, period: Period) {
-        let rules = cluster.get_command_rules();
-        self.pending.retain(|command| {
-            period < command.get_entry_periods().end && self.certified.check_order(command, period, &rules).is_ok()
+        let (rules, mut pending) = (cluster.get_command_rules(), std::mem::take(&mut self.pending));
+        pending.retain(|command| {
+            period < command.get_entry_periods().end
+                && self.certified.check_order(command, period, &rules).is_ok()
+                && self.find_evicted_period(command, cluster.settings.timing.period_ns).is_none()
         });
+        self.pending = pending;
     }
 }
 

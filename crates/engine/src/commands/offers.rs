@@ -163,7 +163,7 @@ impl CommandOffers {
             // The replica's state has had this change since the certificate was opened.
             history.end_replaced_latches(period, &self.cluster.get_command_rules());
             let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return false };
-            status.certified = history;
+            status.update_certified(history, &self.cluster);
             drop(status);
             self.loops[index].certified_period = certified_period;
             self.mailbox.note_change(index);

@@ -228,8 +228,8 @@ impl Service {
                 && get_end_period(&newest.command) >= get_end_period(&command)
                 && (is_replaced || !(is_pending || is_lost))
         });
-        (status.saved.find_effect_period(&command, period_ns).map(Progress::Saved))
-            .or(status.certified.find_effect_period(&command, period_ns).map(Progress::InEffect))
+        (status.find_saved_period(&command, period_ns).map(Progress::Saved))
+            .or(status.find_effect_period(&command, period_ns).map(Progress::InEffect))
             .or(saved_successor.map(|newest| Progress::ReplacedOnDisk(newest.effect_period)))
             .or(is_replaced.then_some(Progress::Replaced))
             .or(is_lost.then_some(Progress::Lost))
@@ -304,7 +304,7 @@ impl Service {
             (mailbox.read_status(loop_id).unwrap_or_default(), read_loop_period(&self.node, loop_id));
         // Someone else may have forwarded the operator's command first. That must not turn it into a refusal.
         if status.pending.contains(command)
-            || status.certified.find_effect_period(command, cluster.settings.timing.period_ns).is_some()
+            || status.find_effect_period(command, cluster.settings.timing.period_ns).is_some()
         {
             return Ok(());
         }
