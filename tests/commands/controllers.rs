@@ -113,6 +113,16 @@ fn check_controller_fails_what_differs_in_a_new_process_or_fails_outside_the_ste
             ("", "((double *)state)[4] = (double)global / global;", "", "the state holds NaN"),
             // In every 25th step, the low word of this finite value has the bits of a `float` NaN.
             ("", "((double *)state)[4] = 1 + (511 - input->period % 25) * 0x1p-30;", "", "PASS"),
+            // So has that of these constants, in every step.
+            ("", "((double *)state)[4] = 2147483647; ((double *)state)[5] = -1999999999;", "", "PASS"),
+            // With the next `float`, each of these NaNs also has the bits of a `double` integer.
+            ("", "((float *)state)[8] = global / global; ((float *)state)[9] = 27.3f;", "", "the state holds NaN"),
+            (
+                "",
+                "((float *)state)[8] = global / global; ((float *)state)[9] = 27 + input->period % 9 / 9.1f + 1e-4f;",
+                "",
+                "the state holds NaN",
+            ),
         ] {
             scope.spawn(move || {
                 let output = check_library(initialization, step, hold, (expected != "PASS").into());
@@ -120,18 +130,6 @@ fn check_controller_fails_what_differs_in_a_new_process_or_fails_outside_the_ste
             });
         }
     });
-}
-
-#[test]
-#[should_panic(expected = "the state holds NaN")]
-fn known_issue_check_controller_takes_a_constant_double_for_nan() {
-    let start = "controller_state *state = state_bytes;";
-    let source = EXAMPLE
-        .replace(start, &format!("{start} ((double *)state)[4] = 2147483647;"))
-        .replace("sizeof(controller_state)", "64");
-    let directory = tempfile::tempdir().unwrap();
-    compile_library(directory.path(), &source);
-    run_binary(directory.path(), "check-controller libpressure.so --period-count 50 --budget-us 100000", 0);
 }
 
 #[test]

@@ -146,7 +146,10 @@ impl Replay<'_> {
             let StepContext { loop_id, period, .. } = step.input.context;
             let offset = list_nan_offsets(state).find(|&offset| {
                 let step_count = step_counts.entry((loop_id, offset)).and_modify(|count| *count += 1).or_insert(1);
-                *step_count == 2 && !offsets.insert(offset) && !self.is_fraction_word(offset)
+                *step_count == 2
+                    && !offsets.insert(offset)
+                    && !self.is_fraction_word(offset)
+                    && !self.is_constant_integer(offset)
             })?;
             Some(Finding::StoredNan { loop_id, period, offset })
         })
@@ -155,13 +158,30 @@ impl Replay<'_> {
     /// True if `offset` seems to hold the low word of a finite `f64`. Such a word has the bits of an `f32` NaN now and then,
     /// but those of a huge `f32` over 50 times as often.
     fn is_fraction_word(&self, offset: usize) -> bool {
-        let start = self.program.get_controller_state_offset() + offset;
-        let values = self.steps.iter().filter_map(|step| step.outcome.as_ref().ok()?.state[start..].first_chunk::<8>());
+        let values = self.list_state_words(offset);
         let is_huge = |bytes: &&[u8; 8]| (1e30..f32::MAX).contains(&f32::from_ne_bytes(bytes.as_chunks().0[0]).abs());
         let nan_count = values.clone().filter(|bytes| list_nan_offsets(&bytes[..]).next().is_some()).count();
         offset.is_multiple_of(size_of::<f64>())
             && !values.clone().any(|&bytes| f64::from_ne_bytes(bytes).is_nan())
             && values.filter(is_huge).count() > 10 * nan_count
+    }
+
+    /// True if each NaN at `offset` is the low word of the same `f64` integer, such as 2,147,483,647. The high word of such an
+    /// integer is an `f32` of a magnitude from 26 to 28, and counts as one if it has at most 3 decimals.
+    fn is_constant_integer(&self, offset: usize) -> bool {
+        let mut values = self.list_state_words(offset).filter(|bytes| list_nan_offsets(&bytes[..]).next() == Some(0));
+        let Some(bytes) = values.next().filter(|_| offset.is_multiple_of(size_of::<f64>())) else { return false };
+        let (value, high_word) = (f64::from_ne_bytes(*bytes), f32::from_ne_bytes(bytes.as_chunks().0[1]));
+        (1.0..=i32::MAX.into()).contains(&value.abs())
+            && value.fract() == 0.0
+            && (high_word * 1000.0).round() / 1000.0 != high_word
+            && values.all(|other| other == bytes)
+    }
+
+    /// Lists the 8 bytes at `offset` of the controller's state after each step.
+    fn list_state_words(&self, offset: usize) -> impl Iterator<Item = &[u8; 8]> + Clone {
+        let start = self.program.get_controller_state_offset() + offset;
+        self.steps.iter().filter_map(move |step| step.outcome.as_ref().ok()?.state[start..].first_chunk())
     }
 
     fn list_first_steps(&self) -> impl Iterator<Item = &RecordedStep> {
