@@ -19,3 +19,7 @@ That rule delays a second restart, so it is left out for a library that imports 
 
 **Cost.** A cold start still waits. So does a build that fewer than 2 running replicas have, and a replica that starts while a peer is down or
 in its own trial run, unless its library is self-contained: 837 periods in the case, on two loaded cores. There, workers otherwise started after 6 to 11 periods in 18 of 19 restarts, and once after 100, on a loaded host.
+
+**Why both rests stay open.** A changed control law may first differ in the last of the 1,024 steps. Stored fingerprints cover all of them, and at a fifth of a period each they take
+205 periods of one core. Within the 50 periods of a rejoin, a replica must therefore either vote unconfirmed or stay out. It votes where it can count as the one faulty replica, and stays out
+where it could be the second, or where no peer knows its build. Removing either known issue enlarges the other.

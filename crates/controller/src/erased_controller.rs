@@ -52,6 +52,8 @@ pub(crate) trait ErasedController: Send + Sync {
     fn get_trial_settings(&self) -> TrialSettings;
     /// Leaves `state` unchanged unless it returns true.
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool;
+    /// Reserves more address space around the buffers that steps on the calling thread write to.
+    fn widen_guards(&self) {}
 }
 
 pub(crate) struct NativeController<C>(pub C);

@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::abi::{
     InitializeState, OptionalFunctions, RawController, RawInput, RawStoredState, Step, WriteSafeSetpoints,
 };
-use super::guarded_buffer::call_with_guarded_copies;
+use super::guarded_buffer::{call_with_guarded_copies, widen_guards};
 use crate::controller::{DEFAULT_AGE_LIMIT_MS, DEFAULT_TRIAL_STEP_COUNT};
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::erased_controller::{ErasedController, TrialSettings, are_finite};
@@ -158,6 +158,10 @@ impl ErasedController for LibraryController {
             unsafe { (self.step)(state.as_mut_ptr().cast(), &raw_input, setpoints.as_mut_ptr().cast()) };
             <[f32]>::ref_from_bytes(setpoints).is_ok_and(are_finite)
         });
+    }
+
+    fn widen_guards(&self) {
+        widen_guards();
     }
 
     fn hash_global_variables(&self) -> Option<u64> {

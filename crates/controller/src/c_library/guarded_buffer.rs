@@ -2,12 +2,11 @@
 //! in a guard region, and after the call in the bytes that the alignment leaves before that.
 
 use std::cell::RefCell;
-use std::ptr::NonNull;
-
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
+use std::io;
 
 use super::float_control::preserve_float_control;
 use crate::STATE_SIZE_MAX;
+use crate::isolation::{GuardedRegion, WIDE_GUARD_SIZE};
 
 /// A multiple of any page size.
 const BUFFER_SIZE: usize = STATE_SIZE_MAX.next_multiple_of(64 << 10);
@@ -16,25 +15,29 @@ const ALIGNMENT: usize = 64;
 /// Fills the bytes on both sides of a copy.
 static CANARY: [u8; ALIGNMENT] = [0xa5; ALIGNMENT];
 
-/// Accessible memory between two inaccessible regions.
-struct GuardedBuffer(NonNull<u8>);
+struct GuardedBuffer(GuardedRegion);
+
+thread_local! {
+    /// For the state and for the setpoints.
+    static BUFFERS: RefCell<Option<[GuardedBuffer; 2]>> = const { RefCell::new(None) };
+}
+
+fn create_buffers(guard_size: usize) -> io::Result<[GuardedBuffer; 2]> {
+    let create_buffer = || GuardedRegion::new(BUFFER_SIZE, guard_size).map(GuardedBuffer);
+    Ok([create_buffer()?, create_buffer()?])
+}
+
+/// Gives the calling thread's buffers guards of [`WIDE_GUARD_SIZE`], if `RLIMIT_AS` allows that. The address space would not
+/// suffice for every thread of a simulation.
+pub fn widen_guards() {
+    BUFFERS.set(create_buffers(WIDE_GUARD_SIZE).ok());
+}
 
 impl GuardedBuffer {
-    fn new() -> Self {
-        // SAFETY: the kernel chooses the address, and the range that becomes accessible is within the new mapping.
-        let start = unsafe {
-            let size = BUFFER_SIZE + 2 * GUARD_SIZE;
-            mmap_anonymous(std::ptr::null_mut(), size, ProtFlags::empty(), MapFlags::PRIVATE).and_then(|start| {
-                mprotect(start.add(GUARD_SIZE), BUFFER_SIZE, MprotectFlags::READ | MprotectFlags::WRITE).map(|()| start)
-            })
-        };
-        Self(NonNull::new(start.expect("cannot map a buffer for the controller").cast()).expect("it is not at 0"))
-    }
-
     /// Returns `size` bytes as near to the end as their alignment allows, and the bytes before and after them.
     fn split_bytes(&mut self, size: usize) -> (&mut [u8], [&mut [u8]; 2]) {
         // SAFETY: this is the accessible range, which is initialized and belongs to `self`.
-        let buffer = unsafe { std::slice::from_raw_parts_mut(self.0.add(GUARD_SIZE).as_ptr(), BUFFER_SIZE) };
+        let buffer = unsafe { std::slice::from_raw_parts_mut(self.0.start.as_ptr(), BUFFER_SIZE) };
         let (before, rest) =
             buffer[BUFFER_SIZE - size.next_multiple_of(ALIGNMENT) - ALIGNMENT..].split_at_mut(ALIGNMENT);
         let (copy, after) = rest.split_at_mut(size);
@@ -62,13 +65,6 @@ fn report_overrun() -> ! {
     panic!("the controller library wrote outside its state_size bytes or its setpoints");
 }
 
-impl Drop for GuardedBuffer {
-    fn drop(&mut self) {
-        // SAFETY: nothing borrows the mapping any more.
-        _ = unsafe { munmap(self.0.as_ptr().cast(), BUFFER_SIZE + 2 * GUARD_SIZE) };
-    }
-}
-
 /// Passes guarded copies of `state` and `setpoints` to `function`, each aligned to 64 bytes. Copies the setpoints back,
 /// and the state if `function` returns true.
 pub fn call_with_guarded_copies(
@@ -76,8 +72,9 @@ pub fn call_with_guarded_copies(
     setpoints: &mut [u8],
     function: impl FnOnce(&mut [u8], &mut [u8]) -> bool,
 ) -> bool {
-    thread_local!(static BUFFERS: RefCell<[GuardedBuffer; 2]> = [GuardedBuffer::new(), GuardedBuffer::new()].into());
-    BUFFERS.with_borrow_mut(|[state_buffer, setpoint_buffer]| {
+    BUFFERS.with_borrow_mut(|buffers| {
+        let [state_buffer, setpoint_buffer] =
+            buffers.get_or_insert_with(|| create_buffers(GUARD_SIZE).expect("cannot map a buffer for the controller"));
         let (state_copy, setpoint_copy) = (state_buffer.store_bytes(state), setpoint_buffer.store_bytes(setpoints));
         let is_accepted = preserve_float_control(|| function(state_copy, setpoint_copy));
         setpoints.copy_from_slice(setpoint_copy);

@@ -11,6 +11,8 @@ mod calls;
 mod child;
 mod exchange;
 mod function;
+mod guarded_region;
+mod poison;
 mod pool;
 mod process;
 mod resources;
@@ -20,6 +22,8 @@ mod zygote;
 
 pub(crate) use calls::{Isolation, Isolations};
 pub(crate) use function::Function;
+pub(crate) use guarded_region::{GuardedRegion, WIDE_GUARD_SIZE};
+pub(crate) use poison::record_panic;
 pub(crate) use resources::{detect_exhaustion, record_failed_allocation};
 pub use step_runner::StepRunner;
 pub use system::INITIALIZATION_TIMEOUT;

@@ -5,12 +5,10 @@ use std::cell::Cell;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::ptr::null_mut;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::io::retry_on_intr;
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, SocketFlags, SocketType, recv, recvmsg, send, sendmsg, socketpair,
@@ -18,16 +16,20 @@ use rustix::net::{
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, waitpid};
 
 use super::child;
+use super::guarded_region::{GuardedRegion, WIDE_GUARD_SIZE};
+use super::poison::{observe_panics, take_harmless_panic};
 use super::system::{INITIALIZATION_TIMEOUT, detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
 use crate::panics::silence_panics;
-use crate::trial::{WarmUp, iterate_first_steps};
+use crate::trial::{STEP_COUNT_PER_LOOP_MAX, WarmUp, iterate_first_steps};
 
 const STACK_SIZE: usize = 2 << 20;
-/// C code can skip a guard page with one large array, so this much on both sides of the stack is inaccessible.
+/// C code can skip a guard page with one large array, so at least this much on both sides of the stack is inaccessible.
 const STACK_GUARD_SIZE: usize = 1 << 30;
 /// The warm-up starts no further step after this time, because a restarting replica waits for it.
 const WARM_UP_DURATION: i64 = 2_000_000;
+/// A zygote's first byte. Any other is the index of the warm-up's first step that has panicked, and the zygote then exits.
+const READY: u8 = u8::MAX;
 
 struct Zygote {
     pid: Pid,
@@ -82,12 +84,17 @@ impl Zygote {
     /// The warm-up's inputs are synthetic, so it may crash or hang. The second attempt omits
     /// `write_safe_setpoints`, and the third the steps too.
     fn start_process(&ProcessFactory { ref law, period_ns, warms_up, .. }: &ProcessFactory) -> io::Result<Self> {
-        let warm_ups = [true, false].map(|calls_safe_setpoints| WarmUp { period_ns, calls_safe_setpoints });
+        let warm_ups = [true, false].map(|calls_safe_setpoints| WarmUp {
+            period_ns,
+            calls_safe_setpoints,
+            step_count: STEP_COUNT_PER_LOOP_MAX,
+        });
         let zygote =
             warm_ups.into_iter().filter(|_| warms_up).find_map(|warm_up| Self::fork_process(law, Some(warm_up)).ok());
         zygote.map_or_else(|| Self::fork_process(law, None), Ok)
     }
 
+    /// If a panic in `warm_up` may have poisoned a lock, another process executes only the steps before the first panic.
     fn fork_process(law: &Arc<ControlLaw>, warm_up: Option<WarmUp>) -> io::Result<Self> {
         let (socket, child_socket) = create_socket_pair()?;
         // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
@@ -101,9 +108,13 @@ impl Zygote {
         };
         drop(child_socket);
         let zygote = Self { pid, socket };
-        match retry_on_intr(|| recv(&zygote.socket, &mut [0], RecvFlags::empty()))?.1 {
-            0 => Err(io::Error::other("the process that forks step processes ended during its start")),
-            _ => Ok(zygote),
+        let mut answer = [0];
+        match (retry_on_intr(|| recv(&zygote.socket, &mut answer, RecvFlags::empty()))?.1, answer, warm_up) {
+            (1.., [READY], _) => Ok(zygote),
+            (1.., [step_count @ 1..READY], Some(warm_up)) => {
+                Self::fork_process(law, Some(WarmUp { step_count: step_count.into(), ..warm_up }))
+            }
+            _ => Err(io::Error::other("the process that forks step processes ended during its start")),
         }
     }
 
@@ -132,15 +143,15 @@ fn run_on_new_stack(function: Box<dyn FnOnce() -> io::Result<()>>) -> ! {
         unsafe { libc::_exit(0) }
     }
     FUNCTION.set(Some(function));
+    // `RLIMIT_AS` can refuse the wide guard.
+    let stack =
+        GuardedRegion::new(STACK_SIZE, WIDE_GUARD_SIZE).or_else(|_| GuardedRegion::new(STACK_SIZE, STACK_GUARD_SIZE));
     // SAFETY: the stack is a new mapping that is never removed, and the current stack is never returned to.
     unsafe {
-        let size = STACK_SIZE + 2 * STACK_GUARD_SIZE;
-        if let Ok(start) = mmap_anonymous(null_mut(), size, ProtFlags::empty(), MapFlags::PRIVATE | MapFlags::NORESERVE)
-            && mprotect(start.add(STACK_GUARD_SIZE), STACK_SIZE, MprotectFlags::READ | MprotectFlags::WRITE).is_ok()
-        {
+        if let Ok(stack) = &stack {
             let mut context: libc::ucontext_t = std::mem::zeroed();
             libc::getcontext(&mut context);
-            context.uc_stack = libc::stack_t { ss_sp: start.add(STACK_GUARD_SIZE), ss_flags: 0, ss_size: STACK_SIZE };
+            context.uc_stack = libc::stack_t { ss_sp: stack.start.as_ptr().cast(), ss_flags: 0, ss_size: STACK_SIZE };
             libc::makecontext(&mut context, call_function, 0);
             libc::setcontext(&context);
         }
@@ -157,8 +168,9 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warm_up: Option<WarmUp>) -> io:
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
     _ = rustix::thread::set_name(c"step-zygote");
-    let has_quick_step = warm_up.map_or(Ok(false), |warm_up| warm_up_controller(law, warm_up))?;
-    send(&socket, &[0], SendFlags::NOSIGNAL)?;
+    law.controller.widen_guards();
+    let has_quick_step = warm_up.map_or(Ok(false), |warm_up| warm_up_controller(law, warm_up, &socket))?;
+    send(&socket, &[READY], SendFlags::NOSIGNAL)?;
     let zygote_pid = getpid();
     while let Some([step_socket, file]) = receive_request(&socket) {
         // SAFETY: this process has one thread. If the call fails, the requester sees its socket closed.
@@ -175,12 +187,28 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warm_up: Option<WarmUp>) -> io:
 }
 
 /// Executes steps, so that all step processes inherit what the controller computes on first use. Returns true if a
-/// step then takes a small part of [`WARM_UP_DURATION`].
-fn warm_up_controller(law: &ControlLaw, warm_up: WarmUp) -> io::Result<bool> {
+/// step then takes a small part of [`WARM_UP_DURATION`]. Fails if a panic may have poisoned a lock, and tells `socket` its step.
+fn warm_up_controller(law: &ControlLaw, warm_up: WarmUp, socket: &OwnedFd) -> io::Result<bool> {
     let timeout = Duration::from_nanos(INITIALIZATION_TIMEOUT as u64);
     set_timeouts(timeout, 2 * timeout);
     let ends_at = read_monotonic_time() + WARM_UP_DURATION;
-    iterate_first_steps(law, warm_up).take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
+    observe_panics(law);
+    let iterate_panics =
+        || iterate_first_steps(law, warm_up).map(|has_panicked| has_panicked.then(take_harmless_panic));
+    let mut panics = Vec::new();
+    for panic in iterate_panics() {
+        panics.push(panic);
+        if read_monotonic_time() >= ends_at {
+            break;
+        }
+    }
+    // A repetition shows a poisoned lock that `take_harmless_panic` misses.
+    if let Some(index) = panics.iter().position(Option::is_some)
+        && (panics.contains(&Some(None)) || !iterate_panics().take(panics.len()).eq(panics))
+    {
+        send(socket, &[index as u8], SendFlags::NOSIGNAL)?;
+        return Err(io::Error::other("a panic may have poisoned a lock"));
+    }
     let started_at = read_monotonic_time();
     iterate_first_steps(law, warm_up).next();
     let is_quick = read_monotonic_time() - started_at < WARM_UP_DURATION / 10;

@@ -22,7 +22,7 @@ const EPISODE_LENGTH: u32 = 16;
 /// Steps between two initial states. Only the digest passes from one such interval to the next.
 const RESUME_INTERVAL: u32 = 2 * EPISODE_LENGTH;
 /// Covers episodes with and without a command.
-const STEP_COUNT_PER_LOOP_MAX: u32 = 4 * EPISODE_LENGTH;
+pub(crate) const STEP_COUNT_PER_LOOP_MAX: u32 = 4 * EPISODE_LENGTH;
 pub(crate) const PERIOD_NS: i64 = 2_000_000;
 const START_TIME_NS: i64 = 900_000_000_000 * PERIOD_NS;
 const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
@@ -76,6 +76,8 @@ enum Readings {
 pub(crate) struct WarmUp {
     pub period_ns: i64,
     pub calls_safe_setpoints: bool,
+    /// At most [`STEP_COUNT_PER_LOOP_MAX`].
+    pub step_count: u32,
 }
 
 struct Trial<'a> {
@@ -162,7 +164,8 @@ impl Trial<'_> {
         (elapsed_periods, is_state_lost)
     }
 
-    fn execute_step(&mut self, loop_id: u32, elapsed_periods: u32, is_state_lost: bool) {
+    /// Returns true if the controller has panicked.
+    fn execute_step(&mut self, loop_id: u32, elapsed_periods: u32, is_state_lost: bool) -> bool {
         let (period, command, values, ages) = (self.period, self.command.as_deref(), &self.values, &self.ages);
         let input =
             Input { loop_id, period, elapsed_periods, period_ns: self.period_ns, is_state_lost, command, values, ages };
@@ -177,6 +180,7 @@ impl Trial<'_> {
         }));
         self.hash_bytes(&[result.is_ok().into()]);
         self.hash_words(&[self.setpoints.as_bytes(), held.as_bytes(), &self.state].concat());
+        result.is_err()
     }
 }
 
@@ -225,24 +229,18 @@ fn collect_digests(law: &ControlLaw, readings: Readings, step_count: u32) -> io:
     match step_count {
         0 => Ok(Vec::new()),
         _ => collect_items(step_count as usize, RESUME_INTERVAL as usize, |earlier_digests| {
-            iterate_digests(law, readings, PERIOD_NS, true, step_count, earlier_digests)
+            iterate_digests(law, readings, PERIOD_NS, true, step_count, earlier_digests).map(|(digest, _)| digest)
         }),
     }
 }
 
-/// Executes the first steps of the trial run in this process, one for each item.
-pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Iterator {
-    iterate_digests(
-        law,
-        Readings::Plausible,
-        warm_up.period_ns,
-        warm_up.calls_safe_setpoints,
-        STEP_COUNT_PER_LOOP_MAX,
-        &[],
-    )
+/// Executes the first steps of the trial run in this process, one for each item. An item is true after a panic.
+pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Iterator<Item = bool> {
+    iterate_digests(law, Readings::Plausible, warm_up.period_ns, warm_up.calls_safe_setpoints, warm_up.step_count, &[])
+        .map(|(_, has_panicked)| has_panicked)
 }
 
-/// Starts after the steps of `earlier_digests`, whose number must be a multiple of [`RESUME_INTERVAL`].
+/// Yields the digest after each step, and whether that has panicked. Starts after the steps of `earlier_digests`, whose number must be a multiple of [`RESUME_INTERVAL`].
 fn iterate_digests<'a>(
     law: &'a ControlLaw,
     readings: Readings,
@@ -250,7 +248,7 @@ fn iterate_digests<'a>(
     calls_safe_setpoints: bool,
     step_count: u32,
     earlier_digests: &[u64],
-) -> impl Iterator<Item = u64> + use<'a> {
+) -> impl Iterator<Item = (u64, bool)> + use<'a> {
     let typical_readings = law.controller.get_trial_settings().typical_readings;
     let mut trial = Trial {
         law,
@@ -278,8 +276,8 @@ fn iterate_digests<'a>(
         trial.draw_readings(episode, step);
         let (elapsed_periods, is_state_lost) = trial.advance_period(episode, step);
         (index >= first_index).then(|| {
-            trial.execute_step(loop_id, elapsed_periods, is_state_lost);
-            trial.digest
+            let has_panicked = trial.execute_step(loop_id, elapsed_periods, is_state_lost);
+            (trial.digest, has_panicked)
         })
     })
 }

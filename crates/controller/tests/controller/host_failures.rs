@@ -1,5 +1,7 @@
 //! Exhausted resources and stalls of the host become neither the result of a step nor a lasting answer to a query.
 
+use std::sync::{LazyLock, Mutex, OnceLock};
+
 use std::time::Duration;
 
 use quorumloop_controller::*;
@@ -137,6 +139,68 @@ fn a_panic_that_poisons_a_lock_fails_no_other_step() {
             }
         }
     }
+}
+
+/// It panics under a lock in loops above 1, and in the warm-up from its step `WARM_UP_INDEX` on. The lock is a static variable
+/// whose poisoning leads to the same panic location, or with `IS_BOXED` one on the heap.
+fn step_under_lock<const IS_BOXED: bool, const WARM_UP_INDEX: u64>(
+    state: &mut u64,
+    input: &Input,
+    setpoints: &mut [f32],
+) {
+    static LOCK: Mutex<f32> = Mutex::new(3.0);
+    static BOXED_LOCK: LazyLock<Box<Mutex<f32>>> = LazyLock::new(|| Box::new(3.0.into()));
+    let fail_step = || -> ! { panic!("planted") };
+    let value = if IS_BOXED { BOXED_LOCK.lock().unwrap() } else { LOCK.lock().unwrap_or_else(|_| fail_step()) };
+    if input.loop_id > 1 || (input.period != PERIOD && *state >= WARM_UP_INDEX) {
+        fail_step();
+    }
+    (*state, setpoints[0]) = (*state + 1, *value);
+}
+
+#[test]
+fn a_lock_that_a_step_or_the_warm_up_poisons_fails_no_other_step() {
+    let steps = [
+        step_under_lock::<false, { u64::MAX }>,
+        step_under_lock::<true, { u64::MAX }>,
+        step_under_lock::<false, 0>,
+        step_under_lock::<true, 0>,
+        step_under_lock::<false, 3>,
+        step_under_lock::<true, 3>,
+    ];
+    for (index, program) in steps.map(create_program).iter().enumerate() {
+        let runner = StepRunner::new(program).unwrap();
+        for loop_ids in [&[0, 2, 1, 3, 2, 0][..], &[2], &[0], &[2], &[2, 1]] {
+            for (loop_id, outcome) in loop_ids.iter().zip(execute_batch(&runner, program, &LONG_LIMITS, loop_ids)) {
+                match outcome {
+                    Ok((_, setpoints)) => assert_eq!((*loop_id < 2, setpoints[0]), (true, 3.0)),
+                    Err(error) => assert!(
+                        *loop_id >= 2 && error.to_string().contains("planted"),
+                        "program {index}, loop {loop_id}: {error}"
+                    ),
+                }
+            }
+        }
+    }
+}
+
+/// A new process would delay the other loops, and lack the tables that their steps have computed.
+#[test]
+fn a_panic_that_poisons_no_lock_keeps_its_process_and_the_tables_of_the_warm_up() {
+    static WARM_UP_PERIOD: OnceLock<i64> = OnceLock::new();
+    static RARE_PROCESS_ID: LazyLock<u32> = LazyLock::new(std::process::id);
+    let program = create_program(|_, input, setpoints| {
+        let warm_up_period = *WARM_UP_PERIOD.get_or_init(|| input.period);
+        assert!(input.period == PERIOD && input.loop_id == 0, "planted in loop {}", input.loop_id);
+        setpoints[..2].copy_from_slice(&[*RARE_PROCESS_ID as f32, u8::from(warm_up_period != PERIOD).into()]);
+    });
+    let runner = StepRunner::new(&program).unwrap();
+    let limits = StepLimits { time_slice: LONG_LIMITS.timeout, ..LONG_LIMITS };
+    let outcomes = [(); 3].map(|()| execute_batch(&runner, &program, &limits, &[0, 1, 2, 0, 3])).concat();
+    let mut setpoints = Vec::from_iter(outcomes.into_iter().flatten().map(|(_, setpoints)| setpoints));
+    assert_eq!((setpoints.len(), setpoints[0][1]), (6, 1.0));
+    setpoints.dedup();
+    assert_eq!(setpoints.len(), 1, "{setpoints:?}");
 }
 
 /// Executes a batch of 48 steps with a `batch_duration` of 5 ms. Returns the first setpoint of each finished step, the number of

@@ -112,6 +112,19 @@ fn a_write_just_outside_the_state_or_the_setpoints_crashes() {
     assert_fails_alone(&load_source(&source).unwrap().program, &["SEGV"; 3]);
 }
 
+/// Each index aims at the library's table, as far as its 32 bits reach.
+#[test]
+fn a_write_with_any_32_bit_index_into_the_state_the_setpoints_or_the_stack_crashes() {
+    let defects = "static volatile double table = 1; volatile double scratch[1];
+        volatile double *volatile arrays[] = {state_bytes, (double *)setpoints, scratch};
+        if (input->period == 7 && input->loop_id < 3) {
+            intptr_t index = ((intptr_t)&table - (intptr_t)arrays[input->loop_id]) / 8;
+            arrays[input->loop_id][index < INT32_MIN ? INT32_MIN : index > UINT32_MAX ? UINT32_MAX : index] = 2;
+        }
+        setpoints[0] = table; return;";
+    assert_fails_alone(&load_source(&crate::c_linking::create_source("", defects)).unwrap().program, &["SEGV"; 3]);
+}
+
 fn recurse(depth: u64) -> u64 {
     let values = black_box(vec![1_u8; 200]);
     if black_box(depth) == u64::MAX { 0 } else { recurse(depth + 1) + u64::from(black_box(&values)[0]) }

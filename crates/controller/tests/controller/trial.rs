@@ -102,3 +102,16 @@ fn only_a_library_that_cannot_read_its_host_is_self_contained() {
     }
     assert!(!create_program(|_, _, _| {}).is_self_contained());
 }
+
+#[test]
+#[should_panic(expected = "two control laws have one fingerprint")]
+fn known_issue_a_lock_that_the_trial_run_poisons_hides_a_changed_control_law() {
+    fn step_under_lock<const GAIN: u8>(_: &mut u64, input: &Input, setpoints: &mut [f32]) {
+        static LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        let _guard = LOCK.lock().unwrap();
+        assert!(!input.is_state_lost);
+        setpoints[0] = GAIN.into();
+    }
+    let [first, second] = [step_under_lock::<1>, step_under_lock::<2>].map(create_program);
+    crate::assert_promise(first.get_fingerprint() != second.get_fingerprint(), "two control laws have one fingerprint");
+}
