@@ -58,6 +58,28 @@ fn a_command_on_which_the_step_crashes_does_not_drop_the_trip_after_it() {
     assert_eq!(processes.map(|mut process| process.wait().unwrap().code()), [Some(1); 5]);
 }
 
+/// The table takes 25 periods of processor time, so the step times out in both tries of a trip.
+#[test]
+fn a_command_whose_step_computes_a_table_takes_effect_once_that_is_complete() {
+    let table = "static bool has_table;
+        if (input->command && input->command[0] == 14 && !has_table) {
+            for (clock_t start = clock(); clock() - start < CLOCKS_PER_SEC / 2;);
+            has_table = true;
+        }
+        if (input->command) setpoints";
+    let source = FRAGILE_CONTROLLER.replace("GAIN", "1").replace("if (input->command) setpoints", table);
+    for mode in [RUN, TRIP] {
+        let mut site = Site::new(1);
+        site.compile_library("fragile", &format!("#include <time.h>\n{source}"));
+        site.edit_configuration("\"inverter\"", "'fragile'\ncontroller_library = 'libfragile.so'");
+        site.start_nodes();
+        site.run_command(&format_dispatch("--all", 900, RUN), 0);
+        // It may end before the table is complete, and then reports the command as not confirmed.
+        site.create_command(&format_dispatch("--all", 14, mode)).output().unwrap();
+        wait_until("status shows the command", || site.fetch_commands()[0]["values"][0][1] == 14.0);
+    }
+}
+
 #[test]
 fn a_replaced_library_blocks_no_command_and_makes_a_stop_unsafe() {
     let site = start_fragile_site();

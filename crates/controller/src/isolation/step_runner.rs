@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::function::Function;
 use super::pool::{Pool, SharedPool, execute_batch};
@@ -70,6 +71,14 @@ impl StepRunner {
     /// Gives `time_slice` to a step that has timed out, because it may be computing a table on first use. If it returns,
     /// its process executes the later steps. Returns false if there is no such step. Call it in idle time.
     pub fn continue_initialization(&self, time_slice: i64) -> bool {
-        lock_mutex(&self.pool).continue_initialization(time_slice)
+        lock_mutex(&self.pool).continue_initialization(&self.program.isolation.factory, time_slice)
+    }
+}
+
+impl Program {
+    /// Returns how many steps have returned in [`StepRunner::continue_initialization`]. After one more, a step that has timed
+    /// out may be quick.
+    pub fn get_initialization_count(&self) -> u64 {
+        self.isolation.factory.initialization_count.load(Relaxed)
     }
 }

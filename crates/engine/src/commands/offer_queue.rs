@@ -5,13 +5,17 @@
 
 use crate::constants::PENDING_COMMAND_COUNT_MAX;
 use quorumloop_controller::{Command, Program};
-use quorumloop_wire::Period;
+use quorumloop_wire::{Period, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Slots that are decided without any command before a due one is passed over.
 const IDLE_SLOT_COUNT_MAX: usize = 4;
 /// Such slots before it is abandoned. That ends the disagreement that a command causes if it reached only one replica.
 const ABANDON_SLOT_COUNT: usize = 256;
+/// For how long a command is kept after an abort. Its step may be computing a table, for up to 5 s of idle processor time.
+const INITIALIZATION_WAIT: Time = 15_000_000_000;
+/// Further tries after such a step has returned. Each worker has its own tables, but a step that is always too slow returns too.
+const RETRY_COUNT_MAX: usize = 3;
 
 struct Entry {
     command: Command,
@@ -20,6 +24,9 @@ struct Entry {
     /// The periods in which a decided step with it has crashed or timed out.
     abort_count: usize,
     abort_period: Option<Period>,
+    /// [`Program::get_initialization_count`] at the last abort, until that has led to a retry.
+    initialization_count: Option<u64>,
+    retry_count: usize,
 }
 
 /// A copy of the mailbox's pending commands, so that a thread that holds its lock cannot delay an offer.
@@ -27,11 +34,18 @@ pub(super) struct OfferQueue {
     entries: Vec<Entry>,
     decided_period: Period,
     effect_period: Option<Period>,
+    /// [`INITIALIZATION_WAIT`] in periods.
+    wait_period_count: Period,
 }
 
 impl OfferQueue {
-    pub fn new() -> Self {
-        Self { entries: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1), decided_period: 0, effect_period: None }
+    pub fn new(period_ns: Time) -> Self {
+        Self {
+            entries: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1),
+            decided_period: 0,
+            effect_period: None,
+            wait_period_count: INITIALIZATION_WAIT / period_ns,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,14 +61,25 @@ impl OfferQueue {
         self.entries.retain(|entry| pending.contains(&entry.command));
         for (index, command) in pending.iter().enumerate() {
             if self.entries.get(index).is_none_or(|entry| entry.command != *command) {
-                let entry = Entry { command: command.clone(), idle_slot_count: 0, abort_count: 0, abort_period: None };
+                let entry = Entry {
+                    command: command.clone(),
+                    idle_slot_count: 0,
+                    abort_count: 0,
+                    abort_period: None,
+                    initialization_count: None,
+                    retry_count: 0,
+                };
                 self.entries.insert(index, entry);
             }
         }
     }
 
     pub fn list_abandoned_commands(&self) -> impl Iterator<Item = &Command> {
-        self.entries.iter().filter(|entry| entry.idle_slot_count >= ABANDON_SLOT_COUNT).map(|entry| &entry.command)
+        let is_abandoned = |entry: &&Entry| {
+            entry.idle_slot_count >= ABANDON_SLOT_COUNT
+                && entry.abort_period.is_none_or(|period| self.decided_period - period >= self.wait_period_count)
+        };
+        self.entries.iter().filter(is_abandoned).map(|entry| &entry.command)
     }
 
     pub fn drop_expired_commands(&mut self, period: Period) {
@@ -62,10 +87,21 @@ impl OfferQueue {
     }
 
     /// The decided step of `period` with the command `frame` has crashed or timed out.
-    pub fn note_aborted_step(&mut self, frame: &[u8], period: Period) {
-        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.command.encode()[..] == *frame) {
-            entry.abort_count += usize::from(entry.abort_period < Some(period));
-            entry.abort_period = entry.abort_period.max(Some(period));
+    pub fn note_aborted_step(&mut self, program: &Program, frame: &[u8], period: Period) {
+        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.command.encode()[..] == *frame)
+            && entry.abort_period < Some(period)
+        {
+            entry.abort_count += 1;
+            (entry.abort_period, entry.initialization_count) = (Some(period), Some(program.get_initialization_count()));
+        }
+    }
+
+    /// Gives an aborted command another try if a step has since returned after its timeout.
+    pub fn grant_retries(&mut self, program: &Program) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.retry_count < RETRY_COUNT_MAX) {
+            if entry.initialization_count.take_if(|count| *count < program.get_initialization_count()).is_some() {
+                (entry.retry_count, entry.idle_slot_count) = (entry.retry_count + 1, 0);
+            }
         }
     }
 
@@ -89,7 +125,8 @@ impl OfferQueue {
         let is_latching = |entry: &Entry| program.is_latching_command(&entry.command.values);
         // Each abort costs the loop an epoch. A latching command gets a second one, in case it was not the cause.
         let candidates = self.entries.iter().filter(|entry| {
-            (entry.abort_count == 0 || (entry.abort_count == 1 && is_latching(entry))) && is_acceptable(&entry.command)
+            let abort_count = entry.abort_count.saturating_sub(entry.retry_count);
+            (abort_count == 0 || (abort_count == 1 && is_latching(entry))) && is_acceptable(&entry.command)
         });
         let select_passed_command = || {
             // The hash makes replicas choose a command that they share in the same period. The window starts with the

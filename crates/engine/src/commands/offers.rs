@@ -38,7 +38,7 @@ impl CommandOffers {
             node.command_mailbox.read_status(loop_id).is_some_and(|status| status.certified.find_newest().is_some())
         };
         let create_loop = |loop_id| LoopCommands {
-            pending: OfferQueue::new(),
+            pending: OfferQueue::new(node.cluster.settings.timing.period_ns),
             conditions: Box::new(HeldConditions::new()),
             // The first certificate must replace converted commands, even if it has none.
             certified_period: has_commands(loop_id).then_some(Period::MIN),
@@ -68,7 +68,11 @@ impl CommandOffers {
     pub fn note_step_result(&mut self, index: usize, job: &mut StepJob) {
         if job.priority == Priority::Decided && job.failure.is_some_and(|failure| failure.is_abort()) {
             let period = job.period;
-            self.loops[index].pending.note_aborted_step(job.get_arguments().0.frames[COMMAND_SOURCE], period);
+            self.loops[index].pending.note_aborted_step(
+                &self.cluster.program,
+                job.get_arguments().0.frames[COMMAND_SOURCE],
+                period,
+            );
         }
     }
 
@@ -91,8 +95,9 @@ impl CommandOffers {
                 continue;
             }
             if let Some((aborted_period, frame)) = replica.find_aborted_command(index) {
-                pending.note_aborted_step(frame, *aborted_period);
+                pending.note_aborted_step(program, frame, *aborted_period);
             }
+            pending.grant_retries(program);
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.
             let history = program.get_command_history(replica.get_state(index));
             let rules = self.cluster.get_command_rules();
