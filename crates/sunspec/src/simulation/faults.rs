@@ -651,3 +651,15 @@ fn known_issue_a_lost_closing_write_is_repeated() {
     simulation.get_equipment().faults.clear();
     simulation.wait_for_integer(40.0, "802.SetOp", CONNECT);
 }
+
+#[test]
+#[should_panic(expected = "the function waits for a command")]
+fn known_issue_a_node_that_restarts_while_it_prepares_a_function_enables_it() {
+    let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+    simulation.restart_nodes();
+    simulation.wait_for_integer(5.0, "704.WSetRvrtTms", 3);
+    assert_eq!(simulation.get_equipment().get_integer("704.WSetEna"), 0);
+    simulation.restart_nodes();
+    simulation.run_for(7.0);
+    assert!(!simulation.get_alarm().contains(LOCKOUT_ALARM), "the function waits for a command");
+}
