@@ -112,7 +112,8 @@ impl RideThrough {
 }
 
 /// The setpoints in force at one loop's actuator. A pure state machine: its only clock is the count of misses.
-#[derive(Clone, Debug)]
+#[derive(Debug, educe::Educe)]
+#[educe(Clone)]
 pub struct HeldSetpoints {
     program: Program,
     policy: Option<RideThrough>,

@@ -81,6 +81,8 @@ struct ActuatorService {
     feedback_kind: Kind,
     clock_outbox: ClockOutbox,
     setpoint_bytes: Vec<u8>,
+    /// A loop's state before [`Self::accept_refusable_setpoints`].
+    previous_held: HeldSetpoints,
 }
 
 pub fn create_actuator_workers(
@@ -114,6 +116,7 @@ pub fn create_actuator_workers(
         feedback_kind: node.device_kind.get_feedback_kind(),
         clock_outbox: ClockOutbox::new(),
         setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
+        previous_held: HeldSetpoints::new(&node.cluster.program, node.cluster.ride_through),
     })
 }
 
@@ -166,7 +169,8 @@ impl ActuatorService {
         inbox.record_late_hops(node, lane, clock, block);
         let has_moved = std::mem::replace(timer_offset, clock.get_offset()) != clock.get_offset();
         let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic) || has_moved;
-        let period = node.cluster.settings.timing.get_period(clock.now);
+        let timing = &node.cluster.settings.timing;
+        let period = timing.get_period(clock.now);
         let admit_unused =
             &mut |replica, payload: &[u8]| unused_votes.admit_batch(replica, payload, period, lane.shard.loops.len());
         if is_witness_period(node, clock) {
@@ -181,7 +185,7 @@ impl ActuatorService {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         });
-        let visit = &mut Visit { lane, is_refusing, clock, latest_clock: clock, block, host };
+        let visit = &mut Visit { lane, timing, is_refusing, clock, latest_clock: clock, block, host };
         if is_due {
             let missing_loops = loops.iter().filter(|state| state.actuator.get_applied_period() < period - 1);
             node.cluster.program.prepare_safe_setpoints(missing_loops.map(|state| state.held.get_values()));
@@ -260,13 +264,12 @@ impl ActuatorService {
     fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) {
         loop {
             if state.actuator.has_quorum() {
-                let monotonic = visit.host.read_clock().monotonic;
-                visit.latest_clock = Clock { now: monotonic + visit.clock.get_offset(), monotonic };
+                visit.update_latest_clock();
             }
             match state.actuator.poll_action(visit.latest_clock) {
                 None => return,
                 Some(Action::Apply { epoch, period, setpoints, voters }) => {
-                    if visit.is_refusing || !state.held.apply_setpoints(decode_floats(setpoints)) {
+                    if visit.is_refusing || !self.accept_setpoints(&mut state.held, period, setpoints, visit) {
                         self.signal_miss(loop_id, state, period, 1, visit);
                         continue;
                     }
@@ -283,6 +286,44 @@ impl ActuatorService {
                 }
             }
         }
+    }
+
+    /// Puts `setpoints` in force in `held`. Returns false if `period` must be signalled as a miss instead.
+    #[inline]
+    fn accept_setpoints(
+        &mut self,
+        held: &mut HeldSetpoints,
+        period: Period,
+        setpoints: &[u8],
+        visit: &mut Visit,
+    ) -> bool {
+        if held.may_refuse_setpoints(decode_floats(setpoints)) {
+            self.accept_refusable_setpoints(held, period, setpoints, visit)
+        } else {
+            held.apply_setpoints(decode_floats(setpoints))
+        }
+    }
+
+    /// `held` queries the controller, which can take until after the deadline. A latch then holds any trip among
+    /// `setpoints` in the miss, as after a refusal. Other setpoints have no effect.
+    #[cold]
+    fn accept_refusable_setpoints(
+        &mut self,
+        held: &mut HeldSetpoints,
+        period: Period,
+        setpoints: &[u8],
+        visit: &mut Visit,
+    ) -> bool {
+        self.previous_held.clone_from(held);
+        if !held.apply_setpoints(decode_floats(setpoints)) {
+            return false;
+        }
+        visit.update_latest_clock();
+        let is_late = visit.timing.get_period(visit.latest_clock.now) > period;
+        if is_late && !held.is_latched() {
+            held.clone_from(&self.previous_held);
+        }
+        !is_late
     }
 
     fn signal_miss(
@@ -354,6 +395,7 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
 /// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock.
 struct Visit<'a> {
     lane: &'a Lane<ActuatorShard>,
+    timing: &'a Timing,
     /// A sensor node of the shard is or may be simulated, and this node is real.
     is_refusing: bool,
     clock: Clock,
@@ -363,6 +405,12 @@ struct Visit<'a> {
 }
 
 impl Visit<'_> {
+    #[inline]
+    fn update_latest_clock(&mut self) {
+        let monotonic = self.host.read_clock().monotonic;
+        self.latest_clock = Clock { now: monotonic + self.clock.get_offset(), monotonic };
+    }
+
     /// Gives the following records the time of the latest clock reading.
     fn update_block_time(&mut self) {
         if self.clock != self.latest_clock {

@@ -83,7 +83,10 @@ impl Actuation {
         let (quorum, all_replicas) = (context.cluster.settings.get_vote_quorum(), ReplicaSet::from_predicate(|_| true));
         for (vote, agreed) in self.refusable_votes.iter().filter(|(vote, _)| vote.period == period) {
             let (support, mut held) = (self.votes.find_support(*vote, all_replicas, quorum), self.held.clone());
-            if support.signers.len() >= support.get_quorum(quorum) && !held.apply_setpoints(agreed.iter().copied()) {
+            // A trip that passes the latch only after the deadline is held in the miss too.
+            if support.signers.len() >= support.get_quorum(quorum)
+                && (!held.apply_setpoints(agreed.iter().copied()) || held.is_latched())
+            {
                 // The votes may have come too late to be read.
                 if !held.is_latched() || decode_floats(setpoints).eq(held.get_values().iter().copied()) {
                     self.held = held;

@@ -1,24 +1,38 @@
 //! What a node does with old or excessive input.
 
 use crate::cluster::{ACTUATOR, SENSORS, TIMING};
-use quorumloop_controller::Registry;
+use quorumloop_controller::{
+    Channel, Controller, Description, Input, Program, Registry, RideThrough, RideThroughSettings, Setpoint, Source,
+};
 use quorumloop_engine::*;
 use quorumloop_wire::*;
+use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::mem::take;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 const FIRST_PERIOD: Period = 1000;
 const TIMELINE_ID: u32 = 7;
 
+thread_local! {
+    /// The duration of the next query of [`SlowQueryController`].
+    static NEXT_QUERY_DURATION: Cell<Time> = const { Cell::new(0) };
+    /// The time that its queries have taken since the last clock reading.
+    static QUERY_TIME: Cell<Time> = const { Cell::new(0) };
+}
+
 fn create_cluster(loop_count: usize) -> Arc<Cluster> {
     let mut registry = Registry::default();
     quorumloop_inverter::register_controllers(&mut registry);
-    let program = registry.get("inverter").unwrap().program.clone();
+    Arc::new(create_program_cluster(registry.get("inverter").unwrap().program.clone(), loop_count))
+}
+
+fn create_program_cluster(program: Program, loop_count: usize) -> Cluster {
     let sources = vec![SENSORS; program.get_description().sources.len()];
     let shards = place_loops(loop_count, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
     let keys = (0..=ACTUATOR).map(|node_id| SecretKey([node_id as u8; 32]).derive_public_key()).collect();
-    Arc::new(Cluster::new([1; 16], program, TIMING, ExecutionMode::Eager, 8, shards, keys).unwrap())
+    Cluster::new([1; 16], program, TIMING, ExecutionMode::Eager, 8, shards, keys).unwrap()
 }
 
 fn create_node(cluster: &Arc<Cluster>, node_id: NodeId) -> Node {
@@ -59,6 +73,16 @@ impl QueueHost {
         self.queues.entry(sender).or_default().extend(datagrams.chunks(40 * DATAGRAM_SIZE_MAX).map(Vec::from));
     }
 
+    /// Queues the votes of the first 2 of `replicas` for loop 0.
+    fn push_quorum(&mut self, period: Period, setpoints: &[f32]) {
+        for replica in &self.replicas.clone()[..2] {
+            let (mut batch, mut buffer) = (BatchBuilder::default(), DatagramBuffer::new(1));
+            batch.add_statement(|bytes| OutputStatement::encode(0, 1, period, None, setpoints, bytes));
+            batch.sign_batch(Kind::Outputs, &replica.keyring, &mut buffer);
+            self.push_datagrams(replica.get_id(), &seal_buffer(buffer, replica, ACTUATOR));
+        }
+    }
+
     fn poll_until_idle(&mut self, worker: &mut dyn Worker, now: Time) {
         self.now = now;
         while worker.poll(self) == Poll::Busy {}
@@ -67,6 +91,7 @@ impl QueueHost {
 
 impl Host for QueueHost {
     fn read_clock(&mut self) -> Clock {
+        self.now += QUERY_TIME.take();
         let clock = Clock { now: self.now, monotonic: self.now };
         self.stall.iter_mut().for_each(|(reading_count, _)| *reading_count -= 1);
         if let Some((_, counter)) = self.stall.take_if(|(reading_count, _)| *reading_count == 0) {
@@ -190,15 +215,108 @@ fn known_issue_a_stall_after_the_last_clock_reading_delays_an_application() {
         let mut worker =
             create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device).remove(0);
         host.poll_until_idle(&mut *worker, host.now);
-        for replica in &replicas[..2] {
-            let (mut batch, mut buffer) = (BatchBuilder::default(), DatagramBuffer::new(1));
-            batch.add_statement(|bytes| OutputStatement::encode(0, 1, FIRST_PERIOD, None, &setpoints, bytes));
-            batch.sign_batch(Kind::Outputs, &replica.keyring, &mut buffer);
-            host.push_datagrams(replica.get_id(), &seal_buffer(buffer, replica, ACTUATOR));
-        }
+        host.push_quorum(FIRST_PERIOD, &setpoints);
         host.stall = Some((reading_count, applied_count.clone()));
         host.poll_until_idle(&mut *worker, TIMING.get_tick(FIRST_PERIOD));
         assert!(host.stall.is_some() || *applied_count.lock().unwrap() == 0, "applied after the deadline");
+    }
+}
+
+const RUNNING_SETPOINTS: [f32; 2] = [500.0, 1.0];
+const PROVISIONAL_SETPOINTS: [f32; 2] = [7.0, 0.0];
+const TRIP_SETPOINTS: [f32; 2] = [0.0, 2.0];
+
+struct SlowQueryController;
+
+impl Controller for SlowQueryController {
+    type State = ();
+
+    fn get_description(&self) -> Description {
+        Description {
+            name: "slow-query".into(),
+            version: 1,
+            channels: vec![Channel::new("voltage", "V")],
+            sources: vec![Source::new("meter", [0])],
+            setpoints: vec![Setpoint::new("power", "kW", 0.0), Setpoint::new("mode", "", 0.0)],
+            command_fields: vec![],
+        }
+    }
+
+    fn get_initial_state(&self, _: u32) {}
+
+    fn step(&self, _: &mut (), _: &Input, _: &mut [f32]) {}
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        QUERY_TIME.set(QUERY_TIME.get() + NEXT_QUERY_DURATION.take());
+        held.copy_from_slice(if held[1] == TRIP_SETPOINTS[1] { &TRIP_SETPOINTS } else { declared });
+    }
+
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        (setpoint_index == 1).then_some(TRIP_SETPOINTS[1]..=TRIP_SETPOINTS[1])
+    }
+
+    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
+        Some(PROVISIONAL_SETPOINTS.into())
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum DeviceCall {
+    Application(Period, Vec<f32>),
+    Miss(Period, Vec<f32>),
+}
+
+struct CallRecorder(Arc<Mutex<Vec<DeviceCall>>>);
+
+impl ActuatorDevice for CallRecorder {
+    fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]) {
+        self.0.lock().unwrap().push(DeviceCall::Application(period, setpoints.into()));
+    }
+
+    fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]) {
+        self.0.lock().unwrap().push(DeviceCall::Miss(period, held_setpoints.into()));
+    }
+}
+
+/// After `RUNNING_SETPOINTS` in `FIRST_PERIOD` and misses up to `period`, the replicas vote for `setpoints` in 2 periods.
+/// The first query in `period` takes `query_duration`. Returns the device's calls for those 2 periods.
+fn run_slow_query(period: Period, setpoints: [f32; 2], query_duration: Time) -> Vec<DeviceCall> {
+    let program = Program::new(SlowQueryController).unwrap().with_isolation(false);
+    let settings =
+        RideThroughSettings { hold_until_miss: 4, ramp_until_miss: 5, latch_at_miss: 6, ..Default::default() };
+    let policy = RideThrough::new(&settings, program.get_description()).unwrap();
+    let cluster = Arc::new(create_program_cluster(program, 1).with_ride_through(Some(policy)));
+    let (host, calls) = (&mut QueueHost::new(&cluster, ACTUATOR), Arc::new(Mutex::new(Vec::new())));
+    host.replicas = [0, 1, 2].map(|id| create_node(&cluster, id)).into();
+    let create_device = |_| Box::new(CallRecorder(calls.clone())) as _;
+    let worker =
+        &mut *create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device).remove(0);
+    host.poll_until_idle(worker, host.now);
+    host.push_quorum(FIRST_PERIOD, &RUNNING_SETPOINTS);
+    (FIRST_PERIOD..=period).for_each(|period| host.poll_until_idle(worker, TIMING.get_tick(period)));
+    calls.lock().unwrap().clear();
+    NEXT_QUERY_DURATION.set(query_duration);
+    for period in [period, period + 1] {
+        host.push_quorum(period, &setpoints);
+        host.poll_until_idle(worker, host.now.max(TIMING.get_tick(period)));
+    }
+    take(&mut calls.lock().unwrap())
+}
+
+/// The node asks the controller whether provisional setpoints would replace a trip, and whether a trip passes the latch.
+#[test]
+fn a_query_of_the_controller_that_ends_after_the_deadline_turns_the_period_into_a_miss() {
+    for (miss_count, setpoints, held_setpoints) in [
+        (0, PROVISIONAL_SETPOINTS, RUNNING_SETPOINTS),
+        (2, PROVISIONAL_SETPOINTS, RUNNING_SETPOINTS),
+        (10, TRIP_SETPOINTS, TRIP_SETPOINTS),
+    ] {
+        let period = FIRST_PERIOD + miss_count + 1;
+        let create_application = |period| DeviceCall::Application(period, setpoints.into());
+        let expected_calls = [create_application(period), create_application(period + 1)];
+        assert_eq!(run_slow_query(period, setpoints, TIMING.period_ns / 2), expected_calls);
+        let expected_calls = [DeviceCall::Miss(period, held_setpoints.into()), create_application(period + 1)];
+        assert_eq!(run_slow_query(period, setpoints, TIMING.period_ns), expected_calls);
     }
 }
 
