@@ -121,6 +121,8 @@ pub const BOOT_DURATION_MAX: Time = 120_000_000_000;
 pub const START_TIME_MAX: Time = 3 << 60;
 /// The year 2113. A later time in an answer is false, and following it could leave no room below the largest time.
 pub const ANSWER_TIME_MAX: Time = 63 << 56;
+/// A year. Beyond [`START_TIME_MAX`], a single peer or the actuator nodes move a replica that has booted by at most this.
+pub const LATE_OUTAGE_DURATION_MAX: Time = 1 << 55;
 /// Periods for which a replica that has booted waits for the actuator nodes' time, and the longest round trip that it accepts.
 pub const ACTUATOR_TIME_PERIODS: Period = CLOCK_REQUEST_PERIODS;
 /// Periods after its arrival for which an answer can move a replica. The fault may move after 4.

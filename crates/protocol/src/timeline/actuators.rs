@@ -62,7 +62,8 @@ impl Timeline {
         };
         let (lowest, highest) = (message.time - now, message.time - sent_at);
         let range = self.actuators.range.map_or((lowest, highest), |range| (range.0.min(lowest), range.1.max(highest)));
-        if message.is_tentative || message.time > ANSWER_TIME_MAX || range.1 - range.0 > 2 * tolerance {
+        let is_too_late = message.time > ANSWER_TIME_MAX || lowest > self.get_witnessed_offset_max(now);
+        if message.is_tentative || is_too_late || range.1 - range.0 > 2 * tolerance {
             self.actuators = ActuatorBounds::default();
         } else {
             self.actuators.range = Some(range);

@@ -2,7 +2,10 @@
 
 use super::Timeline;
 use super::bounds::Answer;
-use crate::{BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock};
+use crate::{
+    BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock, LATE_OUTAGE_DURATION_MAX,
+    START_TIME_MAX,
+};
 use quorumloop_wire::{Period, Time};
 
 /// What a replica's disk holds of the timeline.
@@ -123,6 +126,12 @@ impl Timeline {
         self.get_unused_time(CHECKPOINT_PERIODS)
     }
 
+    /// Returns the highest offset to take from a single peer or from the actuator nodes. Either may be false, and the
+    /// timeline can neither go back nor run past [`crate::ANSWER_TIME_MAX`].
+    pub(super) fn get_witnessed_offset_max(&self, now: Time) -> Time {
+        (START_TIME_MAX - now).max(self.offset + LATE_OUTAGE_DURATION_MAX)
+    }
+
     /// With one replica down, 2 tentative ones that share a clock error cannot move the third, so they follow it. It may
     /// lie, so they go back only to an unused time, and forward only if their own clock is no evidence against it.
     fn find_single_peer_offset(&self, now: Time, used_period: Period) -> Option<Time> {
@@ -140,7 +149,8 @@ impl Timeline {
             let offset =
                 wall_offset.unwrap_or(self.bounds.estimate_offset((answer.lowest, answer.highest), self.offset));
             if offset > self.offset + tolerance {
-                return (wall_offset.is_some() || self.replica.is_clock_behind).then_some(offset);
+                let is_credible = wall_offset.is_some() || self.replica.is_clock_behind;
+                return (is_credible && offset <= self.get_witnessed_offset_max(now)).then_some(offset);
             }
             let offset_min = self.replica.unused_time.max(self.timing.get_tick(used_period)) - now;
             (!answer.is_from_wall_clock() && self.offset - offset > self.get_unused_time(0))

@@ -4,8 +4,8 @@ use crate::fixture::{
     EPOCH, Node, PROOF, TIMING, create_certificate, create_checkpoint, create_clock, create_input, create_settings,
 };
 use quorumloop_protocol::{
-    ActuatorSet, Clock, FenceGuard, LoopSet, Replica, SavedTimeline, Settings, Timeline, TimelineRole, Timing,
-    UsedPeriods,
+    ANSWER_TIME_MAX, ActuatorSet, Clock, FenceGuard, LoopSet, Replica, START_TIME_MAX, SavedTimeline, Settings,
+    Timeline, TimelineRole, Timing, UsedPeriods,
 };
 use quorumloop_wire::{
     Body, Checkpoint, CheckpointId, ClockMessage, Digest, EpochProposal, NUMBER_MAX, Period, Report, SlotId, SlotIndex,
@@ -925,6 +925,42 @@ fn known_issue_a_liar_confirms_two_clocks_that_are_ahead_of_a_running_actuator()
 fn known_issue_replicas_that_boot_with_clocks_behind_follow_a_false_actuator() {
     let shard = boot_beside_actuator(0..4, 8 * SECOND, -HOUR, |shard| shard.drifts[ACTUATOR] = HOUR);
     assert!(shard.get_errors()[0].unwrap() <= HOP, "the actuator node moved the timeline");
+}
+
+/// The false time is 5 s below `ANSWER_TIME_MAX`, from which no node accepts an answer.
+#[test]
+fn a_single_witness_does_not_move_the_timeline_to_the_end_of_the_time_range() {
+    for (witness, boot_count) in [(ACTUATOR, 4), (LIAR, 2)] {
+        let mut shard = boot_beside_actuator(0..boot_count, 8 * SECOND, -HOUR, |shard| {
+            shard.drifts[witness] = ANSWER_TIME_MAX - 5 * SECOND - shard.now;
+            (shard.timelines[2], shard.is_actuator_asked) = (None, witness == ACTUATOR);
+        });
+        if shard.get_errors()[0].is_some() {
+            shard.used_periods[0].logged = shard.save_timeline(0).period;
+            shard.used_periods[1].logged = shard.save_timeline(1).period;
+        }
+        (shard.now, shard.drifts[witness]) = (shard.now + 10 * SECOND, 0);
+        [2, witness].into_iter().for_each(|node| shard.restart_node(node, SavedTimeline::default()));
+        shard.run_periods(200);
+        assert!(shard.counts_votes(0), "witness={witness}: {:?}", shard.get_errors());
+    }
+}
+
+#[test]
+fn a_single_witness_can_report_an_outage_on_a_timeline_past_the_latest_start_time() {
+    for (is_actuator_asked, boot_count) in [(true, 3), (false, 2)] {
+        let mut shard = Shard::start();
+        let drift = START_TIME_MAX + HOUR - shard.now;
+        shard.drifts = [drift; _];
+        let saved = shard.save_timeline(0);
+        (shard.now, shard.is_actuator_asked) = (shard.now + HOUR, is_actuator_asked);
+        (shard.timelines[3], shard.timelines[SENSOR]) = (None, None);
+        (0..boot_count).for_each(|replica| shard.restart_node(replica, saved));
+        shard.run_periods(150);
+        let errors = shard.get_errors();
+        let is_continuous = |error: &Option<Time>| error.is_some_and(|error| (error - drift).abs() <= HOP);
+        assert!(errors[..3].iter().all(is_continuous), "is_actuator_asked={is_actuator_asked}: {errors:?}");
+    }
 }
 
 #[test]
