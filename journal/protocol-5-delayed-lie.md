@@ -19,5 +19,15 @@ vouched for 8 periods and the fault may move after 4. It now vouches for 3, and 
 needs one exchange of clock messages before it carries votes. A link whose round trip exceeds 24 periods loses datagrams. A lie that
 the network delays by under 40 periods, or that waits in a stalled slot, can still combine with a second liar's.
 
-**Why it stays.** Shorter lifetimes cannot reach the 4 periods after which the fault may move, because a loop must still decide with hops of 5 periods, and a delayed lie looks like a slow vote. Asking the first sender again
-after the second has voted would prove that both stood behind the value at once, under any delay. That adds round trips to every rule that counts 2 peers, also within a contested period, and has not been built.
+**Failed attempt.** A stalled slot dropped its peers' votes every 3 periods instead of every 32, which is below the 4 after which the fault may move. In the swarm's `overload` and
+`overload-byzantine`, 44 of 200 schedules then decided nothing for over 130 periods, against none. And a lie could still have spent 40 periods in the network.
+
+**Why no rule closes it on a slow network.** Compare two runs in which replica 0 hears nothing from replica 1:
+
+1. Replica 1 is down. Replicas 2 and 3 are correct, and have received a frame that replica 0 has not. Each hop takes up to 10 periods, so that the messages of replica 2 arrive in the periods 0, 10, 20 and
+   so on, and those of replica 3 in the periods 5, 15, 25. Replica 0 must accept that frame, since only their word can show that it is genuine.
+2. Replica 1 is only delayed, and no source has sent that frame. The fault moves between replicas 2 and 3 every 5 periods, and each sends its messages of the first run while it is faulty.
+
+Replica 0 receives the same in both, including the answers to any challenge or repeated question, and the present liar adds the second signature to its output. Asking the first sender again
+would only make the fault move more often. A rule that tells the runs apart must demand a round trip of under 4 periods, so a loop would stop in every longer overload, which needs no liar at all.
+`known_issue_the_votes_of_successive_liars_add_up_within_their_lifetime` shows what remains.
