@@ -149,11 +149,15 @@ FollowedStates(own) ==
     UNION {{state \in Proposals(p) : state = own \/ HasBase(p, state, Len(own))} : p \in Replicas}
         \cup (IF MayDeadlock THEN CertifiedStates(own) ELSE {})
 
+\* So does one without a commit in its open slot, if their bases reach its last decided slot.
+SignableStates(r) ==
+    Proposals(r) \cup (IF Remembered(commits, r, OpenSlot(r)) = {} THEN FollowedStates(log[r]) ELSE {})
+
 SignReset(r) ==
     /\ resets[r] = {}
     /\ IF fence[r] >= OpenSlot(r)
        THEN resets' = [resets EXCEPT ![r] = FollowedStates(certified[r])] /\ UNCHANGED certified
-       ELSE resets' = [resets EXCEPT ![r] = Proposals(r)] /\ certified' = [certified EXCEPT ![r] = log[r]]
+       ELSE resets' = [resets EXCEPT ![r] = SignableStates(r)] /\ certified' = [certified EXCEPT ![r] = log[r]]
     /\ UNCHANGED <<log, fence, prepares, commits, statuses, decisions>>
 
 \* Rule Y, without its timeout. It also covers an attempt in which fewer than 2 replicas remember their votes.

@@ -406,15 +406,24 @@ impl Replica {
         self.get_reports(index).get_reports(attempt.reporters).filter_map(|report| report.proposal)
     }
 
-    /// Returns the state that 2 peers propose, if this replica has no votes that it can protect, and loses no certified slot.
+    /// Returns the state that 2 peers propose, if this replica loses no certified slot by it, and no vote that it can protect.
     fn find_followed_state(&self, index: usize, attempt: Attempt) -> Option<Digest> {
         let certified = self.recoveries[index].checkpoints.certified;
+        let may_lose_votes =
+            attempt.is_log_lost || attempt.is_deadlocked || attempt.restarted.contains(self.replica_index);
+        // Its peers may carry a commit that it cannot verify. Without a commit of its own, it protects only its decided slots.
+        let has_commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index)).is_some();
+        let keeps_votes = |proposal: &EpochProposal| {
+            attempt.exclusion == Exclusion::Certificate
+                && !has_commit
+                && proposal.base >= self.log.heads[index].position
+        };
         let proposals = self.get_proposals(index, attempt);
         let proposals = proposals
-            .filter(|proposal| proposal.base >= certified.id || proposal.state_digest == certified.state_digest);
+            .filter(|proposal| proposal.base >= certified.id || proposal.state_digest == certified.state_digest)
+            .filter(|proposal| may_lose_votes || keeps_votes(proposal));
         let digests: ArrayVec<_, REPLICA_COUNT> = proposals.map(|proposal| proposal.state_digest).collect();
-        let may_follow = attempt.is_log_lost || attempt.is_deadlocked || attempt.restarted.contains(self.replica_index);
-        filter_repeated(&digests, |digest| digest).next().copied().filter(|_| may_follow)
+        filter_repeated(&digests, |digest| digest).next().copied()
     }
 
     /// Signing ends this replica's voting in the epoch, so it signs no state that it alone proposes.

@@ -3,7 +3,7 @@
 use crate::fixture::{
     EPOCH, Node, TIMING, create_certificate, create_checkpoint, create_clock, create_input, encode_certificate,
 };
-use quorumloop_protocol::{Clock, STALL_PERIODS, StepFailure};
+use quorumloop_protocol::{Clock, ROTATION_PERIODS, STALL_PERIODS, StepFailure};
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Period, Report, Status};
 
 /// The first period in which a loop that stalled at the start can have a `RESET`.
@@ -64,7 +64,11 @@ fn receive_report(node: &mut Node, peer: Peer, period: Period) {
 
 /// Returns the first `RESET` that the replica signs up to [`RESET_PERIOD`].
 fn run_stall(node: &mut Node, peers: &[Peer]) -> Option<Checkpoint> {
-    (EPOCH + 2..=RESET_PERIOD).find_map(|period| {
+    run_stall_until(node, peers, RESET_PERIOD)
+}
+
+fn run_stall_until(node: &mut Node, peers: &[Peer], last_period: Period) -> Option<Checkpoint> {
+    (EPOCH + 2..=last_period).find_map(|period| {
         node.set_time(period, 0);
         peers.iter().for_each(|&peer| receive_report(node, peer, period - peer.report_age));
         node.apply_rules();
@@ -179,6 +183,31 @@ fn the_commit_of_one_peer_is_carried_only_if_the_frames_came_from_the_source() {
         let peers =
             [Peer { commit: Some(commit), proposed_state: 1, ..VOTER }, Peer { proposed_state: 1, ..RESTARTED }];
         assert_eq!(find_signed_state(&mut node, &peers), expected);
+    }
+}
+
+/// It claims to remember its votes, so rule Y does not apply, and it agrees with no other replica.
+const LIAR: Peer = Peer { index: 3, proposed_state: 9, ..VOTER };
+
+/// The source has sent the committed frame only to the two peers.
+#[test]
+fn a_replica_without_a_commit_follows_two_peers_after_two_rotations() {
+    let holder = Peer { commit: Some(b"peer"), proposed_state: 1, ..VOTER };
+    let peers = [holder, Peer { proposed_state: 1, ..RESTARTED }, LIAR];
+    let reset = run_stall_until(&mut Node::start_voting(0), &peers, EPOCH + 200).expect("the stall ends");
+    assert_eq!(reset.state_digest, create_checkpoint(1).state_digest);
+    assert!(reset.period >= EPOCH + STALL_PERIODS + 2 * ROTATION_PERIODS, "period={}", reset.period - EPOCH);
+}
+
+/// The peer that claims the restart may be the liar, and slot 1 may have been applied.
+#[test]
+fn a_replica_follows_two_peers_neither_past_its_commit_nor_past_a_decided_slot() {
+    let (mut committed, mut decided) = (Node::start_voting(0), Node::start_voting(0));
+    committed.receive_observation(&[1, 2, 3], 1, create_input(EPOCH + 1, b"true"));
+    committed.apply_rules();
+    decided.run_slots(1..=1);
+    for node in [&mut committed, &mut decided] {
+        assert_eq!(run_stall_until(node, &[VOTER, RESTARTED, LIAR], EPOCH + 300), None);
     }
 }
 
