@@ -12,7 +12,7 @@ The checker follows the latch there too.
 
 **Tests.** `device_input::a_query_of_the_controller_that_ends_after_the_deadline_turns_the_period_into_a_miss`, and `ride_through::a_miss_can_hold_a_trip_that_the_latch_would_apply` for the checker.
 
-**Cost.** Each application compares its setpoints with the provisional ones twice instead of once. Only latched and provisional periods copy the held values and read the clock again.
+**Cost.** Each application compares its setpoints with the provisional ones twice instead of once. Only latched and provisional periods copy the held values and read the clock again. That was not measured, because the host was overloaded.
 
 ## A stall of the host: no fix is possible
 
