@@ -372,13 +372,19 @@ fn a_replica_drops_the_clock_error_of_its_start_once_its_clock_is_corrected() {
     }
 }
 
-#[test]
-fn a_replica_that_boots_with_a_correct_clock_stays_with_the_established_one() {
+/// Restarts `replicas` with the timeline that was saved `outage` earlier. `edit` runs before the restart.
+fn restart_after_outage(replicas: Range<usize>, outage: Time, edit: impl FnOnce(&mut Shard)) -> Shard {
     let mut shard = Shard::start();
     let saved = shard.save_timeline(0);
-    shard.now += 5 * SECOND;
-    shard.wall_errors[..2].fill(HOUR);
-    (0..3).for_each(|replica| shard.restart_node(replica, saved));
+    shard.now += outage;
+    edit(&mut shard);
+    replicas.for_each(|replica| shard.restart_node(replica, saved));
+    shard
+}
+
+#[test]
+fn a_replica_that_boots_with_a_correct_clock_stays_with_the_established_one() {
+    let mut shard = restart_after_outage(0..3, 5 * SECOND, |shard| shard.wall_errors[..2].fill(HOUR));
     shard.run_periods(150);
     let errors = shard.get_errors();
     assert!(errors.iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{errors:?}");
@@ -406,12 +412,10 @@ fn two_replicas_whose_clocks_stood_still_in_an_outage_follow_the_third() {
 #[test]
 #[should_panic(expected = "the liar moved the timeline")]
 fn known_issue_two_replicas_that_boot_with_clocks_behind_follow_a_liar() {
-    let mut shard = Shard::start();
-    let saved = shard.save_timeline(0);
-    shard.now += 5 * SECOND;
-    (shard.timelines[2], shard.lie) = (None, HOUR);
-    shard.wall_errors[..2].fill(-HOUR);
-    (0..2).for_each(|replica| shard.restart_node(replica, saved));
+    let mut shard = restart_after_outage(0..2, 5 * SECOND, |shard| {
+        (shard.timelines[2], shard.lie) = (None, HOUR);
+        shard.wall_errors[..2].fill(-HOUR);
+    });
     shard.run_periods(100);
     assert!(shard.get_errors()[0].is_none_or(|error| error <= HOP), "the liar moved the timeline");
 }
@@ -420,11 +424,7 @@ fn known_issue_two_replicas_that_boot_with_clocks_behind_follow_a_liar() {
 #[test]
 #[should_panic(expected = "the wrong clocks moved the timeline")]
 fn known_issue_three_replicas_that_boot_with_one_wrong_clock_move_the_fourth() {
-    let mut shard = Shard::start();
-    let saved = shard.save_timeline(0);
-    shard.now += 5 * SECOND;
-    shard.wall_errors[..3].fill(HOUR);
-    (0..3).for_each(|replica| shard.restart_node(replica, saved));
+    let mut shard = restart_after_outage(0..3, 5 * SECOND, |shard| shard.wall_errors[..3].fill(HOUR));
     shard.run_periods(150);
     assert!(shard.get_errors()[3].is_none_or(|error| error <= HOP), "the wrong clocks moved the timeline");
 }
@@ -433,11 +433,9 @@ fn known_issue_three_replicas_that_boot_with_one_wrong_clock_move_the_fourth() {
 #[test]
 #[should_panic(expected = "the liar shortened the outage")]
 fn known_issue_two_replicas_that_boot_with_correct_clocks_go_back_to_a_liar() {
-    let mut shard = Shard::start();
-    let saved = shard.save_timeline(0);
-    shard.now += HOUR;
-    (shard.timelines[2], shard.drifts[LIAR]) = (None, -HOUR / 2);
-    (0..2).for_each(|replica| shard.restart_node(replica, saved));
+    let mut shard = restart_after_outage(0..2, HOUR, |shard| {
+        (shard.timelines[2], shard.drifts[LIAR]) = (None, -HOUR / 2);
+    });
     shard.run_periods(100);
     assert!(shard.get_errors()[0].is_none_or(|error| error >= -HOP), "the liar shortened the outage");
 }
@@ -858,12 +856,11 @@ fn boot_beside_actuator(
     wall_error: Time,
     edit: impl FnOnce(&mut Shard),
 ) -> Shard {
-    let mut shard = Shard::start();
-    let saved = shard.save_timeline(0);
-    (shard.now, shard.is_actuator_asked) = (shard.now + outage, true);
-    shard.wall_errors[replicas.clone()].fill(wall_error);
-    edit(&mut shard);
-    replicas.for_each(|replica| shard.restart_node(replica, saved));
+    let mut shard = restart_after_outage(replicas.clone(), outage, |shard| {
+        shard.is_actuator_asked = true;
+        shard.wall_errors[replicas].fill(wall_error);
+        edit(shard);
+    });
     shard.run_periods(150);
     shard
 }
