@@ -161,6 +161,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [state-38](state-38-remaining-line.md): A new disk applied a remaining `carry_over` line
 - [state-39](state-39-missed-periods.md): A restarted actuator node refused periods that it had only missed
 - [state-40](state-40-added-loop-reported-lost.md): A new loop was reported to have lost its state
+- [state-45](state-45-stop-without-threads.md): A stop without a free thread did not write `stopped_loops`
 
 ### Commands
 
@@ -199,6 +200,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [command-33](command-33-pending-after-key-change.md): A rolling restart lost pending commands after a change of the operator's key
 - [command-34](command-34-status-without-library.md): `status` and `replace` exited with 2 on a host without the controller's library
 - [command-35](command-35-speculative-abort.md): A crash on a value that was never decided dropped the command in it
+- [command-36](command-36-evicted-trip-repeated.md): A trip took effect twice
+- [command-37](command-37-table-drops-command.md): A command that first reached a table was dropped
 
 ### Agreement, the timeline and links
 
@@ -231,6 +234,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [protocol-30](protocol-30-second-vote-after-lost-disks.md): A replica that lost its disk and its time could vote twice
 - [protocol-31](protocol-31-tentative-pair-never-follows.md): Two replicas with one wrong clock adjusted to each other for good
 - [protocol-32](protocol-32-two-shifts.md): Nodes kept two shifts that were almost Δ apart
+- [protocol-33](protocol-33-single-witness-ends-timeline.md): A single false witness could stop a shard for good
+- [protocol-34](protocol-34-stall-beside-two-proposers.md): A replica without a commit blocked an epoch that its two correct peers proposed
 
 ### The inverter and ride-through
 
@@ -314,6 +319,14 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-41](gateway-41-disabled-limit-during-trip.md): A node that restarted during a trip enabled a disabled power limit
 - [gateway-42](gateway-42-refused-battery.md): A refused battery model counted as remote control
 - [gateway-43](gateway-43-marker-replaced-revert-value.md): The restart marker replaced a commissioned revert value
+- [gateway-44](gateway-44-sigterm-skips-opening.md): SIGTERM could skip the opening write
+- [gateway-45](gateway-45-slow-table-delays-opening.md): A trip waited a whole interval of the table with the switch
+- [gateway-46](gateway-46-battery-directly-behind-refused-model.md): A battery directly behind a refused model was missed
+- [gateway-47](gateway-47-refused-data-blocks-trip.md): A refused read blocked a trip
+- [gateway-48](gateway-48-list-check-interrupts-power.md): The check of the list of models interrupted the power
+- [gateway-49](gateway-49-slow-table-stops-power.md): One failed read of a slow table stopped the power
+- [gateway-50](gateway-50-own-disconnection-locks-out.md): The gateway's own disconnection locked out
+- [gateway-51](gateway-51-restart-during-preparation.md): A node that restarts while it prepares a function takes it as disabled at the panel
 
 ### Users' controllers
 
@@ -341,6 +354,9 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [step-22](step-22-unexecuted-step.md): A step that never ran counted as finished
 - [step-23](step-23-poisoned-lock.md): One panic failed every loop of its process for good
 - [step-24](step-24-carried-timeout.md): A carried step that timed out on two replicas stalled a loop for good
+- [step-25](step-25-repeat-beside-suspended-step.md): A stalled step was not repeated beside a suspended one
+- [step-26](step-26-poisoned-warm-up.md): A panic in the warm-up failed every step for good
+- [step-27](step-27-fork-per-panic.md): A loop that kept panicking made the other loops miss
 
 ### Recordings, status and alerts
 
@@ -384,6 +400,14 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [evidence-38](evidence-38-more-misread-traces.md): Four more kinds of trace were misread
 - [evidence-39](evidence-39-gap-from-a-slow-disk.md): `save-recording` confirmed a recording with a gap from a slow disk
 - [evidence-40](evidence-40-outage-before-a-clock-correction.md): `check` hid an outage that ended with a correction of the clock
+- [evidence-41](evidence-41-preflight-burst-loss.md): `preflight` passed a link that was down 40% of the time
+- [evidence-42](evidence-42-preflight-periodic-step.md): `preflight` passed a step that is too slow in every 100th period
+- [evidence-43](evidence-43-check-after-a-new-timeline.md): `check` reported false violations and no misses after a new timeline
+- [evidence-44](evidence-44-outage-at-a-start.md): A long outage at a start saved no incident
+- [evidence-45](evidence-45-actuator-restart-loop.md): `status` said Healthy while an actuator node crashed every 4 s
+- [evidence-46](evidence-46-age-of-earlier-incidents.md): After an upgrade, a minor incident deleted a recent trip
+- [evidence-47](evidence-47-unreadable-lead-segment.md): An unreadable segment kept a later trip from being saved
+- [evidence-50](evidence-50-separated-unit-prefix.md): The column `time_m_sec` was read as seconds
 
 ### Deadlines
 
