@@ -319,18 +319,26 @@ fn a_replica_that_missed_a_backward_move_joins_its_two_peers() {
     }
 }
 
-#[test]
-fn two_replicas_that_boot_with_clocks_behind_follow_one_that_restarted_without_a_boot() {
+/// Replicas 1 and 2 boot after `outage` with `wall_error`. Replica 0 has not booted, and replica 3 is down.
+#[track_caller]
+fn assert_booted_pair_follows_third(outage: Time, wall_error: Time, is_third_restarted: bool) {
     let mut shard = Shard::start();
     let (saved, offset) = (shard.save_timeline(0), Some(shard.read_wall_clock(0).get_offset()));
-    shard.now += 30 * SECOND;
+    shard.now += outage;
     shard.timelines[3] = None;
-    shard.wall_errors[1..3].fill(-HOUR);
-    shard.restart_node(0, SavedTimeline { offset, ..saved });
+    shard.wall_errors[1..3].fill(wall_error);
+    if is_third_restarted {
+        shard.restart_node(0, SavedTimeline { offset, ..saved });
+    }
     (1..3).for_each(|replica| shard.restart_node(replica, saved));
     shard.run_periods(100);
     let errors = shard.get_errors();
     assert!(errors[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{errors:?}");
+}
+
+#[test]
+fn two_replicas_that_boot_with_clocks_behind_follow_one_that_restarted_without_a_boot() {
+    assert_booted_pair_follows_third(30 * SECOND, -HOUR, true);
 }
 
 #[test]
@@ -393,18 +401,7 @@ fn a_replica_that_boots_with_a_correct_clock_stays_with_the_established_one() {
 #[test]
 fn two_replicas_whose_clocks_stood_still_in_an_outage_follow_the_third() {
     for is_third_restarted in [false, true] {
-        let mut shard = Shard::start();
-        let (saved, offset) = (shard.save_timeline(0), Some(shard.read_wall_clock(0).get_offset()));
-        shard.now += 600 * SECOND;
-        shard.timelines[3] = None;
-        shard.wall_errors[1..3].fill(-570 * SECOND);
-        if is_third_restarted {
-            shard.restart_node(0, SavedTimeline { offset, ..saved });
-        }
-        (1..3).for_each(|replica| shard.restart_node(replica, saved));
-        shard.run_periods(100);
-        let errors = shard.get_errors();
-        assert!(errors[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{errors:?}");
+        assert_booted_pair_follows_third(600 * SECOND, -570 * SECOND, is_third_restarted);
     }
 }
 
