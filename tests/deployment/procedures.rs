@@ -23,6 +23,8 @@ enum Procedure {
     ReplaceHost(usize),
     ReplaceKeyWhileStopped(usize),
     AddLoop,
+    /// Adds a loop in a shard of its own, and then merges that shard with the one of site0/0.
+    AddAndMergeShard,
     /// With this value of `carry_over`.
     RemoveLoop(&'static str),
     /// With 6 or more, site1/0 moves through `import/`.
@@ -191,6 +193,15 @@ impl Deployment {
             AddLoop => self.restart_nodes(signal, "everything", |settings| {
                 settings["site"][0]["loop_count"] = (loop_count + 1).into()
             }),
+            AddAndMergeShard => {
+                for shard_count in [2, 1] {
+                    self.restart_nodes(signal, "everything", |settings| {
+                        settings["site"][0]["loop_count"] = (loop_count + 1).into();
+                        settings["site"][0]["shard_count"] = shard_count.into();
+                    });
+                    self.site.run_command("dispatch --loop site0/1 active_power_kw=0 reactive_power_kvar=0 mode=0", 0);
+                }
+            }
             RemoveLoop(retention) => {
                 self.run_procedure(AddLoop, signal);
                 self.check_promises();
@@ -295,6 +306,59 @@ fn a_timeline_behind_the_clocks_survives_new_keys_a_new_period_and_a_move() {
 #[test]
 fn a_boot_with_wrong_clocks_does_not_move_the_timeline_at_the_next_boot() {
     run_procedures([(BootTwice, Signal::KILL)]);
+}
+
+#[test]
+fn a_new_shard_starts_on_the_shifted_timeline_of_the_others() {
+    run_procedures([StepClocks(2), AddAndMergeShard].map(|procedure| (procedure, Signal::TERM)));
+}
+
+/// Both sites have a timed command, and site1/0 runs on other hosts, with a timeline that is 2 h ahead.
+fn create_deployment_with_two_timelines() -> Deployment {
+    let mut deployment = Deployment::new();
+    deployment.run_procedure(SetHostCount(8), Signal::TERM);
+    deployment.run_procedure(StepClocks(2), Signal::TERM);
+    deployment.site.stop_all_nodes(Signal::TERM);
+    for name in &REPLICA_NAMES[4..] {
+        fs::remove_dir_all(deployment.site.get_path(&format!("data/{name}"))).unwrap();
+    }
+    deployment.start_nodes("everything");
+    deployment.dispatch_commands();
+    deployment
+}
+
+fn merge_sites(settings: &mut Table) {
+    settings["sites_per_shard"] = 2.into();
+    settings["site"][0].as_table_mut().unwrap().remove("shard_count");
+}
+
+fn has_timeline_decision(deployment: &Deployment) -> bool {
+    deployment.read_settings()["carry_over"].as_table().unwrap().keys().any(|key| key.starts_with("timeline-"))
+}
+
+#[test]
+fn different_timelines_are_merged_only_without_a_timed_command() {
+    let mut deployment = create_deployment_with_two_timelines();
+    deployment.move_loop(Signal::TERM, 4);
+    deployment.site.stop_all_nodes(Signal::TERM);
+    let former_settings = deployment.read_settings();
+    deployment.edit_settings(merge_sites);
+    deployment.site.start_virtual_host("replica0");
+    deployment.site.wait_for_log("replica0", "the timed commands of site0/0 would expire up to 7");
+    assert_eq!(deployment.site.processes.remove("replica0").unwrap().wait().unwrap().code(), Some(2));
+
+    deployment.restart_nodes(Signal::TERM, "everything", |settings| *settings = former_settings);
+    deployment.site.run_command("dispatch --loop site0/0 active_power_kw=1 reactive_power_kvar=0 mode=1", 0);
+    deployment.restart_nodes(Signal::TERM, "everything", merge_sites);
+    assert!(!has_timeline_decision(&deployment));
+}
+
+#[test]
+fn an_imported_timeline_moves_a_timed_command_only_with_a_carry_over_line() {
+    let mut deployment = create_deployment_with_two_timelines();
+    deployment.edit_settings(merge_sites);
+    deployment.move_loop(Signal::TERM, 4);
+    assert!(has_timeline_decision(&deployment), "no replica has refused the merge");
 }
 
 /// `PROCEDURE_SEED` selects another sequence.

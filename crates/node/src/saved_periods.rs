@@ -74,6 +74,13 @@ impl Entry {
         time.clamp(self.time, self.time + UNSAVED_DURATION_MAX)
     }
 
+    /// Returns about the time with which a replica resumes from this entry at the reading `wall`.
+    fn estimate_resumed_time(&self, wall: Clock) -> Time {
+        let wall_time = Some(wall.now.saturating_add(self.select_shift(wall.now).0));
+        let wall_time = wall_time.filter(|&time| time < START_TIME_MAX).unwrap_or(0);
+        self.offset.map_or(wall_time.max(self.time + UNSAVED_DURATION_MAX), |offset| wall.monotonic + offset)
+    }
+
     /// Returns the shift to resume with at the wall time `now`, and the last shift under a plausible clock if the clock
     /// may still be wrong.
     fn select_shift(&self, now: Time) -> (Time, Option<Time>) {
@@ -94,6 +101,13 @@ impl Entry {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedPeriods(Vec<Entry>);
 
+/// The present time on a loop's stored timeline, and on the one that its shard resumes.
+pub(crate) struct TimelineJump {
+    pub loop_id: LoopId,
+    pub loop_time: Time,
+    pub shard_time: Time,
+}
+
 /// Combines the timelines that a node started with and those that it runs on.
 #[derive(Default)]
 pub(crate) struct TimelineCollector {
@@ -105,7 +119,8 @@ pub(crate) struct TimelineCollector {
 }
 
 impl TimelineCollector {
-    /// Gives each shard of `node` the latest timeline that `stored` has for any of its loops.
+    /// Gives each shard of `node` the latest timeline that `stored` has for any of its loops. A shard without one starts
+    /// at the time of the node's other shards, because a later configuration can merge it with them.
     pub fn restore_timelines(node: &mut Node, mut stored: SavedPeriods, wall: Clock) -> Self {
         stored.0.retain(|entry| {
             (0..TIME_MAX).contains(&entry.time)
@@ -116,15 +131,23 @@ impl TimelineCollector {
         stored.0.retain(|entry| known_names.insert((entry.names.site_hash, entry.names.indexes.clone())));
         let (mut timelines, mut uncorrected_shifts, mut start_shifts) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for shard in node.get_shards() {
-            let Some(entry) = stored.select_entries(node.cluster.get_sites(), shard).next() else {
+        let entries = Vec::from_iter(node.get_shards().map(|shard| stored.find_entry(node, &shard.loops)));
+        let default_entry = entries.iter().flatten().copied().max_by_key(|entry| entry.time).or(stored.0.first());
+        let default_entry = default_entry.filter(|entry| entry.estimate_resumed_time(wall) < START_TIME_MAX);
+        for (shard, own_entry) in node.get_shards().zip(entries) {
+            let Some(entry) = own_entry.or(default_entry) else {
                 start_shifts.insert(shard.id, 0);
                 continue;
             };
             let (shift, uncorrected_shift) = entry.select_shift(wall.now);
             // The timeline adds the periods between checkpoints, which `time` already includes.
             let period = (node.cluster.settings.timing.get_period(entry.time - 1) + 1 - CHECKPOINT_PERIODS).max(0);
-            timelines.insert(shard.id, SavedTimeline { period, shift, offset: entry.offset });
+            let timeline = match own_entry {
+                Some(_) => SavedTimeline { period, shift, offset: entry.offset },
+                // It has no used period, so it yields to peers that have run the shard, as a wall clock does.
+                None => SavedTimeline { shift: entry.estimate_resumed_time(wall) - wall.now, ..Default::default() },
+            };
+            timelines.insert(shard.id, timeline);
             uncorrected_shifts.extend(uncorrected_shift.map(|shift| (shard.id, shift)));
             if entry.offset.is_none() && uncorrected_shift.is_none() {
                 start_shifts.insert(shard.id, shift);
@@ -132,6 +155,21 @@ impl TimelineCollector {
         }
         node.saved_timelines = timelines.into();
         Self { stored, uncorrected_shifts, start_shifts }
+    }
+
+    /// Returns each loop of `node` whose shard resumes on another timeline than the loop's own.
+    pub fn list_timeline_jumps(&self, node: &Node, wall: Clock) -> Vec<TimelineJump> {
+        let find_time = |loops| Some(self.stored.find_entry(node, &loops)?.estimate_resumed_time(wall));
+        let mut jumps = Vec::new();
+        for shard in node.get_shards() {
+            let Some(shard_time) = find_time(shard.loops.clone()) else { continue };
+            jumps.extend(shard.loops.clone().filter_map(|loop_id| {
+                let loop_time = find_time(loop_id..loop_id + 1)?;
+                let is_jump = shard_time.abs_diff(loop_time) > CLOCK_ERROR_MIN as u64;
+                is_jump.then_some(TimelineJump { loop_id, loop_time, shard_time })
+            }));
+        }
+        jumps
     }
 
     /// The wall clock has proved to be right, so the present shifts apply after the next boot.
@@ -204,9 +242,14 @@ impl SavedPeriods {
         copies.max_by_key(|(sequence, copy)| (*sequence, get_time_sum(copy))).unwrap_or_default().1
     }
 
-    fn select_entries(&self, sites: &Sites, shard: &Shard) -> impl Iterator<Item = &Entry> {
-        let names: Vec<_> = LoopNames::list_names(sites, &shard.loops).collect();
+    fn select_entries(&self, sites: &Sites, loops: &Range<LoopId>) -> impl Iterator<Item = &Entry> + use<'_> {
+        let names: Vec<_> = LoopNames::list_names(sites, loops).collect();
         self.0.iter().filter(move |entry| names.iter().any(|names| names.has_common_loop(&entry.names)))
+    }
+
+    /// Returns the first entry that names any of `loops`.
+    fn find_entry(&self, node: &Node, loops: &Range<LoopId>) -> Option<&Entry> {
+        self.select_entries(node.cluster.get_sites(), loops).next()
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -309,7 +352,7 @@ impl AppliedPeriods {
         let mut saved = SavedPeriods::read_file(&path, &cluster.id, &[]);
         saved.0.retain(|entry| (1..TIME_MAX).contains(&entry.time));
         let find_timeline = |shard: &Shard| {
-            let entries = saved.select_entries(cluster.get_sites(), shard);
+            let entries = saved.select_entries(cluster.get_sites(), &shard.loops);
             let time = entries.map(|entry| entry.estimate_applied_time(monotonic)).max()?;
             Some((
                 shard.id,

@@ -8,13 +8,13 @@ mod version_1;
 mod version_2;
 
 use crate::checkpoint_writer::Preparation;
-use crate::saved_periods::TimelineCollector;
+use crate::saved_periods::{TimelineCollector, TimelineJump};
 use crate::{CheckpointFile, CheckpointWriter, SavedPeriods, StorageError, UnconfirmedImport, read_system_clock};
 use quorumloop_controller::Retention;
 use quorumloop_engine::{EarlierLayout, EarlierLayouts, Layout, Node};
 use quorumloop_wire::{Certificate, LoopId, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use reading::{Import, decode_own_file, is_media_error, read_imports, read_with_retries};
-use refusal::{ImportObstacle, Obstacle, Refusals};
+use refusal::{ImportObstacle, Obstacle, Refusals, create_timeline_refusal};
 use source::Source;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -145,7 +145,7 @@ impl Loader<'_> {
         let Some((source, imported)) = newest else { return &self.own };
         let is_preferred = self.own.candidates.get(&loop_id).is_none_or(|own| match imported.compare_commands(own) {
             // A new host may have started the loop from its initial state before the import.
-            Ordering::Equal if own.newest_command.is_none() && !self.was_replica_of(source, loop_id) => true,
+            Ordering::Equal if own.commands.find_newest().is_none() && !self.was_replica_of(source, loop_id) => true,
             order => order.then(imported.id.cmp(&own.id)).is_gt(),
         });
         if is_preferred { source } else { &self.own }
@@ -246,6 +246,32 @@ impl Loader<'_> {
         unconfirmed_imports
     }
 
+    /// Refuses to move a loop to the timeline of other loops while it has a timed command. The replicas cannot move its
+    /// expiry along, because each measures a slightly different jump, and their states must be equal.
+    fn check_timeline_jumps(&self, jumps: &[TimelineJump]) -> Result<(), StorageError> {
+        let (mut first_decision_id, mut loop_names, mut jump_max) = (None, Vec::new(), 0);
+        for &TimelineJump { loop_id, loop_time, shard_time } in jumps {
+            let source = self.select_source(loop_id);
+            let period = self.node.cluster.settings.timing.get_period(loop_time.min(shard_time));
+            if source.retention == Some(Retention::Nothing)
+                || !source.candidates.get(&loop_id).is_some_and(|candidate| candidate.has_timed_command(period))
+            {
+                continue;
+            }
+            let [earlier, current] =
+                [&source.writer.layout, self.current].map(|layout| (&layout.sites.0, &layout.shards));
+            let bytes = serde_json::to_vec(&[earlier, current]).expect("sites and shards are serializable");
+            let decision_id = format!("timeline-{:08x}", xxh3_64(&bytes) as u32);
+            if earlier != current && !is_accepted(self.node, &decision_id) {
+                first_decision_id.get_or_insert(decision_id);
+                loop_names.push(self.format_name(loop_id));
+                jump_max =
+                    std::cmp::max_by_key(jump_max, shard_time.saturating_sub(loop_time), |jump| jump.unsigned_abs());
+            }
+        }
+        first_decision_id.map_or(Ok(()), |id| Err(create_timeline_refusal(&loop_names, jump_max, &id)))
+    }
+
     /// Returns [`CheckpointFile::former_command_times`] after the change from the own file's layout.
     fn list_former_command_times(&self) -> BTreeMap<String, Time> {
         let Source { file, writer: EarlierLayout { layout, .. }, .. } = &self.own;
@@ -334,7 +360,12 @@ impl Loader<'_> {
 }
 
 /// Selects each loop's state from the replica's own `file` and the `imports`.
-fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> Result<StoredState, StorageError> {
+fn select_states(
+    node: &Node,
+    file: &CheckpointFile,
+    imports: &mut [Import],
+    jumps: &[TimelineJump],
+) -> Result<StoredState, StorageError> {
     let current = &node.cluster.get_layout();
     let (known_keys, mut refusals) = (list_keys(list_layouts(file).chain([current])), Refusals::new(&node.cluster));
     let own = Source::open_file(file, node, current, &mut refusals);
@@ -360,6 +391,7 @@ fn select_states(node: &Node, file: &CheckpointFile, imports: &mut [Import]) -> 
     let unconfirmed_imports = loader.check_import_counts(&mut refusals);
     refusals.into_result()?;
     loader.drop_discarded_candidates();
+    loader.check_timeline_jumps(jumps)?;
     let mut stored = loader.merge_sources();
     stored.added_loops = loader.list_loops().filter(|loop_id| !loader.own.stored_ids.contains_key(loop_id)).collect();
     stored.file.unconfirmed_imports = unconfirmed_imports;
@@ -401,7 +433,17 @@ pub fn load_stored_state(
     let applied_imports = imports.iter().map(|import| import.hash).collect();
     writer.import_paths = imports.iter().map(|import| import.path.clone()).collect();
     imports.retain(|import| !file.applied_imports.contains(&import.hash));
-    let mut stored = select_states(node, file, &mut imports)?;
+
+    let layouts: Vec<_> = list_layouts(file).chain(&empty_file.layout).collect();
+    let own_periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);
+    let (mut periods, mut imported_periods) = (own_periods.clone(), SavedPeriods::default());
+    imports.iter().for_each(|import| imported_periods.add_entries(&import.file.timelines));
+    imported_periods.equalize_shifts(read_system_clock().now);
+    [&imported_periods, &file.timelines].into_iter().for_each(|entries| periods.add_entries(entries));
+    let timelines = TimelineCollector::restore_timelines(node, periods, read_system_clock());
+
+    let jumps = timelines.list_timeline_jumps(node, read_system_clock());
+    let mut stored = StoredState { timelines, ..select_states(node, file, &mut imports, &jumps)? };
     (stored.file.applied_imports, stored.loss) = (applied_imports, loss.or(stored.loss));
     if own_file.is_none() {
         stored.file.discard_counts = count_discarding_lines(&cluster.carry_over);
@@ -410,16 +452,10 @@ pub fn load_stored_state(
         .with_discarded_times(&cluster, &stored.file.discarded_times)
         .into();
 
-    let layouts: Vec<_> = list_layouts(file).chain(&stored.file.layout).collect();
-    let mut periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);
-    stored.has_saved_periods = !periods.is_empty();
+    stored.has_saved_periods = !own_periods.is_empty();
     let loops = node.get_shards().filter(|_| loss.is_some()).flat_map(|shard| shard.loops.clone());
-    stored.former_loops = loops.filter(|&id| periods.is_empty() || periods.has_loop(cluster.get_sites(), id)).collect();
-    let mut imported_periods = SavedPeriods::default();
-    imports.iter().for_each(|import| imported_periods.add_entries(&import.file.timelines));
-    imported_periods.equalize_shifts(read_system_clock().now);
-    [&imported_periods, &file.timelines].into_iter().for_each(|entries| periods.add_entries(entries));
-    stored.timelines = TimelineCollector::restore_timelines(node, periods, read_system_clock());
+    stored.former_loops =
+        loops.filter(|&id| own_periods.is_empty() || own_periods.has_loop(cluster.get_sites(), id)).collect();
 
     let has_other_state = file.layout != stored.file.layout || file.certificates != stored.file.certificates;
     let backup = Preparation::WriteBackup(previous_bytes);

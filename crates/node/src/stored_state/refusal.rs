@@ -3,6 +3,7 @@
 use crate::StorageError;
 use quorumloop_controller::{ConversionError, Retention};
 use quorumloop_engine::{Cluster, EarlierLayout, Layout};
+use quorumloop_wire::Time;
 use std::fmt;
 use std::path::Path;
 
@@ -99,6 +100,18 @@ fn format_loops(names: &[String]) -> String {
         0 => listed,
         count => format!("{listed} and {count} more"),
     }
+}
+
+/// `jump` is the largest by which the timeline of one of `loop_names` would move.
+pub fn create_timeline_refusal(loop_names: &[String], jump: Time, decision_id: &str) -> StorageError {
+    StorageError::Refused(format!(
+        "the configuration puts loops with different timelines into one shard, so the timed commands of {} would expire \
+         up to {:.0} s {}. Restore the former settings until those commands have expired or commands without a duration \
+         have replaced them. To accept the other expiry instead, {LINE_INSTRUCTION}: carry_over.{decision_id} = \"everything\"",
+        format_loops(loop_names),
+        jump.abs() as f64 / 1e9,
+        if jump > 0 { "early" } else { "late" }
+    ))
 }
 
 impl Refusal {

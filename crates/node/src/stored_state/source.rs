@@ -2,30 +2,36 @@
 
 use super::refusal::{Obstacle, Refusals};
 use crate::CheckpointFile;
-use quorumloop_controller::{AcceptedCommand, Retention};
+use quorumloop_controller::{CommandHistory, Retention};
 use quorumloop_engine::{CertificateOpener, EarlierLayout, EarlierLayouts, Layout, Node, OpenError};
-use quorumloop_wire::{CheckpointId, LoopId, Time};
+use quorumloop_wire::{CheckpointId, LoopId, Period, Time};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A valid certificate, in the present terms.
 pub struct Candidate {
     pub id: CheckpointId,
-    pub newest_command: Option<AcceptedCommand>,
+    pub commands: CommandHistory,
     pub is_initial_state: bool,
 }
 
 impl Candidate {
     /// True if its epoch or its newest command is from before a change that has discarded the state of `time`.
     pub fn is_discarded_at(&self, time: Time, period_ns: Time) -> bool {
-        let effect_period = self.newest_command.as_ref().map(|newest| newest.effect_period);
+        let effect_period = self.commands.find_newest().map(|newest| newest.effect_period);
         effect_period.into_iter().chain([self.id.epoch]).any(|period| period <= time / period_ns + 1)
+    }
+
+    /// True if the command in force in `period` has yet to expire.
+    pub fn has_timed_command(&self, period: Period) -> bool {
+        let accepted = self.commands.find_command_in_force(period);
+        accepted.is_some_and(|accepted| (period + 1..Period::MAX).contains(&accepted.command.expiry_period))
     }
 
     /// A host can have continued a loop from an outdated or the initial state, so a later checkpoint need not have the
     /// later command.
     pub fn compare_commands(&self, other: &Self) -> Ordering {
-        let commands = [self, other].map(|candidate| candidate.newest_command.as_ref());
+        let commands = [self, other].map(|candidate| candidate.commands.find_newest());
         let [left, right] =
             commands.map(|newest| newest.map(|newest| (newest.command.sequence, &newest.command.values)));
         let [left_period, right_period] = commands.map(|newest| newest.map(|newest| newest.effect_period));
@@ -97,9 +103,9 @@ impl<'a> Source<'a> {
             match opener.open_certificate(node, loop_id, bytes, state, &mut || true) {
                 Ok((checkpoint, _)) => {
                     cluster.program.write_initial_state(loop_id, initial_state);
-                    let newest_command = cluster.program.find_accepted_command(state);
+                    let commands = cluster.program.get_command_history(state);
                     let is_initial_state = state == initial_state;
-                    candidates.insert(loop_id, Candidate { id: checkpoint.id, newest_command, is_initial_state });
+                    candidates.insert(loop_id, Candidate { id: checkpoint.id, commands, is_initial_state });
                 }
                 Err(OpenError::Invalid(_)) => _ = invalid_loops.insert(loop_id),
                 Err(OpenError::NotConverted(index, error)) => {
