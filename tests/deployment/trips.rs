@@ -36,6 +36,22 @@ impl Site {
         site
     }
 
+    /// Stops all nodes. Gives the actuator node a new key and moves its data directory to `former_directory`.
+    fn replace_actuator_node(&mut self, former_directory: &str) {
+        self.stop_all_nodes(Signal::TERM);
+        self.run_command("replace actuator0", 0);
+        fs::rename(self.get_path("data/actuator0"), self.get_path(former_directory)).unwrap();
+    }
+
+    /// Changes the controller of the stopped nodes, and keeps only the commands.
+    fn discard_controller_state(&self) {
+        self.edit_configuration("controller = \"", "controller = \"droop\" # \"");
+        let output = self.create_command("replica replica0").output().unwrap();
+        let refusal = String::from_utf8(output.stderr).unwrap();
+        let key = refusal.split(' ').find(|word| word.starts_with("carry_over.")).expect(&refusal);
+        self.edit_configuration("\ncluster_id", &format!("\n{key} = 'commands'\ncluster_id"));
+    }
+
     fn impose_reading(&self, channel_index: usize, reading: f32) {
         fs::write(self.get_path("readings.new"), format!("{channel_index} {reading}")).unwrap();
         fs::rename(self.get_path("readings.new"), self.get_path(READINGS_FILE)).unwrap();
@@ -245,6 +261,35 @@ fn a_trip_outlasts_empty_replica_disks_and_an_orderly_restart_of_the_device_node
     site.start_devices();
     assert_eq!(site.restart_replicas(), ["3"; 25]);
     assert!(site.read_outputs().iter().all(|output| output.2.starts_with("0 0 3")));
+}
+
+#[test]
+fn a_trip_outlasts_a_new_controller_and_a_new_actuator_node_after_the_last_command_has_expired() {
+    let mut site = Site::new(1);
+    site.start_devices();
+    REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
+    site.wait_for_recovery();
+    site.run_command("dispatch --loop 0 active_power_kw=0 reactive_power_kvar=0 mode=3", 0);
+    site.run_command("dispatch --loop 0 --duration-ms 3000 active_power_kw=0 reactive_power_kvar=0 mode=1", 0);
+    std::thread::sleep(Duration::from_secs(3));
+    site.replace_actuator_node("first_host");
+    site.discard_controller_state();
+    site.start_devices();
+    assert_eq!(site.restart_replicas(), ["3"; 25]);
+}
+
+#[test]
+fn the_file_of_a_former_actuator_host_rules_out_no_trip() {
+    let mut site = Site::start_at_power();
+    site.replace_actuator_node("first_host");
+    site.start_devices();
+    site.restart_replicas();
+    site.wait_for_status("tripped");
+    site.replace_actuator_node("second_host");
+    fs::rename(site.get_path("first_host"), site.get_path("data/actuator0")).unwrap();
+    site.discard_controller_state();
+    site.start_devices();
+    assert_eq!(site.restart_replicas(), ["3"; 25]);
 }
 
 #[test]

@@ -48,6 +48,12 @@ fn split_header(state: &[u8]) -> Option<(&StateHeader, &[u8])> {
     StateHeader::ref_from_prefix(state).ok().filter(|(header, _)| header.issue_time_complement.get() < 0)
 }
 
+/// Both versions have a nonzero byte within the size of a header: a sequence number, or the complement of a time.
+#[inline]
+pub(crate) fn has_records(state: &[u8]) -> bool {
+    state.first_chunk().is_some_and(|bytes| *bytes != [0; size_of::<StateHeader>()])
+}
+
 /// Newest first.
 #[inline]
 pub(crate) fn decode_records(state: &[u8]) -> impl Iterator<Item = AcceptedCommand> {

@@ -134,6 +134,7 @@ impl ControlLaw {
     ) -> Result<(), StepError> {
         let StepContext { loop_id, period, period_ns, is_state_lost, .. } = *context;
         let elapsed_periods = context.get_elapsed_periods();
+        let has_records = command_state::has_records(&state[self.get_command_range()]);
         let (mut held, controller_state, failed_steps) = self.split_state(state);
         held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
         self.merge_plan.merge_frames(frames, &mut held);
@@ -142,7 +143,18 @@ impl ControlLaw {
         let command = command.filter(|command| validate_values(command, &self.description.command_fields).is_ok());
         let interval = StepInterval { elapsed_periods, is_state_lost }.include_failed_steps(*failed_steps);
         let StepInterval { elapsed_periods, is_state_lost } = interval;
-        let input = Input { loop_id, period, elapsed_periods, period_ns, is_state_lost, command, values, ages };
+        let has_had_command = has_records || command.is_some();
+        let input = Input {
+            loop_id,
+            period,
+            elapsed_periods,
+            period_ns,
+            is_state_lost,
+            command,
+            has_had_command,
+            values,
+            ages,
+        };
         let result = step(controller_state, &input);
         *failed_steps = if result.is_ok() { [0; _] } else { interval.encode_failure() };
         result

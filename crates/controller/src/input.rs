@@ -25,6 +25,8 @@ pub struct Input<'a> {
     pub is_state_lost: bool,
     /// The operator command in force, with one value per declared field.
     pub command: Option<&'a [f32]>,
+    /// A command is in force or has been, also under a controller whose state `carry_over` has discarded.
+    pub has_had_command: bool,
     pub(crate) values: &'a [F32],
     pub(crate) ages: &'a [U16],
 }

@@ -166,8 +166,8 @@ impl Protection {
         interval: Interval,
         requested_mode: Option<Mode>,
     ) {
-        // An initial state has a command only if `carry_over` has discarded the state that ran the site.
-        self.has_history |= u8::from(self.phase == Phase::SYNCHRONIZING && input.command.is_some());
+        // An initial state has had a command only if `carry_over` has discarded the state that ran the site.
+        self.has_history |= u8::from(self.phase == Phase::SYNCHRONIZING && input.has_had_command);
         let has_lost_steps = self.has_history != 0;
         if has_lost_steps {
             self.reading_timers.iter_mut().for_each(Timer::assume_start);

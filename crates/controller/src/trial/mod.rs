@@ -167,8 +167,17 @@ impl Trial<'_> {
     /// Returns true if the controller has panicked.
     fn execute_step(&mut self, loop_id: u32, elapsed_periods: u32, is_state_lost: bool) -> bool {
         let (period, command, values, ages) = (self.period, self.command.as_deref(), &self.values, &self.ages);
-        let input =
-            Input { loop_id, period, elapsed_periods, period_ns: self.period_ns, is_state_lost, command, values, ages };
+        let input = Input {
+            loop_id,
+            period,
+            elapsed_periods,
+            period_ns: self.period_ns,
+            is_state_lost,
+            command,
+            has_had_command: command.is_some(),
+            values,
+            ages,
+        };
         self.setpoints.copy_from_slice(&self.law.safe_values);
         let mut held = Vec::new();
         let result = catch_unwind(AssertUnwindSafe(|| {

@@ -153,7 +153,7 @@ impl ActuatorDevices {
             previous.loops.values_mut().for_each(|output| output.applied_until = 0);
         }
         previous.restore_periods(node);
-        let mut stop_marker = StopMarker::take_from_directory(data_directory, &cluster.program);
+        let mut stop_marker = StopMarker::take_from_directory(data_directory, &cluster.program, public_key.signing);
         stop_marker.merge_outputs(&cluster.program, cluster.ride_through, &previous);
 
         let names = node.get_shards().flat_map(|shard| shard.loops.clone()).map(|id| cluster.get_loop_name(id));

@@ -1,7 +1,8 @@
 //! Tells an actuator node what its loops held when its previous process stopped in order, or their trips if it crashed.
 //!
 //! On any other loop the node may have forgotten a trip, and its feedback must not tell a controller that has lost its state
-//! that there was none. A copy of the file can be older than a trip, so it lists no loop.
+//! that there was none. A copy of the file can be older than a trip, so it lists no loop. So can a file of another key,
+//! because another host may have been the node since.
 
 use super::write_monitor::WriteMonitor;
 use quorumloop_controller::{Program, RideThrough};
@@ -32,6 +33,8 @@ const REWRITE_INTERVAL: Duration = Duration::from_secs(10);
 /// By loop name.
 type LoopSetpoints = BTreeMap<String, Vec<f32>>;
 
+type SigningKey = [u8; 32];
+
 /// What a copy of a file does not keep.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct FileIdentity {
@@ -51,12 +54,15 @@ struct Content {
     file: FileIdentity,
     /// When the writer's process started.
     started_at: Option<SystemTime>,
+    /// The writer's public key. Earlier releases do not store it.
+    signing_key: Option<SigningKey>,
     setpoint_names: Vec<String>,
     loops: LoopSetpoints,
 }
 
 pub struct StopMarker {
     directory: PathBuf,
+    signing_key: SigningKey,
     declared_setpoints: Vec<f32>,
     setpoint_names: Vec<String>,
     loops: LoopSetpoints,
@@ -80,13 +86,19 @@ fn open_file(directory: &Path) -> io::Result<File> {
 fn write_file(
     directory: &Path,
     started_at: SystemTime,
+    signing_key: SigningKey,
     setpoint_names: Vec<String>,
     loops: LoopSetpoints,
 ) -> io::Result<()> {
     let (previous_file, temporary_path) = (open_file(directory), directory.join(TEMPORARY_FILE_NAME));
     let mut file = File::create(&temporary_path)?;
-    let content =
-        Content { file: FileIdentity::new(&file.metadata()?), started_at: Some(started_at), setpoint_names, loops };
+    let content = Content {
+        file: FileIdentity::new(&file.metadata()?),
+        started_at: Some(started_at),
+        signing_key: Some(signing_key),
+        setpoint_names,
+        loops,
+    };
     file.write_all(format!("{FILE_HEADER}{}\n", serde_json::to_string(&content)?).as_bytes())?;
     file.sync_all()?;
     fs::rename(temporary_path, directory.join(FILE_NAME))?;
@@ -148,16 +160,17 @@ fn save_trips(
     }
 }
 
-/// Returns the loops and [`StopMarker::file_time`], or `None` if `file` is invalid, is a copy, or has other `setpoint_names`.
+/// Returns the loops, [`StopMarker::file_time`] and the writer's key, or `None` if `file` is invalid, is a copy, or has other
+/// `setpoint_names`.
 fn read_loops(
     file: &File,
     program: &Program,
     setpoint_names: &[String],
-) -> Option<(LoopSetpoints, Option<SystemTime>)> {
+) -> Option<(LoopSetpoints, Option<SystemTime>, Option<SigningKey>)> {
     let (text, metadata) = (io::read_to_string(file).ok()?, file.metadata().ok()?);
     if let Some(names) = text.strip_prefix(VERSION_1_HEADER) {
         let loops = names.lines().map(|name| (name.to_owned(), program.get_default_setpoints()));
-        return Some((loops.collect(), metadata.modified().ok()));
+        return Some((loops.collect(), metadata.modified().ok(), None));
     }
     let (json, suffix) = text.strip_prefix(FILE_HEADER)?.split_once('\n')?;
     let content: Content = serde_json::from_str(json).ok()?;
@@ -166,8 +179,11 @@ fn read_loops(
     let is_original =
         content.file == FileIdentity::new(&metadata) && (content.file.created_at.is_some() || is_unchanged);
     let loops = if suffix.is_empty() { content.loops } else { filter_declared_trips(program, &content.loops) };
-    (is_original && content.setpoint_names == setpoint_names)
-        .then_some((loops, content.started_at.or(metadata.modified().ok())))
+    (is_original && content.setpoint_names == setpoint_names).then_some((
+        loops,
+        content.started_at.or(metadata.modified().ok()),
+        content.signing_key,
+    ))
 }
 
 /// Leaves only the declared trips among the file's `loops` in force, and returns those that it still has. They are not
@@ -204,15 +220,21 @@ fn compute_later_time(time: SystemTime, earlier_time: Option<SystemTime>) -> Sys
 impl StopMarker {
     /// Reads the file and invalidates all but its declared trips, so that it rules out no trip after a crash. If that fails,
     /// it lists only those.
-    pub fn take_from_directory(data_directory: &Path, program: &Program) -> Self {
+    pub fn take_from_directory(data_directory: &Path, program: &Program, signing_key: SigningKey) -> Self {
         let setpoint_names =
             Vec::from_iter(program.get_description().setpoints.iter().map(|setpoint| setpoint.name.clone()));
         let file = File::open(data_directory.join(FILE_NAME)).ok();
-        let (loops, file_time) = file.and_then(|file| read_loops(&file, program, &setpoint_names)).unwrap_or_default();
+        let (mut loops, file_time, writer_key) =
+            file.and_then(|file| read_loops(&file, program, &setpoint_names)).unwrap_or_default();
         let result = open_file(data_directory).and_then(|file| invalidate_file(data_directory, file, program, &loops));
+        let declared_setpoints = program.get_default_setpoints();
+        if writer_key.is_some_and(|key| key != signing_key) {
+            loops.retain(|_, setpoints| *setpoints != declared_setpoints);
+        }
         Self {
             directory: data_directory.into(),
-            declared_setpoints: program.get_default_setpoints(),
+            signing_key,
+            declared_setpoints,
             loops: if result.is_ok() { loops } else { filter_declared_trips(program, &loops) },
             file_time,
             started_at: compute_later_time(SystemTime::now(), file_time),
@@ -251,7 +273,7 @@ impl StopMarker {
         let ((sender, receiver), (result_sender, results), program) = (channel(), channel(), program.clone());
         let (directory, setpoint_names) = (self.directory.clone(), self.setpoint_names.clone());
         let (declared, written_trips) = (self.declared_setpoints.clone(), self.written_trips.clone());
-        let (monitor, started_at) = (self.trip_writes.clone(), self.started_at);
+        let (monitor, started_at, signing_key) = (self.trip_writes.clone(), self.started_at, self.signing_key);
         let mut other_trips = filter_declared_trips(&program, &self.loops);
         mirror.list_loops().for_each(|(name, _)| _ = other_trips.remove(name));
         let result = std::thread::Builder::new().name("held-trips".into()).spawn(move || {
@@ -266,12 +288,13 @@ impl StopMarker {
             };
             save_trips(&declared, written_trips, poll_trips, |trips| {
                 let add_name = |error: io::Error| io::Error::new(error.kind(), format!("{FILE_NAME}: {error}"));
-                monitor
-                    .run_write(|| write_file(&directory, started_at, setpoint_names.clone(), trips).map_err(add_name));
+                monitor.run_write(|| {
+                    write_file(&directory, started_at, signing_key, setpoint_names.clone(), trips).map_err(add_name)
+                });
                 monitor.find_failure().is_none()
             });
             if let Ok(loops) = final_loops {
-                _ = result_sender.send(write_file(&directory, started_at, setpoint_names, loops));
+                _ = result_sender.send(write_file(&directory, started_at, signing_key, setpoint_names, loops));
             }
         });
         let thread = result.inspect_err(|error| tracing::warn!("cannot save the held trips: {error}")).ok();
@@ -299,9 +322,9 @@ impl StopMarker {
                 results.recv_timeout(STOP_TIMEOUT).unwrap_or_else(|_| Err(create_write_timeout(STOP_TIMEOUT)))
             }
             _ => {
-                let (directory, names, started_at) =
-                    (self.directory.clone(), self.setpoint_names.clone(), self.started_at);
-                write_with_timeout(STOP_TIMEOUT, move || write_file(&directory, started_at, names, loops))
+                let (directory, names, started_at, signing_key) =
+                    (self.directory.clone(), self.setpoint_names.clone(), self.started_at, self.signing_key);
+                write_with_timeout(STOP_TIMEOUT, move || write_file(&directory, started_at, signing_key, names, loops))
             }
         };
         if let Err(error) = result {
@@ -318,6 +341,8 @@ mod tests {
     use std::ops::RangeInclusive;
 
     const SETPOINT_NAMES: [&str; 2] = ["charge_limit", "discharge_limit"];
+
+    const SIGNING_KEY: SigningKey = [1; 32];
 
     /// Has two limits with the safe value 100, and declares 0 to 50 as their trips.
     struct Limiter;
@@ -345,7 +370,7 @@ mod tests {
     }
 
     fn take_marker(directory: &Path) -> StopMarker {
-        StopMarker::take_from_directory(directory, &Program::new(Limiter).unwrap())
+        StopMarker::take_from_directory(directory, &Program::new(Limiter).unwrap(), SIGNING_KEY)
     }
 
     fn create_loops(setpoints: &[[f32; 2]]) -> LoopSetpoints {
@@ -353,8 +378,14 @@ mod tests {
     }
 
     fn write_setpoints(directory: &Path, setpoints: &[[f32; 2]]) {
-        write_file(directory, SystemTime::UNIX_EPOCH, SETPOINT_NAMES.map(String::from).into(), create_loops(setpoints))
-            .unwrap();
+        write_file(
+            directory,
+            SystemTime::UNIX_EPOCH,
+            SIGNING_KEY,
+            SETPOINT_NAMES.map(String::from).into(),
+            create_loops(setpoints),
+        )
+        .unwrap();
     }
 
     #[test]
@@ -379,6 +410,16 @@ mod tests {
             write_setpoints(directory.path(), saved);
             assert_eq!(take_marker(directory.path()).loops, create_loops(saved));
             assert_eq!(take_marker(directory.path()).loops, create_loops(&[[0.0, 100.0]]));
+        }
+    }
+
+    #[test]
+    fn a_file_of_another_key_keeps_its_trips_and_rules_out_none() {
+        let (directory, program) = (tempfile::tempdir().unwrap(), Program::new(Limiter).unwrap());
+        write_setpoints(directory.path(), &[[0.0, 100.0], [100.0, 100.0]]);
+        for signing_key in [[2; 32], SIGNING_KEY] {
+            let marker = StopMarker::take_from_directory(directory.path(), &program, signing_key);
+            assert_eq!(marker.loops, create_loops(&[[0.0, 100.0]]));
         }
     }
 
@@ -423,7 +464,7 @@ mod tests {
         for is_version_1 in [false, true] {
             let (directory, started_at) = (tempfile::tempdir().unwrap(), SystemTime::UNIX_EPOCH);
             let (names, saved) = (SETPOINT_NAMES.map(String::from).into(), create_loops(&[[100.0; 2]]));
-            write_file(directory.path(), SystemTime::now(), names, saved.clone()).unwrap();
+            write_file(directory.path(), SystemTime::now(), SIGNING_KEY, names, saved.clone()).unwrap();
             if is_version_1 {
                 fs::write(directory.path().join(FILE_NAME), format!("{VERSION_1_HEADER}site0/0\n")).unwrap();
             }
