@@ -4,8 +4,10 @@ An independent test of users' controllers found it. A command was the first inpu
 
 **Cause.** A replica stopped offering a command once its step had timed out, although that step went on to complete the table.
 
-**Fix.** A replica keeps an aborted command for 15 s, and tries it again each time that a step has returned after its timeout, at most 3 times. A step that hangs or crashes causes no retry.
+**Fix.** A replica keeps a command whose step has timed out for 15 s, and tries it again each time that a step has returned after its timeout, at most 3 times. A step that hangs or crashes causes no retry.
 
-**Test.** `a_command_whose_step_computes_a_table_takes_effect_once_that_is_complete`.
+At first a crash kept the command for 15 s too. An independent test of the fix showed that its `--sequence` then refused a trip with the same number.
 
-**Cost.** A command whose step always returns too late costs up to 3 more epochs. `dispatch` may report the command as not confirmed before it takes effect.
+**Test.** `a_command_whose_step_computes_a_table_takes_effect_once_that_is_complete`, `only_a_command_that_may_be_tried_again_stays_pending_after_its_abort`.
+
+**Cost.** A command whose step always returns too late costs up to 3 more epochs. One whose step hangs holds its `--sequence` for 15 s. `dispatch` may report the command as not confirmed before it takes effect.

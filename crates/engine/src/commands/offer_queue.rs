@@ -5,6 +5,7 @@
 
 use crate::constants::PENDING_COMMAND_COUNT_MAX;
 use quorumloop_controller::{Command, Program};
+use quorumloop_protocol::StepFailure;
 use quorumloop_wire::{Period, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -12,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const IDLE_SLOT_COUNT_MAX: usize = 4;
 /// Such slots before it is abandoned. That ends the disagreement that a command causes if it reached only one replica.
 const ABANDON_SLOT_COUNT: usize = 256;
-/// For how long a command is kept after an abort. Its step may be computing a table, for up to 5 s of idle processor time.
+/// For how long a command is kept after a timeout. Its step may be computing a table, for up to 5 s of idle processor time.
 const INITIALIZATION_WAIT: Time = 15_000_000_000;
 /// Further tries after such a step has returned. Each worker has its own tables, but a step that is always too slow returns too.
 const RETRY_COUNT_MAX: usize = 3;
@@ -24,7 +25,7 @@ struct Entry {
     /// The periods in which a decided step with it has crashed or timed out.
     abort_count: usize,
     abort_period: Option<Period>,
-    /// [`Program::get_initialization_count`] at the last abort, until that has led to a retry.
+    /// [`Program::get_initialization_count`] at the last timeout, while that can still lead to a retry.
     initialization_count: Option<u64>,
     retry_count: usize,
 }
@@ -76,8 +77,9 @@ impl OfferQueue {
 
     pub fn list_abandoned_commands(&self) -> impl Iterator<Item = &Command> {
         let is_abandoned = |entry: &&Entry| {
+            let timeout_period = entry.initialization_count.and(entry.abort_period);
             entry.idle_slot_count >= ABANDON_SLOT_COUNT
-                && entry.abort_period.is_none_or(|period| self.decided_period - period >= self.wait_period_count)
+                && timeout_period.is_none_or(|period| self.decided_period - period >= self.wait_period_count)
         };
         self.entries.iter().filter(is_abandoned).map(|entry| &entry.command)
     }
@@ -87,18 +89,20 @@ impl OfferQueue {
     }
 
     /// The decided step of `period` with the command `frame` has crashed or timed out.
-    pub fn note_aborted_step(&mut self, program: &Program, frame: &[u8], period: Period) {
+    pub fn note_aborted_step(&mut self, frame: &[u8], period: Period, failure: StepFailure, initialization_count: u64) {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.command.encode()[..] == *frame)
             && entry.abort_period < Some(period)
         {
             entry.abort_count += 1;
-            (entry.abort_period, entry.initialization_count) = (Some(period), Some(program.get_initialization_count()));
+            let may_retry = failure == StepFailure::Timeout && entry.retry_count < RETRY_COUNT_MAX;
+            (entry.abort_period, entry.initialization_count) =
+                (Some(period), may_retry.then_some(initialization_count));
         }
     }
 
-    /// Gives an aborted command another try if a step has since returned after its timeout.
+    /// Gives a command that has timed out another try if a step has since returned after its timeout.
     pub fn grant_retries(&mut self, program: &Program) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.retry_count < RETRY_COUNT_MAX) {
+        for entry in &mut self.entries {
             if entry.initialization_count.take_if(|count| *count < program.get_initialization_count()).is_some() {
                 (entry.retry_count, entry.idle_slot_count) = (entry.retry_count + 1, 0);
             }
@@ -144,5 +148,32 @@ impl OfferQueue {
             _ => untried.clone().find(|entry| is_latching(entry)).or_else(|| untried.next_back()),
         };
         next.or_else(select_passed_command).map(|entry| &entry.command)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorumloop_controller::CommandValues;
+
+    #[test]
+    fn only_a_command_that_may_be_tried_again_stays_pending_after_its_abort() {
+        const PERIOD_NS: Time = 2_000_000;
+        let values = CommandValues::default();
+        let command =
+            Command { sequence: 1, activation_period: 1, expiry_period: i64::MAX, values, fallback: None, issue: None };
+        for (failure, expected_period) in [
+            (StepFailure::Crash, ABANDON_SLOT_COUNT as Period),
+            (StepFailure::Timeout, 1 + INITIALIZATION_WAIT / PERIOD_NS),
+        ] {
+            let mut queue = OfferQueue::new(PERIOD_NS);
+            queue.replace_commands(std::slice::from_ref(&command));
+            queue.note_aborted_step(&command.encode()[..], 1, failure, 0);
+            let abandon_period = (1..10_000).find(|&period| {
+                queue.note_progress(period, None);
+                queue.list_abandoned_commands().next().is_some()
+            });
+            assert_eq!(abandon_period, Some(expected_period), "{failure:?}");
+        }
     }
 }

@@ -66,13 +66,12 @@ impl CommandOffers {
     /// Keeps a command on which the finished step `job` has crashed or timed out from ending one epoch after another.
     /// An undecided value may have a faulty replica's readings, so its abort counts only once the replica has decided it.
     pub fn note_step_result(&mut self, index: usize, job: &mut StepJob) {
-        if job.priority == Priority::Decided && job.failure.is_some_and(|failure| failure.is_abort()) {
-            let period = job.period;
-            self.loops[index].pending.note_aborted_step(
-                &self.cluster.program,
-                job.get_arguments().0.frames[COMMAND_SOURCE],
-                period,
-            );
+        if job.priority == Priority::Decided
+            && let Some(failure) = job.failure.filter(|failure| failure.is_abort())
+        {
+            let (period, initialization_count) = (job.period, self.cluster.program.get_initialization_count());
+            let frame = job.get_arguments().0.frames[COMMAND_SOURCE];
+            self.loops[index].pending.note_aborted_step(frame, period, failure, initialization_count);
         }
     }
 
@@ -94,8 +93,8 @@ impl CommandOffers {
             if !pending.has_due_command(period) {
                 continue;
             }
-            if let Some((aborted_period, frame)) = replica.find_aborted_command(index) {
-                pending.note_aborted_step(program, frame, *aborted_period);
+            if let Some((aborted_period, failure, frame)) = replica.find_aborted_command(index) {
+                pending.note_aborted_step(frame, *aborted_period, *failure, program.get_initialization_count());
             }
             pending.grant_retries(program);
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.

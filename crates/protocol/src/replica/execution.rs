@@ -34,8 +34,8 @@ impl Replica {
         &self.executor.loops[index].current.state
     }
 
-    /// The period and the command frame of the last decided slot that had a command and whose step was aborted.
-    pub fn find_aborted_command(&self, index: usize) -> Option<&(Period, Vec<u8>)> {
+    /// The period, the failure and the command frame of the last decided slot that had a command and whose step was aborted.
+    pub fn find_aborted_command(&self, index: usize) -> Option<&(Period, StepFailure, Vec<u8>)> {
         self.recoveries[index].aborted_command.as_deref()
     }
 
@@ -195,7 +195,8 @@ impl Replica {
                 Some((_, Some(failure))) if failure.is_abort() => {
                     let input = self.log.get_input(index, position.slot + 1);
                     if let frame @ [_, ..] = input.frames[SOURCE_COUNT_MAX - 1] {
-                        self.recoveries[index].aborted_command = Some(Box::new((input.period, frame.to_vec())));
+                        self.recoveries[index].aborted_command =
+                            Some(Box::new((input.period, failure, frame.to_vec())));
                     }
                     // Each restart would renew the fence and the stall clock, so peers that keep supplying this slot
                     // would prevent a new epoch. A replica that cannot vote anyway waits for a later certificate.
