@@ -11,8 +11,9 @@ An independent test of users' controllers found it. An index that was one too hi
 **Cost.** Up to 254 bytes are written and compared per call of a C function.
 
 **Far overruns.** A guard of 1 MiB let a wrong 32-bit index reach the library's data, the heap and the other loops' slots. In a step process, the state, the setpoints
-and the stack now lie between guards of 32 GiB, which take only address space. Under a lower `RLIMIT_AS` the former sizes apply.
-The test is `a_write_with_any_32_bit_index_into_the_state_the_setpoints_or_the_stack_crashes`.
+and the stack now lie between guards of 32 GiB, which take only address space. Under `RLIMIT_AS` the former sizes apply, because an independent test found
+limits at which the guards fitted and left no heap. The tests are `a_write_with_any_32_bit_index_into_the_state_the_setpoints_or_the_stack_crashes` and
+`guard_regions_leave_a_step_its_heap_under_a_limit_on_the_address_space`.
 
 **Still open.** A write past a heap block or a static array, or with a wild pointer or 64-bit index, can reach another loop. Write protection cannot help: the manual lets a
 step allocate, and fill a table on first use at any time.

@@ -63,6 +63,22 @@ fn a_c_controller_runs_on_real_processes_with_a_lying_replica() {
     assert!(!report.contains("No promise was violated"), "{output}");
 }
 
+/// The limit of 64.3 GiB would just fit two guards of 32 GiB.
+#[test]
+fn guard_regions_leave_a_step_its_heap_under_a_limit_on_the_address_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let first_line = "controller_state *state = state_bytes;";
+    let allocation = "char *volatile block = malloc(400 << 20); if (!block) abort(); free(block);";
+    let source = EXAMPLE.replace(first_line, &format!("{first_line} {allocation}"));
+    compile_library(directory.path(), &format!("#include <stdlib.h>\n{source}"));
+    let script =
+        r#"ulimit -v 67430400 && exec "$0" check-controller libpressure.so --period-count 20 --period-us 200000"#;
+    let mut command = std::process::Command::new("sh");
+    let output =
+        command.args(["-c", script, env!("CARGO_BIN_EXE_quorumloop")]).current_dir(&directory).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
 #[test]
 fn check_controller_passes_the_inverter_and_fails_a_global_variable() {
     let directory = tempfile::tempdir().unwrap();

@@ -6,7 +6,7 @@ use std::io;
 
 use super::float_control::preserve_float_control;
 use crate::STATE_SIZE_MAX;
-use crate::isolation::{GuardedRegion, WIDE_GUARD_SIZE};
+use crate::isolation::{GuardedRegion, select_guard_size};
 
 /// A multiple of any page size.
 const BUFFER_SIZE: usize = STATE_SIZE_MAX.next_multiple_of(64 << 10);
@@ -27,10 +27,10 @@ fn create_buffers(guard_size: usize) -> io::Result<[GuardedBuffer; 2]> {
     Ok([create_buffer()?, create_buffer()?])
 }
 
-/// Gives the calling thread's buffers guards of [`WIDE_GUARD_SIZE`], if `RLIMIT_AS` allows that. The address space would not
+/// Gives the calling thread's buffers the guards of [`select_guard_size`]. The address space would not
 /// suffice for every thread of a simulation.
 pub fn widen_guards() {
-    BUFFERS.set(create_buffers(WIDE_GUARD_SIZE).ok());
+    BUFFERS.set(create_buffers(select_guard_size(GUARD_SIZE)).ok());
 }
 
 impl GuardedBuffer {

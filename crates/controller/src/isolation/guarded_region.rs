@@ -4,9 +4,15 @@ use std::io;
 use std::ptr::{NonNull, null_mut};
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
+use rustix::process::{Resource, getrlimit};
 
 /// No 32-bit index into an array of `double` reaches past a guard of this size. It takes only address space.
-pub const WIDE_GUARD_SIZE: usize = 32 << 30;
+const WIDE_GUARD_SIZE: usize = 32 << 30;
+
+/// Returns [`WIDE_GUARD_SIZE`], or `size_min` under `RLIMIT_AS`, where wide guards would take the address space of the step's heap.
+pub fn select_guard_size(size_min: usize) -> usize {
+    if getrlimit(Resource::As).current.is_none() { WIDE_GUARD_SIZE } else { size_min }
+}
 
 pub struct GuardedRegion {
     /// Of the accessible bytes, which are zeroed at first.

@@ -22,7 +22,7 @@ mod zygote;
 
 pub(crate) use calls::{Isolation, Isolations};
 pub(crate) use function::Function;
-pub(crate) use guarded_region::{GuardedRegion, WIDE_GUARD_SIZE};
+pub(crate) use guarded_region::{GuardedRegion, select_guard_size};
 pub(crate) use poison::record_panic;
 pub(crate) use resources::{detect_exhaustion, record_failed_allocation};
 pub use step_runner::StepRunner;

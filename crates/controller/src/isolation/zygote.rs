@@ -17,7 +17,7 @@ use rustix::net::{
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, waitpid};
 
 use super::child;
-use super::guarded_region::{GuardedRegion, WIDE_GUARD_SIZE};
+use super::guarded_region::{GuardedRegion, select_guard_size};
 use super::poison::{observe_panics, take_harmless_panic};
 use super::system::{INITIALIZATION_TIMEOUT, detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
@@ -146,9 +146,7 @@ fn run_on_new_stack(function: Box<dyn FnOnce() -> io::Result<()>>) -> ! {
         unsafe { libc::_exit(0) }
     }
     FUNCTION.set(Some(function));
-    // `RLIMIT_AS` can refuse the wide guard.
-    let stack =
-        GuardedRegion::new(STACK_SIZE, WIDE_GUARD_SIZE).or_else(|_| GuardedRegion::new(STACK_SIZE, STACK_GUARD_SIZE));
+    let stack = GuardedRegion::new(STACK_SIZE, select_guard_size(STACK_GUARD_SIZE));
     // SAFETY: the stack is a new mapping that is never removed, and the current stack is never returned to.
     unsafe {
         if let Ok(stack) = &stack {

@@ -100,12 +100,13 @@ impl OfferQueue {
         }
     }
 
-    /// Gives a command that has timed out another try if a step has since returned after its timeout.
-    pub fn grant_retries(&mut self, program: &Program) {
-        for entry in &mut self.entries {
-            if entry.initialization_count.take_if(|count| *count < program.get_initialization_count()).is_some() {
-                (entry.retry_count, entry.idle_slot_count) = (entry.retry_count + 1, 0);
-            }
+    /// Gives the last command that is due in `period` another try if it has timed out, and a step has since returned after
+    /// its timeout. The retry of an earlier command could delay that one by an epoch.
+    pub fn grant_retry(&mut self, period: Period, initialization_count: u64) {
+        if let Some(entry) = self.entries.iter_mut().rfind(|entry| period >= entry.command.activation_period)
+            && entry.initialization_count.take_if(|count| *count < initialization_count).is_some()
+        {
+            (entry.retry_count, entry.idle_slot_count) = (entry.retry_count + 1, 0);
         }
     }
 
@@ -156,24 +157,44 @@ mod tests {
     use super::*;
     use quorumloop_controller::CommandValues;
 
+    const PERIOD_NS: Time = 2_000_000;
+
+    /// Returns a queue with one command for each of `activation_periods`. The step with the first has ended in `failure`.
+    fn create_queue(activation_periods: &[Period], failure: StepFailure) -> OfferQueue {
+        let create_command = |&activation_period: &Period| {
+            let values = CommandValues::default();
+            Command { sequence: 1, activation_period, expiry_period: i64::MAX, values, fallback: None, issue: None }
+        };
+        let commands: Vec<_> = activation_periods.iter().map(create_command).collect();
+        let mut queue = OfferQueue::new(PERIOD_NS);
+        queue.replace_commands(&commands);
+        queue.note_aborted_step(&commands[0].encode()[..], activation_periods[0], failure, 0);
+        queue
+    }
+
     #[test]
     fn only_a_command_that_may_be_tried_again_stays_pending_after_its_abort() {
-        const PERIOD_NS: Time = 2_000_000;
-        let values = CommandValues::default();
-        let command =
-            Command { sequence: 1, activation_period: 1, expiry_period: i64::MAX, values, fallback: None, issue: None };
         for (failure, expected_period) in [
             (StepFailure::Crash, ABANDON_SLOT_COUNT as Period),
             (StepFailure::Timeout, 1 + INITIALIZATION_WAIT / PERIOD_NS),
         ] {
-            let mut queue = OfferQueue::new(PERIOD_NS);
-            queue.replace_commands(std::slice::from_ref(&command));
-            queue.note_aborted_step(&command.encode()[..], 1, failure, 0);
+            let mut queue = create_queue(&[1], failure);
             let abandon_period = (1..10_000).find(|&period| {
                 queue.note_progress(period, None);
                 queue.list_abandoned_commands().next().is_some()
             });
             assert_eq!(abandon_period, Some(expected_period), "{failure:?}");
+        }
+    }
+
+    #[test]
+    fn a_command_is_tried_again_only_after_a_timeout_and_while_no_later_one_is_due() {
+        for (failure, period, expected_retry_count) in
+            [(StepFailure::Timeout, 10, 1), (StepFailure::Timeout, 11, 0), (StepFailure::Crash, 10, 0)]
+        {
+            let mut queue = create_queue(&[1, 11], failure);
+            queue.grant_retry(period, 1);
+            assert_eq!(queue.entries[0].retry_count, expected_retry_count, "{failure:?} in period {period}");
         }
     }
 }

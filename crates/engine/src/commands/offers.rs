@@ -96,7 +96,7 @@ impl CommandOffers {
             if let Some((aborted_period, failure, frame)) = replica.find_aborted_command(index) {
                 pending.note_aborted_step(frame, *aborted_period, *failure, program.get_initialization_count());
             }
-            pending.grant_retries(program);
+            pending.grant_retry(period, program.get_initialization_count());
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.
             let history = program.get_command_history(replica.get_state(index));
             let rules = self.cluster.get_command_rules();
