@@ -23,4 +23,4 @@ can lose a decided slot without a restart, but no certified one. `known_issue_a_
 
 **Beside a liar.** One more attempt applied rule Y however many peers claim to remember their votes. One of 1,500 schedules of `leader-restart-byzantine` stalled with it as without it, so it was undone. It would also let a
 false restart beside one failed link lose steps, though 15,000 schedules of other scenarios did not show that. A liar can support the commit towards its holder and stay silent towards the other replica, exactly as a correct replica behind a failed link does. Only
-signed reports that the holder passes on would tell the two apart; that has not been built. The stall ends if the restarted replica can verify the commit; see [protocol-34](protocol-34-stall-beside-two-proposers.md).
+signed reports that the holder passes on would tell the two apart; that has not been built. The stall can end if the restarted replica can verify the commit; see [protocol-34](protocol-34-stall-beside-two-proposers.md).

@@ -149,7 +149,8 @@ FollowedStates(own) ==
     UNION {{state \in Proposals(p) : state = own \/ HasBase(p, state, Len(own))} : p \in Replicas}
         \cup (IF MayDeadlock THEN CertifiedStates(own) ELSE {})
 
-\* So does one without a commit in its open slot, if their bases reach its last decided slot.
+\* So does one without a commit in its open slot, if their bases reach its last decided slot. The code requires more,
+\* because of false certificates, which this model lacks.
 SignableStates(r) ==
     Proposals(r) \cup (IF Remembered(commits, r, OpenSlot(r)) = {} THEN FollowedStates(log[r]) ELSE {})
 

@@ -413,16 +413,20 @@ impl Replica {
             attempt.is_log_lost || attempt.is_deadlocked || attempt.restarted.contains(self.replica_index);
         // Its peers may carry a commit that it cannot verify. Without a commit of its own, it protects only its decided slots.
         let has_commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index)).is_some();
-        let keeps_votes = |proposal: &EpochProposal| {
-            attempt.exclusion == Exclusion::Certificate
-                && !has_commit
-                && proposal.base >= self.log.heads[index].position
+        let head = self.log.heads[index].position;
+        let may_follow_carried = attempt.exclusion == Exclusion::Certificate && !has_commit && certified.id == head;
+        // A peer may instead propose a certificate. Its own can lack a decided slot, and a later one may be a false offer.
+        let is_carried = |report: &StoredReport, proposal: EpochProposal| {
+            proposal.base == head && report.certified == head && proposal.state_digest != certified.state_digest
         };
-        let proposals = self.get_proposals(index, attempt);
-        let proposals = proposals
-            .filter(|proposal| proposal.base >= certified.id || proposal.state_digest == certified.state_digest)
-            .filter(|proposal| may_lose_votes || keeps_votes(proposal));
-        let digests: ArrayVec<_, REPLICA_COUNT> = proposals.map(|proposal| proposal.state_digest).collect();
+        let find_digest = |report: &StoredReport| {
+            let proposal = report.proposal?;
+            let keeps_certificate = proposal.base >= certified.id || proposal.state_digest == certified.state_digest;
+            (may_lose_votes && keeps_certificate || may_follow_carried && is_carried(report, proposal))
+                .then_some(proposal.state_digest)
+        };
+        let digests: ArrayVec<_, REPLICA_COUNT> =
+            self.get_reports(index).get_reports(attempt.reporters).filter_map(find_digest).collect();
         filter_repeated(&digests, |digest| digest).next().copied()
     }
 

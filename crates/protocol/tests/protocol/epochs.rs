@@ -1,10 +1,12 @@
 //! What a stalled replica signs as the start of a new epoch.
 
 use crate::fixture::{
-    EPOCH, Node, TIMING, create_certificate, create_checkpoint, create_clock, create_input, encode_certificate,
+    EPOCH, Node, TIMING, create_certificate, create_checkpoint, create_clock, create_input, decode_message,
+    encode_certificate,
 };
 use quorumloop_protocol::{Clock, ROTATION_PERIODS, STALL_PERIODS, StepFailure};
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Period, Report, Status};
+use std::collections::BTreeSet;
 
 /// The first period in which a loop that stalled at the start can have a `RESET`.
 const RESET_PERIOD: Period = EPOCH + STALL_PERIODS + 8;
@@ -22,6 +24,8 @@ struct Peer {
     commit: Option<&'static [u8; 4]>,
     /// The fixture's state counts the steps.
     proposed_state: i64,
+    base_slot: i64,
+    certified_slot: i64,
     has_proposal: bool,
     /// The periods for which its reports are on their way.
     report_age: Period,
@@ -34,6 +38,8 @@ const VOTER: Peer = Peer {
     vouched_slot: None,
     commit: None,
     proposed_state: 0,
+    base_slot: 0,
+    certified_slot: 0,
     has_proposal: true,
     report_age: 0,
 };
@@ -45,13 +51,14 @@ fn receive_report(node: &mut Node, peer: Peer, period: Period) {
     History { observation: value.unwrap_or_default(), commit: value.map(|value| (0, value)), ..History::default() }
         .encode(&mut bytes);
     let status = if peer.is_restarted { Status::UNKNOWN } else { Status::from_bytes(&bytes) };
-    let (base, state_digest) = (create_checkpoint(0).id, create_checkpoint(peer.proposed_state).state_digest);
+    let base = create_checkpoint(peer.base_slot).id;
+    let state_digest = create_checkpoint(peer.proposed_state).state_digest;
     let mut checkpoints = Vec::new();
     peer.vouched_slot.inspect(|&slot| create_checkpoint(slot).encode(&mut checkpoints));
     let report = Report {
         status,
         is_voting: !peer.is_restarted && !peer.is_fenced,
-        certified: base,
+        certified: create_checkpoint(peer.certified_slot).id,
         proposal: peer.has_proposal.then_some(EpochProposal { base, state_digest }),
         checkpoints: &checkpoints,
         tags: &[],
@@ -202,13 +209,76 @@ fn a_replica_without_a_commit_follows_two_peers_after_two_rotations() {
 /// The peer that claims the restart may be the liar, and slot 1 may have been applied.
 #[test]
 fn a_replica_follows_two_peers_neither_past_its_commit_nor_past_a_decided_slot() {
-    let (mut committed, mut decided) = (Node::start_voting(0), Node::start_voting(0));
-    committed.receive_observation(&[1, 2, 3], 1, create_input(EPOCH + 1, b"true"));
-    committed.apply_rules();
-    decided.run_slots(1..=1);
-    for node in [&mut committed, &mut decided] {
-        assert_eq!(run_stall_until(node, &[VOTER, RESTARTED, LIAR], EPOCH + 300), None);
+    for proposed_state in [0, 5] {
+        let (mut committed, mut decided) = (Node::start_voting(0), Node::start_voting(0));
+        committed.receive_observation(&[1, 2, 3], 1, create_input(EPOCH + 1, b"true"));
+        committed.apply_rules();
+        decided.run_slots(1..=1);
+        let peers = [Peer { proposed_state, ..VOTER }, Peer { proposed_state, ..RESTARTED }, LIAR];
+        for node in [&mut committed, &mut decided] {
+            assert_eq!(run_stall_until(node, &peers, EPOCH + 300), None, "proposed_state={proposed_state}");
+        }
     }
+}
+
+/// A correct peer proposes a base beyond its certified slot if the liar has offered it a certificate, which may be false.
+#[test]
+fn a_replica_follows_two_peers_only_from_a_slot_that_all_three_have_certified() {
+    for (certified_slot, base_slot, is_expected) in [(16, 16, true), (0, 16, false), (16, 32, false)] {
+        let mut node = Node::start_voting(0);
+        node.receive_certificate(&[1, 2], &create_certificate(16));
+        let liar = Peer { certified_slot: 16, base_slot: 16, ..RESTARTED };
+        let peers = [Peer { certified_slot, base_slot, ..VOTER }, liar].map(|peer| Peer { proposed_state: 5, ..peer });
+        let reset = run_stall_until(&mut node, &[peers[0], peers[1], LIAR], EPOCH + 300);
+        assert_eq!(reset.is_some(), is_expected, "certified_slot={certified_slot}, base_slot={base_slot}");
+    }
+}
+
+/// Replicas 0 to 2 exchange only reports, and replica 0 gets none from replica 1, so it alone applies rule Y. The first
+/// `commit_count` have committed slot 1. Returns the replicas that sign the state that the liar proposes.
+fn list_signers_beside_liar(commit_count: usize, liar: Peer, offer: Option<&[u8]>) -> BTreeSet<usize> {
+    let (mut nodes, mut signers) = ([0, 1, 2].map(Node::start_voting), BTreeSet::new());
+    for (index, node) in nodes.iter_mut().enumerate().take(commit_count) {
+        node.receive_observation(&[1 - index, 2, 3], 1, create_input(EPOCH + 1, b"true"));
+        node.apply_rules();
+    }
+    let state_digest = create_checkpoint(liar.proposed_state).state_digest;
+    for period in EPOCH + 2..EPOCH + 300 {
+        for (index, node) in nodes.iter_mut().enumerate() {
+            node.set_time(period, 0);
+            offer.inspect(|bytes| node.receive_certificate(&[liar.index], bytes));
+            receive_report(node, liar, period);
+            node.apply_rules();
+            let checkpoint = node.take_unsigned_checkpoint();
+            signers.extend(
+                checkpoint.filter(|reset| reset.is_reset() && reset.state_digest == state_digest).map(|_| index),
+            );
+        }
+        for (sender, recipients) in [(0, &[1, 2][..]), (1, &[2]), (2, &[0, 1])] {
+            let datagrams = std::mem::take(&mut nodes[sender].recorder.sent);
+            let messages = datagrams.iter().map(|(_, bytes)| decode_message(bytes));
+            for message in messages.filter(|message| matches!(message.body, Body::Report(_))) {
+                for &recipient in recipients {
+                    nodes[recipient].receive_named_message(&[sender], message.slot, message.body);
+                }
+            }
+        }
+    }
+    signers
+}
+
+/// The liar holds a false certificate with an earlier liar's signature. It needs 2 signers beside itself.
+#[test]
+fn no_replica_follows_a_deadlocked_peer_to_a_false_certificate() {
+    let checkpoint = Checkpoint { state_digest: create_checkpoint(9).state_digest, ..create_checkpoint(2) };
+    let offer = encode_certificate(&checkpoint, &9_i64.to_le_bytes());
+    assert_eq!(list_signers_beside_liar(1, Peer { is_restarted: true, ..LIAR }, Some(&offer)), [0].into());
+}
+
+#[test]
+fn no_replica_follows_a_deadlocked_peer_to_a_certificate_without_a_slot_that_two_have_committed() {
+    let liar = Peer { is_restarted: true, proposed_state: 0, ..LIAR };
+    assert_eq!(list_signers_beside_liar(2, liar, None), [0].into());
 }
 
 #[test]
