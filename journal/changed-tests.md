@@ -148,3 +148,37 @@ issues showed their bugs. It ran no mutation, swarm or model, no test in `exampl
 | `known_issue_replicas_with_new_disks_…` | It waits for the replicas, without which the node refuses nothing in any case |
 
 The expected failure for the first periods after an outage calls nothing when its period is applied, so no fix could make it pass.
+
+# Fourth review: from 4ac9421 to 725edc71
+
+A fourth model that wrote none of the changes read those to existing tests, the swarm, the checker, the model, the mutations and
+`docs/promises.md`. It ran the tests of the protocol and the swarm, 21,100 further schedules and 6 mutations, but no test on real processes.
+No limit, timing or workload of an existing fault test changed.
+
+## Weaker
+
+| Test or checker | What it now accepts | Coverage |
+|---|---|---|
+| `a_refused_model_with_the_length_of_a_battery_…` | Its site and limits are unchanged under the name `…_beside_a_separate_battery`. A site that maps no battery now gets no write, as the cost of [gateway-42](gateway-42-refused-battery.md) | An expected failure and a known issue |
+| `create_simulation_without_battery_points` | It clears `has_mapped_battery` by hand after dropping the battery's table, so its tests would pass if the configuration always set that field | None for the field's derivation |
+| `check-controller`, stored NaN | A NaN before a constant `float` of 26 to 28 with over 3 decimals, as the cost of [step-20](step-20-finite-double-as-nan.md). The former expected failure is a passing case | Two cases next to the exemption must still fail |
+
+## Justified, as strict, or stricter
+
+| Test or checker | Change |
+|---|---|
+| Checker, a miss under the latch | It may hold a trip that a quorum signed for that period ([protocol-14](protocol-14-late-application.md)). The latch already explained that miss, so no further one is excused |
+| Checker, reused periods | It adds `fault_limit` misses that it did not count before, only for deployments |
+| Checker, repeated aborts of one step | They no longer excuse a stall |
+| `known_issue_…_first_periods_after_an_outage_at_a_power_loss` | It moved to real processes, where a fix could make it pass. The outage is 5 s instead of 20 s, which still exceeds the 2 s that a node refuses |
+| `known_issue_replicas_with_new_disks_…` | It now really waits for the replicas |
+| `timeline.rs`, `test_curtailment.py`, `trips`, `actuator_restarts`, `device_input`, `status`, `terminate_nodes` | Shared setups with the same values and assertions |
+| `repeat_steps(&[])` in the swarm, the fuzzer and `readings.rs` | It still repeats every running step |
+
+## Repaired
+
+| Test or promise | Change |
+|---|---|
+| `known_issue_a_restart_beside_a_liar_can_stall_a_loop` | Its seeds had moved to 3600..5100, and seed 99 had become a regression test. The rule that ended that stall was [too wide](protocol-34-stall-beside-two-proposers.md). With the narrower one, seed 99 stalls again, and the seeds are 0..1500 again |
+| `docs/promises.md`, a restart beside a liar | It had promised an end of the stall whenever the restarted replica can verify the commit. It has its former sentence again |
+| `a_replica_follows_two_peers_neither_past_…` | The peers also propose a state other than the certified one, which the narrower rule refuses in any case |
