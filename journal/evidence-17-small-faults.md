@@ -14,3 +14,6 @@ is refused with a list of the parts. Infinity is written as `inf`.
 `a_time_that_two_incidents_have_is_refused` and `infinity_keeps_its_sign`.
 
 **Cost.** One small write per segment.
+
+**Not a fault.** The same test saw `check` report `command_lost` after all four replicas of a deployment had lost their checkpoints. That stays: the confirmed
+command is really lost, and unlike a scenario, a deployment's recording does not say whether the disks or the replicas' own code lost it.
