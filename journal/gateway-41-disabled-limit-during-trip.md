@@ -16,5 +16,5 @@ equipment, even if the equipment never had that setpoint.
 a panel action, so the node raises the alarm and waits for a `dispatch`
 (`known_issue_a_restart_that_keeps_the_revert_value_while_the_node_is_down_does_not_disable_a_power_limit`). The other choice undoes a person's action silently.
 
-An independent test showed the same on a running node, if the limit was at its reset value before the restart: no register but the enable flag changes, as at the panel. A limit that was
-dispatched during the restart then needs another `dispatch` (`known_issue_a_restart_that_keeps_the_revert_value_at_the_reset_value_does_not_disable_a_power_limit`).
+An independent test showed the same on a running node, if the limit was at its reset value before the restart: no register but the enable flag changes, as at the panel. A command
+during the restart enables it ([gateway-52](gateway-52-limit-during-restart.md)); without one it needs a `dispatch` (`known_issue_a_restart_that_keeps_the_revert_value_at_the_reset_value_does_not_disable_a_power_limit`).

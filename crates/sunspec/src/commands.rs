@@ -44,14 +44,19 @@ impl Lockout {
         Self { started_at: Instant::now(), first_period: None, has_command: false }
     }
 
+    /// Only a command that takes effect after the first recorded period counts.
+    pub fn record_period(&mut self, applied_period: Option<AppliedPeriod>) {
+        self.first_period = self.first_period.or(applied_period);
+    }
+
     /// Returns whether such a command is in force in `applied_period`, which is `None` after a miss.
     pub fn update_command(
         &mut self,
         applied_period: Option<AppliedPeriod>,
         find_command: impl FnOnce() -> Option<CommandTimes>,
     ) -> bool {
-        let Some(current) = applied_period else { return false };
-        let first = *self.first_period.get_or_insert(current);
+        self.record_period(applied_period);
+        let Some((first, current)) = self.first_period.zip(applied_period) else { return false };
         let start_time_max = first.deadline + (self.started_at - first.applied_at).as_nanos() as Time;
         self.has_command = find_command().is_some_and(|CommandTimes { issue_time, periods }| {
             issue_time >= Some(start_time_max) && periods.start > first.period && periods.contains(&current.period)

@@ -64,8 +64,6 @@ pub struct EquipmentGroup {
     pub(crate) channels: Vec<ChannelMapping>,
     pub(crate) setpoints: Vec<SetpointMapping>,
     pub(crate) unused_setpoint_indexes: Vec<usize>,
-    /// This table or another of its site needs model 802.
-    pub(crate) has_mapped_battery: bool,
 }
 
 /// The age beyond which the controller takes a channel as stale.
@@ -121,7 +119,6 @@ impl EquipmentGroup {
             channels: Vec::new(),
             setpoints: Vec::new(),
             unused_setpoint_indexes: Vec::new(),
-            has_mapped_battery: false,
         };
         for (name, entry) in &table.channels {
             group.add_channel(name, entry, configuration).with_context(|| format!("channel {name}"))?;
@@ -213,9 +210,7 @@ impl EquipmentGroup {
     }
 
     pub(crate) fn create_connection(&self, loop_index: usize) -> Connection {
-        let mut connection = Connection::new(self.endpoints[loop_index].clone(), self.request_timeout);
-        connection.has_battery_elsewhere = self.has_mapped_battery && !self.uses_model(802);
-        connection
+        Connection::new(self.endpoints[loop_index].clone(), self.request_timeout)
     }
 
     /// Returns whether an actuator node that writes to any of the site's equipment connects to this one. It also reads
@@ -296,8 +291,6 @@ pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGrou
                 let group = EquipmentGroup::new(table, site, configuration);
                 groups.push(group.with_context(|| format!("[[site.sunspec]] number {number} of site {}", site.name))?);
             }
-            let has_mapped_battery = groups[first_index..].iter().any(|group| group.uses_model(802));
-            groups[first_index..].iter_mut().for_each(|group| group.has_mapped_battery = has_mapped_battery);
             check_coverage(&groups[first_index..], site, configuration)
                 .with_context(|| format!("[[site.sunspec]] of site {}", site.name))?;
         }

@@ -115,8 +115,6 @@ async fn await_unless_preempted<F: Future>(
 
 pub struct Connection {
     pub endpoint: Endpoint,
-    /// Only other tables of the loop map model 802, so the length of a refused model does not make it that model.
-    pub has_battery_elsewhere: bool,
     request_timeout: Duration,
     /// The error is why the last connection ended or failed.
     client: Result<client::Context, String>,
@@ -173,6 +171,8 @@ pub struct Connection {
     preemption: Option<Preemption>,
     /// `preemption` has ended the wait for the last request's response.
     was_preempted: bool,
+    /// An exception since the start of the last write has not ruled out that the equipment executes the request.
+    has_unknown_outcome: bool,
     is_repeating_preempted_read: bool,
     /// The longest time that a recent response has taken.
     response_time: Duration,
@@ -187,7 +187,6 @@ impl Connection {
         let now = Instant::now();
         Self {
             endpoint,
-            has_battery_elsewhere: false,
             request_timeout,
             client: Err("not connected".into()),
             socket: SocketHandle::default(),
@@ -220,6 +219,7 @@ impl Connection {
             is_retrying_loss: false,
             preemption: None,
             was_preempted: false,
+            has_unknown_outcome: false,
             is_repeating_preempted_read: false,
             response_time: Duration::ZERO,
             active_at: now,
@@ -287,6 +287,11 @@ impl Connection {
 
     pub fn get_model_addresses(&self) -> &HashMap<u16, u16> {
         &self.model_addresses
+    }
+
+    /// Directly after a failed [`Self::write_integer`], returns whether the write may have been executed despite its exception.
+    pub fn has_unknown_outcome(&self) -> bool {
+        self.has_unknown_outcome
     }
 
     pub fn get_response_time(&self) -> Duration {
@@ -413,6 +418,8 @@ impl Connection {
                 return Ok(response);
             }
             Some(Ok(Err(exception))) => {
+                self.has_unknown_outcome |=
+                    matches!(exception, ExceptionCode::Acknowledge | ExceptionCode::GatewayTargetDevice);
                 return Err(exception).context(format!("Modbus exception {}", u8::from(exception)));
             }
             // For the end of the stream, the library gives an unrelated error number.
@@ -542,8 +549,7 @@ impl Connection {
                     break;
                 };
                 self.refused_addresses.extend(result.is_ok().then_some(address));
-                let may_be_battery = gap.may_be_battery(address) && (result.is_err() || !self.has_battery_elsewhere);
-                battery_address = battery_address.or(may_be_battery.then_some(address));
+                battery_address = battery_address.or(gap.may_be_battery(address).then_some(address));
                 // A refusal may be permanent, so a length alone must not make its model a required one.
                 if result.is_err() || gap.next_model_id.is_some() {
                     gap.models.iter().for_each(|&(id, start)| self.record_model(id, start, false, &mut counts));
@@ -749,6 +755,7 @@ impl Connection {
 
     /// Writes at the last known address of the point's model. A read that finds the model moved forgets that address.
     pub async fn write_integer(&mut self, point: &Point, integer: i128) -> Result<()> {
+        self.has_unknown_outcome = false;
         let result = async {
             self.start_access(point.model_id, Access::Write).await?;
             let address = self.model_addresses.get(&point.model_id);

@@ -53,6 +53,8 @@ enum Activation {
     Enabled,
     /// Something has disabled it and kept the other settings, which a restart of the equipment would have lost.
     DisabledLocally,
+    /// As `DisabledLocally`, for a power limit whose registers equal those after a restart that keeps the revert value.
+    DisabledOrRestarted,
 }
 
 /// A value beyond which the equipment has refused or ignored the setpoint.
@@ -246,12 +248,15 @@ impl Function {
 
     /// The function stays enabled after it reverts, because equipment without a setpoint may choose its own power.
     fn list_revert_settings(&self, model: &[u16]) -> Result<Vec<(&'static Point, i128)>> {
-        let Some(timeout_s) = self.revert_timeout_s else { return Ok(Vec::new()) };
+        let Some(timer) = self.find_timer_setting() else { return Ok(Vec::new()) };
         let is_due = self.revert_value_due_at.is_some_and(|due_at| due_at <= Instant::now());
         let value = is_due.then_some((self.get_revert_point(), self.scale_setpoint(self.safe_value, model)?));
-        let timer =
-            [(self.get_related_point("EnaRvrt"), ENABLED), (self.get_related_point("RvrtTms"), timeout_s.into())];
-        Ok(value.into_iter().chain(timer).collect())
+        let enable_flag = (self.get_related_point("EnaRvrt"), ENABLED);
+        Ok(value.into_iter().chain([enable_flag, timer]).collect())
+    }
+
+    fn find_timer_setting(&self) -> Option<(&'static Point, i128)> {
+        self.revert_timeout_s.map(|timeout_s| (self.get_related_point("RvrtTms"), timeout_s.into()))
     }
 
     fn list_activation_settings(&self) -> Vec<(&'static Point, i128)> {
@@ -348,7 +353,7 @@ impl Function {
     }
 
     fn update_activation(&mut self, model: &[u16]) {
-        let timer = self.revert_timeout_s.map(|timeout_s| (self.get_related_point("RvrtTms"), timeout_s.into()));
+        let timer = self.find_timer_setting();
         let mode = self.mode.filter(|&mode| mode != 0).map(|mode| (self.get_related_point("Mod"), mode));
         // Without either, the function is in percent. A restart sets it to 0, or a power limit to 100.
         let is_reset_value = |percent: f64| percent == 0.0 || self.mode.is_none() && percent.round() >= 100.0;
@@ -366,10 +371,15 @@ impl Function {
             None if is_marked || self.was_marked => is_marked && !self.point.decode_value(model).is_ok_and(was_reset),
             None => self.point.decode_value(model).is_ok_and(|percent| !is_reset_value(percent)),
         };
+        let is_limit_at_reset_value =
+            self.mode.is_none() && timer.is_none() && self.point.decode_value(model).is_ok_and(is_reset_value);
         self.activation = match (self.activation, self.get_enable_point().decode_integer(model)) {
             (_, Some(ENABLED)) => {
                 (self.was_marked, self.enabled_value) = (is_marked, self.point.decode_value(model).ok());
                 Activation::Enabled
+            }
+            (Activation::Enabled, Some(0)) if has_settings && is_limit_at_reset_value => {
+                Activation::DisabledOrRestarted
             }
             (Activation::Enabled, Some(0)) if has_settings => Activation::DisabledLocally,
             (Activation::Enabled, Some(0)) if !is_all_zeros(model) => Activation::Pending,
@@ -378,7 +388,20 @@ impl Function {
     }
 
     pub fn is_disabled_locally(&self) -> bool {
+        matches!(self.activation, Activation::DisabledLocally | Activation::DisabledOrRestarted)
+    }
+
+    /// Returns whether it is disabled, and no restart of the equipment explains that.
+    pub fn is_disabled_at_panel(&self) -> bool {
         self.activation == Activation::DisabledLocally
+    }
+
+    fn is_enabled(&self, model: &[u16]) -> bool {
+        self.get_enable_point().decode_integer(model) == Some(ENABLED)
+    }
+
+    pub fn is_enabled_power_limit(&self, model: &[u16]) -> bool {
+        self.mode.is_none() && self.is_enabled(model)
     }
 
     pub fn release_lockout(&mut self) {
@@ -425,7 +448,9 @@ impl Function {
         }
         confirmation?;
         let mut result = self.update_revert_value(connection, model).await;
-        for setting in self.list_revert_settings(model)? {
+        // A starting node takes a disabled function with this revert time as disabled at the panel.
+        let deferred_timer = self.find_timer_setting().filter(|_| !self.is_enabled(model));
+        for setting in self.list_revert_settings(model)?.into_iter().filter(|&other| Some(other) != deferred_timer) {
             result =
                 result.and(update_setting(connection, model, setting).await.context("cannot set the revert timer"));
         }
@@ -436,7 +461,13 @@ impl Function {
             check_setting(model, (self.point, self.accepted_integer))?;
         }
         for setting in settings {
-            update_setting(connection, model, setting).await?;
+            let update = update_setting(connection, model, setting).await;
+            let was_written = update.as_ref().is_err_and(|error| error.is::<Unconfirmed>());
+            if let Some(timer) = deferred_timer.filter(|_| was_written && setting.0 == self.get_enable_point()) {
+                // The next cycle repeats a failed write, and reports it.
+                _ = update_setting(connection, model, timer).await;
+            }
+            update?;
         }
         result?;
         if let Some(marker) = self.find_restart_marker(model) {

@@ -72,6 +72,9 @@ pub struct TableStatus {
     was_ever_readable: bool,
     /// It lasts while one of its functions is disabled at the equipment's panel.
     function_lockout: Option<Lockout>,
+    /// It starts at the last read of an enabled power limit, and becomes `function_lockout` if a restart of the equipment
+    /// may have disabled that. A limit that was dispatched during the restart is thus enabled, which raises no power.
+    power_limit_lockout: Option<Lockout>,
     is_success: bool,
     failure_timer: Timer,
     /// For its next successful cycle.
@@ -282,12 +285,21 @@ impl LoopState {
         self.is_following &= self.is_closed();
     }
 
-    /// Returns whether a command permits the table to enable its functions again, one of which `is_disabled`.
-    pub fn update_function_lockout(&mut self, table_index: usize, is_disabled: bool) -> bool {
+    pub fn record_enabled_power_limit(&mut self, table_index: usize) {
+        let (setpoints, mut lockout) = (self.read_setpoints(), Lockout::start_now());
+        lockout.record_period(self.find_applied_period(&setpoints));
+        self.tables[table_index].power_limit_lockout = Some(lockout);
+    }
+
+    /// Returns whether a command permits the table to enable its functions again, one of which `is_disabled`. With
+    /// `is_panel_action`, no restart of the equipment explains that.
+    pub fn update_function_lockout(&mut self, table_index: usize, is_disabled: bool, is_panel_action: bool) -> bool {
         let setpoints = self.read_setpoints();
         let applied_period = self.find_applied_period(&setpoints);
-        let lockout = &mut self.tables[table_index].function_lockout;
-        *lockout = is_disabled.then(|| lockout.unwrap_or_else(Lockout::start_now));
+        let TableStatus { function_lockout: lockout, power_limit_lockout, .. } = &mut self.tables[table_index];
+        power_limit_lockout.iter_mut().for_each(|lockout| lockout.record_period(applied_period));
+        let earlier_lockout = power_limit_lockout.take_if(|_| is_disabled).filter(|_| !is_panel_action);
+        *lockout = is_disabled.then(|| lockout.or(earlier_lockout).unwrap_or_else(Lockout::start_now));
         let find_command = || self.commands.find_command(self.loop_id);
         lockout.take_if(|lockout| lockout.update_command(applied_period, find_command)).is_some()
     }
@@ -295,7 +307,7 @@ impl LoopState {
     /// No command that was issued until now will reconnect the equipment or enable a function.
     pub fn restart_lockouts(&mut self) {
         self.tracker.lock_out();
-        self.tables.iter_mut().for_each(|table| table.function_lockout = None);
+        self.tables.iter_mut().for_each(|table| (table.function_lockout, table.power_limit_lockout) = (None, None));
     }
 
     /// Returns whether the setpoints open a switch, and no cycle has yet come far enough to write that.

@@ -20,7 +20,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use tokio_modbus::ExceptionCode;
 
 /// The time after the node's start in which settings that the equipment does not show yet raise no alarm.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
@@ -178,11 +177,10 @@ impl Writer {
             let was_connected = connection.is_connected();
             let written = connection.write_integer(point, integer.into()).await;
             let (tracker, now) = (&mut self.state.lock().tracker, Instant::now());
-            // A write without a response may have taken effect, also behind a bridge.
-            let is_bridge_timeout =
-                written.as_ref().is_err_and(|error| error.downcast_ref() == Some(&ExceptionCode::GatewayTargetDevice));
-            let may_be_applied =
-                written.is_ok() || was_connected && !connection.is_connected() || is_opening && is_bridge_timeout;
+            // A write without a response may have taken effect. An exception never explains a disconnection.
+            let may_be_applied = written.is_ok()
+                || was_connected && !connection.is_connected()
+                || !is_opening && connection.has_unknown_outcome();
             if switch.is_stuck() {
                 // If it opens now, a person may have done that.
                 tracker.lock_out();
@@ -202,7 +200,11 @@ impl Writer {
         let started_at = Instant::now();
         for (index, function) in &mut self.functions {
             // Nothing may wait between reading a setpoint and writing it. The function gets this read's result again.
-            let equipment_value = function.decode_active_value(connection.read_model(704).await.ok());
+            let model = connection.read_model(704).await.ok();
+            let equipment_value = function.decode_active_value(model);
+            if model.is_some_and(|model| function.is_enabled_power_limit(model)) {
+                self.state.lock().record_enabled_power_limit(self.table_index);
+            }
             connection.restore_connection().await;
             let value = {
                 let mut state = self.state.lock();
@@ -230,7 +232,8 @@ impl Writer {
         let mut state = self.state.lock();
         state.tables[self.table_index].has_safe_values = has_safe_values;
         let is_disabled = self.functions.iter().any(|(_, function)| function.is_disabled_locally());
-        if state.update_function_lockout(self.table_index, is_disabled) {
+        let is_panel_action = self.functions.iter().any(|(_, function)| function.is_disabled_at_panel());
+        if state.update_function_lockout(self.table_index, is_disabled, is_panel_action) {
             self.functions.iter_mut().for_each(|(_, function)| function.release_lockout());
         }
         result

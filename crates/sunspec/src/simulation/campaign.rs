@@ -12,7 +12,7 @@ const HIGH_VOLTAGE: i128 = 450;
 const NORMAL_VOLTAGE: i128 = 400;
 
 /// Disconnections do not trip and cessation disconnects, so nothing takes 300 s.
-fn create_campaign_table(has_separate_addresses: bool) -> String {
+pub fn create_campaign_table(has_separate_addresses: bool) -> String {
     let table = create_table("").replace("3 = 2 }", "2 = 2, 3 = 2 }");
     if has_separate_addresses {
         return split_table(&table);

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 pub const ILLEGAL_ADDRESS: u8 = 2;
 pub const ILLEGAL_VALUE: u8 = 3;
+pub const ACKNOWLEDGE: u8 = 5;
 pub const BUSY: u8 = 6;
 pub const BRIDGE_TIMEOUT: u8 = 11;
 pub const CONNECT: i128 = 1;
@@ -81,6 +82,8 @@ pub struct Equipment {
     model_ranges: BTreeMap<u16, Range<usize>>,
     /// By model id.
     pub faults: BTreeMap<u16, Fault>,
+    /// The next write that connects gives model 802 this fault.
+    pub fault_after_closing_write: Option<Fault>,
     /// By port: the time for each response, instead of 1 ms.
     pub port_delays: BTreeMap<u16, Duration>,
     /// The point and the integer of each accepted write.
@@ -188,6 +191,7 @@ impl Equipment {
             registers,
             model_ranges,
             faults: BTreeMap::new(),
+            fault_after_closing_write: None,
             port_delays: BTreeMap::new(),
             writes: Vec::new(),
             powers_kw: vec![0.0],
@@ -271,6 +275,7 @@ impl Equipment {
         if (name, integer) == ("802.SetOp", CONNECT) {
             self.has_closed_under_power |= self.get_integer("704.WSet") != 0;
             self.set_integer("701.ConnSt", 1);
+            self.faults.extend(self.fault_after_closing_write.take().map(|fault| (802, fault)));
         }
         if name == "704.WSet" && std::mem::take(&mut self.is_rescaling_due) {
             self.set_integer("704.WSet_SF", self.get_integer("704.WSet_SF") + 1);

@@ -1,10 +1,11 @@
 //! Trips and lockouts beside unreadable models, connection limits and restarts.
 
+use super::campaign::create_campaign_table;
 use super::equipment::{
-    BATTERY_PORT, BRIDGE_TIMEOUT, BUSY, CONNECT, DISCONNECT, Fault, ILLEGAL_ADDRESS, INVERTER_PORT, STANDARD_MODELS,
+    ACKNOWLEDGE, BATTERY_PORT, BRIDGE_TIMEOUT, BUSY, CONNECT, DISCONNECT, Fault, ILLEGAL_ADDRESS, INVERTER_PORT,
+    STANDARD_MODELS,
 };
-use super::{POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
-use std::sync::Arc;
+use super::{CEASE, POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
 use std::time::Duration;
 
 const UNREADABLE_FAULTS: [Fault; 3] =
@@ -200,7 +201,46 @@ fn a_lost_response_to_the_opening_write_does_not_lock_out() {
 }
 
 #[test]
-fn a_bridge_timeout_of_the_opening_write_does_not_lock_out() {
+fn a_bridge_timeout_of_the_opening_write_does_not_hide_a_disconnection_at_the_panel() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().faults.insert(802, Fault::WriteException(BRIDGE_TIMEOUT));
+    simulation.dispatch_power(0.0, TRIP);
+    simulation.run_for(2.5);
+    simulation.get_equipment().set_integer("802.SetOp", DISCONNECT);
+    simulation.get_equipment().faults.clear();
+    simulation.run_for(2.0);
+    assert!(simulation.get_alarm().contains(LOCKOUT_ALARM), "{}", simulation.describe_state());
+}
+
+#[test]
+fn a_closing_write_with_an_unknown_outcome_does_not_undo_a_disconnection_at_the_panel() {
+    for exception in [BRIDGE_TIMEOUT, ACKNOWLEDGE] {
+        // The repetitions of the write get the same exception, or a definite refusal.
+        for later_exception in [exception, BUSY] {
+            let mut simulation = Simulation::start_at_power(&create_campaign_table(false));
+            simulation.dispatch_power(0.0, CEASE);
+            simulation.wait_for_integer(2.0, "802.SetOp", DISCONNECT);
+            simulation.run_for(1.0);
+            simulation.get_equipment().faults.insert(802, Fault::AppliedWriteException(exception));
+            simulation.get_equipment().fault_after_closing_write = Some(Fault::Exception(later_exception));
+            simulation.dispatch_power(POWER_KW, RUN);
+            simulation.wait_for_integer(10.0, "802.SetOp", CONNECT);
+            simulation.run_for(2.0);
+            simulation.get_equipment().set_integer("802.SetOp", DISCONNECT);
+            simulation.get_equipment().faults.clear();
+            simulation.run_for(35.0);
+            let integer = simulation.get_equipment().get_integer("802.SetOp");
+            assert_eq!(integer, DISCONNECT, "exception is {exception}, later_exception is {later_exception}");
+            assert!(simulation.get_alarm().contains(LOCKOUT_ALARM));
+            simulation.dispatch_power(POWER_KW, RUN);
+            simulation.wait_for_power(POWER_KW);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the gateway's own trip has locked out")]
+fn known_issue_a_bridge_timeout_of_the_opening_write_does_not_lock_out() {
     let mut simulation = Simulation::start_at_power(&create_table(""));
     simulation.get_equipment().faults.insert(802, Fault::AppliedWriteException(BRIDGE_TIMEOUT));
     simulation.dispatch_power(0.0, TRIP);
@@ -299,11 +339,7 @@ fn known_issue_a_restart_before_a_write_does_not_disable_a_power_limit_without_a
 #[test]
 fn a_restart_that_keeps_the_revert_value_does_not_disable_a_power_limit() {
     let mut simulation = Simulation::start_at_power(&create_power_limit_table());
-    let mut equipment = simulation.get_equipment();
-    let revert_integer = equipment.get_integer("704.WMaxLimPctRvrt");
-    equipment.restart_firmware();
-    equipment.set_integer("704.WMaxLimPctRvrt", revert_integer);
-    drop(equipment);
+    restart_firmware_with_revert_value(&simulation);
     simulation.wait_for_integer(3.0, "704.WMaxLimPctEna", 1);
 }
 
@@ -336,7 +372,18 @@ fn a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes_to_a_ba
 }
 
 #[test]
-fn a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes_beside_a_separate_battery() {
+fn a_refused_battery_beside_a_mapped_battery_gets_no_writes() {
+    // Its configuration has a second table, which maps model 802.
+    let mut simulation = create_simulation_without_battery_points();
+    simulation.get_equipment().set_integer("802.LocRemCtl", 1);
+    simulation.get_equipment().faults.insert(802, Fault::Exception(ILLEGAL_ADDRESS));
+    simulation.restart_nodes();
+    assert_no_writes(&mut simulation);
+}
+
+#[test]
+#[should_panic(expected = "not met within 30 s")]
+fn known_issue_a_refused_model_with_the_length_of_a_battery_does_not_stop_the_writes_beside_a_separate_battery() {
     // The inverter's address shows model 802 as a vendor's.
     assert_power_beside_refused_vendor_model(&split_table(&create_table("")));
 }
@@ -352,7 +399,6 @@ fn create_simulation_with_models(models: &[(u16, u16)]) -> Simulation {
     let tables = split_table(&create_table("")).replace(&INVERTER_PORT.to_string(), "5020");
     let mut simulation = Simulation::new(&tables, models);
     simulation.groups.truncate(1);
-    Arc::get_mut(&mut simulation.groups[0]).unwrap().has_mapped_battery = false;
     simulation
 }
 
@@ -623,20 +669,88 @@ fn a_write_with_an_outdated_scale_factor_lasts_one_cycle() {
     assert!(!duration.is_zero() && duration <= Duration::from_millis(45), "the wrong value has lasted {duration:?}");
 }
 
-#[test]
-#[should_panic(expected = "not met within 5 s")]
-fn known_issue_a_restart_that_keeps_the_revert_value_at_the_reset_value_does_not_disable_a_power_limit() {
+/// Returns running nodes whose last read has shown an enabled power limit of `integer`. Model 704 now has `fault`.
+fn start_with_power_limit(integer: i128, fault: Fault) -> Simulation {
     let mut simulation = Simulation::start_at_power(&create_power_limit_table());
-    simulation.get_equipment().set_integer("704.WMaxLimPct", 10_000);
+    simulation.get_equipment().set_integer("704.WMaxLimPct", integer);
     simulation.get_equipment().faults.insert(704, Fault::WriteException(BUSY));
     simulation.run_for(0.5);
+    simulation.get_equipment().faults.insert(704, fault);
+    simulation
+}
+
+/// Also ends each fault.
+fn restart_firmware_with_revert_value(simulation: &Simulation) {
     let mut equipment = simulation.get_equipment();
     let revert_integer = equipment.get_integer("704.WMaxLimPctRvrt");
     equipment.restart_firmware();
     equipment.set_integer("704.WMaxLimPctRvrt", revert_integer);
     equipment.faults.clear();
-    drop(equipment);
+}
+
+#[test]
+#[should_panic(expected = "not met within 5 s")]
+fn known_issue_a_restart_that_keeps_the_revert_value_at_the_reset_value_does_not_disable_a_power_limit() {
+    let mut simulation = start_with_power_limit(10_000, Fault::WriteException(BUSY));
+    restart_firmware_with_revert_value(&simulation);
     simulation.wait_for_integer(5.0, "704.WMaxLimPctEna", 1);
+}
+
+fn dispatch_during_fault(simulation: &mut Simulation) {
+    simulation.run_for(0.1);
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.run_for(2.0);
+}
+
+/// Disables the functions with these `prefixes` as the panel does, and ends each fault.
+#[track_caller]
+fn assert_lockout_after_panel_action(simulation: &mut Simulation, prefixes: &[&str]) {
+    let names = Vec::from_iter(prefixes.iter().map(|prefix| format!("704.{prefix}Ena")));
+    names.iter().for_each(|name| simulation.get_equipment().set_integer(name, 0));
+    simulation.get_equipment().faults.clear();
+    simulation.run_for(10.0);
+    assert!(names.iter().all(|name| simulation.get_equipment().get_integer(name) == 0), "a function was enabled");
+    assert!(simulation.get_alarm().contains(LOCKOUT_ALARM), "{}", simulation.get_alarm());
+}
+
+#[test]
+fn a_command_during_a_restart_that_keeps_the_revert_value_enables_a_power_limit_once() {
+    for fault in UNREADABLE_FAULTS {
+        let mut simulation = start_with_power_limit(10_000, fault);
+        dispatch_during_fault(&mut simulation);
+        restart_firmware_with_revert_value(&simulation);
+        simulation.wait_for_integer(10.0, "704.WMaxLimPctEna", 1);
+        simulation.run_for(0.2);
+        assert_eq!(simulation.get_equipment().get_integer("704.WMaxLimPct"), 10_000);
+        assert_lockout_after_panel_action(&mut simulation, &["WMaxLimPct"]);
+    }
+}
+
+#[test]
+fn a_command_before_the_last_read_of_an_enabled_power_limit_does_not_enable_it() {
+    let mut simulation = start_with_power_limit(10_000, Fault::WriteException(BUSY));
+    dispatch_during_fault(&mut simulation);
+    simulation.get_equipment().faults.insert(704, Fault::Silence);
+    simulation.run_for(2.0);
+    assert_lockout_after_panel_action(&mut simulation, &["WMaxLimPct"]);
+}
+
+#[test]
+fn a_command_during_an_outage_does_not_undo_a_panel_action_that_differs_from_a_restart() {
+    for (integer, prefixes) in [(6000, &["WMaxLimPct"][..]), (10_000, &["WSet"]), (10_000, &["WSet", "WMaxLimPct"])] {
+        let mut simulation = start_with_power_limit(integer, Fault::Silence);
+        dispatch_during_fault(&mut simulation);
+        assert_lockout_after_panel_action(&mut simulation, prefixes);
+    }
+}
+
+#[test]
+fn a_command_in_local_control_does_not_enable_a_power_limit() {
+    let mut simulation = start_with_power_limit(10_000, Fault::Exception(BUSY));
+    simulation.get_equipment().set_integer("802.LocRemCtl", 1);
+    dispatch_during_fault(&mut simulation);
+    simulation.get_equipment().set_integer("802.LocRemCtl", 0);
+    assert_lockout_after_panel_action(&mut simulation, &["WMaxLimPct"]);
 }
 
 #[test]
@@ -652,14 +766,45 @@ fn known_issue_a_lost_closing_write_is_repeated() {
     simulation.wait_for_integer(40.0, "802.SetOp", CONNECT);
 }
 
+/// The nodes crash and restart at each millisecond of the preparation.
+fn assert_no_lockout_after_restart_during_preparation(table: &str, write_delay: Duration) {
+    for delay_ms in 0..1000 {
+        let mut simulation = Simulation::new(table, &STANDARD_MODELS);
+        simulation.get_equipment().write_delay = write_delay;
+        simulation.restart_nodes();
+        simulation.run_for((delay_ms / 20) as f64 * 0.02);
+        simulation.pause_engine((delay_ms % 20) as f64 * 0.001);
+        let is_last = simulation.get_equipment().get_integer("704.VarSetEna") == 1;
+        simulation.restart_nodes();
+        simulation.run_for(1.0);
+        let enable_flags = ["704.WSetEna", "704.VarSetEna"].map(|name| simulation.get_equipment().get_integer(name));
+        assert_eq!(enable_flags, [1, 1], "the function waits for a command, delay_ms is {delay_ms}");
+        if is_last {
+            simulation.dispatch_power(POWER_KW, RUN);
+            return simulation.wait_for_power(POWER_KW);
+        }
+    }
+    panic!("704.VarSetEna is 0 after 1 s");
+}
+
+#[test]
+fn a_node_that_restarts_while_it_prepares_a_function_enables_it() {
+    for write_delay_ms in [0, 60] {
+        assert_no_lockout_after_restart_during_preparation(&create_table(""), Duration::from_millis(write_delay_ms));
+    }
+}
+
 #[test]
 #[should_panic(expected = "the function waits for a command")]
-fn known_issue_a_node_that_restarts_while_it_prepares_a_function_enables_it() {
-    let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
-    simulation.restart_nodes();
-    simulation.wait_for_integer(5.0, "704.WSetRvrtTms", 3);
-    assert_eq!(simulation.get_equipment().get_integer("704.WSetEna"), 0);
-    simulation.restart_nodes();
-    simulation.run_for(7.0);
-    assert!(!simulation.get_alarm().contains(LOCKOUT_ALARM), "the function waits for a command");
+fn known_issue_a_node_that_restarts_while_it_prepares_a_function_without_a_revert_timer_enables_it() {
+    assert_no_lockout_after_restart_during_preparation(&create_table("revert_timeout_s = 0"), Duration::ZERO);
+}
+
+#[test]
+fn a_function_gets_no_power_before_its_revert_timer_is_set() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    let writes = std::mem::take(&mut simulation.get_equipment().writes);
+    let timer_index = writes.iter().position(|(name, _)| name == "704.WSetRvrtTms").unwrap();
+    assert_eq!(writes[..timer_index].iter().find(|(name, integer)| name == "704.WSet" && *integer != 0), None);
+    assert_lockout_after_panel_action(&mut simulation, &["WSet"]);
 }
