@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use triple_buffer::Output;
 
 /// Shorter errors leave the output as it is. The shortest revert timer is 2 s.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time without feedback, beyond [`INTERRUPTION_PERIODS`]. The reference inverter takes feedback as stale after
 /// 100 ms, and restarts its ramp 1 s later.
 const INTERRUPTION_MIN: Duration = Duration::from_millis(1150);

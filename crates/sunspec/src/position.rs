@@ -181,5 +181,11 @@ impl PositionTracker {
         if !matches!(self.position, Position::Closing { .. }) {
             self.closing_writes.clear();
         }
+        if self.position == Position::Closed {
+            // An unanswered write whose request has ended may never have arrived, if a later read shows no effect.
+            self.opening_writes.retain(|key, &mut (written_at, is_answered)| {
+                is_answered || self.contacts.get(key).is_some_and(|&(_, read_at)| read_at <= written_at)
+            });
+        }
     }
 }

@@ -6,7 +6,7 @@
 use crate::configuration::EquipmentGroup;
 use crate::connection::{Connection, Preemption};
 use crate::function::{Function, OutputLost, Unconfirmed};
-use crate::loop_state::{LocalControl, LoopState, compute_response_delay_max};
+use crate::loop_state::{FAILURE_TIMEOUT, LocalControl, LoopState, compute_response_delay_max};
 use crate::points::get_point;
 use crate::position::{Contact, INDICATORS};
 use crate::response_filter::ResponseFilter;
@@ -25,8 +25,9 @@ use tokio::time::Instant;
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
 /// The cycles that a stopping node repeats while they fail.
 const STOP_RETRY_COUNT: usize = 2;
-/// With a longer interval, this lets a failed cycle be repeated 3 times before the loop holds the safe values.
-const RETRY_DELAY_MIN: Duration = Duration::from_millis(200);
+/// The bounds of the wait after a failed cycle, until the loop holds the safe values.
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(200);
 
 pub struct Writer {
     group: Arc<EquipmentGroup>,
@@ -295,9 +296,12 @@ impl Cycle for Writer {
         self.state.lock().tables[self.table_index].wakeup.clone()
     }
 
-    /// The delay doubles, so a lasting failure returns to the table's interval.
+    /// The delay shrinks towards [`FAILURE_TIMEOUT`], so that a shorter failure keeps the output. Then it doubles, so a
+    /// lasting failure returns to the table's interval.
     fn find_retry_delay(&self) -> Option<Duration> {
-        self.failed_since.map(|failed_since| failed_since.elapsed().max(RETRY_DELAY_MIN))
+        let duration = self.failed_since?.elapsed();
+        let remainder = FAILURE_TIMEOUT.checked_sub(duration);
+        Some(remainder.map_or(duration, |remainder| (remainder / 2).clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)))
     }
 
     fn create_preemption(&self) -> Option<Preemption> {

@@ -101,6 +101,8 @@ pub struct Equipment {
     pub closes_oldest_connection: bool,
     /// It closes each new connection to this port.
     pub unreachable_port: Option<u16>,
+    /// It answers each request on this port with [`BUSY`].
+    pub busy_port: Option<u16>,
     /// The connections that it has closed for a newer one.
     pub eviction_count: usize,
     /// The firmware restarts just before the next write of this point.
@@ -150,6 +152,7 @@ async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexSt
         let model_id = equipment.lock().find_model_id(index).unwrap_or(0);
         let is_hidden = matches!((port, model_id), (INVERTER_PORT, 802) | (BATTERY_PORT, 701..=704));
         let fault = equipment.lock().faults.get(&model_id).copied().filter(|_| !is_hidden);
+        let fault = fault.or((equipment.lock().busy_port == Some(port)).then_some(Fault::Exception(BUSY)));
         match fault {
             Some(Fault::Silence) => continue,
             Some(Fault::ReadSilence) if request[0] == READ_FUNCTION => continue,
@@ -162,7 +165,7 @@ async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexSt
         }
         let response = equipment.lock().answer_request(index, &request, fault);
         let mut response = response.unwrap_or_else(|exception| vec![request[0] | 0x80, exception]);
-        if is_hidden {
+        if is_hidden && fault.is_none() {
             response[2..4].copy_from_slice(&VENDOR_MODEL_ID.to_be_bytes());
         }
         if fault == Some(Fault::LostWriteResponse) && request[0] != READ_FUNCTION {
@@ -202,6 +205,7 @@ impl Equipment {
             connection_count_max: 2,
             closes_oldest_connection: false,
             unreachable_port: None,
+            busy_port: None,
             eviction_count: 0,
             restarting_point: None,
             is_rescaling_due: false,

@@ -213,6 +213,21 @@ fn a_bridge_timeout_of_the_opening_write_does_not_hide_a_disconnection_at_the_pa
 }
 
 #[test]
+fn an_unanswered_opening_write_does_not_hide_a_disconnection_after_the_end_of_its_request() {
+    let mut simulation = Simulation::start_at_power(&create_campaign_table(false));
+    simulation.get_equipment().faults.insert(802, Fault::WriteSilence);
+    simulation.dispatch_power(0.0, CEASE);
+    simulation.run_for(0.3);
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.run_for(2.0);
+    simulation.get_equipment().faults.clear();
+    simulation.get_equipment().set_integer("802.SetOp", DISCONNECT);
+    simulation.run_for(10.0);
+    assert_eq!(simulation.get_equipment().get_integer("802.SetOp"), DISCONNECT);
+    assert!(simulation.get_alarm().contains(LOCKOUT_ALARM));
+}
+
+#[test]
 fn a_closing_write_with_an_unknown_outcome_does_not_undo_a_disconnection_at_the_panel() {
     for exception in [BRIDGE_TIMEOUT, ACKNOWLEDGE] {
         // The repetitions of the write get the same exception, or a definite refusal.
@@ -545,25 +560,49 @@ fn a_table_with_a_long_interval_that_is_read_first_does_not_delay_the_start() {
     simulation.wait_for_power(POWER_KW);
 }
 
-#[test]
-fn one_failed_cycle_of_a_table_with_a_long_interval_keeps_the_power() {
-    let slow_table = format!(
-        "[[site.sunspec]]\naddresses = [\"127.0.0.1:{BATTERY_PORT}\"]\ninterval_ms = 10000\nheartbeat_timeout_s = 0\n\
+/// The second table only reads the battery.
+fn start_with_read_only_table(interval_ms: u32) -> Simulation {
+    let table = format!(
+        "[[site.sunspec]]\naddresses = [\"127.0.0.1:{BATTERY_PORT}\"]\ninterval_ms = {interval_ms}\nheartbeat_timeout_s = 0\n\
          channels = {{ state_of_health = \"802.SoC\" }}\n"
     );
-    let mut simulation = Simulation::start_at_power(&(create_table("") + &slow_table));
+    let simulation = Simulation::start_at_power(&(create_table("") + &table));
     simulation.take_powers_kw();
-    simulation.get_equipment().unreachable_port = Some(BATTERY_PORT);
-    simulation.get_equipment().close_port_connections(BATTERY_PORT);
+    simulation
+}
+
+fn wait_for_failed_cycle(simulation: &mut Simulation) {
     let mut period_indexes = 0..600;
     while simulation.get_alarm().is_empty() {
         assert!(period_indexes.next().is_some(), "no cycle has failed");
         simulation.run_period();
     }
+}
+
+#[test]
+fn one_failed_cycle_of_a_table_with_a_long_interval_keeps_the_power() {
+    let mut simulation = start_with_read_only_table(10_000);
+    simulation.get_equipment().unreachable_port = Some(BATTERY_PORT);
+    simulation.get_equipment().close_port_connections(BATTERY_PORT);
+    wait_for_failed_cycle(&mut simulation);
     simulation.run_for(0.3);
     simulation.get_equipment().unreachable_port = None;
     simulation.run_for(12.0);
     assert_constant_power(&simulation);
+}
+
+#[test]
+fn a_table_that_is_busy_for_just_below_the_failure_timeout_keeps_the_power() {
+    for interval_ms in [40, 240, 320, 480, 940, 10_000] {
+        println!("interval_ms is {interval_ms}");
+        let mut simulation = start_with_read_only_table(interval_ms);
+        simulation.get_equipment().busy_port = Some(BATTERY_PORT);
+        wait_for_failed_cycle(&mut simulation);
+        simulation.run_for(0.9);
+        simulation.get_equipment().busy_port = None;
+        simulation.run_for(2.0);
+        assert_constant_power(&simulation);
+    }
 }
 
 #[track_caller]
