@@ -5,7 +5,7 @@ An independent test of the operator's tools ran a step of 50 ms in every 100th p
 **Cause.** `preflight` timed 101 steps and discarded the longest as a possible stall of the host. It also ignored a command under which the step timed out.
 
 **Fix.** It times the same steps twice, and takes each one's shorter time, so it need not discard one. A run goes on for 250 ms or up to 2,000 steps.
-A timeout counts as a step of 2 s.
+A timeout counts as a step of 5 s.
 
 **Test.** `preflight_fails_a_step_that_exceeds_the_period_once_in_100_periods`, `preflight_fails_a_step_that_times_out_under_a_command`.
 

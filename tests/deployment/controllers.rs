@@ -60,6 +60,43 @@ fn preflight_fails_a_step_that_exceeds_the_period_once_in_100_periods() {
     assert!(table.lines().any(|line| line.starts_with("fail") && line.contains(" cores, ")), "{table}");
 }
 
+/// Returns the time that `preflight` estimates for the steps of one period, with the `statements` of [`compile_controller`].
+fn estimate_step_duration_us(statements: &str) -> u64 {
+    let site = Site::new(1);
+    compile_controller(&site, statements);
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
+    let table = site.run_command("preflight replica0 --wait-s 0 --duration-s 1", 1);
+    table.split_once("loops take about ").unwrap().1.split(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn preflight_does_not_count_a_table_of_3_s_that_a_command_first_needs() {
+    let duration_us = estimate_step_duration_us(
+        "static int has_table; extern long clock(void);
+        if (input->command && input->command[0] == 6 && input->period == 50 && !has_table) {
+            for (long start = clock(); clock() - start < 3000000;);
+            has_table = 1;
+        }",
+    );
+    assert!(duration_us < 2_000_000, "duration_us={duration_us}");
+}
+
+/// A stall of the host can end the timed run before the slow step.
+#[test]
+fn preflight_counts_a_slow_step_that_outlasts_the_timed_run() {
+    let statements = "if (input->period == 105) for (int index = 0; index < 300; index++) usleep(1000);";
+    wait_until("preflight counts the step", || estimate_step_duration_us(statements) >= 300_000);
+}
+
+#[test]
+#[should_panic(expected = "preflight has not seen the slow step")]
+fn known_issue_preflight_fails_a_slow_step_beyond_its_timed_steps() {
+    let duration_us = estimate_step_duration_us(
+        "if (input->period % 5000 == 2500) for (int index = 0; index < 1500; index++) usleep(1000);",
+    );
+    assert!(duration_us >= 1_500_000, "preflight has not seen the slow step: duration_us={duration_us}");
+}
+
 #[test]
 fn preflight_fails_a_step_that_times_out_under_a_command() {
     let site = Site::new(1);

@@ -59,14 +59,6 @@ pub struct HostMeasurements {
 pub struct LinkMeasurements {
     pub probe_count: usize,
     pub samples: Vec<ProbeSample>,
-    /// The answered probes that were sent during the round trip of a sample. One stall so gives only one slow sample.
-    pub overlapping_count: usize,
-}
-
-impl LinkMeasurements {
-    pub fn count_lost_probes(&self) -> usize {
-        self.probe_count - self.samples.len() - self.overlapping_count
-    }
 }
 
 pub(super) fn compute_percentiles<const COUNT: usize>(mut times: Vec<Time>, percents: [f64; COUNT]) -> [Time; COUNT] {
@@ -147,7 +139,8 @@ pub fn evaluate_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -
     };
     let [median, slow] =
         compute_percentiles(link.samples.iter().map(|sample| sample.round_trip).collect(), [50.0, 99.0]);
-    let (offset, lost_count) = (fastest.clock_offset.saturating_abs().min(Time::MAX / 16), link.count_lost_probes());
+    let (offset, lost_count) =
+        (fastest.clock_offset.saturating_abs().min(Time::MAX / 16), link.probe_count - link.samples.len());
     let measurement = format!(
         "round trip p50 {} us, p99 {} us; clock offset {:+} us; {lost_count} of {} probes lost",
         median / 1000,

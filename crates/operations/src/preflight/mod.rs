@@ -13,7 +13,7 @@ use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result};
 use findings::{compute_percentiles, create_finding};
 use probe::{Prober, get_probe_address, start_responder};
-use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Step, StepError};
+use quorumloop_controller::{ClosedLoop, INITIALIZATION_TIMEOUT, PlantSettings, Program, Step, StepError};
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};
 use quorumloop_wire::{Keyring, SecretKey, Time};
@@ -26,7 +26,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WAKE_INTERVAL: Duration = Duration::from_micros(500);
 /// A peer that has sent no probe for this long has finished.
 const PEER_IDLE_TIMEOUT: Time = 1_000_000_000;
-const STEP_TIMEOUT: Time = 2_000_000_000;
+/// Any timed step can be the first to need a table.
+const STEP_TIMEOUT: Time = INITIALIZATION_TIMEOUT;
 /// A run of timed steps has at least this many, and goes on for [`TIMED_RUN_DURATION`] or up to the maximum.
 const TIMED_STEP_COUNT_MIN: usize = 101;
 const TIMED_STEP_COUNT_MAX: usize = 2000;
@@ -94,12 +95,16 @@ fn measure_step(configuration: &Configuration) -> Result<[Time; 2]> {
         let plant = configuration.registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
         ClosedLoop::new(program.clone(), plant, 0, period_ns)
     };
+    let is_timeout = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(StepError::Timeout));
     let measure_command = |command: Option<&[f32]>| {
         let (mut closed_loop, end) = (start_run(), Instant::now() + TIMED_RUN_DURATION);
-        let mut steps = std::iter::repeat_with(|| measure_period(program, &mut closed_loop, command));
-        let mut durations = steps.by_ref().take(TIMED_STEP_COUNT_MIN).collect::<Result<Vec<_>>>()?;
-        let further_steps = steps.take(TIMED_STEP_COUNT_MAX - TIMED_STEP_COUNT_MIN).map_while(Result::ok);
-        durations.extend(further_steps.take_while(|_| Instant::now() < end));
+        let mut durations = Vec::new();
+        while durations.len() < if Instant::now() < end { TIMED_STEP_COUNT_MAX } else { TIMED_STEP_COUNT_MIN } {
+            match measure_period(program, &mut closed_loop, command) {
+                Err(error) if durations.len() >= TIMED_STEP_COUNT_MIN && !is_timeout(&error) => break,
+                result => durations.push(result?),
+            }
+        }
         // The same steps are timed again, so that neither a stall of the host nor a table that is computed on first use counts.
         let mut closed_loop = start_run();
         for duration in &mut durations {
@@ -119,7 +124,7 @@ fn measure_step(configuration: &Configuration) -> Result<[Time; 2]> {
     let commands = COMMAND_SHARES.map(create_command).into_iter().filter(|command| !command.is_empty());
     // A command under which the step fails has no time, unless it times out. `check-controller` reports it.
     let times = commands.filter_map(|command| match measure_command(Some(&command)) {
-        Err(error) if matches!(error.downcast_ref(), Some(StepError::Timeout)) => Some([0, STEP_TIMEOUT]),
+        Err(error) if is_timeout(&error) => Some([0, STEP_TIMEOUT]),
         result => result.ok(),
     });
     Ok(times.fold(measure_command(None)?, |first, second| [0, 1].map(|index| first[index].max(second[index]))))
@@ -168,17 +173,15 @@ fn measure_host(
     })
 }
 
-fn measure_link(prober: &Prober, options: &PreflightOptions, interval: Duration) -> std::io::Result<LinkMeasurements> {
+fn measure_link(prober: &Prober, options: &PreflightOptions, interval: Duration) -> LinkMeasurements {
     let started_at = Instant::now();
-    loop {
-        if let Some(sample) = prober.send_probe() {
-            return prober.measure_link(options.duration, interval, sample.round_trip);
-        }
+    while prober.send_probe().is_none() {
         if started_at.elapsed() >= options.peer_timeout || prober.find_insufficient_mtu().is_some() {
-            return Ok(LinkMeasurements::default());
+            return LinkMeasurements::default();
         }
         std::thread::sleep(RETRY_INTERVAL);
     }
+    prober.measure_link(options.duration, interval)
 }
 
 fn connect_prober(local: IpAddr, remote: SocketAddr) -> Result<Prober> {
@@ -192,7 +195,7 @@ fn check_link(
     timing: Timing,
     peer_name: &str,
     prober: &Result<Prober>,
-    measure_link: impl Fn(&Prober) -> std::io::Result<LinkMeasurements>,
+    measure_link: impl Fn(&Prober) -> LinkMeasurements,
 ) -> Finding {
     let create_failure = |measurement, advice: &str| {
         create_finding(&format!("link to {peer_name}"), measurement, Some((Outcome::Fail, advice.into())))
@@ -203,10 +206,7 @@ fn check_link(
             return create_failure(format!("{error:#}"), "correct its address, its DNS record or the route to it");
         }
     };
-    let link = match measure_link(prober) {
-        Ok(link) => link,
-        Err(error) => return create_failure(format!("cannot start a thread: {error}"), "raise the limit on threads"),
-    };
+    let link = measure_link(prober);
     match prober.find_insufficient_mtu() {
         Some(mtu) => create_failure(format!("the path MTU is {mtu}"), "raise the MTU to 1500 on every hop"),
         None => evaluate_link(timing, peer_name, &link),

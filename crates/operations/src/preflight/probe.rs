@@ -6,11 +6,9 @@
 use super::LinkMeasurements;
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
-use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -22,6 +20,8 @@ const REQUEST: Time = Time::from_le_bytes(*b"QLPROBE?");
 const CLOCK_PROBE: Time = 1;
 const ANSWER: Time = Time::from_le_bytes(*b"QLPROBE!");
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+/// This many lost probes in a row are an outage. Independent losses at the tolerated ratio rarely cause so many.
+const OUTAGE_PROBE_COUNT_MIN: usize = 3;
 
 /// A probe's first words: its type, the sender's monotonic time, and the responder's shared clock.
 type Words = [Time; 3];
@@ -76,6 +76,23 @@ pub fn start_responder(
     Ok(answered_at)
 }
 
+/// Each of `probes` has its answer, and the time until the next probe. A lost one delays the next by [`PROBE_TIMEOUT`], so an outage
+/// counts as the number of probes that are otherwise sent in its duration.
+fn summarize_probes(probes: &[(Option<ProbeSample>, Duration)]) -> LinkMeasurements {
+    let samples = Vec::from_iter(probes.iter().filter_map(|(sample, _)| *sample));
+    let answered_duration: Duration = probes.iter().filter_map(|&(sample, duration)| sample.map(|_| duration)).sum();
+    let count_probes = |run: &[(Option<ProbeSample>, Duration)]| {
+        if run.len() < OUTAGE_PROBE_COUNT_MIN {
+            return run.len();
+        }
+        let duration: Duration = run.iter().map(|(_, duration)| duration).sum();
+        let scaled_count = (duration.as_nanos() * samples.len() as u128).checked_div(answered_duration.as_nanos());
+        run.len().max(scaled_count.unwrap_or(0) as usize)
+    };
+    let probe_count = probes.chunk_by(|first, second| first.0.or(second.0).is_none()).map(count_probes).sum();
+    LinkMeasurements { probe_count, samples }
+}
+
 pub struct Prober(UdpSocket);
 
 impl Prober {
@@ -113,49 +130,17 @@ impl Prober {
         self.exchange_probe(CLOCK_PROBE)
     }
 
-    /// Sends probes for `duration` without waiting for their answers, so that an outage counts with its share of the time.
-    /// They are `interval` plus the shortest round trip apart, which does not overload a slow link. That starts as
-    /// `first_round_trip`.
-    pub fn measure_link(
-        &self,
-        duration: Duration,
-        interval: Duration,
-        first_round_trip: Time,
-    ) -> io::Result<LinkMeasurements> {
-        let (unanswered_times, round_trip_min) = (Mutex::new(BTreeSet::new()), AtomicI64::new(first_round_trip));
-        let (end, mut link) = (Instant::now() + duration, LinkMeasurements::default());
-        let send_probes = || {
-            while Instant::now() < end {
-                let sent_at = read_system_clock().monotonic;
-                unanswered_times.lock().insert(sent_at);
-                _ = self.0.send(&encode_probe([REQUEST, sent_at, 0]));
-                std::thread::sleep(interval + Duration::from_nanos(round_trip_min.load(Relaxed) as u64));
-            }
-        };
-        std::thread::scope(|scope| {
-            let (sender, mut sampled_at) = (std::thread::Builder::new().spawn_scoped(scope, send_probes)?, 0);
-            loop {
-                let is_sending = !sender.is_finished();
-                match receive_probe(&self.0) {
-                    Ok((Some([ANSWER, sent_at, peer_time]), _)) if unanswered_times.lock().remove(&sent_at) => {
-                        let received = read_system_clock();
-                        let round_trip = received.monotonic - sent_at;
-                        round_trip_min.fetch_min(round_trip, Relaxed);
-                        if sent_at < sampled_at {
-                            link.overlapping_count += 1;
-                            continue;
-                        }
-                        let clock_offset = peer_time.saturating_sub(received.now - round_trip / 2);
-                        link.samples.push(ProbeSample { round_trip, clock_offset });
-                        sampled_at = received.monotonic;
-                    }
-                    Err(_) if !is_sending => break,
-                    _ => {}
-                }
-            }
-            link.probe_count = link.samples.len() + link.overlapping_count + unanswered_times.lock().len();
-            Ok(link)
-        })
+    /// Sends probes for `duration`, each `interval` after the answer to the last, so that they overload neither the link nor the peer.
+    pub fn measure_link(&self, duration: Duration, interval: Duration) -> LinkMeasurements {
+        let (end, mut probes) = (Instant::now() + duration, Vec::new());
+        while let sent_at = Instant::now()
+            && sent_at < end
+        {
+            let sample = self.send_probe();
+            std::thread::sleep(interval);
+            probes.push((sample, sent_at.elapsed()));
+        }
+        summarize_probes(&probes)
     }
 
     fn exchange_probe(&self, purpose: Time) -> Option<ProbeSample> {
@@ -179,26 +164,51 @@ impl Prober {
 mod tests {
     use super::*;
 
-    /// The responder sends each answer twice, except to the probes whose time of sending `is_lost`.
-    fn measure_lost_share(is_lost: fn(Time) -> bool) -> f64 {
+    /// The responder answers each probe after `get_delay` of its time of sending, or else never.
+    fn measure_test_link(get_delay: fn(Time) -> Option<Duration>) -> LinkMeasurements {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = socket.local_addr().unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
         std::thread::spawn(move || {
             while let Ok((Some([_, sent_at, _]), sender)) = receive_probe(&socket) {
-                for _ in (0..2).filter(|_| !is_lost(sent_at)) {
-                    _ = socket.send_to(&encode_probe([ANSWER, sent_at, 0]), sender);
+                if let Some(delay) = get_delay(sent_at) {
+                    let socket = socket.try_clone().unwrap();
+                    std::thread::spawn(move || {
+                        std::thread::sleep(delay);
+                        _ = socket.send_to(&encode_probe([ANSWER, sent_at, 0]), sender);
+                    });
                 }
             }
         });
         let prober = Prober::connect_socket(address.ip(), address).unwrap();
-        let link = prober.measure_link(Duration::from_secs(2), Duration::from_millis(1), 0).unwrap();
-        link.count_lost_probes() as f64 / link.probe_count as f64
+        prober.measure_link(Duration::from_secs(2), Duration::from_millis(1))
     }
 
     #[test]
     fn an_outage_of_a_link_counts_with_its_share_of_the_time() {
-        let lost_share = measure_lost_share(|sent_at| sent_at % 500_000_000 < 200_000_000);
-        assert!((0.15..0.85).contains(&lost_share), "lost_share={lost_share}, expected about 0.4");
+        let link = measure_test_link(|sent_at| (sent_at % 1_000_000_000 >= 600_000_000).then_some(Duration::ZERO));
+        let lost_share = 1.0 - link.samples.len() as f64 / link.probe_count as f64;
+        assert!((0.15..0.95).contains(&lost_share), "lost_share={lost_share}, expected about 0.6");
+    }
+
+    #[test]
+    fn a_probe_that_is_delayed_without_delaying_later_ones_is_a_sample() {
+        let link =
+            measure_test_link(|sent_at| Some(Duration::from_millis(if sent_at / 1000 % 3 == 0 { 30 } else { 0 })));
+        let slow_count = link.samples.iter().filter(|sample| sample.round_trip >= 30_000_000).count();
+        assert!(20 * slow_count > link.samples.len(), "slow_count={slow_count} of {}", link.samples.len());
+    }
+
+    /// Returns the count of lost probes for `lost_count` timeouts in a row among 900 probes that are answered within 1 ms.
+    fn count_lost_probes(lost_count: usize) -> usize {
+        let mut probes = vec![(Some(ProbeSample { round_trip: 0, clock_offset: 0 }), Duration::from_millis(1)); 900];
+        probes.splice(450..450, vec![(None, PROBE_TIMEOUT); lost_count]);
+        summarize_probes(&probes).probe_count - 900
+    }
+
+    #[test]
+    fn only_three_or_more_lost_probes_in_a_row_count_by_their_duration() {
+        assert_eq!([0, 1, 2, 3, 4].map(count_lost_probes), [0, 1, 2, 300, 400]);
+        assert_eq!(summarize_probes(&[(None, PROBE_TIMEOUT); 5]).probe_count, 5);
     }
 }

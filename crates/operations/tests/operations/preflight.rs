@@ -52,7 +52,6 @@ fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {
         let link = LinkMeasurements {
             probe_count: 100,
             samples: vec![ProbeSample { round_trip, clock_offset }; answer_count],
-            overlapping_count: 0,
         };
         let finding = evaluate_link(TIMING, "replica1", &link);
         assert!(finding.outcome == outcome && finding.advice.contains(advice), "{finding:?}");
