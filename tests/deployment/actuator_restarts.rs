@@ -235,6 +235,19 @@ fn an_actuator_node_that_keeps_crashing_degrades_its_site() {
 }
 
 #[test]
+fn restarts_that_are_an_hour_apart_are_no_restart_loop_after_the_wall_clock_was_set_back() {
+    const HOUR_NS: i64 = 3_600_000_000_000;
+    let mut site = create_stopped_site(true);
+    for hour_index in 0..5 {
+        site.set_host_fault(HostFault::BoottimeOffsetNs, hour_index * HOUR_NS);
+        site.set_host_fault(HostFault::WallOffsetNs, if hour_index == 0 { 24 } else { hour_index } * HOUR_NS);
+        site.start_actuator();
+        assert_eq!(site.read_actuator_samples("restart_loop"), [0.0], "hour_index={hour_index}");
+        site.stop_node("actuator0", Signal::TERM);
+    }
+}
+
+#[test]
 fn a_stop_saves_the_last_applied_period() {
     let mut site = create_site(true);
     for _ in 0..3 {

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 /// The fields of `host_faults`, by index.
 pub enum HostFault {
     WallOffsetNs = 0,
+    BoottimeOffsetNs = 1,
     SyncDelayMs = 2,
     SyncErrno = 3,
     CheckpointReadErrno = 5,

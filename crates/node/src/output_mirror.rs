@@ -33,6 +33,7 @@ struct Header {
     started_at: Option<SystemTime>,
     #[serde(default)]
     short_run_count: u32,
+    monotonic_start_time: Option<Time>,
     setpoint_names: Vec<String>,
     loop_names: Vec<String>,
 }
@@ -52,6 +53,8 @@ pub struct NodeOutputs {
     pub started_at: Option<SystemTime>,
     /// How many processes in a row had a successor soon after their start, up to that one.
     pub short_run_count: u32,
+    /// The start on the monotonic clock. `started_at` only orders the starts, and does not follow a clock that is set back.
+    pub monotonic_start_time: Option<Time>,
     /// The file `periods` has existed, so its absence means that the operator has deleted it.
     pub has_saved_periods: bool,
     /// By loop name.
@@ -110,6 +113,7 @@ impl NodeOutputs {
         Some(Self {
             started_at: header.started_at,
             short_run_count: header.short_run_count,
+            monotonic_start_time: header.monotonic_start_time,
             has_saved_periods: has_saved_periods != 0,
             loops,
         })
@@ -119,6 +123,7 @@ impl NodeOutputs {
         let header = Header {
             started_at: self.started_at,
             short_run_count: self.short_run_count,
+            monotonic_start_time: self.monotonic_start_time,
             setpoint_names,
             loop_names: self.loops.keys().cloned().collect(),
         };
@@ -250,6 +255,7 @@ mod tests {
         let output = LoopOutput { applied_until: 7, may_have_forgotten_trip: true, setpoints: vec![0.5, -3.0] };
         let outputs = NodeOutputs {
             short_run_count: 3,
+            monotonic_start_time: Some(5),
             started_at: Some(SystemTime::UNIX_EPOCH),
             has_saved_periods: true,
             loops: [("site\n0/0".into(), output.clone())].into(),

@@ -4,7 +4,7 @@ use super::stop_marker::StopMarker;
 use super::write_monitor::WriteMonitor;
 use crate::alarm::{AlarmKind, Alarms};
 use quorumloop_engine::{ActuatorDevice, Cluster, Node};
-use quorumloop_node::{LoopOutput, MirroredLoop, NodeOutputs, OutputMirror, SavedPeriods};
+use quorumloop_node::{LoopOutput, MirroredLoop, NodeOutputs, OutputMirror, SavedPeriods, read_system_clock};
 use quorumloop_wire::{LoopId, Period, PublicKey, Time};
 use std::collections::BTreeMap;
 use std::io;
@@ -161,11 +161,13 @@ impl ActuatorDevices {
             let applied_until = previous.loops.get(&name.to_string()).map_or(0, |output| output.applied_until);
             (name.to_string(), restore_output(&cluster, stop_marker.find_setpoints(name), applied_until))
         });
-        let run_duration = previous.started_at.and_then(|time| stop_marker.started_at.duration_since(time).ok());
-        let was_short_run = run_duration.is_some_and(|duration| duration < SHORT_RUN_DURATION);
+        let monotonic_start_time = read_system_clock().monotonic;
+        let run_duration = previous.monotonic_start_time.map(|time| monotonic_start_time.abs_diff(time));
+        let was_short_run = run_duration.is_some_and(|duration| Duration::from_nanos(duration) < SHORT_RUN_DURATION);
         let short_run_count = if was_short_run { previous.short_run_count.saturating_add(1) } else { 0 };
         let outputs = NodeOutputs {
             short_run_count,
+            monotonic_start_time: Some(monotonic_start_time),
             started_at: Some(stop_marker.started_at),
             has_saved_periods: has_periods_file == Some(true),
             loops: loops.collect(),
