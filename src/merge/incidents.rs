@@ -21,15 +21,18 @@ fn sort_by_monotonic_time(paths: &[PathBuf]) -> Option<Vec<PathBuf>> {
     let (mut segments, mut first_boot_s) = (Vec::new(), None);
     for path in paths {
         let mut source = Source::new([path.clone()]);
-        let is_restart = source.peek_entry()?.is_creation && !segments.is_empty();
+        let is_creation = source.peek_entry()?.is_creation;
+        // The first chunk of a process can precede its first block.
+        while source.find_monotonic_time().is_none() && source.take_entry().is_some() {}
         let (monotonic, boot_s) = source.find_monotonic_time()?;
-        if is_restart || boot_s.abs_diff(*first_boot_s.get_or_insert(boot_s)) > 1 {
+        if boot_s.abs_diff(*first_boot_s.get_or_insert(boot_s)) > 1 {
             return None;
         }
-        segments.push((monotonic, path.clone()));
+        segments.push((monotonic, is_creation, path.clone()));
     }
-    segments.sort_by_key(|&(monotonic, _)| monotonic);
-    Some(segments.into_iter().map(|(_, path)| path).collect())
+    segments.sort_by_key(|&(monotonic, ..)| monotonic);
+    let has_restart = segments.iter().skip(1).any(|&(_, is_creation, _)| is_creation);
+    (!has_restart).then(|| segments.into_iter().map(|(.., path)| path).collect())
 }
 
 /// Returns the segments whose incident file, or lack of one, `is_selected`. The operator's request can save older seconds

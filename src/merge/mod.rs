@@ -153,8 +153,17 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
     check_for_copies(recordings, &mut sources)?;
     let mut truncated = BTreeMap::new();
     for (source, segments) in sources.iter_mut().zip(recordings) {
-        // A node that saved less than the actuator nodes must not cut off the incident.
         let incidents = IncidentFile::read_from(&segments[0])?.zip(part.incident.as_ref());
+        // The first segment of a new timeline can start with the last blocks of the former one, which are after the incident.
+        if let Some((saved, incident)) = &incidents
+            && saved.is_on_timeline()
+        {
+            let end_s = saved.interval_s.end.max(incident.interval_s.end);
+            while source.peek_entry().is_some_and(|first| !first.is_creation && first.time / SECOND > end_s) {
+                source.take_entry();
+            }
+        }
+        // A node that saved less than the actuator nodes must not cut off the incident.
         if incidents.is_some_and(|(saved, incident)| saved.interval_s.start > incident.interval_s.start) {
             source.resume_at_start();
         } else {

@@ -202,8 +202,60 @@ fn check_counts_the_misses_of_reused_period_numbers_and_keeps_both_timelines_in_
     let steps = Vec::from_iter(periods.array_windows().map(|[first, second]| first - second).filter(|&step| step > 25));
     assert_eq!(steps.len(), 1, "the timeline has moved back once: steps={steps:?}");
     let text = site.run_command("check data", 0);
-    let missed_count: i64 = text.split("\nmissed").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
-    assert!(missed_count >= steps[0], "reused_period_count={}: {text}", steps[0]);
+    assert!(sum_missed_counts(&text) >= steps[0], "reused_period_count={}: {text}", steps[0]);
+}
+
+/// Returns the misses of all parts in the output of `check`.
+fn sum_missed_counts(text: &str) -> i64 {
+    text.split("\nmissed").skip(1).map(|line| line.split_whitespace().next().unwrap().parse::<i64>().unwrap()).sum()
+}
+
+fn read_missed_count(site: &Site) -> i64 {
+    let metrics = site.scrape_metrics(6);
+    let line = metrics.lines().find(|line| line.starts_with("quorumloop_missed_periods_total")).unwrap();
+    line.rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+fn wait_for_400_misses(site: &Site) {
+    let expected_count = read_missed_count(site) + 400;
+    wait_until("400 more periods are missed", || read_missed_count(site) >= expected_count);
+}
+
+/// Restarts the replicas with empty disks and clocks that are `step_s` behind the site's start, and expects `check` to count
+/// at least 300 misses, and none twice. `recorder_keys` replace those of the continuous recording.
+fn expect_misses_behind_a_lost_timeline(step_s: i64, recorder_keys: &str, wait_before_saving: fn(&Site)) {
+    let mut site = Site::new(1);
+    site.edit_configuration("continuous = true", recorder_keys);
+    site.prepare_virtual_hosts();
+    let new_time = quorumloop_node::read_system_clock().now - step_s * 1_000_000_000;
+    site.start_nodes();
+    NODE_NAMES[2..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    NODE_NAMES[2..].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.set_host_fault(HostFault::WallOffsetNs, new_time - quorumloop_node::read_system_clock().now);
+    NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_log("actuator0", "has already applied");
+    wait_before_saving(&site);
+    site.run_command("save-recording", 0);
+    let (text, signalled_count) = (site.run_command("check data", 0), read_missed_count(&site));
+    assert!((300..=signalled_count).contains(&sum_missed_counts(&text)), "signalled_count={signalled_count}: {text}");
+}
+
+#[test]
+fn check_counts_a_miss_once_if_its_reused_period_number_precedes_the_recording() {
+    expect_misses_behind_a_lost_timeline(60, "continuous = true", wait_for_400_misses);
+}
+
+#[test]
+fn check_counts_the_misses_of_an_incident_far_behind_a_lost_timeline() {
+    expect_misses_behind_a_lost_timeline(300, "history_s = 600", wait_for_400_misses);
+}
+
+#[test]
+fn check_counts_the_misses_of_a_new_timeline_that_starts_before_the_actuator_node() {
+    expect_misses_behind_a_lost_timeline(12, "history_s = 600", |site| {
+        site.wait_for_alarm("actuator0", "period numbers reused", false);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    });
 }
 
 /// Returns 0 if the actuator node has no file.

@@ -1,7 +1,7 @@
 //! Counts the misses of a loop whose replicas have begun a new timeline behind the former one.
 //!
-//! The actuator node signals misses until the reused numbers have passed. Each such number so has two outcomes, of which
-//! at least one is a miss, and the check of the periods in order sees only the other.
+//! The actuator node signals misses until the reused numbers have passed. The check of the periods in order sees one outcome
+//! per number, so it hides a miss unless the former timeline's outcome is not in the recording.
 
 use super::statistics::Statistics;
 use crate::report::MissCause;
@@ -26,28 +26,37 @@ pub struct ReusedPeriods {
 impl ReusedPeriods {
     pub fn note_application(&mut self, period: Period, statistics: &mut Statistics) {
         if period > self.applied_period {
-            self.note_outcomes(period..period + 1, statistics);
+            self.note_outcomes(period..period + 1, 0, statistics);
             self.applied_period = period;
         }
     }
 
-    pub fn note_misses(&mut self, periods: Range<Period>, timing: Timing, statistics: &mut Statistics) {
+    /// The check in order counts `ordered_count` of `periods`.
+    pub fn note_misses(
+        &mut self,
+        periods: Range<Period>,
+        ordered_count: u64,
+        timing: Timing,
+        statistics: &mut Statistics,
+    ) {
         let step_min = timing.get_period(STEP_DURATION_MIN).max(STEP_PERIOD_COUNT_MIN);
         if self.remaining_periods.is_empty() && periods.start < self.applied_period.saturating_sub(step_min) {
             (self.remaining_periods, self.consecutive_miss_count) = (periods.start..self.last_period + 1, 0);
         }
-        self.note_outcomes(periods, statistics);
+        self.note_outcomes(periods, ordered_count, statistics);
     }
 
-    fn note_outcomes(&mut self, periods: Range<Period>, statistics: &mut Statistics) {
+    fn note_outcomes(&mut self, periods: Range<Period>, ordered_count: u64, statistics: &mut Statistics) {
         self.last_period = self.last_period.max(periods.end - 1);
         if self.remaining_periods.is_empty() {
             return;
         }
         self.remaining_periods.start = periods.end;
         if let count @ 1.. = periods.end.min(self.remaining_periods.end).saturating_sub(periods.start) {
-            statistics.reused_period_count += count as u64;
-            *statistics.miss_causes.entry(MissCause::FaultLimit).or_default() += count as u64;
+            if let hidden_count @ 1.. = (count as u64).saturating_sub(ordered_count) {
+                statistics.reused_period_count += hidden_count;
+                *statistics.miss_causes.entry(MissCause::FaultLimit).or_default() += hidden_count;
+            }
             self.consecutive_miss_count += count as u64;
             statistics.consecutive_miss_max = statistics.consecutive_miss_max.max(self.consecutive_miss_count);
         }

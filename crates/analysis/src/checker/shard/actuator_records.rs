@@ -139,18 +139,19 @@ impl ShardChecker {
         if let Some(feedback) = &mut self.loops[index].feedback {
             feedback.note_report(&self.feedback_layout, end - 1, setpoints, context);
         }
-        if let Some(reused_periods) = &mut self.loops[index].reused_periods {
-            reused_periods.note_misses(start..end, self.timing, statistics);
-        }
         let (true_start, true_end) = (start - visit.period_shift, end - visit.period_shift);
+        let mut ordered_count = 0;
         self.timeline.update_periods(true_start..=true_end - 1, |facts| {
-            statistics.progress.missed_count +=
-                u64::from(!facts.signalled.contains(index) && !facts.applied.contains(index));
+            ordered_count += u64::from(!facts.signalled.contains(index) && !facts.applied.contains(index));
             facts.signalled.add_member(index);
             if is_latched {
                 facts.latched.add_member(index);
             }
         });
+        statistics.progress.missed_count += ordered_count;
+        if let Some(reused_periods) = &mut self.loops[index].reused_periods {
+            reused_periods.note_misses(start..end, ordered_count, self.timing, statistics);
+        }
         // The node stalled for a whole period before this visit, or within the visit until after a deadline. A latched
         // actuator signals the miss as soon as it refuses the setpoints.
         let is_stalled = end - start > 1 || (!is_latched && visit.clock.now < self.timing.get_hop_time(end, -1));
