@@ -58,9 +58,8 @@ fn a_command_on_which_the_step_crashes_does_not_drop_the_trip_after_it() {
     assert_eq!(processes.map(|mut process| process.wait().unwrap().code()), [Some(1); 5]);
 }
 
-/// The table takes 25 periods of processor time, so the step times out in both tries of a trip.
-#[test]
-fn a_command_whose_step_computes_a_table_takes_effect_once_that_is_complete() {
+/// A command of 14 kW is the first to need a table. That takes 25 periods of processor time, so the step times out in both tries of a trip.
+fn start_site_with_slow_table() -> Site {
     let table = "static bool has_table;
         if (input->command && input->command[0] == 14 && !has_table) {
             for (clock_t start = clock(); clock() - start < CLOCKS_PER_SEC / 2;);
@@ -68,12 +67,32 @@ fn a_command_whose_step_computes_a_table_takes_effect_once_that_is_complete() {
         }
         if (input->command) setpoints";
     let source = FRAGILE_CONTROLLER.replace("GAIN", "1").replace("if (input->command) setpoints", table);
+    let mut site = Site::new(1);
+    site.compile_library("fragile", &format!("#include <time.h>\n{source}"));
+    site.edit_configuration("\"inverter\"", "'fragile'\ncontroller_library = 'libfragile.so'");
+    site.start_nodes();
+    site.run_command(&format_dispatch("--all", 900, RUN), 0);
+    site
+}
+
+#[test]
+#[should_panic(expected = "the trip has waited for the table")]
+fn known_issue_a_trip_that_first_needs_a_slow_table_takes_effect_in_its_period() {
+    let site = start_site_with_slow_table();
+    let period = quorumloop_node::read_system_clock().now / 20_000_000 + 100;
+    let arguments = format_dispatch(&format!("--all --activation-period {period}"), 14, TRIP);
+    let output = site.create_command(&arguments).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success() && parse_effect_period(&text) <= period + 10,
+        "the trip has waited for the table: period={period}, {output:?}"
+    );
+}
+
+#[test]
+fn a_command_whose_step_computes_a_table_takes_effect_once_that_is_complete() {
     for mode in [RUN, TRIP] {
-        let mut site = Site::new(1);
-        site.compile_library("fragile", &format!("#include <time.h>\n{source}"));
-        site.edit_configuration("\"inverter\"", "'fragile'\ncontroller_library = 'libfragile.so'");
-        site.start_nodes();
-        site.run_command(&format_dispatch("--all", 900, RUN), 0);
+        let site = start_site_with_slow_table();
         // It may end before the table is complete, and then reports the command as not confirmed.
         site.create_command(&format_dispatch("--all", 14, mode)).output().unwrap();
         wait_until("status shows the command", || site.fetch_commands()[0]["values"][0][1] == 14.0);

@@ -238,6 +238,19 @@ fn only_one_attempt_of_a_command_takes_effect() {
     assert_eq!(execute_steps(steps), [LATCHING_POWER, 1.0, 1.0]);
 }
 
+/// A replica that has restarted since the eviction has only the state, so it offers the repetition.
+#[test]
+#[should_panic(expected = "the trip took effect twice")]
+fn known_issue_the_state_refuses_the_repetition_of_a_trip_after_4_later_commands() {
+    let create_later_step = |index: i64| create_issued_step(10 * index + 5..10 * index + 10, None, 1.0);
+    let [first, second, third, fourth] = [1, 2, 3, 4].map(create_later_step);
+    let trip = create_issued_step(0..10, None, LATCHING_POWER);
+    let [early, late] = [42, 80].map(|period| repeat_step(trip.clone(), period));
+    let outputs = execute_steps([trip, first, second, third, early, fourth, late]);
+    assert_eq!(outputs[..6], [LATCHING_POWER, 1.0, 1.0, 1.0, 1.0, 1.0]);
+    assert_eq!(outputs[6], 1.0, "the trip took effect twice");
+}
+
 #[test]
 fn a_loop_returns_neither_to_an_ended_latching_command_nor_to_one_before_it() {
     for is_fallback in [false, true] {
