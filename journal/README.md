@@ -161,6 +161,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [state-38](state-38-remaining-line.md): A new disk applied a remaining `carry_over` line
 - [state-39](state-39-missed-periods.md): A restarted actuator node refused periods that it had only missed
 - [state-40](state-40-added-loop-reported-lost.md): A new loop was reported to have lost its state
+- [state-41](state-41-new-shard-on-wall-clock.md): A new shard started on the wall clock
+- [state-42](state-42-merged-timelines.md): Merging shards with different timelines moved the expiry of commands
 - [state-45](state-45-stop-without-threads.md): A stop without a free thread did not write `stopped_loops`
 
 ### Commands
@@ -273,6 +275,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-32](trip-32-restarted-delay.md): A trip did not clear under overload, and `status` gave no reason
 - [trip-33](trip-33-unreported-actuator-disk.md): An actuator node that could not write `periods` was Healthy
 - [trip-34](trip-34-outdated-mirror.md): A cleared trip returned from an outdated output mirror or file
+- [trip-35](trip-35-expired-command-hides-history.md): A trip was forgotten if the last command had expired
+- [trip-36](trip-36-former-host-stop-marker.md): A former host's `stopped_loops` ruled out a later trip
 
 ### The SunSpec gateway
 
@@ -356,7 +360,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [step-24](step-24-carried-timeout.md): A carried step that timed out on two replicas stalled a loop for good
 - [step-25](step-25-repeat-beside-suspended-step.md): A stalled step was not repeated beside a suspended one
 - [step-26](step-26-poisoned-warm-up.md): A panic in the warm-up failed every step for good
-- [step-27](step-27-fork-per-panic.md): A loop that kept panicking made the other loops miss
+- [step-27](step-27-fork-per-panic.md): A loop that kept panicking makes the other loops miss (open)
 
 ### Recordings, status and alerts
 

@@ -11,3 +11,8 @@ The project's own runs beside other load showed five.
 | Two tests in `isolation.rs` timed out | Inferred: they forked while an expected failure printed its backtrace, and the child inherited the held locks | Expected failures in that binary fail without the panic hook |
 
 None of these changes the product.
+
+## A trial run that panics, beside a backtrace
+
+`known_issue_a_lock_that_the_trial_run_poisons_…` failed in 8 of 18 runs of its suite on a loaded host. A debugger showed its forked child waiting for the lock of the panic hook.
+Three other tests panicked in the test process and held that lock while they printed a backtrace, and a fourth waited to replace the hook. They now unwind without the hook.

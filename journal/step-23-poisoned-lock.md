@@ -9,4 +9,4 @@ test broke that with a helper function that panics, and with a scoped thread.
 
 **Test.** `a_panic_that_poisons_a_lock_fails_no_other_step`.
 
-**Cost.** A fork per panic, as for a crash. The tables that rare branches have computed in that process are lost. [step-27](step-27-fork-per-panic.md) limits that to panics that may have poisoned a lock.
+**Cost.** A fork per panic, as for a crash. The tables that rare branches have computed in that process are lost.

@@ -6,7 +6,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 use crate::StepError;
-use crate::isolation::record_panic;
 
 thread_local! {
     static IS_SILENT: Cell<bool> = const { Cell::new(false) };
@@ -18,12 +17,9 @@ pub(crate) fn wrap_panic_hook() {
     static LOCK: Mutex<()> = Mutex::new(());
     let _guard = LOCK.lock();
     let previous_hook = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |info| {
-        record_panic(info.location());
-        match IS_SILENT.get() {
-            true => LOCATION.set(info.location().map(ToString::to_string)),
-            false => previous_hook(info),
-        }
+    std::panic::set_hook(Box::new(move |info| match IS_SILENT.get() {
+        true => LOCATION.set(info.location().map(ToString::to_string)),
+        false => previous_hook(info),
     }));
 }
 

@@ -15,7 +15,6 @@ use zerocopy::TryFromBytes;
 
 use super::exchange::{Control, Exchange, execute_slot};
 use super::function::Function;
-use super::poison::{observe_panics, take_harmless_panic};
 use super::resources::{ALLOCATION_MARGIN, AllocationLimit, detect_exhaustion};
 use super::system::{FAULT_SIGNALS, read_monotonic_time};
 use crate::StepError;
@@ -56,15 +55,13 @@ pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file
     CONTROL.store(std::ptr::from_ref(exchange.get_control()).cast_mut(), Relaxed);
     mask_timer_signal(libc::SIG_BLOCK);
     install_handlers()?;
-    observe_panics(law);
-    let mut first_panic_location = None;
     let allocation_limit = AllocationLimit::apply_limit();
     send(&socket, &getpid().as_raw_pid().to_ne_bytes(), SendFlags::NOSIGNAL)?;
     while retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::empty()))?.1 > 0 {
         WAIT_COUNT.store(i64::MAX, Relaxed);
         start_timer();
         mask_timer_signal(libc::SIG_UNBLOCK);
-        let result = execute_batch(law, &mut exchange, &mut first_panic_location);
+        let result = execute_batch(law, &mut exchange);
         mask_timer_signal(libc::SIG_BLOCK);
         let answer = match (result, allocation_limit.as_ref().map_or(0, AllocationLimit::read_excess_size)) {
             (Some(false), 0) => FINISHED,
@@ -76,14 +73,12 @@ pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file
     Ok(())
 }
 
-/// Returns true if a panic may have poisoned a lock, and `None` after a step that has exhausted a resource.
-/// `first_panic_location` is the hash of the location of this process's first panic.
-fn execute_batch(law: &ControlLaw, exchange: &mut Exchange, first_panic_location: &mut Option<u64>) -> Option<bool> {
+/// Returns true after a step that has panicked, and `None` after one that has exhausted a resource.
+fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) -> Option<bool> {
     let function = [exchange.get_control().function.load(Relaxed)];
     let function = Function::try_read_from_bytes(&function).expect("the caller has stored a function");
-    let (mut index, mut offset, mut started_at, mut may_be_poisoned) = (0, 0, read_monotonic_time(), false);
-    while index < exchange.get_control().step_count.load(Relaxed) && !may_be_poisoned {
-        let mut has_panicked = false;
+    let (mut index, mut offset, mut started_at, mut has_panicked) = (0, 0, read_monotonic_time(), false);
+    while index < exchange.get_control().step_count.load(Relaxed) && !has_panicked {
         // SAFETY: the caller does not access the slots until this process has answered.
         let slots = &mut unsafe { exchange.get_slots() }[offset..];
         offset += detect_exhaustion(|| {
@@ -94,19 +89,10 @@ fn execute_batch(law: &ControlLaw, exchange: &mut Exchange, first_panic_location
                 step.duration = Some(ended_at - std::mem::replace(&mut started_at, ended_at));
             })
         })?;
-        if has_panicked {
-            let location = take_harmless_panic();
-            if first_panic_location.is_some() && *first_panic_location != location {
-                // The first panic may have caused this one, so the step is left to another process.
-                return Some(true);
-            }
-            (*first_panic_location, may_be_poisoned, started_at) =
-                (location, location.is_none(), read_monotonic_time());
-        }
         index += 1;
         exchange.get_control().step_index.store(index, Relaxed);
     }
-    Some(may_be_poisoned)
+    Some(has_panicked)
 }
 
 fn mask_timer_signal(action: c_int) {

@@ -123,7 +123,7 @@ impl Process {
     }
 
     /// Starts or continues the batch. Returns `None` if the process has paused, which it does after a time within
-    /// `pause_delays`, or has not answered within `timeout`. A panic can end the batch before or after its step.
+    /// `pause_delays`, or has not answered within `timeout`. A panic makes its step the last of the batch.
     pub fn run_batch(&mut self, pause_delays: RangeInclusive<i64>, timeout: i64) -> Option<Result<(), StepError>> {
         if !std::mem::replace(&mut self.is_running, true) {
             let control = self.exchange.get_control();

@@ -18,7 +18,6 @@ use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, waitpid};
 
 use super::child;
 use super::guarded_region::{GuardedRegion, select_guard_size};
-use super::poison::{observe_panics, take_harmless_panic};
 use super::system::{INITIALIZATION_TIMEOUT, detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
 use crate::panics::silence_panics;
@@ -97,7 +96,7 @@ impl Zygote {
         zygote.map_or_else(|| Self::fork_process(law, None), Ok)
     }
 
-    /// If a panic in `warm_up` may have poisoned a lock, another process executes only the steps before the first panic.
+    /// A panic in `warm_up` may poison a lock, so another process then executes only the steps before it.
     fn fork_process(law: &Arc<ControlLaw>, warm_up: Option<WarmUp>) -> io::Result<Self> {
         let (socket, child_socket) = create_socket_pair()?;
         // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
@@ -188,25 +187,14 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warm_up: Option<WarmUp>) -> io:
 }
 
 /// Executes steps, so that all step processes inherit what the controller computes on first use. Returns true if a
-/// step then takes a small part of [`WARM_UP_DURATION`]. Fails if a panic may have poisoned a lock, and tells `socket` its step.
+/// step then takes a small part of [`WARM_UP_DURATION`]. Fails after a panic, and tells `socket` its step.
 fn warm_up_controller(law: &ControlLaw, warm_up: WarmUp, socket: &OwnedFd) -> io::Result<bool> {
     let timeout = Duration::from_nanos(INITIALIZATION_TIMEOUT as u64);
     set_timeouts(timeout, 2 * timeout);
     let ends_at = read_monotonic_time() + WARM_UP_DURATION;
-    observe_panics(law);
-    let iterate_panics =
-        || iterate_first_steps(law, warm_up).map(|has_panicked| has_panicked.then(take_harmless_panic));
-    let mut panics = Vec::new();
-    for panic in iterate_panics() {
-        panics.push(panic);
-        if read_monotonic_time() >= ends_at {
-            break;
-        }
-    }
-    // A repetition shows a poisoned lock that `take_harmless_panic` misses.
-    if let Some(index) = panics.iter().position(Option::is_some)
-        && (panics.contains(&Some(None)) || !iterate_panics().take(panics.len()).eq(panics))
-    {
+    let mut panics =
+        iterate_first_steps(law, warm_up).take_while(|&has_panicked| has_panicked || read_monotonic_time() < ends_at);
+    if let Some(index) = panics.position(|has_panicked| has_panicked) {
         send(socket, &[index as u8], SendFlags::NOSIGNAL)?;
         return Err(io::Error::other("a panic may have poisoned a lock"));
     }

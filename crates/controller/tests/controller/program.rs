@@ -134,7 +134,7 @@ fn state_persists_and_unwritten_setpoints_are_safe() {
 /// Counts its calls, and panics on the reading 1 or gives NaN on the reading 2.
 fn fail_on_readings(state: &mut u64, input: &Input, setpoints: &mut [f32]) {
     *state += 1;
-    assert!(input.get_value(0) != 1.0, "planted");
+    crate::assert_promise(input.get_value(0) != 1.0, "planted");
     let call_count = if input.get_value(0) == 2.0 { f32::NAN } else { (*state - 5) as f32 };
     let is_state_lost = u8::from(input.is_state_lost).into();
     setpoints.copy_from_slice(&[call_count, input.elapsed_periods as f32, is_state_lost, input.get_age(1).into()]);
@@ -163,7 +163,7 @@ fn lost_state_is_reported_until_a_step_succeeds() {
 
 #[test]
 fn panics_and_non_finite_setpoints_are_errors() {
-    let error = TestLoop::new(|_, _, _| panic!("planted")).execute_step(1, &[]);
+    let error = TestLoop::new(|_, _, _| crate::assert_promise(false, "planted")).execute_step(1, &[]);
     assert_eq!(error, Err(StepError::Panic { message: "planted".into() }));
     let error = TestLoop::new(|_, _, setpoints| setpoints[2] = f32::INFINITY).execute_step(1, &[]);
     assert_eq!(error, Err(StepError::NonFiniteSetpoint { index: 2, value: f32::INFINITY }));
