@@ -149,18 +149,19 @@ issues showed their bugs. It ran no mutation, swarm or model, no test in `exampl
 
 The expected failure for the first periods after an outage calls nothing when its period is applied, so no fix could make it pass.
 
-# Fourth review: from 4ac9421 to 725edc71
+# Fourth review: from 4ac9421 to 13eaa9cd
 
 A fourth model that wrote none of the changes read those to existing tests, the swarm, the checker, the model, the mutations and
 `docs/promises.md`. It ran the tests of the protocol and the swarm, 21,100 further schedules and 6 mutations, but no test on real processes.
-No limit, timing or workload of an existing fault test changed.
+No limit, timing or workload of a fault test of 4ac9421 changed.
 
 ## Weaker
 
 | Test or checker | What it now accepts | Coverage |
 |---|---|---|
-| `a_refused_model_with_the_length_of_a_battery_…` | Its site and limits are unchanged under the name `…_beside_a_separate_battery`. A site that maps no battery now gets no write, as the cost of [gateway-42](gateway-42-refused-battery.md) | An expected failure and a known issue |
-| `create_simulation_without_battery_points` | It clears `has_mapped_battery` by hand after dropping the battery's table, so its tests would pass if the configuration always set that field | None for the field's derivation |
+| `a_refused_model_with_the_length_of_a_battery_…` | It is an expected failure, as the cost of [gateway-42](gateway-42-refused-battery.md): equipment without a readable model 802 gets no write | A known issue. The variant `…_to_a_battery` passes |
+| `a_panic_that_poisons_no_lock_keeps_its_process` | It was new in this range, and is an expected failure since [step-27](step-27-fork-per-panic.md) was undone. It no longer checks the warm-up's tables | Tests of poisoned locks |
+| Preflight, `an_outage_of_a_link_…` | It was new in this range. It accepts a lost share of 0.15 to 0.95 for outages of 60%, instead of 0.15 to 0.85 for 40% | A new test of late answers |
 | `check-controller`, stored NaN | A NaN before a constant `float` of 26 to 28 with over 3 decimals, as the cost of [step-20](step-20-finite-double-as-nan.md). The former expected failure is a passing case | Two cases next to the exemption must still fail |
 
 ## Justified, as strict, or stricter
@@ -174,6 +175,7 @@ No limit, timing or workload of an existing fault test changed.
 | `known_issue_replicas_with_new_disks_…` | It now really waits for the replicas |
 | `timeline.rs`, `test_curtailment.py`, `trips`, `actuator_restarts`, `device_input`, `status`, `terminate_nodes` | Shared setups with the same values and assertions |
 | `repeat_steps(&[])` in the swarm, the fuzzer and `readings.rs` | It still repeats every running step |
+| `create_simulation_without_battery_points` | It no longer sets a field of the parsed configuration by hand |
 
 ## Repaired
 
@@ -182,3 +184,4 @@ No limit, timing or workload of an existing fault test changed.
 | `known_issue_a_restart_beside_a_liar_can_stall_a_loop` | Its seeds had moved to 3600..5100, and seed 99 had become a regression test. The rule that ended that stall was [too wide](protocol-34-stall-beside-two-proposers.md). With the narrower one, seed 99 stalls again, and the seeds are 0..1500 again |
 | `docs/promises.md`, a restart beside a liar | It had promised an end of the stall whenever the restarted replica can verify the commit. It has its former sentence again |
 | `a_replica_follows_two_peers_neither_past_…` | The peers also propose a state other than the certified one, which the narrower rule refuses in any case |
+| `known_issue_a_poisoned_lock_behind_a_pointer_…` | Removed, because the undoing of step-27 fixed its bug. `a_poisoned_lock_on_the_heap_…` is the regression test |

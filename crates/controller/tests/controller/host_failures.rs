@@ -183,23 +183,6 @@ fn a_lock_that_a_step_or_the_warm_up_poisons_fails_no_other_step() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the poisoned lock has changed another loop's step")]
-fn known_issue_a_poisoned_lock_behind_a_pointer_that_causes_no_panic_changes_no_other_step() {
-    static BOXED_LOCK: LazyLock<Box<Mutex<f32>>> = LazyLock::new(|| Box::new(3.0.into()));
-    let program = create_program(|_, input, setpoints| {
-        let Ok(value) = BOXED_LOCK.lock() else { return setpoints[0] = -1.0 };
-        assert!(input.loop_id != 2 || input.period != PERIOD, "planted");
-        setpoints[0] = *value;
-    });
-    let runner = StepRunner::new(&program).unwrap();
-    let limits = StepLimits { time_slice: LONG_LIMITS.timeout, ..LONG_LIMITS };
-    let outcomes = execute_batch(&runner, &program, &limits, &[0, 2, 1]);
-    let values = Vec::from_iter(outcomes.into_iter().flatten().map(|(_, setpoints)| setpoints[0]));
-    assert_eq!((values.len(), values[0]), (2, 3.0));
-    assert_eq!(values[1], 3.0, "the poisoned lock has changed another loop's step");
-}
-
 /// A new process would delay the other loops, and lack the tables that their steps have computed.
 #[test]
 #[should_panic(expected = "a panic has replaced the process")]
