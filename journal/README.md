@@ -331,6 +331,9 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-49](gateway-49-slow-table-stops-power.md): One failed read of a slow table stopped the power
 - [gateway-50](gateway-50-own-disconnection-locks-out.md): The gateway's own disconnection locked out
 - [gateway-51](gateway-51-restart-during-preparation.md): A node that restarts while it prepares a function takes it as disabled at the panel
+- [gateway-52](gateway-52-limit-during-restart.md): A power limit that was dispatched during a restart of the equipment stayed disabled
+- [gateway-53](gateway-53-bridge-timeout-repeats-closing.md): A reconnecting write was repeated after a bridge's timeout
+- [gateway-54](gateway-54-unanswered-opening-outlives-request.md): An opening write that never arrived hid a later disconnection at the panel
 
 ### Users' controllers
 
@@ -412,6 +415,11 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [evidence-46](evidence-46-age-of-earlier-incidents.md): After an upgrade, a minor incident deleted a recent trip
 - [evidence-47](evidence-47-unreadable-lead-segment.md): An unreadable segment kept a later trip from being saved
 - [evidence-50](evidence-50-separated-unit-prefix.md): The column `time_m_sec` was read as seconds
+- [evidence-51](evidence-51-preflight-constant-probe-rate.md): `preflight` passed late probes, and failed links without a fault
+- [evidence-52](evidence-52-restart-loop-after-a-clock-step.md): Restarts that were hours apart counted as a restart loop
+- [evidence-53](evidence-53-check-far-behind-a-lost-timeline.md): `check` miscounted the misses of a timeline that began before the recording
+- [evidence-54](evidence-54-preflight-table-and-last-step.md): `preflight` failed a table of 3 s, and dropped a slow last step
+- [evidence-60](evidence-60-stop-duration.md): A stop on a hung disk took 15 s, and the manual named only 5 s
 
 ### Deadlines
 

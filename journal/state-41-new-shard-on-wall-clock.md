@@ -7,9 +7,11 @@ command of 30 minutes expired at once, and the earlier one took over.
 
 **Cause.** A shard without an entry in `periods` got the shift 0, so the cluster had two timelines. A merged shard takes the latest.
 
-**Fix.** Such a shard starts at the present time of the replica's latest other shard. It takes no used period and no offset from that one,
-so a replica that joins a running shard still yields to its peers. [state-42](state-42-merged-timelines.md) covers timelines that differ anyway.
+**Fix.** Replicas refuse a merge that would move an expiry ([state-42](state-42-merged-timelines.md)).
 
-**Test.** `a_new_shard_starts_on_the_shifted_timeline_of_the_others`.
+**Undone.** At first such a shard also started at the time of the replica's latest other shard. An independent test of that fix showed that a replica cannot
+tell a new shard from one that has run on other hosts. After an exchange of one replica and a boot, two replicas started an hour ahead, and a confirmed command expired.
 
-**Cost.** None known.
+**Test.** `a_new_shard_moves_the_timed_command_of_a_shifted_one_only_with_a_carry_over_line`.
+
+**Cost.** That of state-42.

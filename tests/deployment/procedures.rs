@@ -309,8 +309,12 @@ fn a_boot_with_wrong_clocks_does_not_move_the_timeline_at_the_next_boot() {
 }
 
 #[test]
-fn a_new_shard_starts_on_the_shifted_timeline_of_the_others() {
-    run_procedures([StepClocks(2), AddAndMergeShard].map(|procedure| (procedure, Signal::TERM)));
+fn a_new_shard_moves_the_timed_command_of_a_shifted_one_only_with_a_carry_over_line() {
+    let mut deployment = Deployment::new();
+    deployment.run_procedure(StepClocks(2), Signal::TERM);
+    deployment.dispatch_commands();
+    deployment.run_procedure(AddAndMergeShard, Signal::TERM);
+    assert!(has_timeline_decision(&deployment), "no replica has refused the merge");
 }
 
 /// Both sites have a timed command, and site1/0 runs on other hosts, with a timeline that is 2 h ahead.

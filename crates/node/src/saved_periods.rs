@@ -119,8 +119,7 @@ pub(crate) struct TimelineCollector {
 }
 
 impl TimelineCollector {
-    /// Gives each shard of `node` the latest timeline that `stored` has for any of its loops. A shard without one starts
-    /// at the time of the node's other shards, because a later configuration can merge it with them.
+    /// Gives each shard of `node` the latest timeline that `stored` has for any of its loops.
     pub fn restore_timelines(node: &mut Node, mut stored: SavedPeriods, wall: Clock) -> Self {
         stored.0.retain(|entry| {
             (0..TIME_MAX).contains(&entry.time)
@@ -131,23 +130,15 @@ impl TimelineCollector {
         stored.0.retain(|entry| known_names.insert((entry.names.site_hash, entry.names.indexes.clone())));
         let (mut timelines, mut uncorrected_shifts, mut start_shifts) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let entries = Vec::from_iter(node.get_shards().map(|shard| stored.find_entry(node, &shard.loops)));
-        let default_entry = entries.iter().flatten().copied().max_by_key(|entry| entry.time).or(stored.0.first());
-        let default_entry = default_entry.filter(|entry| entry.estimate_resumed_time(wall) < START_TIME_MAX);
-        for (shard, own_entry) in node.get_shards().zip(entries) {
-            let Some(entry) = own_entry.or(default_entry) else {
+        for shard in node.get_shards() {
+            let Some(entry) = stored.find_entry(node, &shard.loops) else {
                 start_shifts.insert(shard.id, 0);
                 continue;
             };
             let (shift, uncorrected_shift) = entry.select_shift(wall.now);
             // The timeline adds the periods between checkpoints, which `time` already includes.
             let period = (node.cluster.settings.timing.get_period(entry.time - 1) + 1 - CHECKPOINT_PERIODS).max(0);
-            let timeline = match own_entry {
-                Some(_) => SavedTimeline { period, shift, offset: entry.offset },
-                // It has no used period, so it yields to peers that have run the shard, as a wall clock does.
-                None => SavedTimeline { shift: entry.estimate_resumed_time(wall) - wall.now, ..Default::default() },
-            };
-            timelines.insert(shard.id, timeline);
+            timelines.insert(shard.id, SavedTimeline { period, shift, offset: entry.offset });
             uncorrected_shifts.extend(uncorrected_shift.map(|shift| (shard.id, shift)));
             if entry.offset.is_none() && uncorrected_shift.is_none() {
                 start_shifts.insert(shard.id, shift);
