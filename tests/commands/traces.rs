@@ -149,7 +149,7 @@ fn a_comtrade_record_and_then_a_csv_file_feed_a_c_controller_in_virtual_time() {
 
 #[test]
 fn real_processes_get_the_reading_of_each_period_from_a_trace() {
-    let readings = replay_pressure("run", "period_us = 50000\ndelay_bound_us = 6000").split_off(&2);
+    let readings = replay_pressure("run", "period_us = 50000\ndelay_bound_us = 6000\npolling = 'sleep'").split_off(&2);
     assert!(!readings.is_empty());
     assert!(readings.iter().all(|(period, &reading)| reading == (period - 2) as f64 * 50.0), "{readings:?}");
 }
