@@ -16,3 +16,17 @@ None of these changes the product.
 
 `known_issue_a_lock_that_the_trial_run_poisons_…` failed in 8 of 18 runs of its suite on a loaded host. A debugger showed its forked child waiting for the lock of the panic hook.
 Three other tests panicked in the test process and held that lock while they printed a backtrace, and a fourth waited to replace the hook. They now unwind without the hook.
+
+## Five tests beside injected stalls
+
+A CI run on a loaded host showed the first two. The others come from 10 runs of each new test on real processes, beside other load and stalls of 5 to 80 ms.
+
+| Test | Cause | Change |
+|---|---|---|
+| `check_counts_the_misses_of_reused_period_numbers_…` | The actuator node's first second had no block, so `export` sorted its segments by time. A pause at that node's start reproduced it in 2 of 16 runs | None: [evidence-53](evidence-53-check-far-behind-a-lost-timeline.md) fixed the product, and both recordings now export in order |
+| `a_c_controller_runs_on_real_processes_…` | `run` found an idle core and chose busy polling at normal priority. Beside 60 busy processes that started later, it missed up to 150 of 150 deadlines, also at 80da62e | `polling = 'sleep'`, as in `tests/processes`: 5 and 8 misses beside that load |
+| `real_processes_get_the_reading_of_each_period_…` | It had the same setting, but was not seen failing | The same |
+| `preflight_does_not_count_a_table_of_3_s_…` | In 6 of 10 runs, the step timed out. Inferred from the code: its 3 s of processor time took over the 10 s that a caller waits | The table also ends after 5 to 6 s of elapsed time. Either end exceeds the former limits of 2 s and 4.1 s |
+| `a_trip_is_not_repeated_after_later_commands_…` | In 2 of 10 runs, fewer than 2 replicas accepted the first attempt. The test's proxies block the repetition, so there was no trip to evict | It sets up again in that case. A trip that takes effect twice still fails it at once |
+
+No assertion changed.

@@ -69,12 +69,13 @@ fn estimate_step_duration_us(statements: &str) -> u64 {
     table.split_once("loops take about ").unwrap().1.split(' ').next().unwrap().parse().unwrap()
 }
 
+/// On a loaded host the table ends after 5 to 6 s of elapsed time, because a step also times out after twice its limit of 5 s.
 #[test]
 fn preflight_does_not_count_a_table_of_3_s_that_a_command_first_needs() {
     let duration_us = estimate_step_duration_us(
-        "static int has_table; extern long clock(void);
+        "static int has_table; extern long clock(void), time(long *);
         if (input->command && input->command[0] == 6 && input->period == 50 && !has_table) {
-            for (long start = clock(); clock() - start < 3000000;);
+            for (long start = clock(), start_s = time(0); clock() - start < 3000000 && time(0) - start_s < 6;);
             has_table = 1;
         }",
     );

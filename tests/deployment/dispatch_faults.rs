@@ -10,6 +10,7 @@ use std::io::ErrorKind;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
+use std::time::{Duration, Instant};
 
 /// Its step crashes for `active_power_kw` = 13.
 const FRAGILE_CONTROLLER: &str = r#"
@@ -154,9 +155,14 @@ fn a_late_command_is_repeated_over_a_newer_one_only_if_it_is_latching() {
     }
 }
 
-/// Only 2 replicas get the first attempt in time, so `dispatch` repeats it.
 #[test]
 fn a_trip_is_not_repeated_after_later_commands_have_evicted_its_record() {
+    wait_until("the first attempt of a trip takes effect", check_repetition_of_evicted_trip);
+}
+
+/// Only 2 replicas get the first attempt in time, so `dispatch` repeats it. Returns false if that attempt has no effect,
+/// as after a stall of the host: there is then no record to evict, and the proxies block the repetition.
+fn check_repetition_of_evicted_trip() -> bool {
     let site = start_site(1);
     let (release, has_submitted) = (Arc::new(OnceLock::new()), AtomicBool::new(false));
     let proxy_release = release.clone();
@@ -173,7 +179,13 @@ fn a_trip_is_not_repeated_after_later_commands_have_evicted_its_record() {
     };
     let mut trip = spawn_dispatch("--config proxied.toml --all --delay-ms 600", TRIP);
     let has_mode = |mode| site.fetch_commands()[0]["values"][2][1] == f64::from(mode);
-    wait_until("status shows the trip", || has_mode(TRIP));
+    let deadline = Instant::now() + Duration::from_secs(5);
+    wait_until("status shows the trip, or 5 s have passed", || has_mode(TRIP) || Instant::now() > deadline);
+    if !has_mode(TRIP) {
+        release.set(()).unwrap();
+        trip.wait().unwrap();
+        return false;
+    }
     let mut processes =
         [250, 300, 350, 400].map(|delay_ms| spawn_dispatch(&format!("--all --delay-ms {delay_ms}"), RUN));
     processes.iter_mut().for_each(|process| _ = process.wait().unwrap());
@@ -181,6 +193,7 @@ fn a_trip_is_not_repeated_after_later_commands_have_evicted_its_record() {
     trip.wait().unwrap();
     wait_until("status shows a command", || has_mode(TRIP) || has_mode(RUN));
     assert!(has_mode(RUN), "the trip took effect twice");
+    true
 }
 
 #[test]
