@@ -448,9 +448,7 @@ impl Function {
         }
         confirmation?;
         let mut result = self.update_revert_value(connection, model).await;
-        // A starting node takes a disabled function with this revert time as disabled at the panel.
-        let deferred_timer = self.find_timer_setting().filter(|_| !self.is_enabled(model));
-        for setting in self.list_revert_settings(model)?.into_iter().filter(|&other| Some(other) != deferred_timer) {
+        for setting in self.list_revert_settings(model)? {
             result =
                 result.and(update_setting(connection, model, setting).await.context("cannot set the revert timer"));
         }
@@ -461,13 +459,7 @@ impl Function {
             check_setting(model, (self.point, self.accepted_integer))?;
         }
         for setting in settings {
-            let update = update_setting(connection, model, setting).await;
-            let was_written = update.as_ref().is_err_and(|error| error.is::<Unconfirmed>());
-            if let Some(timer) = deferred_timer.filter(|_| was_written && setting.0 == self.get_enable_point()) {
-                // The next cycle repeats a failed write, and reports it.
-                _ = update_setting(connection, model, timer).await;
-            }
-            update?;
+            update_setting(connection, model, setting).await?;
         }
         result?;
         if let Some(marker) = self.find_restart_marker(model) {
