@@ -35,3 +35,15 @@ After the fixes of the actuator node's mirror, slow ballots and interrupts, five
 | Longest rejoin, periods | 12, 13, 13, 12, 10 | 13, 13, 13, 13, 12 |
 
 The median is again 5% higher, within the old commit's range, and no run had a violation.
+
+The last comparison has three alternating runs each, without a warm-up. The `benchmark` cases ran for 5 s. Later commits change only the gateway and the warm-up.
+
+| Case | Misses per million, 392cc06 | bd8b9d2 | p50 in us, 392cc06 | bd8b9d2 |
+|---|---|---|---|---|
+| `run` | 0, 0, 0 | 0, 0, 0 | 336, 313, 282 | 346, 290, 309 |
+| `latency/200` | 0, 0, 0 | 0, 0, 0 | 340, 290, 272 | 349, 304, 302 |
+| `steps/process-200` | 0, 0, 0 | 8, 0, 0 | 422, 376, 371 | 461, 393, 390 |
+| `machine/4-cores` | 612, 800, 0 | 0, 0, 0 | 627, 574, 685 | 583, 621, 573 |
+| `machine/interference` | 0, 0, 0 | 0, 0, 0 | 358, 307, 317 | 370, 317, 298 |
+
+The medians of `latency/200` and `steps/process-200` are 5% higher, and that of `run` is 1% lower. No `run` had a violation, and its rejoins took at most 13 and 12 periods.

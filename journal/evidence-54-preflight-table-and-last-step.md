@@ -9,4 +9,4 @@ A step of 400 ms in every 200th period passed, while one of 50 ms failed.
 
 **Tests.** `preflight_does_not_count_a_table_of_3_s_that_a_command_first_needs`, `preflight_counts_a_slow_step_that_outlasts_the_timed_run`.
 
-**Cost.** A step that hangs takes 3 s longer to report.
+**Cost.** A step that hangs takes 3 s longer to report. A step that always takes 2 to 5 s no longer times out, so it is timed 202 times per command, which takes many minutes.

@@ -21,7 +21,7 @@ use super::guarded_region::{GuardedRegion, select_guard_size};
 use super::system::{INITIALIZATION_TIMEOUT, detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
 use crate::panics::silence_panics;
-use crate::trial::{STEP_COUNT_PER_LOOP_MAX, WarmUp, iterate_first_steps};
+use crate::trial::{WarmUp, iterate_first_steps};
 
 const STACK_SIZE: usize = 2 << 20;
 /// C code can skip a guard page with one large array, so at least this much on both sides of the stack is inaccessible.
@@ -86,17 +86,14 @@ impl Zygote {
     /// The warm-up's inputs are synthetic, so it may crash or hang. The second attempt omits
     /// `write_safe_setpoints`, and the third the steps too.
     fn start_process(&ProcessFactory { ref law, period_ns, warms_up, .. }: &ProcessFactory) -> io::Result<Self> {
-        let warm_ups = [true, false].map(|calls_safe_setpoints| WarmUp {
-            period_ns,
-            calls_safe_setpoints,
-            step_count: STEP_COUNT_PER_LOOP_MAX,
-        });
+        let warm_ups =
+            [true, false].map(|calls_safe_setpoints| WarmUp { period_ns, calls_safe_setpoints, skipped_steps: 0 });
         let zygote =
             warm_ups.into_iter().filter(|_| warms_up).find_map(|warm_up| Self::fork_process(law, Some(warm_up)).ok());
         zygote.map_or_else(|| Self::fork_process(law, None), Ok)
     }
 
-    /// A panic in `warm_up` may poison a lock, so another process then executes only the steps before it.
+    /// A panic in `warm_up` may poison a lock, so another process then repeats the warm-up without that step.
     fn fork_process(law: &Arc<ControlLaw>, warm_up: Option<WarmUp>) -> io::Result<Self> {
         let (socket, child_socket) = create_socket_pair()?;
         // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
@@ -113,9 +110,7 @@ impl Zygote {
         let mut answer = [0];
         match (retry_on_intr(|| recv(&zygote.socket, &mut answer, RecvFlags::empty()))?.1, answer, warm_up) {
             (1.., [READY], _) => Ok(zygote),
-            (1.., [step_count @ 1..READY], Some(warm_up)) => {
-                Self::fork_process(law, Some(WarmUp { step_count: step_count.into(), ..warm_up }))
-            }
+            (1.., [index], Some(warm_up)) => Self::fork_process(law, Some(warm_up.skip_steps(index.into()))),
             _ => Err(io::Error::other("the process that forks step processes ended during its start")),
         }
     }
@@ -192,9 +187,10 @@ fn warm_up_controller(law: &ControlLaw, warm_up: WarmUp, socket: &OwnedFd) -> io
     let timeout = Duration::from_nanos(INITIALIZATION_TIMEOUT as u64);
     set_timeouts(timeout, 2 * timeout);
     let ends_at = read_monotonic_time() + WARM_UP_DURATION;
-    let mut panics =
-        iterate_first_steps(law, warm_up).take_while(|&has_panicked| has_panicked || read_monotonic_time() < ends_at);
-    if let Some(index) = panics.position(|has_panicked| has_panicked) {
+    let steps = iterate_first_steps(law, warm_up);
+    let mut panic_indexes =
+        steps.take_while(|panic_index| panic_index.is_some() || read_monotonic_time() < ends_at).flatten();
+    if let Some(index) = panic_indexes.next() {
         send(socket, &[index as u8], SendFlags::NOSIGNAL)?;
         return Err(io::Error::other("a panic may have poisoned a lock"));
     }

@@ -22,7 +22,7 @@ const EPISODE_LENGTH: u32 = 16;
 /// Steps between two initial states. Only the digest passes from one such interval to the next.
 const RESUME_INTERVAL: u32 = 2 * EPISODE_LENGTH;
 /// Covers episodes with and without a command.
-pub(crate) const STEP_COUNT_PER_LOOP_MAX: u32 = 4 * EPISODE_LENGTH;
+const STEP_COUNT_PER_LOOP_MAX: u32 = 4 * EPISODE_LENGTH;
 pub(crate) const PERIOD_NS: i64 = 2_000_000;
 const START_TIME_NS: i64 = 900_000_000_000 * PERIOD_NS;
 const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
@@ -76,8 +76,16 @@ enum Readings {
 pub(crate) struct WarmUp {
     pub period_ns: i64,
     pub calls_safe_setpoints: bool,
-    /// At most [`STEP_COUNT_PER_LOOP_MAX`].
-    pub step_count: u32,
+    /// One bit for each of the [`STEP_COUNT_PER_LOOP_MAX`] steps.
+    pub skipped_steps: u64,
+}
+
+impl WarmUp {
+    /// Also skips the step `index` and the rest of its episode, whose inputs are similar.
+    pub fn skip_steps(self, index: u32) -> Self {
+        let indexes = index..(index + 1).next_multiple_of(EPISODE_LENGTH);
+        Self { skipped_steps: indexes.fold(self.skipped_steps, |steps, index| steps | (1 << index)), ..self }
+    }
 }
 
 struct Trial<'a> {
@@ -238,26 +246,31 @@ fn collect_digests(law: &ControlLaw, readings: Readings, step_count: u32) -> io:
     match step_count {
         0 => Ok(Vec::new()),
         _ => collect_items(step_count as usize, RESUME_INTERVAL as usize, |earlier_digests| {
-            iterate_digests(law, readings, PERIOD_NS, true, step_count, earlier_digests).map(|(digest, _)| digest)
+            iterate_digests(law, readings, PERIOD_NS, true, step_count, earlier_digests, |_| false)
+                .map(|(digest, _)| digest)
         }),
     }
 }
 
-/// Executes the first steps of the trial run in this process, one for each item. An item is true after a panic.
-pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Iterator<Item = bool> {
-    iterate_digests(law, Readings::Plausible, warm_up.period_ns, warm_up.calls_safe_setpoints, warm_up.step_count, &[])
-        .map(|(_, has_panicked)| has_panicked)
+/// Executes the first steps of the trial run in this process, one for each item. An item is the step's index if that has panicked.
+pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Iterator<Item = Option<u32>> {
+    let WarmUp { period_ns, calls_safe_setpoints, skipped_steps } = warm_up;
+    let is_skipped = move |index: u32| (skipped_steps >> index) & 1 == 1;
+    iterate_digests(law, Readings::Plausible, period_ns, calls_safe_setpoints, STEP_COUNT_PER_LOOP_MAX, &[], is_skipped)
+        .map(|(_, panic_index)| panic_index)
 }
 
-/// Yields the digest after each step, and whether that has panicked. Starts after the steps of `earlier_digests`, whose number must be a multiple of [`RESUME_INTERVAL`].
-fn iterate_digests<'a>(
+/// Yields the digest after each step, and the step's index if that has panicked. Starts after the steps of `earlier_digests`,
+/// whose number must be a multiple of [`RESUME_INTERVAL`].
+fn iterate_digests<'a, F: Fn(u32) -> bool>(
     law: &'a ControlLaw,
     readings: Readings,
     period_ns: i64,
     calls_safe_setpoints: bool,
     step_count: u32,
     earlier_digests: &[u64],
-) -> impl Iterator<Item = (u64, bool)> + use<'a> {
+    is_skipped: F,
+) -> impl Iterator<Item = (u64, Option<u32>)> + use<'a, F> {
     let typical_readings = law.controller.get_trial_settings().typical_readings;
     let mut trial = Trial {
         law,
@@ -284,9 +297,9 @@ fn iterate_digests<'a>(
         }
         trial.draw_readings(episode, step);
         let (elapsed_periods, is_state_lost) = trial.advance_period(episode, step);
-        (index >= first_index).then(|| {
+        (index >= first_index && !is_skipped(index)).then(|| {
             let has_panicked = trial.execute_step(loop_id, elapsed_periods, is_state_lost);
-            (trial.digest, has_panicked)
+            (trial.digest, has_panicked.then_some(index))
         })
     })
 }

@@ -248,7 +248,7 @@ fn known_issue_the_state_refuses_the_repetition_of_a_trip_after_4_later_commands
     let [early, late] = [42, 80].map(|period| repeat_step(trip.clone(), period));
     let outputs = execute_steps([trip, first, second, third, early, fourth, late]);
     assert_eq!(outputs[..6], [LATCHING_POWER, 1.0, 1.0, 1.0, 1.0, 1.0]);
-    assert_eq!(outputs[6], 1.0, "the trip took effect twice");
+    crate::assert_promise(outputs[6] == 1.0, "the trip took effect twice");
 }
 
 #[test]

@@ -202,6 +202,17 @@ fn known_issue_a_panic_that_poisons_no_lock_keeps_its_process() {
 }
 
 #[test]
+fn the_warm_up_computes_a_table_although_its_steps_without_a_command_panic() {
+    static TABLE_PERIOD: std::sync::OnceLock<i64> = std::sync::OnceLock::new();
+    let program = create_program(|_, input, setpoints| {
+        setpoints[0] = u8::from(*TABLE_PERIOD.get_or_init(|| input.period) != PERIOD).into();
+        assert!(input.period == PERIOD || input.command.is_some(), "planted");
+    });
+    let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0]);
+    assert_eq!(outcomes[0].as_ref().unwrap().1[0], 1.0, "a real step has computed the table");
+}
+
+#[test]
 fn a_poisoned_lock_on_the_heap_changes_no_other_loops_setpoint() {
     static GAIN: LazyLock<Box<Mutex<f32>>> = LazyLock::new(|| Box::new(7.0.into()));
     let program = create_program(|_, input, setpoints| {
