@@ -10,4 +10,5 @@ writes nothing more.
 
 **Tests.** `test_no_setpoint_from_before_a_pause_is_written`.
 
-**Cost.** None. A pause between the last check and the system call cannot be detected.
+**Cost.** None. A pause between the last check and the system call cannot be detected, as in [protocol-14](protocol-14-late-application.md). On an overloaded host, the case's
+third pause gave 300 kW for 8 ms, presumably in that window.

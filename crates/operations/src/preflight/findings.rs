@@ -1,6 +1,6 @@
 //! Turns the measurements of `preflight` into verdicts and advice.
 
-use super::probe::ProbeSample;
+use super::probe::LinkMeasurements;
 use crate::status::write_table;
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, SOCKET_BUFFER_SIZE};
@@ -53,12 +53,6 @@ pub struct HostMeasurements {
     pub signing_time: Time,
     pub stalls: Vec<Time>,
     pub socket_buffer_size: Option<usize>,
-}
-
-#[derive(Default)]
-pub struct LinkMeasurements {
-    pub probe_count: usize,
-    pub samples: Vec<ProbeSample>,
 }
 
 pub(super) fn compute_percentiles<const COUNT: usize>(mut times: Vec<Time>, percents: [f64; COUNT]) -> [Time; COUNT] {

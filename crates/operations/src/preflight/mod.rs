@@ -4,8 +4,8 @@ mod findings;
 pub(crate) mod probe;
 mod setup;
 
-pub use findings::{Finding, Findings, HostMeasurements, LinkMeasurements, Outcome, evaluate_host, evaluate_link};
-pub use probe::ProbeSample;
+pub use findings::{Finding, Findings, HostMeasurements, Outcome, evaluate_host, evaluate_link};
+pub use probe::{LinkMeasurements, ProbeSample};
 
 use crate::daemon::plan_workers;
 use crate::parallel::map_in_parallel;

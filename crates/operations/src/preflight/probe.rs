@@ -3,7 +3,6 @@
 //! A probe has the size of the largest datagram, so that it can test the MTU. An answer is no larger than its request, and
 //! goes only to the configured hosts. Probes are not authenticated: they inform a person, and no node acts on them.
 
-use super::LinkMeasurements;
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result};
 use quorumloop_node::read_system_clock;
@@ -31,6 +30,12 @@ pub struct ProbeSample {
     pub round_trip: Time,
     /// The peer's clock minus this host's, if both directions took equally long.
     pub clock_offset: Time,
+}
+
+#[derive(Default)]
+pub struct LinkMeasurements {
+    pub probe_count: usize,
+    pub samples: Vec<ProbeSample>,
 }
 
 fn encode_probe(words: Words) -> [u8; DATAGRAM_SIZE_MAX] {
