@@ -185,3 +185,17 @@ No limit, timing or workload of a fault test of 4ac9421 changed.
 | `docs/promises.md`, a restart beside a liar | It had promised an end of the stall whenever the restarted replica can verify the commit. It has its former sentence again |
 | `a_replica_follows_two_peers_neither_past_…` | The peers also propose a state other than the certified one, which the narrower rule refuses in any case |
 | `known_issue_a_poisoned_lock_behind_a_pointer_…` | Removed, because the undoing of step-27 fixed its bug. `a_poisoned_lock_on_the_heap_…` is the regression test |
+
+## From 13eaa9cd to 1411aea9
+
+A fifth model that wrote none of these changes read them, up to and including 1411aea9. It ran none of the changed tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_new_shard_moves_the_timed_command_…` | It asserts that a replica asked for a `carry_over` line and that all then vote, instead of `check_promises` | Weaker, as the cost of [state-41](state-41-new-shard-on-wall-clock.md): nothing checks the timeline or the commands after that merge |
+| `a_node_that_restarts_while_it_prepares_a_function_…` | It is an expected failure, since that part of [gateway-51](gateway-51-restart-during-preparation.md) was undone | Weaker. A known issue |
+| `a_c_controller_runs_on_real_processes_with_a_lying_replica`, `real_processes_get_the_reading_…` | `polling = 'sleep'` | The assertions and limits are the same, but this changes the setup of two tests of 4ac9421, one of them a fault test. They no longer cover busy polling |
+| `a_trip_is_not_repeated_after_later_commands_…` | It sets up again if the first attempt has no effect within 5 s | As strict on a trip that takes effect twice. It now accepts a first attempt that fails only sometimes |
+| `preflight_does_not_count_a_table_of_3_s_…` | The table also ends after 5 to 6 s of elapsed time | As strict on an idle host. On a loaded one the table takes less than 3 s of processor time |
+| `fail_on_readings` and `panics_and_non_finite_setpoints_are_errors` in `program.rs` (13eaa9cd) | The step unwinds with a `String`, without the panic hook | Slightly weaker, with the same assertions. `isolation.rs` and `host_failures.rs` still call `panic!("planted")` |
+| `known_issue_the_state_refuses_the_repetition_…` | It unwinds without the panic hook | As strict: the same condition and message |

@@ -258,6 +258,29 @@ fn check_counts_the_misses_of_a_new_timeline_that_starts_before_the_actuator_nod
     });
 }
 
+/// The former timeline has at least 400 misses, of which `check` must count 200. A stall only raises `expected_count`.
+#[test]
+#[should_panic(expected = "`check` omits the misses of the former timeline")]
+fn known_issue_check_omits_a_former_timeline_that_is_ahead_of_the_end_of_the_new_one() {
+    let mut site = Site::new(1);
+    site.prepare_virtual_hosts();
+    site.start_nodes();
+    NODE_NAMES[2..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    NODE_NAMES[2..].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    wait_for_400_misses(&site);
+    let former_count = read_missed_count(&site);
+    site.set_host_fault(HostFault::WallOffsetNs, -600_000_000_000_i64);
+    NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_log("actuator0", "has already applied");
+    wait_for_400_misses(&site);
+    site.run_command("save-recording", 0);
+    let (text, expected_count) = (site.run_command("check data", 0), read_missed_count(&site) - former_count + 200);
+    assert!(
+        sum_missed_counts(&text) >= expected_count,
+        "`check` omits the misses of the former timeline: expected_count={expected_count}: {text}"
+    );
+}
+
 /// Returns 0 if the actuator node has no file.
 pub fn read_saved_period(site: &Site) -> i64 {
     let bytes = fs::read(site.get_path("data/actuator0/periods")).unwrap_or_default();
