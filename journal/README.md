@@ -334,6 +334,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-52](gateway-52-limit-during-restart.md): A power limit that was dispatched during a restart of the equipment stayed disabled
 - [gateway-53](gateway-53-bridge-timeout-repeats-closing.md): A reconnecting write was repeated after a bridge's timeout
 - [gateway-54](gateway-54-unanswered-opening-outlives-request.md): An opening write that never arrived hid a later disconnection at the panel
+- [gateway-55](gateway-55-lowered-revert-time.md): A lowered revert time does not shorten a running timer
+- [gateway-56](gateway-56-unreadable-model-keeps-opening-write.md): Beside an unreadable model, a lost opening write hides a later disconnection at the panel
 
 ### Users' controllers
 

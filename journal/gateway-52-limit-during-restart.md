@@ -14,3 +14,7 @@
 **Cost.** If a command and then a panel action against a limit of 0 or 100% fall into one failure of the link, the command enables the limit. That cannot raise the power.
 
 **Open.** `WSetPct` keeps the later start, because enabling it can raise the power against a person's action.
+
+The fix also has a cost without any fault. In an independent test on real nodes with `interval_ms = 5000`, a person disabled a limit of 100% 1.5 s after a confirmed `dispatch`, and the gateway enabled it again.
+The command and the panel action fell between the same two reads, so the window is one interval (`known_issue_a_command_in_the_same_interval_does_not_undo_a_later_panel_action`).
+Using the earlier start only after a failed read was not tried; it would miss a restart that is shorter than the interval.

@@ -84,6 +84,8 @@ pub struct Equipment {
     pub faults: BTreeMap<u16, Fault>,
     /// The next write that connects gives model 802 this fault.
     pub fault_after_closing_write: Option<Fault>,
+    /// The next write that disconnects gives model 802 this fault.
+    pub fault_after_opening_write: Option<Fault>,
     /// By port: the time for each response, instead of 1 ms.
     pub port_delays: BTreeMap<u16, Duration>,
     /// The point and the integer of each accepted write.
@@ -107,6 +109,8 @@ pub struct Equipment {
     pub eviction_count: usize,
     /// The firmware restarts just before the next write of this point.
     pub restarting_point: Option<&'static str>,
+    /// Only a write of an enable flag starts the revert timer.
+    pub starts_timer_on_enable: bool,
     /// `704.WSet_SF` rises by 1 just before the next write of `704.WSet`.
     pub is_rescaling_due: bool,
     rescaled_at: Option<Instant>,
@@ -195,6 +199,7 @@ impl Equipment {
             model_ranges,
             faults: BTreeMap::new(),
             fault_after_closing_write: None,
+            fault_after_opening_write: None,
             port_delays: BTreeMap::new(),
             writes: Vec::new(),
             powers_kw: vec![0.0],
@@ -208,6 +213,7 @@ impl Equipment {
             busy_port: None,
             eviction_count: 0,
             restarting_point: None,
+            starts_timer_on_enable: false,
             is_rescaling_due: false,
             rescaled_at: None,
             rescaled_duration: Duration::ZERO,
@@ -281,6 +287,9 @@ impl Equipment {
             self.set_integer("701.ConnSt", 1);
             self.faults.extend(self.fault_after_closing_write.take().map(|fault| (802, fault)));
         }
+        if (name, integer) == ("802.SetOp", DISCONNECT) {
+            self.faults.extend(self.fault_after_opening_write.take().map(|fault| (802, fault)));
+        }
         if name == "704.WSet" && std::mem::take(&mut self.is_rescaling_due) {
             self.set_integer("704.WSet_SF", self.get_integer("704.WSet_SF") + 1);
             self.rescaled_at = Some(Instant::now());
@@ -290,7 +299,7 @@ impl Equipment {
         }
         self.set_integer(name, if name == "704.WSet" { integer.min(self.clamp_kw * COUNTS_PER_KW) } else { integer });
         let timeout_s = self.get_integer("704.WSetRvrtTms");
-        if name.starts_with("704.") && timeout_s > 0 {
+        if name.starts_with("704.") && timeout_s > 0 && (!self.starts_timer_on_enable || name.ends_with("Ena")) {
             self.revert_at = Some(Instant::now() + Duration::from_secs(timeout_s as u64));
         }
     }

@@ -6,6 +6,8 @@ use super::equipment::{
     STANDARD_MODELS,
 };
 use super::{CEASE, POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
+use crate::test_support::create_groups;
+use std::sync::Arc;
 use std::time::Duration;
 
 const UNREADABLE_FAULTS: [Fault; 3] =
@@ -861,4 +863,100 @@ fn a_function_is_never_enabled_before_its_revert_time_is_set() {
             assert!(find_index("RvrtTms") < find_index("Ena"), "{prefix}Ena was written before {prefix}RvrtTms");
         }
     }
+}
+
+/// Returns nodes that have lowered the revert time of an enabled function from 300 s to 3 s.
+fn start_with_longer_revert_time() -> Simulation {
+    let mut simulation = Simulation::new(&create_table("revert_timeout_s = 300"), &STANDARD_MODELS);
+    simulation.get_equipment().starts_timer_on_enable = true;
+    simulation.restart_nodes();
+    simulation.run_for(3.0);
+    simulation.terminate_nodes();
+    simulation.groups = create_groups(&create_table("")).1.into_iter().map(Arc::new).collect();
+    simulation.restart_nodes();
+    simulation.wait_for_integer(3.0, "704.WSetRvrtTms", 3);
+    simulation
+}
+
+#[test]
+#[should_panic(expected = "the power has outlasted revert_timeout_s")]
+fn known_issue_a_lowered_revert_time_applies_to_an_enabled_function() {
+    let mut simulation = start_with_longer_revert_time();
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.wait_for_power(POWER_KW);
+    simulation.nodes = None;
+    simulation.run_for(4.0);
+    assert_eq!(simulation.get_equipment().get_power_kw(), 0.0, "the power has outlasted revert_timeout_s");
+}
+
+#[test]
+#[should_panic(expected = "a function was enabled")]
+fn known_issue_a_command_in_the_same_interval_does_not_undo_a_later_panel_action() {
+    // The limit takes the cooling setpoint, which is 100% at a cell temperature of 40 °C.
+    let table = create_table("").replace("constant = 25 }", "constant = 40 }");
+    let limit_line = table.lines().find(|line| line.contains("\"unused\"")).unwrap();
+    let limit_table = format!(
+        "[[site.sunspec]]\naddresses = [\"127.0.0.1:{INVERTER_PORT}\"]\ninterval_ms = 5000\nrevert_timeout_s = 0\n\
+         [site.sunspec.setpoints]\n{}",
+        limit_line.replace("\"unused\"", "{ point = \"704.WMaxLimPct\", limit = 100 }")
+    );
+    let mut simulation = Simulation::new(&(table.replace(limit_line, "") + &limit_table), &STANDARD_MODELS);
+    simulation.restart_nodes();
+    simulation.run_for(30.0);
+    simulation.get_equipment().writes.clear();
+    simulation.wait_until(6.0, |equipment| equipment.writes.iter().any(|(name, _)| name == "704.WMaxLimPct"));
+    assert_eq!(simulation.get_equipment().get_integer("704.WMaxLimPct"), 10_000);
+    simulation.run_for(0.2);
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.run_for(1.5);
+    simulation.get_equipment().set_integer("704.WMaxLimPctEna", 0);
+    simulation.run_for(10.0);
+    assert_eq!(simulation.get_equipment().get_integer("704.WMaxLimPctEna"), 0, "a function was enabled");
+}
+
+#[test]
+#[should_panic(expected = "the gateway has reconnected")]
+fn known_issue_an_unanswered_opening_write_does_not_hide_a_disconnection_while_the_inverter_is_unreadable() {
+    let mut simulation = Simulation::start_at_power(&create_campaign_table(false));
+    simulation.get_equipment().faults.insert(802, Fault::WriteSilence);
+    simulation.dispatch_power(0.0, CEASE);
+    simulation.run_for(0.3);
+    simulation.get_equipment().faults.insert(701, Fault::Exception(BUSY));
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.run_for(2.0);
+    simulation.get_equipment().faults.remove(&802);
+    simulation.get_equipment().set_integer("802.SetOp", DISCONNECT);
+    simulation.run_for(0.5);
+    simulation.get_equipment().faults.clear();
+    simulation.run_for(10.0);
+    assert_eq!(simulation.get_equipment().get_integer("802.SetOp"), DISCONNECT, "the gateway has reconnected");
+}
+
+/// The opening write that takes effect loses its response, and the request ends before the next read.
+fn assert_no_lockout_after_lost_opening_response(is_first_write_lost: bool) {
+    let mut simulation = Simulation::start_at_power(&create_campaign_table(true));
+    simulation.dispatch_power(0.0, CEASE);
+    if is_first_write_lost {
+        simulation.get_equipment().faults.insert(802, Fault::WriteSilence);
+        simulation.run_for(0.3);
+    }
+    simulation.get_equipment().faults.insert(802, Fault::LostWriteResponse);
+    simulation.get_equipment().fault_after_opening_write = Some(Fault::Delay(Duration::from_millis(400)));
+    simulation.wait_for_integer(5.0, "802.SetOp", DISCONNECT);
+    simulation.dispatch_power(POWER_KW, RUN);
+    simulation.run_for(0.2);
+    simulation.get_equipment().faults.clear();
+    simulation.run_for(3.0);
+    assert!(!simulation.get_alarm().contains(LOCKOUT_ALARM), "the gateway's own disconnection has locked out");
+}
+
+#[test]
+fn a_lost_opening_response_and_a_slow_read_do_not_lock_out() {
+    assert_no_lockout_after_lost_opening_response(false);
+}
+
+#[test]
+#[should_panic(expected = "the gateway's own disconnection has locked out")]
+fn known_issue_a_lost_opening_write_and_a_lost_response_to_its_repetition_do_not_lock_out() {
+    assert_no_lockout_after_lost_opening_response(true);
 }
