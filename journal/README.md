@@ -448,6 +448,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 
 - [changed-tests](changed-tests.md): Review of the tests that the bug fixes changed
 - [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost the main job
+- [final-verification](final-verification.md): The checks after the last bug fixes
 - [intermittent-tests](intermittent-tests.md): Tests that failed now and then
 - [contradictions](contradictions.md): Where the documents contradicted each other or promised less than the brief
 - [k28-host-stalls-other-tests](k28-host-stalls-other-tests.md): Tests outside tests/deployment failed when the host stalled

@@ -74,6 +74,19 @@ fn known_issue_a_restart_beside_a_liar_can_stall_a_loop() {
     }
 }
 
+/// One replica is cut off, one has restarted, and one has missed the slot that only the fourth has executed.
+#[test]
+#[should_panic(expected = "no decided slot lost")]
+fn known_issue_a_restart_beside_a_partition_loses_an_uncertified_slot() {
+    run_schedule(&get_scenario("moving-partition"), 621, false).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bounded misses")]
+fn known_issue_a_wide_shard_misses_over_11_periods_after_asynchrony_beside_a_liar() {
+    run_schedule(&get_scenario("wide-async"), 4, false).unwrap();
+}
+
 /// A replica cannot tell a peer behind a failed link from one that is down.
 #[test]
 fn no_replica_gives_up_its_votes_for_a_lasting_link_failure() {
