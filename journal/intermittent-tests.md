@@ -30,3 +30,8 @@ A CI run on a loaded host showed the first two. The others come from 10 runs of 
 | `a_trip_is_not_repeated_after_later_commands_…` | In 2 of 10 runs, fewer than 2 replicas accepted the first attempt. The test's proxies block the repetition, so there was no trip to evict | It sets up again in that case. A trip that takes effect twice still fails it at once |
 
 No assertion changed.
+
+## A port that was in use in a new network namespace
+
+`a_peer_whose_address_vanishes_costs_the_others_nothing` failed once with `EADDRINUSE`. `Network::open` binds and closes a socket to check that its port is free, and the other tests
+start `ip` meanwhile. By the code, such a child keeps a copy of that socket until its `exec`. The tests now start no command while one of them opens a network.

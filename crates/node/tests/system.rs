@@ -9,8 +9,8 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 /// Replica nodes. Node `i` has the address 192.0.2.(i + 1).
@@ -19,7 +19,11 @@ const HEALTHY_PEER: NodeId = 1;
 const VANISHING_PEER: NodeId = 2;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Until its `exec`, a child has a copy of the socket with which another test's `Network::open` checks that its port is free.
+static SOCKET_LOCK: RwLock<()> = RwLock::new(());
+
 fn run_command(command: &str) {
+    let _guard = SOCKET_LOCK.read();
     let mut words = command.split(' ');
     let output = Command::new(words.next().unwrap()).args(words).output().expect(command);
     assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
@@ -69,12 +73,14 @@ impl Hosts {
             let addresses = [1, 2, 3, 4, 5, 6].map(|number| SocketAddr::from(([192, 0, 2, number], 7000)));
             Network::open(&create_node(node_id), &addresses).unwrap()
         };
+        let _guard = SOCKET_LOCK.write();
         std::thread::spawn(open_sockets).join().unwrap()
     }
 }
 
 impl Drop for Hosts {
     fn drop(&mut self) {
+        let _guard = SOCKET_LOCK.read();
         self.0.iter().for_each(|name| _ = Command::new("ip").args(["netns", "delete", name]).status());
     }
 }
