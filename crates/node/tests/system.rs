@@ -195,6 +195,7 @@ fn a_busy_worker_leaves_an_inherited_real_time_policy_that_would_be_throttled() 
             (channel(), Scheduling { polling, cores: Vec::new(), is_real_time: false });
         let runtime = Runtime::start_workers(&host, vec![Box::new(IdleWorker(Some(sender)))], &scheduling).unwrap();
         let thread_id = thread_ids.recv().unwrap().as_raw_pid().to_string();
+        let _guard = SOCKET_LOCK.read();
         let policy = String::from_utf8(Command::new("chrt").args(["--pid", &thread_id]).output().unwrap().stdout);
         assert!(policy.as_ref().unwrap().contains(expected_policy), "{policy:?}");
         assert_eq!(runtime.policy, expected_report);
