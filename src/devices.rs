@@ -1,7 +1,7 @@
 //! The devices that the commands `sensor` and `actuator` drive.
 
 use anyhow::Result;
-use quorumloop_operations::Daemon;
+use quorumloop_daemon::Daemon;
 
 /// Connects a deployed node to real I/O. Each method opens the hardware, passes one device per loop to
 /// [`Daemon::run_named_sensor`] or [`Daemon::run_named_actuator`], and returns when that does. By default the node drives

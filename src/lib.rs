@@ -24,11 +24,9 @@ pub use {anyhow, zerocopy};
 
 /// What a device node, or a program that dispatches commands, needs from a deployment.
 pub mod operations {
-    pub use quorumloop_operations::log::start_node_log;
-    pub use quorumloop_operations::{
-        Address, Configuration, Daemon, DeviceHealth, DeviceReporter, DeviceSettingsError, NodeConfiguration, NodeKind,
-        Site, replace_node,
-    };
+    pub use quorumloop_configuration::{Address, Configuration, NodeConfiguration, NodeKind, Site, replace_node};
+    pub use quorumloop_daemon::log::start_node_log;
+    pub use quorumloop_daemon::{Daemon, DeviceHealth, DeviceReporter, DeviceSettingsError};
 
     /// Signs operator commands, sends them to the replicas and awaits their outcome.
     ///
@@ -49,7 +47,7 @@ pub mod operations {
     /// Take the time of issue from [`LoopClocks::read_time`](dispatch::LoopClocks::read_time), and pass it to
     /// [`Command::set_issue_time`](crate::Command::set_issue_time).
     pub mod dispatch {
-        pub use quorumloop_operations::dispatch::{
+        pub use quorumloop_client::dispatch::{
             DispatchResult, LoopClocks, Outcome, RunningController, SignedCommand, dispatch_command, dispatch_commands,
             read_period,
         };
@@ -57,6 +55,6 @@ pub mod operations {
 
     /// Reads the operator's secret key, which signs commands.
     pub mod keys {
-        pub use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+        pub use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_key_file};
     }
 }

@@ -3,15 +3,13 @@
 use crate::Devices;
 use anyhow::{Context, Result};
 use clap::Args;
+use quorumloop_configuration::init::{self, DeploymentParameters};
+use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::Registry;
+use quorumloop_daemon::log::start_node_log;
+use quorumloop_daemon::{Daemon, DaemonOptions, DeviceSettingsError, RenumberedLoops, StartCancelled, TransientError};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
-use quorumloop_operations::init::{self, DeploymentParameters};
-use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
-use quorumloop_operations::log::start_node_log;
-use quorumloop_operations::{
-    Configuration, Daemon, DaemonOptions, DeviceSettingsError, NodeKind, RenumberedLoops, StartCancelled,
-    TransientError,
-};
 use quorumloop_sunspec::Gateway;
 use quorumloop_wire::SecretKey;
 use std::io::{Write, stderr};

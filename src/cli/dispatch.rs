@@ -3,12 +3,12 @@
 use super::deployment::OperatorArguments;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use quorumloop_controller::{Command, CommandIssue, CommandValues, Registry};
-use quorumloop_engine::{Cluster, Timing};
-use quorumloop_operations::dispatch::{
+use quorumloop_client::dispatch::{
     LoopClocks, Outcome, RunningController, SignedCommand, describe_loops, stream_command_results,
 };
-use quorumloop_operations::{Configuration, Site};
+use quorumloop_configuration::{Configuration, Site};
+use quorumloop_controller::{Command, CommandIssue, CommandValues, Registry};
+use quorumloop_engine::{Cluster, Timing};
 use quorumloop_wire::{LoopId, Period, SecretKey, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use quorumloop_analysis::monitor::{PAGE_FILE_NAME, write_page_of_directory};
 use quorumloop_controller::Registry;
-use quorumloop_operations::recording::request_recordings;
+use quorumloop_recorder::request_recordings;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;

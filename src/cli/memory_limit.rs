@@ -22,7 +22,7 @@ pub fn limit_memory<'a>(directories: impl Iterator<Item = &'a PathBuf>, limit_mi
     let watch_memory = move || {
         while let Ok(usage) = ProcessUsage::read_from_kernel(std::process::id()) {
             if usage.memory_mib > limit_mib as f64 {
-                quorumloop_operations::log::write_line(&format!(
+                quorumloop_daemon::log::write_line(&format!(
                     "error: reading a recording of {size} bytes takes over {limit_mib} MiB of memory; if you trust it, \
                      pass a higher --memory-limit-mib"
                 ));

@@ -17,7 +17,7 @@ mod sunspec;
 use crate::devices::{Devices, SimulatedDevices};
 use clap::{Parser, Subcommand};
 use quorumloop_controller::Registry;
-use quorumloop_operations::{TransientError, log};
+use quorumloop_daemon::{TransientError, log};
 use std::process::ExitCode;
 
 /// `EX_TEMPFAIL`. The systemd units restart a node after it, but not after 2.

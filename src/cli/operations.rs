@@ -6,11 +6,11 @@ use crate::merge::merge_part;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_analysis::monitor::{PAGE_FILE_NAME, write_page_of_directory};
+use quorumloop_client::status::{FleetStatus, fetch_status};
+use quorumloop_configuration::{Configuration, replace_node};
 use quorumloop_controller::Registry;
-use quorumloop_operations::preflight::{PreflightOptions, run_preflight};
-use quorumloop_operations::recording::find_node_recordings;
-use quorumloop_operations::status::{FleetStatus, fetch_status};
-use quorumloop_operations::{Configuration, replace_node};
+use quorumloop_daemon::preflight::{PreflightOptions, run_preflight};
+use quorumloop_recorder::find_node_recordings;
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -83,7 +83,7 @@ fn format_status(status: &FleetStatus, is_json: bool) -> Result<String> {
 fn read_status_configuration(arguments: &StatusArguments, registry: &Registry) -> Result<Configuration> {
     let path = &arguments.configuration.path;
     Configuration::read_file(path, registry).or_else(|error| {
-        match arguments.safe_to_stop.is_none().then(|| Configuration::read_file_with_running_controller(path)) {
+        match arguments.safe_to_stop.is_none().then(|| quorumloop_client::read_running_configuration(path)) {
             Some(Ok(configuration)) => {
                 _ = writeln!(std::io::stderr(), "Continuing without the controller_library: {error:#}");
                 Ok(configuration)

@@ -8,7 +8,7 @@ use clap::Args;
 use quorumloop_analysis::manifest::{DamagedSegment, Setup};
 use quorumloop_controller::{Registration, Registry};
 use quorumloop_engine::LoopName;
-use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings};
+use quorumloop_recorder::{IncidentFile, Severity, find_node_recordings};
 use quorumloop_wire::LoopId;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -72,7 +72,7 @@ impl RecordingArguments {
         notes: &mut dyn Write,
         mut merge: impl FnMut(&Part, &mut dyn Write) -> Result<()>,
     ) -> Result<Vec<DamagedSegment>> {
-        quorumloop_operations::log::start_log();
+        quorumloop_daemon::log::start_log();
         limit_memory(recordings.iter().flatten(), self.memory_limit_mib)?;
         let (mut parts, mut damaged_segments) = split_recordings(recordings, registry)?;
         let (part_count, mut numbers) = (parts.len(), (1..=parts.len()).collect::<Vec<_>>());

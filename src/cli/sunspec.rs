@@ -3,8 +3,8 @@
 use super::deployment::ConfigurationArguments;
 use anyhow::{Result, ensure};
 use clap::Args;
+use quorumloop_configuration::Configuration;
 use quorumloop_controller::Registry;
-use quorumloop_operations::Configuration;
 use quorumloop_sunspec::{check_equipment, list_equipment};
 use std::process::ExitCode;
 

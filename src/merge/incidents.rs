@@ -2,7 +2,7 @@
 
 use super::part::Part;
 use super::source::Source;
-use quorumloop_operations::recording::{IncidentFile, Severity};
+use quorumloop_recorder::{IncidentFile, Severity};
 use quorumloop_wire::Time;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -161,7 +161,7 @@ pub fn split_incidents(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quorumloop_operations::recording::Trigger;
+    use quorumloop_recorder::Trigger;
 
     #[test]
     fn overlapping_trips_are_each_named_once() {

@@ -10,11 +10,11 @@ pub use split::{list_damaged_segments, split_recordings};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_analysis::manifest::{self, Deployment, Driver, Manifest};
+use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
-use quorumloop_operations::recording::{IncidentFile, get_cold_start_duration_max};
-use quorumloop_operations::{Configuration, NodeKind};
+use quorumloop_recorder::{IncidentFile, get_cold_start_duration_max};
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::{Period, Time};
 use source::{Source, TimedEntry};

@@ -2,8 +2,8 @@
 
 use quorumloop_analysis::manifest::{DamagedSegment, NodeKeys};
 use quorumloop_analysis::utc_time::UtcTime;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::recording::{ControllerFile, IncidentFile};
+use quorumloop_configuration::Configuration;
+use quorumloop_recorder::{ControllerFile, IncidentFile};
 use quorumloop_wire::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::fmt;

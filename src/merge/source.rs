@@ -5,7 +5,7 @@ use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{RecordingReader, encode_entry, has_header_size};
-use quorumloop_operations::recording::IncidentFile;
+use quorumloop_recorder::IncidentFile;
 use quorumloop_wire::{NodeId, Time};
 use std::collections::VecDeque;
 use std::path::PathBuf;

@@ -6,9 +6,9 @@ use super::source::Source;
 use anyhow::{Context, Result};
 use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_analysis::recorded_controller::select_recorded_controller;
+use quorumloop_configuration::{Configuration, NodeKind, init};
 use quorumloop_controller::Registry;
-use quorumloop_operations::recording::{ControllerFile, IncidentFile, read_time_marker};
-use quorumloop_operations::{Configuration, NodeKind, init};
+use quorumloop_recorder::{ControllerFile, IncidentFile, read_time_marker};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 

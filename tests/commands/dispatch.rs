@@ -5,7 +5,7 @@ use quorumloop::operations::Configuration;
 use quorumloop::operations::dispatch::{Outcome, SignedCommand, dispatch_command, read_period};
 use quorumloop::operations::keys::read_key_file;
 use quorumloop::{Command as OperatorCommand, Registry};
-use quorumloop_operations::keys::draw_secret_key;
+use quorumloop_configuration::keys::draw_secret_key;
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpStream;
 use std::path::Path;

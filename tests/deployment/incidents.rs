@@ -1,7 +1,7 @@
 //! The flight recorder of deployed nodes, with its default settings.
 
 use super::{NODE_NAMES, Site, wait_until};
-use quorumloop_operations::recording::{IncidentFile, Severity, Trigger, find_node_recordings};
+use quorumloop_recorder::{IncidentFile, Severity, Trigger, find_node_recordings};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::path::PathBuf;

@@ -6,7 +6,7 @@ use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, RecordingWriter};
-use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings};
+use quorumloop_recorder::{IncidentFile, Severity, find_node_recordings};
 use quorumloop_wire::Time;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;

@@ -2,8 +2,8 @@
 
 use quorumloop::operations::{Daemon, NodeKind};
 use quorumloop::{ActuatorDevice, PlantSettings, Registry, SensorDevice};
+use quorumloop_daemon::DaemonOptions;
 use quorumloop_node::SimulatedSensors;
-use quorumloop_operations::DaemonOptions;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;

@@ -1,10 +1,10 @@
 //! Real processes whose wall clocks differ from their shard's timeline. A test cannot set those clocks, so it changes the disks.
 
 use super::{NODE_NAMES, Site, wait_until};
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_engine::Node;
 use quorumloop_node::{CheckpointFile, read_system_clock};
-use quorumloop_operations::Configuration;
-use quorumloop_operations::keys::{get_key_path, read_key_file};
 use quorumloop_wire::{
     BatchBuilder, Certificate, Checkpoint, CheckpointId, DatagramBuffer, Digest, Kind, Period, SignedBatch,
 };

@@ -3,9 +3,9 @@
 use crate::real_devices::{OUTPUTS_FILE, READINGS_FILE, RESET_FILE};
 use crate::virtual_hosts::HostFault;
 use crate::{NODE_NAMES, Site, wait_until};
+use quorumloop_configuration::Configuration;
 use quorumloop_inverter::site::channel::{BATTERY_ALARMS, CELL_TEMPERATURES, FREQUENCY, PHASE_VOLTAGES};
 use quorumloop_node::OutputMirror;
-use quorumloop_operations::Configuration;
 use rustix::io::Errno;
 use rustix::process::Signal;
 use std::fs;

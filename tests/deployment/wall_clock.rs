@@ -5,7 +5,7 @@ use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
-use quorumloop_operations::recording::{IncidentFile, Severity, find_node_recordings, read_time_marker};
+use quorumloop_recorder::{IncidentFile, Severity, find_node_recordings, read_time_marker};
 use std::path::PathBuf;
 use std::time::Duration;
 

@@ -1,16 +1,18 @@
 //! What one node says about itself and its peers. A faulty node can say anything here.
 
-use crate::alarm::{Alarm, AlarmKind};
-use crate::configuration::settings::NodeSettings;
 use crate::dispatch::CommandReport;
-use crate::management::{Request, send_requests};
-use crate::{Configuration, NodeConfiguration};
+use quorumloop_alarm::{Alarm, AlarmKind};
+use quorumloop_configuration::management::{Request, send_requests};
+use quorumloop_configuration::settings::NodeSettings;
+use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_engine::{Cluster, hash_state};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// The number of seconds that the recent figures cover.
+pub const RECENT_DURATION_S: usize = 10;
 /// Latency buckets divide the period equally.
 pub const LATENCY_BUCKET_COUNT: usize = 32;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);

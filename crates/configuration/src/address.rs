@@ -60,7 +60,7 @@ impl Address {
     }
 
     /// Waits at most `timeout` for DNS, and not at all once this process has resolved the name.
-    pub(crate) fn resolve_host_within(&self, timeout: Duration) -> Result<SocketAddr> {
+    pub fn resolve_host_within(&self, timeout: Duration) -> Result<SocketAddr> {
         Ok(SocketAddr::new(crate::lookup::resolve_host_within(&self.host, timeout)?, self.port))
     }
 }

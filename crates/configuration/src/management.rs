@@ -56,7 +56,7 @@ impl Handlers {
         self.0.insert(R::NAME, Box::new(handler));
     }
 
-    pub(crate) fn answer_request(&self, request: &[u8]) -> Result<Value> {
+    pub fn answer_request(&self, request: &[u8]) -> Result<Value> {
         let Envelope { name, arguments, .. } = serde_json::from_slice(request)?;
         self.0.get(&*name).with_context(|| format!("this node does not answer the request {name:?}"))?(arguments)
     }
@@ -127,7 +127,7 @@ pub fn send_requests<R: Request<Response: Send> + Sync>(
 }
 
 /// As [`send_request`], but repeats `request` for `busy_timeout` while `node` closes the connection.
-pub(crate) fn repeat_request_while_busy<R: Request>(
+pub fn repeat_request_while_busy<R: Request>(
     configuration: &Configuration,
     node: &NodeConfiguration,
     request: &R,
@@ -138,7 +138,7 @@ pub(crate) fn repeat_request_while_busy<R: Request>(
 }
 
 /// Repeats `call` for `busy_timeout` while [`is_busy`] holds for its error.
-pub(crate) fn repeat_call_while_busy<T>(busy_timeout: Duration, call: impl Fn() -> Result<T>) -> Result<T> {
+pub fn repeat_call_while_busy<T>(busy_timeout: Duration, call: impl Fn() -> Result<T>) -> Result<T> {
     let (deadline, mut backoff) = (Instant::now() + busy_timeout, Backoff::default());
     loop {
         match call() {
@@ -149,7 +149,7 @@ pub(crate) fn repeat_call_while_busy<T>(busy_timeout: Duration, call: impl Fn() 
 }
 
 /// True if a replica has closed the connection, as it does when it has too many.
-pub(crate) fn is_busy(error: &anyhow::Error) -> bool {
+pub fn is_busy(error: &anyhow::Error) -> bool {
     let kinds = [io::ErrorKind::ConnectionReset, io::ErrorKind::BrokenPipe, io::ErrorKind::UnexpectedEof];
     error.downcast_ref::<io::Error>().is_some_and(|error| kinds.contains(&error.kind()))
 }
@@ -157,7 +157,7 @@ pub(crate) fn is_busy(error: &anyhow::Error) -> bool {
 /// The intervals between requests to one replica. They are random and grow with each failure, so that many clients in
 /// parallel share its connections.
 #[derive(Default)]
-pub(crate) struct Backoff {
+pub struct Backoff {
     failure_count: u32,
 }
 

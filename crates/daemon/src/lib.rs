@@ -1,40 +1,16 @@
-//! Deploys and operates quorumloop on real hosts.
+//! A node's process on a real host.
 //!
-//! [`init`] writes a configuration file and keys. Every host reads that file as a [`Configuration`] and runs its node
-//! as a [`Daemon`]. Tools reach a running node through the [`management`] channel.
-//!
-//! The modules with `missing_docs` hold the items that the crate `quorumloop` exports to users.
+//! [`Daemon`] opens a node's stored state and runs it. The [`observer`] turns its records into a report, which the
+//! management channel and the [`metrics`] serve. [`preflight`] tests a host before its first start.
 
-#[warn(missing_docs)]
-mod address;
-pub mod alarm;
-#[warn(missing_docs)]
-mod configuration;
 #[warn(missing_docs)]
 mod daemon;
-#[warn(missing_docs)]
-pub mod dispatch;
-pub mod init;
-#[warn(missing_docs)]
-pub mod keys;
 pub mod log;
-mod lookup;
-pub mod management;
 pub mod metrics;
 pub mod observer;
-mod parallel;
 pub mod preflight;
-pub mod recording;
-#[warn(missing_docs)]
-mod replacement;
-pub mod report;
-mod server;
-pub mod status;
 
-pub use address::Address;
-pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site};
 pub use daemon::{
     Daemon, DaemonOptions, DeviceHealth, DeviceReporter, DeviceSettingsError, RenumberedLoops, StartCancelled,
     TransientError,
 };
-pub use replacement::replace_node;

@@ -5,10 +5,10 @@ mod families;
 
 pub(crate) use endpoint::serve_metrics;
 
-use crate::alarm::{AlarmDefinition, AlarmKind, Scope};
-use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, NodeReport, VoteCounts};
-use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use families::{Families, Labels};
+use quorumloop_alarm::{AlarmDefinition, AlarmKind, Scope};
+use quorumloop_client::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, NodeReport, VoteCounts};
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind, Site};
 use quorumloop_controller::Condition;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};

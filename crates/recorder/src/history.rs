@@ -1,8 +1,8 @@
 //! The recent past of a node, compressed in memory, in blocks of one second that can each be read by themselves.
 
 use super::{IncidentFile, Severity};
-use crate::Configuration;
 use anyhow::Result;
+use quorumloop_configuration::Configuration;
 use quorumloop_files::compression::Compressor;
 use quorumloop_files::recording::{CHUNK_SIZE, MAIN_STREAM, decode_entries};
 use std::cmp::Reverse;

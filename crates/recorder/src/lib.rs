@@ -13,22 +13,20 @@ mod notices;
 mod recorder;
 mod retention;
 mod segments;
-mod settings;
 mod time_marker;
 mod triggers;
 
-pub(crate) use clock::RecordingClock;
+pub use clock::RecordingClock;
 pub use controller_file::ControllerFile;
 pub use incident_file::IncidentFile;
-pub(crate) use notices::NoticeExchange;
+pub use notices::NoticeExchange;
 pub use notices::request_recordings;
 pub use recorder::{Recorder, RecorderInput};
-pub use settings::FlightRecorderSettings;
 pub use time_marker::read_time_marker;
 pub use triggers::{Severity, Trigger, TriggerDetector};
 
-use crate::configuration::layout::parse_version_1_layout;
-use crate::{Configuration, init};
+use quorumloop_configuration::layout::parse_version_1_layout;
+use quorumloop_configuration::{Configuration, init};
 use quorumloop_engine::{Layout, Timing};
 use quorumloop_wire::Time;
 use std::io;
@@ -49,7 +47,7 @@ pub fn get_cold_start_duration_max(configuration: &Configuration) -> Time {
 }
 
 /// For this long after a node's start, its alarms and its wait for the first setpoints are no incident.
-pub(crate) fn get_start_duration(timing: Timing) -> Time {
+pub fn get_start_duration(timing: Timing) -> Time {
     START_DURATION.max(timing.get_tick(START_PERIODS))
 }
 
@@ -69,13 +67,13 @@ pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
 }
 
 /// True if a node has run in `data_directory` with recording on.
-pub(crate) fn has_recording_directory(data_directory: &Path) -> bool {
+pub fn has_recording_directory(data_directory: &Path) -> bool {
     data_directory.join(DIRECTORY_NAME).is_dir()
 }
 
 /// Returns the layout of each segment that version 0.1.0 has left in `data_directory`, newest first. If recording is
 /// off, later changes of the configuration have left no segment, so there is none.
-pub(crate) fn list_version_1_layouts(configuration: &Configuration, data_directory: &Path) -> Vec<Layout> {
+pub fn list_version_1_layouts(configuration: &Configuration, data_directory: &Path) -> Vec<Layout> {
     let segments = list_segments(&data_directory.join(DIRECTORY_NAME)).unwrap_or_default();
     let segments = segments.iter().rev().map(|(_, path)| path).filter(|_| configuration.recording_budget_mib > 0);
     let segments = segments.filter(|path| matches!(ControllerFile::read_from(path), Ok(None)));

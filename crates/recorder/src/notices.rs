@@ -4,10 +4,10 @@
 //! nothing more, and a faulty replica's notices cannot replace a trip or a request.
 
 use super::{RecorderInput, RecordingClock, Severity, Trigger};
-use crate::management::{Handlers, Request, send_request, send_requests};
-use crate::parallel::map_in_parallel;
-use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, anyhow, ensure};
+use quorumloop_configuration::management::{Handlers, Request, send_request, send_requests};
+use quorumloop_configuration::parallel::map_in_parallel;
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_wire::{ClusterId, Keyring, NodeId, SecretKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

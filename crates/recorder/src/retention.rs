@@ -69,7 +69,7 @@ pub fn select_replaced_segments<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::recording::Trigger;
+    use crate::Trigger;
 
     #[test]
     fn a_trip_of_release_0_3_0_does_not_age_by_a_timeline_that_is_ahead_of_the_wall_clock() {

@@ -1,8 +1,8 @@
 //! Finds the misses and trips in a node's records. Only a change counts, so a lasting condition is one incident.
 
 use super::get_start_duration;
-use super::settings::TripCondition;
-use crate::Configuration;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::TripCondition;
 use quorumloop_engine::{ApplicationRow, Block, Cluster, Item, Record};
 use quorumloop_wire::{LoopId, Time, decode_floats};
 use serde::{Deserialize, Serialize};

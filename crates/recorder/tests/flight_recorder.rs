@@ -1,12 +1,15 @@
 //! What the flight recorder writes to the disk, with the seconds passed to it directly.
 
+#[path = "../../configuration/tests/configuration/fixture.rs"]
+mod fixture;
+
 use crate::fixture::{create_blueprint, initialize_directory};
+use quorumloop_alarm::AlarmKind;
+use quorumloop_configuration::Configuration;
 use quorumloop_engine::{Block, BlockWriter, Clock, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, encode_entry};
-use quorumloop_operations::Configuration;
-use quorumloop_operations::alarm::AlarmKind;
-use quorumloop_operations::recording::{
+use quorumloop_recorder::{
     IncidentFile, Recorder, RecorderInput, Severity, Trigger, TriggerDetector, find_node_recordings, read_time_marker,
 };
 use quorumloop_wire::ReplicaSet;

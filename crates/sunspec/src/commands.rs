@@ -2,8 +2,8 @@
 //! itself equal those after a command.
 
 use parking_lot::Mutex;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::status::{CommandState, fetch_commands};
+use quorumloop_client::status::{CommandState, fetch_commands};
+use quorumloop_configuration::Configuration;
 use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

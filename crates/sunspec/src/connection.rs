@@ -4,7 +4,7 @@ use crate::model_gaps::{BATTERY_MODEL_ID, END_MODEL_ID, Gap, list_gaps, list_kno
 use crate::points::{Point, count_model_registers, get_point};
 use crate::socket::{Socket, SocketHandle};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use quorumloop_operations::Address;
+use quorumloop_configuration::Address;
 use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::time::Duration;

@@ -10,7 +10,8 @@ use crate::sensor::GatewaySensor;
 use crate::writer::Writer;
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use quorumloop_operations::{Daemon, NodeKind};
+use quorumloop_configuration::NodeKind;
+use quorumloop_daemon::Daemon;
 use std::sync::Arc;
 use std::time::Duration;
 

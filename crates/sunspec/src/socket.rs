@@ -2,7 +2,7 @@
 //! first. The transaction id tells their responses apart.
 
 use parking_lot::Mutex;
-use quorumloop_operations::Address;
+use quorumloop_configuration::Address;
 use std::collections::{HashSet, VecDeque};
 use std::fmt::Debug;
 use std::io::{self, ErrorKind};

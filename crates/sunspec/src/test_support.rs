@@ -2,9 +2,9 @@
 
 use crate::configuration::{EquipmentGroup, list_equipment};
 use crate::points::{count_model_registers, find_point};
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::init::{DeploymentParameters, create_deployment};
 use quorumloop_controller::Registry;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::init::{DeploymentParameters, create_deployment};
 
 /// Beside these, points are 0.
 const NORMAL_INTEGERS: [(&str, i128); 9] = [

@@ -1,9 +1,9 @@
 //! What the `[[site.sunspec]]` tables accept. `examples/sunspec` tests the gateway against a server.
 
 use anyhow::Result;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::init::{DeploymentParameters, create_deployment};
 use quorumloop_controller::Registry;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::init::{DeploymentParameters, create_deployment};
 use quorumloop_sunspec::list_equipment;
 
 const MAPPING: &str = r#"

@@ -6,10 +6,10 @@ use super::messages::{
 };
 use super::outcome::{DispatchResult, Outcome, ReplicaView, Tracker};
 use super::{BATCHING_TIMEOUT, LoopClocks, REQUEST_TIMEOUT};
-use crate::Configuration;
-use crate::management::{Backoff, Request, is_busy, send_request};
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex};
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::{Backoff, Request, is_busy, send_request};
 use quorumloop_controller::Command;
 use quorumloop_wire::{NodeId, Time};
 use std::collections::BTreeMap;

@@ -2,9 +2,9 @@
 
 use super::messages::{ClockRequest, ClockResponse, RunningController};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT};
-use crate::management::{repeat_call_while_busy, send_request};
-use crate::{Configuration, Site};
 use anyhow::{Result, anyhow};
+use quorumloop_configuration::management::{repeat_call_while_busy, send_request};
+use quorumloop_configuration::{Configuration, Site};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,7 +1,8 @@
 //! The requests and responses of dispatch on the management channel.
 
-use crate::management::Request;
 use anyhow::{Context, Result, ensure};
+pub use quorumloop_configuration::RunningController;
+use quorumloop_configuration::management::Request;
 use quorumloop_controller::Command;
 use quorumloop_engine::Cluster;
 use quorumloop_wire::{Keyring, LoopId, Period, SecretKey, ShardId, Time};
@@ -119,36 +120,6 @@ pub(super) struct ClockResponse {
     pub controller: RunningController,
 }
 
-/// What a command needs of the controller that the replicas execute.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RunningController {
-    /// The name in its description.
-    pub name: String,
-    /// A command's signature covers it.
-    pub fingerprint: u64,
-    /// In the order of a command's values.
-    pub field_names: Vec<String>,
-    /// The version in its description.
-    #[serde(default)]
-    pub version: u32,
-    /// In the order of its description.
-    #[serde(default)]
-    pub source_names: Vec<String>,
-}
-
-impl RunningController {
-    pub(super) fn new(cluster: &Cluster) -> Self {
-        let description = cluster.program.get_description();
-        Self {
-            name: description.name.clone(),
-            fingerprint: cluster.program.get_fingerprint(),
-            field_names: description.command_fields.iter().map(|field| field.name.clone()).collect(),
-            version: description.version,
-            source_names: description.sources.iter().map(|source| source.name.clone()).collect(),
-        }
-    }
-}
-
 /// The response has, for each command, a refusal, or `None` if the replica offers the command or an attempt of it has
 /// taken effect. It ends early after [`INVALID_SIGNATURE_COUNT_MAX`] invalid signatures.
 #[derive(Serialize, Deserialize)]
@@ -223,7 +194,7 @@ pub(super) enum Progress {
 #[cfg(test)]
 mod parser_tests {
     use super::*;
-    use crate::management::Handlers;
+    use quorumloop_configuration::management::Handlers;
 
     #[test]
     fn a_mutated_submission_reaches_its_handler_only_as_valid_json() {

@@ -2,10 +2,10 @@
 
 use super::messages::{INVALID_SIGNATURE_COUNT_MAX, PendingRequest, SignedCommand};
 use super::{LEAD_TIME_MAX_S, REQUEST_TIMEOUT};
-use crate::management::{Backoff, send_request};
-use crate::{Configuration, NodeKind};
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
+use quorumloop_configuration::management::{Backoff, send_request};
+use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_wire::{LoopId, NodeId, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;

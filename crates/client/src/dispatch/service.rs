@@ -8,11 +8,11 @@ use super::messages::{
     SubmitRequest,
 };
 use super::recovery::Recovery;
-use crate::Configuration;
-use crate::keys::OperatorKey;
-use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
 use parking_lot::{FairMutex, Mutex};
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::keys::OperatorKey;
+use quorumloop_configuration::management::Handlers;
 use quorumloop_controller::{Command, OrderError};
 use quorumloop_engine::{CommandRefusal, Node, Shard};
 use quorumloop_node::read_system_clock;

@@ -1,7 +1,7 @@
 //! Names the loops that a command addresses.
 
-use crate::Configuration;
-use crate::alarm::format_loops;
+use quorumloop_alarm::format_loops;
+use quorumloop_configuration::Configuration;
 use quorumloop_wire::LoopId;
 
 const LISTED_SITE_COUNT_MAX: usize = 4;

@@ -1,8 +1,8 @@
 //! Assigns the nodes' alarms to sites and nodes. One replica alone cannot raise an alarm about a site.
 
-use crate::alarm::Alarm;
 use crate::report::NodeReport;
-use crate::{Configuration, NodeKind, Site};
+use quorumloop_alarm::Alarm;
+use quorumloop_configuration::{Configuration, NodeKind, Site};
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,9 +1,9 @@
 //! The command in force on each loop, from the replicas' reports.
 
 use super::verdict::NodeReports;
-use crate::Configuration;
 use crate::dispatch::{CommandReport, describe_loops};
 use crate::report::{NodeReport, fetch_reports};
+use quorumloop_configuration::Configuration;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use serde::Serialize;

@@ -7,15 +7,15 @@ mod table;
 mod verdict;
 
 pub use commands::{CommandGroup, CommandState, fetch_commands};
-pub(crate) use table::write_table;
+pub use table::write_table;
 pub use verdict::State;
 
-use crate::alarm::Alarm;
-use crate::configuration::settings::{Difference, SettingsFile};
 use crate::report::{NodeReport, Refusal, SharedSettings, fetch_reports};
-use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use alarms::ConfirmedAlarms;
 use anyhow::Result;
+use quorumloop_alarm::Alarm;
+use quorumloop_configuration::settings::{Difference, SettingsFile};
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind, Site};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId};
 use serde::Serialize;

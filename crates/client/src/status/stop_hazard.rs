@@ -2,9 +2,9 @@
 
 use super::State;
 use super::verdict::NodeReports;
-use crate::Configuration;
-use crate::alarm::Scope;
 use crate::report::SharedSettings;
+use quorumloop_alarm::Scope;
+use quorumloop_configuration::Configuration;
 use quorumloop_engine::Shard;
 use quorumloop_wire::NodeId;
 

@@ -1,9 +1,9 @@
 //! The fleet's status as text.
 
 use super::{CommandGroup, FleetStatus, NodeStatus, SiteStatus, State};
-use crate::NodeKind;
-use crate::alarm::format_loops;
-use crate::observer::RECENT_DURATION_S;
+use crate::report::RECENT_DURATION_S;
+use quorumloop_alarm::format_loops;
+use quorumloop_configuration::NodeKind;
 use std::fmt::{self, Display, Formatter};
 
 const CELL_LENGTH_MAX: usize = 240;
@@ -14,7 +14,7 @@ fn format_optional(value: Option<impl Display>) -> String {
 }
 
 /// Cells can hold a faulty node's text, which must not move the cursor or imitate another row.
-pub(crate) fn write_table<const WIDTH: usize>(
+pub fn write_table<const WIDTH: usize>(
     formatter: &mut Formatter,
     header: [&str; WIDTH],
     rows: impl Iterator<Item = [String; WIDTH]>,

@@ -1,7 +1,7 @@
 //! Judges one replica of one shard. Its own report plays no part, and no single peer can change the verdict.
 
-use crate::alarm::{Alarm, AlarmKind};
 use crate::report::{Complaint, LinkReport, NodeReport, VoteCounts};
+use quorumloop_alarm::{Alarm, AlarmKind};
 use quorumloop_engine::{Device, Shard};
 use quorumloop_wire::NodeId;
 use serde::Serialize;

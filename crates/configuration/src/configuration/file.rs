@@ -1,8 +1,8 @@
 //! The tables of the configuration file, as TOML gives them. `docs/configuration.md` describes each key.
 
 use crate::Address;
+use crate::FlightRecorderSettings;
 use crate::keys::parse_public_key;
-use crate::recording::FlightRecorderSettings;
 use anyhow::{Result, ensure};
 use quorumloop_controller::{Retention, RideThroughSettings};
 use quorumloop_engine::Timing;

@@ -31,7 +31,7 @@ const LOG_DELAY: Duration = Duration::from_secs(3);
 static UNCONFIRMED_FINGERPRINT_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// Returns whether this process uses a fingerprint that its own trial run has not confirmed. A mismatch ends it.
-pub(crate) fn has_unconfirmed_fingerprint() -> bool {
+pub fn has_unconfirmed_fingerprint() -> bool {
     UNCONFIRMED_FINGERPRINT_COUNT.load(Relaxed) > 0
 }
 
@@ -64,7 +64,7 @@ impl Configuration {
     }
 
     /// Like [`read_file`](Self::read_file), in the process of the node `node_name`.
-    pub(crate) fn read_file_for_node(path: &Path, registry: &Registry, node_name: &str) -> Result<Self> {
+    pub fn read_file_for_node(path: &Path, registry: &Registry, node_name: &str) -> Result<Self> {
         Self::load_file(path, registry, true, Some(node_name))
     }
 
@@ -111,7 +111,7 @@ impl Configuration {
 }
 
 impl Handlers {
-    pub(crate) fn add_fingerprint_handler(&mut self, program: Program) {
+    pub fn add_fingerprint_handler(&mut self, program: Program) {
         self.add_handler(move |BuildRequest| {
             ensure!(!has_unconfirmed_fingerprint(), "the trial run has not confirmed the fingerprint");
             Ok(Build { hash: program.compute_build_hash()?, fingerprint: program.get_fingerprint() })

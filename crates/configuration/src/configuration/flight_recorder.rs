@@ -47,7 +47,7 @@ impl Default for FlightRecorderSettings {
 }
 
 impl FlightRecorderSettings {
-    pub(crate) fn check_values(&self, description: &Description) -> Result<()> {
+    pub fn check_values(&self, description: &Description) -> Result<()> {
         check_range("flight_recorder.history_s", self.history_s, 10..=86_400)?;
         check_range("flight_recorder.memory_mib", self.memory_mib, 1..=1 << 20)?;
         ensure!(
@@ -61,7 +61,7 @@ impl FlightRecorderSettings {
         })
     }
 
-    pub(crate) fn find_trip_condition(&self, description: &Description) -> Option<TripCondition> {
+    pub fn find_trip_condition(&self, description: &Description) -> Option<TripCondition> {
         let name = self.trip_setpoint.as_deref().unwrap_or(DEFAULT_TRIP.0);
         let setpoint_index = description.setpoints.iter().position(|setpoint| setpoint.name == name)?;
         Some(TripCondition { setpoint_index, values: self.trip_values.clone().unwrap_or(vec![DEFAULT_TRIP.1]) })

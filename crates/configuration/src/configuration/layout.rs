@@ -11,7 +11,7 @@ use quorumloop_wire::LoopId;
 
 /// Returns the layout of a configuration that version 0.1.0 ran, whose controller need not be available. The caller
 /// must set the state size.
-pub(crate) fn parse_version_1_layout(text: &str) -> Result<Layout> {
+pub fn parse_version_1_layout(text: &str) -> Result<Layout> {
     let mut table = RootTable::parse_text(text)?;
     table.check_table_counts()?;
     let nodes = list_nodes(&table)?;

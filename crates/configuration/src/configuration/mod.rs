@@ -1,17 +1,19 @@
 //! A validated configuration: the nodes, the sites, and the cluster that every node derives from them alone.
 
 mod file;
-pub(crate) mod fingerprint;
-pub(crate) mod layout;
+pub mod fingerprint;
+mod flight_recorder;
+pub mod layout;
 mod nodes;
 mod placeholder;
 mod placement;
 pub mod settings;
 
-use crate::recording::FlightRecorderSettings;
 use anyhow::{Context, Result, ensure};
 use file::RootTable;
+pub use flight_recorder::{FlightRecorderSettings, TripCondition};
 pub use nodes::{NodeConfiguration, NodeKind};
+pub use placeholder::RunningController;
 pub use placement::Site;
 use quorumloop_controller::{Registration, Registry, RideThrough};
 use quorumloop_engine::{Cluster, ExecutionMode};
@@ -79,7 +81,7 @@ impl Configuration {
 
     /// Validates an edited version of the file, which may name another controller of `registry`. It runs none of that
     /// controller's code. Returns the file's `cluster_id`.
-    pub(crate) fn validate_revision(&self, text: &str, registry: &Registry) -> Result<ClusterId> {
+    pub fn validate_revision(&self, text: &str, registry: &Registry) -> Result<ClusterId> {
         let name = RootTable::parse_text(text).with_context(|| self.path.display().to_string())?.controller;
         let mut registration = self.registration.clone();
         if name != registration.program.get_description().name {
@@ -199,6 +201,7 @@ impl Configuration {
     }
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String> {
+/// Reads a text file, and names `path` in an error.
+pub fn read_text(path: &Path) -> Result<String> {
     toml_file::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,13 +1,45 @@
 //! Loads a configuration without its `controller_library`, so that a broken file blocks neither `dispatch` nor `status`.
 
 use super::{Configuration, RootTable, read_text};
-use crate::dispatch::{LoopClocks, RunningController};
 use anyhow::{Result, ensure};
 use quorumloop_controller::{
     Channel, CommandField, Controller, Description, Input, NoisePlant, Registration, Registry, Setpoint, Source,
 };
+use quorumloop_engine::Cluster;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::Path;
+
+/// What a command needs of the controller that the replicas execute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunningController {
+    /// The name in its description.
+    pub name: String,
+    /// A command's signature covers it.
+    pub fingerprint: u64,
+    /// In the order of a command's values.
+    pub field_names: Vec<String>,
+    /// The version in its description.
+    #[serde(default)]
+    pub version: u32,
+    /// In the order of its description.
+    #[serde(default)]
+    pub source_names: Vec<String>,
+}
+
+impl RunningController {
+    /// Describes the controller of `cluster`.
+    pub fn new(cluster: &Cluster) -> Self {
+        let description = cluster.program.get_description();
+        Self {
+            name: description.name.clone(),
+            fingerprint: cluster.program.get_fingerprint(),
+            field_names: description.command_fields.iter().map(|field| field.name.clone()).collect(),
+            version: description.version,
+            source_names: description.sources.iter().map(|source| source.name.clone()).collect(),
+        }
+    }
+}
 
 /// Has only the names and the version of a controller.
 struct Placeholder(Description);
@@ -44,17 +76,8 @@ impl Configuration {
         Self::parse_with_placeholder(&text, path, controller)
     }
 
-    /// Like [`read_file_without_library`](Self::read_file_without_library), with the names and the fingerprint of the
-    /// controller that 2 replicas run. It fails if no 2 report one of the configured name.
-    pub fn read_file_with_running_controller(path: &Path) -> Result<Self> {
-        let configuration = Self::read_file_without_library(path)?;
-        let loops = Vec::from_iter(configuration.cluster.shards.iter().map(|shard| shard.loops.start));
-        let controller = LoopClocks::read_available_times(&configuration, &loops)?.0.get_running_controller();
-        ensure!(controller.fingerprint != 0, "no 2 replicas have reported a controller {:?}", controller.name);
-        Self::parse_with_placeholder(&configuration.text, path, controller)
-    }
-
-    fn parse_with_placeholder(text: &str, path: &Path, controller: RunningController) -> Result<Self> {
+    /// Like [`parse`](Self::parse), with only the names of `controller`. No node can run with the result.
+    pub fn parse_with_placeholder(text: &str, path: &Path, controller: RunningController) -> Result<Self> {
         let table = RootTable::parse_text(text)?;
         super::placement::check_site_names(&table)?;
         let description = Description {

@@ -1,7 +1,7 @@
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
-use quorumloop_operations::init::create_deployment;
-use quorumloop_operations::keys::{format_public_key, get_key_path, read_key_file};
-use quorumloop_operations::{Address, Configuration, NodeKind, replace_node};
+use quorumloop_configuration::init::create_deployment;
+use quorumloop_configuration::keys::{format_public_key, get_key_path, read_key_file};
+use quorumloop_configuration::{Address, Configuration, NodeKind, replace_node};
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -1,6 +1,6 @@
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::init::{DeploymentParameters, create_deployment};
 use quorumloop_controller::Registry;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::init::{DeploymentParameters, create_deployment};
 use tempfile::TempDir;
 
 pub fn create_registry() -> Registry {

@@ -1,7 +1,7 @@
 //! Loops that move to other replicas through `import/`.
 
 use super::{Deployment, PERIOD};
-use quorumloop_operations::replace_node;
+use quorumloop_configuration::replace_node;
 
 /// Moves site0/2 from replicas 4 to 7 to replicas 0 to 3, after `prepare` has run under the former configuration.
 fn move_loop(prepare: impl FnOnce(&Deployment)) -> Deployment {

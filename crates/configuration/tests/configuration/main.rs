@@ -1,9 +1,6 @@
-//! Tests of the configuration, the management channel, and status and metrics in virtual time.
+//! Tests of the configuration, the stored state and the management channel.
 
 mod configuration;
 mod fixture;
-mod flight_recorder;
 mod management;
-mod preflight;
-mod status;
 mod stored_state;

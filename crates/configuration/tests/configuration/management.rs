@@ -1,12 +1,19 @@
 use crate::fixture::{create_blueprint, initialize_directory};
-use quorumloop_operations::keys::{get_key_path, read_key_file};
-use quorumloop_operations::management::{Handlers, Request, send_request};
-use quorumloop_operations::report::ReportRequest;
-use quorumloop_operations::{Address, NodeConfiguration};
+use quorumloop_configuration::keys::{get_key_path, read_key_file};
+use quorumloop_configuration::management::{Handlers, Request, send_request};
+use quorumloop_configuration::{Address, NodeConfiguration};
 use quorumloop_wire::Keyring;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct ReportRequest;
+
+impl Request for ReportRequest {
+    const NAME: &'static str = "report";
+    type Response = ();
+}
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Increment(u32);

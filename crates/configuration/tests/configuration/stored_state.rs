@@ -4,11 +4,11 @@
 mod imports;
 
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
+use quorumloop_configuration::keys::{get_key_path, read_key_file};
+use quorumloop_configuration::{Configuration, replace_node};
 use quorumloop_controller::{COMMAND_SOURCE, Command, StepContext};
 use quorumloop_engine::{CertificateOpener, DropReason, Node, OpenError, ReportedChange};
 use quorumloop_node::{AppliedPeriods, CheckpointFile, StateLoss, StoredState, load_stored_state};
-use quorumloop_operations::keys::{get_key_path, read_key_file};
-use quorumloop_operations::{Configuration, replace_node};
 use quorumloop_wire::{
     BatchBuilder, Certificate, Checkpoint, CheckpointId, DatagramBuffer, Digest, Kind, LoopId, SignedBatch,
 };

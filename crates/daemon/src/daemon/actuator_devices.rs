@@ -2,7 +2,7 @@
 
 use super::stop_marker::StopMarker;
 use super::write_monitor::WriteMonitor;
-use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_alarm::{AlarmKind, Alarms};
 use quorumloop_engine::{ActuatorDevice, Cluster, Node};
 use quorumloop_node::{LoopOutput, MirroredLoop, NodeOutputs, OutputMirror, SavedPeriods, read_system_clock};
 use quorumloop_wire::{LoopId, Period, PublicKey, Time};

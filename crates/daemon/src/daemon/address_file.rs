@@ -1,6 +1,6 @@
 //! Keeps the last address of each host name in the data directory, so that a node can restart while DNS is down.
 
-use crate::lookup::{add_known_address, list_known_addresses};
+use quorumloop_configuration::lookup::{add_known_address, list_known_addresses};
 use quorumloop_node::write_atomically;
 use std::collections::BTreeMap;
 use std::net::IpAddr;

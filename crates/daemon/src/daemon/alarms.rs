@@ -1,9 +1,9 @@
 //! Logs each alarm of a node once when it starts and once when it ends.
 
-use crate::Configuration;
-use crate::alarm::format_loops;
-use crate::recording::Severity;
-use crate::report::{NodeReport, Refusal};
+use quorumloop_alarm::format_loops;
+use quorumloop_client::report::{NodeReport, Refusal};
+use quorumloop_configuration::Configuration;
+use quorumloop_recorder::Severity;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
 

@@ -2,7 +2,7 @@
 
 use super::actuator_devices::ActuatorDevices;
 use super::telemetry::SharedObserver;
-use crate::alarm::AlarmKind;
+use quorumloop_alarm::AlarmKind;
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::{AppliedPeriods, PERIOD_SAVE_INTERVAL, read_system_clock};
 use quorumloop_wire::{Period, Time};

@@ -5,8 +5,8 @@
 
 use super::peers::Peers;
 use super::telemetry::SharedObserver;
-use crate::alarm::AlarmKind;
 use crate::preflight::probe::{ProbeSample, Prober};
+use quorumloop_alarm::AlarmKind;
 use quorumloop_wire::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::io;

@@ -1,8 +1,8 @@
 //! Collects the errors that a node's devices report, for the alarm `device_failed` and the metrics.
 
-use crate::alarm::AlarmKind;
 use crate::observer::Observer;
 use parking_lot::Mutex;
+use quorumloop_alarm::AlarmKind;
 use quorumloop_engine::{Cluster, LoopName};
 use quorumloop_wire::LoopId;
 use std::collections::BTreeMap;

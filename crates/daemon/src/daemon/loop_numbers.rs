@@ -1,12 +1,12 @@
 //! Keeps device code that selects its hardware by loop number from driving another loop's, once the numbers have moved.
 
 use super::failure::classify_system_error;
-use crate::management::{Handlers, Request, send_request, send_requests};
-use crate::recording::list_version_1_layouts;
-use crate::{Configuration, NodeConfiguration};
 use parking_lot::Mutex;
+use quorumloop_configuration::management::{Handlers, Request, send_request, send_requests};
+use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_engine::{LoopName, hash_state};
 use quorumloop_node::{CheckpointFile, SystemHost, sync_parent_directory};
+use quorumloop_recorder::list_version_1_layouts;
 use quorumloop_wire::{LoopId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -27,18 +27,8 @@ pub use failure::{DeviceSettingsError, StartCancelled, TransientError};
 pub use loop_numbers::RenumberedLoops;
 pub(crate) use scheduling::plan_workers;
 
-use crate::alarm::AlarmKind;
-use crate::configuration::fingerprint::has_unconfirmed_fingerprint;
-use crate::configuration::settings::SettingsFile;
-use crate::dispatch::list_commands_in_force;
-use crate::keys::{get_key_path, read_key_file};
-use crate::management::Handlers;
 use crate::metrics::{format_metrics, serve_metrics};
 use crate::preflight::probe::{get_probe_address, start_responder};
-use crate::recording::list_version_1_layouts;
-use crate::report::{NodeReport, ReportRequest};
-use crate::server::bind_listener;
-use crate::{Configuration, NodeConfiguration, NodeKind};
 use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, anyhow, ensure};
 use clock_monitor::ClockMonitor;
@@ -46,6 +36,15 @@ use directory_lock::DirectoryLock;
 use failure::{classify_read_error, classify_startup_error, classify_system_error};
 use loop_numbers::LoopNumbers;
 use peers::Peers;
+use quorumloop_alarm::AlarmKind;
+use quorumloop_client::dispatch::list_commands_in_force;
+use quorumloop_client::report::{NodeReport, ReportRequest};
+use quorumloop_configuration::fingerprint::has_unconfirmed_fingerprint;
+use quorumloop_configuration::keys::{get_key_path, read_key_file};
+use quorumloop_configuration::management::Handlers;
+use quorumloop_configuration::server::bind_listener;
+use quorumloop_configuration::settings::SettingsFile;
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::{PlantSettings, Registry};
 use quorumloop_engine::{
     ActuatorDevice, DeviceKind, Host, LoopName, Node, SensorDevice, Worker, create_actuator_workers,
@@ -55,6 +54,7 @@ use quorumloop_node::{
     AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores,
     count_cores, lock_memory, read_system_clock, reserve_descriptors,
 };
+use quorumloop_recorder::list_version_1_layouts;
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
 use serde::de::DeserializeOwned;
@@ -225,7 +225,7 @@ impl Daemon {
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let operator_key = self.reloader.operator_key.clone();
-        crate::dispatch::add_handlers(
+        quorumloop_client::dispatch::add_handlers(
             &mut self.handlers,
             &self.configuration,
             self.open_node.host.get_node(),

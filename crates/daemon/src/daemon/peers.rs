@@ -3,10 +3,12 @@
 use super::address_file::AddressFile;
 use super::failure::{StartCancelled, TransientError};
 use super::loop_numbers::{PendingCheck, RenumberedLoops};
-use crate::lookup::{Lookup, expire_lookups, forget_address, get_address_class, poll_lookup, wait_for_lookups};
-use crate::{Address, Configuration, NodeConfiguration};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
+use quorumloop_configuration::lookup::{
+    Lookup, expire_lookups, forget_address, get_address_class, poll_lookup, wait_for_lookups,
+};
+use quorumloop_configuration::{Address, Configuration, NodeConfiguration};
 use quorumloop_node::SystemHost;
 use quorumloop_wire::NodeId;
 use std::collections::BTreeMap;

@@ -2,13 +2,13 @@
 
 use super::peers::Peers;
 use super::telemetry::Telemetry;
-use crate::alarm::AlarmKind;
-use crate::configuration::read_text;
-use crate::configuration::settings::{Difference, SettingsFile};
-use crate::keys::OperatorKey;
-use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use quorumloop_alarm::AlarmKind;
+use quorumloop_configuration::keys::OperatorKey;
+use quorumloop_configuration::read_text;
+use quorumloop_configuration::settings::{Difference, SettingsFile};
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
 use quorumloop_node::SystemHost;

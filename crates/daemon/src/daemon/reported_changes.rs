@@ -1,9 +1,9 @@
 //! Tells a replica with an empty disk under which earlier settings its peers' certificates were signed.
 
 use super::telemetry::SharedObserver;
-use crate::Configuration;
-use crate::management::{Handlers, Request, send_request};
 use parking_lot::Mutex;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::{Handlers, Request, send_request};
 use quorumloop_engine::{Node, ReportedChange};
 use quorumloop_node::CheckpointFile;
 use serde::{Deserialize, Serialize};

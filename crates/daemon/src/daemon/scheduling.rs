@@ -1,6 +1,6 @@
 //! Chooses a node's workers and polling mode from the cores of its host.
 
-use crate::{Configuration, NodeConfiguration};
+use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_node::{Polling, Scheduling};
 
 /// Cores that stay free for the kernel and the node's other threads. Polling on every core multiplies the stalls.

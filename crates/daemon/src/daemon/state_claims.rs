@@ -3,9 +3,9 @@
 //! A claim is not verified, because its evidence can be signed with revoked keys. So it never gives a loop a state, and
 //! only delays the loop's first epoch.
 
-use crate::Configuration;
-use crate::management::{Handlers, Request, send_request};
 use parking_lot::Mutex;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::{Handlers, Request, send_request};
 use quorumloop_engine::Node;
 use quorumloop_node::{StoredState, UnconfirmedImport};
 use quorumloop_wire::{LoopId, NodeId, Period, Time, WEAK_QUORUM_SIZE};
@@ -148,7 +148,10 @@ impl Exchange {
         }
         for (remedy, loops) in loops_by_remedy {
             if self.logged_remedies.lock().insert(remedy.clone()) {
-                tracing::error!("not starting {}: {remedy}", crate::dispatch::describe_loops(configuration, &loops));
+                tracing::error!(
+                    "not starting {}: {remedy}",
+                    quorumloop_client::dispatch::describe_loops(configuration, &loops)
+                );
             }
         }
     }

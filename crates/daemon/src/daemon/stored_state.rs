@@ -1,9 +1,9 @@
 //! Tells the operator what a replica has found on its disk.
 
 use crate::observer::Observer;
-use crate::recording::has_recording_directory;
 use quorumloop_engine::Node;
 use quorumloop_node::{InitialStart, StateLoss, StoredState};
+use quorumloop_recorder::has_recording_directory;
 use quorumloop_wire::LoopId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;

@@ -1,19 +1,19 @@
 //! Drains a node's record rings into its observer and its recording, on normal-priority threads.
 
 use super::backlog::{Backlog, QUEUE_CAPACITY};
-use crate::alarm::AlarmKind;
-use crate::configuration::settings::NodeSettings;
 use crate::observer::Observer;
-use crate::recording::{
-    NoticeExchange, Recorder, RecorderInput, RecordingClock, Severity, Trigger, TriggerDetector,
-    get_cold_start_duration_max,
-};
-use crate::report::{NodeReport, SharedSettings};
-use crate::{Configuration, NodeKind};
+use quorumloop_alarm::AlarmKind;
+use quorumloop_client::report::{NodeReport, SharedSettings};
+use quorumloop_configuration::settings::NodeSettings;
+use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::encode_entry;
 use quorumloop_node::{STOP_TIMEOUT, SystemHost, read_system_clock};
+use quorumloop_recorder::{
+    NoticeExchange, Recorder, RecorderInput, RecordingClock, Severity, Trigger, TriggerDetector,
+    get_cold_start_duration_max,
+};
 use quorumloop_wire::{Period, ShardId, Time};
 use std::collections::VecDeque;
 use std::io;

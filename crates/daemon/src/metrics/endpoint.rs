@@ -1,9 +1,9 @@
 //! Serves the metrics over HTTP. The shared TCP server limits each client's connections, and `hyper` handles each one.
 
-use crate::server::start_server;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Method, Request, Response, StatusCode, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
+use quorumloop_configuration::server::start_server;
 use std::io;
 use std::net::TcpListener;
 

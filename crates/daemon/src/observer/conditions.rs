@@ -1,6 +1,6 @@
 //! Turns the conditions that a controller reports into alarms.
 
-use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_alarm::{AlarmKind, Alarms};
 use quorumloop_engine::Node;
 
 /// Returns `alarms` with the conditions in the recent certified states of each loop of which `node` is a replica.

@@ -1,11 +1,8 @@
 //! Counts an actuator node's applications and misses, in total and over the last seconds.
 
-use crate::report::{Deadlines, LATENCY_BUCKET_COUNT};
+use quorumloop_client::report::{Deadlines, LATENCY_BUCKET_COUNT, RECENT_DURATION_S};
 use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeMap;
-
-/// The number of seconds that the recent figures cover.
-pub const RECENT_DURATION_S: usize = 10;
 
 #[derive(Clone, Copy, Default)]
 struct Second {

@@ -1,6 +1,6 @@
 //! Raises an alarm for each loop whose step has failed recently. The step of a discarded candidate raises none.
 
-use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_alarm::{AlarmKind, Alarms};
 use quorumloop_engine::StepFailure;
 use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::BTreeMap;

@@ -3,7 +3,7 @@
 //! The ages come from the replicated state, so every cause counts alike: an invalid or implausible reading, a sensor
 //! node that is down or late, and a feedback channel without feedback.
 
-use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_alarm::{AlarmKind, Alarms};
 use quorumloop_controller::{AGE_UNKNOWN, Program};
 use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeMap;

@@ -1,6 +1,6 @@
 //! Notices when a loop starts from its initial state, and so without the commands that it may have had.
 
-use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_alarm::{AlarmKind, Alarms};
 use quorumloop_engine::{Cluster, Node};
 use quorumloop_node::InitialStart;
 use quorumloop_wire::{Certificate, LoopId, Time};

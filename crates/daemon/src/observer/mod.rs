@@ -10,10 +10,6 @@ mod peers;
 mod punctuality;
 mod votes;
 
-pub use deadlines::RECENT_DURATION_S;
-
-use crate::alarm::Alarms;
-use crate::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts};
 use deadlines::DeadlineCounter;
 use failed_steps::{FailedStep, FailedSteps};
 use inputs::StaleInputs;
@@ -21,6 +17,8 @@ use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use punctuality::Punctuality;
+use quorumloop_alarm::Alarms;
+use quorumloop_client::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts};
 use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_engine::{
     ApplicationRow, ApplicationRun, Block, Clock, Decision, DecisionRun, Item, Node, Record, RestartCause, Shard,

@@ -1,6 +1,6 @@
 //! What one node has recently seen of a peer on one shard. Times are monotonic.
 
-use crate::report::{Complaint, LinkReport, Refusal};
+use quorumloop_client::report::{Complaint, LinkReport, Refusal};
 use quorumloop_engine::DropReason;
 use quorumloop_wire::Time;
 use std::collections::VecDeque;

@@ -1,7 +1,7 @@
 //! Turns the measurements of `preflight` into verdicts and advice.
 
 use super::probe::LinkMeasurements;
-use crate::status::write_table;
+use quorumloop_client::status::write_table;
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, SOCKET_BUFFER_SIZE};
 use quorumloop_wire::Time;

@@ -8,11 +8,11 @@ pub use findings::{Finding, Findings, HostMeasurements, Outcome, evaluate_host, 
 pub use probe::{LinkMeasurements, ProbeSample};
 
 use crate::daemon::plan_workers;
-use crate::parallel::map_in_parallel;
-use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result};
 use findings::{compute_percentiles, create_finding};
 use probe::{Prober, get_probe_address, start_responder};
+use quorumloop_configuration::parallel::map_in_parallel;
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::{ClosedLoop, INITIALIZATION_TIMEOUT, PlantSettings, Program, Step, StepError};
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};

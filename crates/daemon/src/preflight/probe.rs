@@ -3,8 +3,8 @@
 //! A probe has the size of the largest datagram, so that it can test the MTU. An answer is no larger than its request, and
 //! goes only to the configured hosts. Probes are not authenticated: they inform a person, and no node acts on them.
 
-use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result};
+use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};

@@ -1,8 +1,8 @@
 //! Checks that the node's own settings can be applied on this host.
 
 use super::findings::{Finding, Outcome, create_finding};
-use crate::keys::{get_key_path, read_key_file};
-use crate::{Configuration, NodeConfiguration};
+use quorumloop_configuration::keys::{get_key_path, read_key_file};
+use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_node::{Polling, Scheduling, check_cores};
 use std::net::TcpListener;
 

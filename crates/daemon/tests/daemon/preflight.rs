@@ -1,8 +1,8 @@
-use quorumloop_engine::Timing;
-use quorumloop_node::Polling;
-use quorumloop_operations::preflight::{
+use quorumloop_daemon::preflight::{
     HostMeasurements, LinkMeasurements, Outcome, ProbeSample, evaluate_host, evaluate_link,
 };
+use quorumloop_engine::Timing;
+use quorumloop_node::Polling;
 
 const TIMING: Timing = Timing::new(2_000_000, 200_000);
 

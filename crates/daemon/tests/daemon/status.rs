@@ -1,14 +1,14 @@
 //! Feeds the records of simulated nodes to their observers, and judges the reports.
 
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
+use quorumloop_alarm::{Alarm, AlarmKind};
+use quorumloop_client::report::{NodeReport, SharedSettings};
+use quorumloop_client::status::{FleetStatus, State};
+use quorumloop_configuration::Configuration;
+use quorumloop_daemon::metrics::format_metrics;
+use quorumloop_daemon::observer::Observer;
 use quorumloop_engine::{Block, Clock, Node};
 use quorumloop_files::entry::Entry;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::alarm::{Alarm, AlarmKind};
-use quorumloop_operations::metrics::format_metrics;
-use quorumloop_operations::observer::Observer;
-use quorumloop_operations::report::{NodeReport, SharedSettings};
-use quorumloop_operations::status::{FleetStatus, State};
 use quorumloop_scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, SecretKey};
@@ -124,7 +124,7 @@ fn one_replica_cannot_accuse_its_peers() {
     let mut fleet = get_healthy_fleet();
     let report = &mut fleet.reports[REPLICAS[1]];
     for link in report.shards.values_mut().flat_map(|shard| shard.links.values_mut()) {
-        (link.is_heard, link.refusal) = (false, Some(quorumloop_operations::report::Refusal::Key));
+        (link.is_heard, link.refusal) = (false, Some(quorumloop_client::report::Refusal::Key));
     }
     (report.stalled_loops, report.version) = (vec![1, 1, 2], "\n\x1b[2J".into());
     let status = fleet.judge_fleet();

@@ -1,0 +1,26 @@
+//! A deployment's configuration file and keys, and the management channel to the nodes that the file names.
+//!
+//! [`init`] writes the file and the keys. Every host reads the file as a [`Configuration`]. Tools and nodes reach a
+//! running node through [`management`].
+//!
+//! The modules with `missing_docs` hold the items that the crate `quorumloop` exports to users.
+
+#[warn(missing_docs)]
+mod address;
+mod configuration;
+pub mod init;
+#[warn(missing_docs)]
+pub mod keys;
+pub mod lookup;
+pub mod management;
+pub mod parallel;
+#[warn(missing_docs)]
+mod replacement;
+pub mod server;
+
+pub use address::Address;
+pub use configuration::{
+    Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, RunningController, Site, TripCondition,
+    fingerprint, layout, read_text, settings,
+};
+pub use replacement::replace_node;

@@ -1,0 +1,6 @@
+//! Tests of preflight, and of status and metrics in virtual time.
+
+#[path = "../../../configuration/tests/configuration/fixture.rs"]
+mod fixture;
+mod preflight;
+mod status;
