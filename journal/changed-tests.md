@@ -7,9 +7,9 @@ so the replacements are untested. No existing seed, mutation, swarm scenario or 
 
 | Test | What it now accepts | Replacement that is as strict |
 |---|---|---|
-| Swarm, "no decided slot lost" | Each `UnverifiableState` restart counts as a second faulty replica, which disables the check. A liar and a partition can thus lose decided steps without any process restart ([protocol-6](protocol-6-stall-after-pause.md)) | Count that restart in `check_origins` only if `has_unverifiable_commit` held |
+| Swarm, "no decided slot lost" | Each `UnverifiableState` restart counts as a second faulty replica, which disables the check. A liar and a partition can thus lose decided steps without any process restart ([protocol-6](bugs/protocol-6-stall-after-pause.md)) | Count that restart in `check_origins` only if `has_unverifiable_commit` held |
 | Swarm, "no needless restart" and "bounded misses" | That restart at any time while faults last, even without a network fault. It raises the limit of misses from the scenario's (mostly 70 or 150) to 250 | `may_deadlock = has_unverifiable_commit`. If the restart beside a cut link is unavoidable, still set `has_deadlocked` only with such a commit |
-| SunSpec `expect_ramp` | A rise of any size within 1 s of a further dip to 0. Since [trip-20](trip-20-stale-readings.md), one period without a reading causes such a dip at the test's 200 ms | The former maximum over consecutive samples. First align the gateway's `get_age_limit`, which still grants 2 periods, with the controller |
+| SunSpec `expect_ramp` | A rise of any size within 1 s of a further dip to 0. Since [trip-20](bugs/trip-20-stale-readings.md), one period without a reading causes such a dip at the test's 200 ms | The former maximum over consecutive samples. First align the gateway's `get_age_limit`, which still grants 2 periods, with the controller |
 | `an_unverifiable_commit_stalls_and_names_only_its_own_loop` | The other loop is checked for 180 periods instead of 500. Both tests of unverifiable commits now end before replica0 returns | Run the former 1,362 and 1,378 ms with the new limit of misses, and assert `range(100..660).count() == 560` |
 | `device_nodes::run_device_node` | SIGKILL waits for `first_loop`, because a start now waits only 20 ms for the disk. A node killed in between can accept moved loop numbers at its next start | SIGKILL right after "is running". The file must then be visible before its `fsync` returns. DONE in 59fa2a4: wait removed, file written before its fsync, the undo check has a timeout |
 | Checker, `safe_default` | For another controller version, any application under the latch is unverified, even full power | Done: unverified only if the setpoints contain a trip by the rule of 0.3.0. For a changed controller whose code is unavailable, any unramped setpoint that differs from its safe value may be one |
@@ -87,7 +87,7 @@ widest on a host with many cores, and no test limits the share of its run that t
 
 | Test or promise | What it now accepts |
 |---|---|
-| `the_age_limit_holds_at_a_period_that_is_longer` | It is an expected failure, because that part of [trip-20](trip-20-stale-readings.md) was undone |
+| `the_age_limit_holds_at_a_period_that_is_longer` | It is an expected failure, because that part of [trip-20](bugs/trip-20-stale-readings.md) was undone |
 | `a_trip_passes_the_latch_without_the_power_…` | A mode that is both ramped and kept must declare its trip. Otherwise the latch blocks it, which is a known issue without an expected failure |
 | Swarm, "no decided slot lost" and "bounded misses" | Lost slots and 250 misses after three correct replicas have held an unverifiable commit for 88 periods. That is narrower than at 5f07cf1. Tightened: the loss was excused for the rest of the schedule, and now only at the end of the deadlocked epoch |
 | Mutations `no-alarm` and `later-state-ignored` | The swarm's pinned schedules no longer catch them, since rule Y ends those stalls. Scripted tests replace them, and the seed `restart-down 68` is gone |
@@ -125,14 +125,14 @@ issues showed their bugs. It ran no mutation, swarm or model, no test in `exampl
 | `known_issue_an_undeclared_contactor_…` | It is gone because such a controller is refused. `trip_setpoints` can still list a contactor | Tests of the refusal and of both settings |
 | `tests/processes`, `read_outcome` | No start entry, if the report says that the recording is truncated. No stall is excused then | None needed |
 | Checker, `Record::Latched` | After lost records it trusts the actuator node's own record of its latch, and the first setpoints that it held | `a_recorded_latch_does_not_excuse_misses_…` |
-| Swarm, `clock-async` | It runs with the timeline and the fence guard, as a node does. That, and not the fix, may be why seed 5370 passes | The product's fault has its own test ([protocol-24](protocol-24-swarm-without-fence-guard.md)) |
+| Swarm, `clock-async` | It runs with the timeline and the fence guard, as a node does. That, and not the fix, may be why seed 5370 passes | The product's fault has its own test ([protocol-24](bugs/protocol-24-swarm-without-fence-guard.md)) |
 | `several_shards_catch_up_…` | At 12 Mbit/s, 8 shards now rejoin but miss deadlines. The other cases have a limit of 50 periods instead of 190 | An expected failure |
 
 ## Justified, as strict, or stricter
 
 | Test | Change |
 |---|---|
-| `the_saved_period_…_advances_during_misses` | Reversed by [state-39](state-39-missed-periods.md). Tightened: its successor requires an application |
+| `the_saved_period_…_advances_during_misses` | Reversed by [state-39](bugs/state-39-missed-periods.md). Tightened: its successor requires an application |
 | `wall_clock`, `timeline`, `flight_recorder` | Records on an unconfirmed clock are kept apart, and must exist |
 | `trips`, `imports`, `stop_marker`, the digest of `inverter-50hz` | They follow the output mirror, the second witness, and the last bit of a constant power |
 | The other removed expected failures and scripts | Each has a regression test with its trigger, or an expected failure for the remainder |
@@ -159,16 +159,16 @@ No limit, timing or workload of a fault test of 4ac9421 changed.
 
 | Test or checker | What it now accepts | Coverage |
 |---|---|---|
-| `a_refused_model_with_the_length_of_a_battery_…` | It is an expected failure, as the cost of [gateway-42](gateway-42-refused-battery.md): equipment without a readable model 802 gets no write | A known issue. The variant `…_to_a_battery` passes |
-| `a_panic_that_poisons_no_lock_keeps_its_process` | It was new in this range, and is an expected failure since [step-27](step-27-fork-per-panic.md) was undone. It no longer checks the warm-up's tables | Tests of poisoned locks |
+| `a_refused_model_with_the_length_of_a_battery_…` | It is an expected failure, as the cost of [gateway-42](bugs/gateway-42-refused-battery.md): equipment without a readable model 802 gets no write | A known issue. The variant `…_to_a_battery` passes |
+| `a_panic_that_poisons_no_lock_keeps_its_process` | It was new in this range, and is an expected failure since [step-27](bugs/step-27-fork-per-panic.md) was undone. It no longer checks the warm-up's tables | Tests of poisoned locks |
 | Preflight, `an_outage_of_a_link_…` | It was new in this range. It accepts a lost share of 0.15 to 0.95 for outages of 60%, instead of 0.15 to 0.85 for 40% | A new test of late answers |
-| `check-controller`, stored NaN | A NaN before a constant `float` of 26 to 28 with over 3 decimals, as the cost of [step-20](step-20-finite-double-as-nan.md). The former expected failure is a passing case | Two cases next to the exemption must still fail |
+| `check-controller`, stored NaN | A NaN before a constant `float` of 26 to 28 with over 3 decimals, as the cost of [step-20](bugs/step-20-finite-double-as-nan.md). The former expected failure is a passing case | Two cases next to the exemption must still fail |
 
 ## Justified, as strict, or stricter
 
 | Test or checker | Change |
 |---|---|
-| Checker, a miss under the latch | It may hold a trip that a quorum signed for that period ([protocol-14](protocol-14-late-application.md)). The latch already explained that miss, so no further one is excused |
+| Checker, a miss under the latch | It may hold a trip that a quorum signed for that period ([protocol-14](bugs/protocol-14-late-application.md)). The latch already explained that miss, so no further one is excused |
 | Checker, reused periods | It adds `fault_limit` misses that it did not count before, only for deployments |
 | Checker, repeated aborts of one step | They no longer excuse a stall |
 | `known_issue_…_first_periods_after_an_outage_at_a_power_loss` | It moved to real processes, where a fix could make it pass. The outage is 5 s instead of 20 s, which still exceeds the 2 s that a node refuses |
@@ -181,7 +181,7 @@ No limit, timing or workload of a fault test of 4ac9421 changed.
 
 | Test or promise | Change |
 |---|---|
-| `known_issue_a_restart_beside_a_liar_can_stall_a_loop` | Its seeds had moved to 3600..5100, and seed 99 had become a regression test. The rule that ended that stall was [too wide](protocol-34-stall-beside-two-proposers.md). With the narrower one, seed 99 stalls again, and the seeds are 0..1500 again |
+| `known_issue_a_restart_beside_a_liar_can_stall_a_loop` | Its seeds had moved to 3600..5100, and seed 99 had become a regression test. The rule that ended that stall was [too wide](bugs/protocol-34-stall-beside-two-proposers.md). With the narrower one, seed 99 stalls again, and the seeds are 0..1500 again |
 | `docs/promises.md`, a restart beside a liar | It had promised an end of the stall whenever the restarted replica can verify the commit. It has its former sentence again |
 | `a_replica_follows_two_peers_neither_past_…` | The peers also propose a state other than the certified one, which the narrower rule refuses in any case |
 | `known_issue_a_poisoned_lock_behind_a_pointer_…` | Removed, because the undoing of step-27 fixed its bug. `a_poisoned_lock_on_the_heap_…` is the regression test |
@@ -192,8 +192,8 @@ A fifth model that wrote none of these changes read them, up to and including 14
 
 | Test | Change | Verdict |
 |---|---|---|
-| `a_new_shard_moves_the_timed_command_…` | It asserts that a replica asked for a `carry_over` line and that all then vote, instead of `check_promises` | Weaker, as the cost of [state-41](state-41-new-shard-on-wall-clock.md): nothing checks the timeline or the commands after that merge |
-| `a_node_that_restarts_while_it_prepares_a_function_…` | It is an expected failure, since that part of [gateway-51](gateway-51-restart-during-preparation.md) was undone | Weaker. A known issue |
+| `a_new_shard_moves_the_timed_command_…` | It asserts that a replica asked for a `carry_over` line and that all then vote, instead of `check_promises` | Weaker, as the cost of [state-41](bugs/state-41-new-shard-on-wall-clock.md): nothing checks the timeline or the commands after that merge |
+| `a_node_that_restarts_while_it_prepares_a_function_…` | It is an expected failure, since that part of [gateway-51](bugs/gateway-51-restart-during-preparation.md) was undone | Weaker. A known issue |
 | `a_c_controller_runs_on_real_processes_with_a_lying_replica`, `real_processes_get_the_reading_…` | `polling = 'sleep'` | The assertions and limits are the same, but this changes the setup of two tests of 4ac9421, one of them a fault test. They no longer cover busy polling |
 | `a_trip_is_not_repeated_after_later_commands_…` | It sets up again if the first attempt has no effect within 5 s | As strict on a trip that takes effect twice. It now accepts a first attempt that fails only sometimes |
 | `preflight_does_not_count_a_table_of_3_s_…` | The table also ends after 5 to 6 s of elapsed time | As strict on an idle host. On a loaded one the table takes less than 3 s of processor time |

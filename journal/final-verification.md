@@ -5,7 +5,7 @@ Unless a row says otherwise, other tests loaded the host.
 
 | Check | Commit | Result |
 |---|---|---|
-| 324 cases of all groups but `deadline` | bd8b9d2 | 315 hold, and all 324 controls. trip-20 and gateway-11 are open. gateway-14 [failed once](gateway-14-stale-setpoint.md). Six more failed, five of them in their setup, at a load of up to 300 |
+| 324 cases of all groups but `deadline` | bd8b9d2 | 315 hold, and all 324 controls. trip-20 and gateway-11 are open. gateway-14 [failed once](bugs/gateway-14-stale-setpoint.md). Six more failed, five of them in their setup, at a load of up to 300 |
 | The 159 cases of `state`, `step`, `gateway` and trip-17, which include those seven | 8502bd0 | All hold but gateway-11 |
 | 12 cases of `deadline`, on an almost idle host | 8502bd0 | 9 hold. deadline-9 in an actuator node, deadline-10 and deadline-11 fail |
 | Upgrade from 0.3.0, restore, rollback and a second upgrade | 8502bd0 | Commands, trips and recordings survive |
@@ -13,7 +13,7 @@ Unless a row says otherwise, other tests loaded the host.
 | Campaign, 200 scenarios of each of 21 families | 1411aea | No failure |
 | Exhaustive search, 2 ballots | 1411aea | No failure |
 | Swarm, 99,225 schedules | 1411aea | 2 failures; see below |
-| `scripts/check-model` | 80da62e | It passes. After [protocol-34](protocol-34-stall-beside-two-proposers.md) changed the model, only its smaller instances were run |
+| `scripts/check-model` | 80da62e | It passes. After [protocol-34](bugs/protocol-34-stall-beside-two-proposers.md) changed the model, only its smaller instances were run |
 
 The mutations were only applied, apart from those of the changed rules.
 

@@ -23,7 +23,7 @@ A CI run on a loaded host showed the first two. The others come from 10 runs of 
 
 | Test | Cause | Change |
 |---|---|---|
-| `check_counts_the_misses_of_reused_period_numbers_…` | The actuator node's first second had no block, so `export` sorted its segments by time. A pause at that node's start reproduced it in 2 of 16 runs | None: [evidence-53](evidence-53-check-far-behind-a-lost-timeline.md) fixed the product, and both recordings now export in order |
+| `check_counts_the_misses_of_reused_period_numbers_…` | The actuator node's first second had no block, so `export` sorted its segments by time. A pause at that node's start reproduced it in 2 of 16 runs | None: [evidence-53](bugs/evidence-53-check-far-behind-a-lost-timeline.md) fixed the product, and both recordings now export in order |
 | `a_c_controller_runs_on_real_processes_…` | `run` found an idle core and chose busy polling at normal priority. Beside 60 busy processes that started later, it missed up to 150 of 150 deadlines, also at 80da62e | `polling = 'sleep'`, as in `tests/processes`: 5 and 8 misses beside that load |
 | `real_processes_get_the_reading_of_each_period_…` | It had the same setting, but was not seen failing | The same |
 | `preflight_does_not_count_a_table_of_3_s_…` | In 6 of 10 runs, the step timed out. Inferred from the code: its 3 s of processor time took over the 10 s that a caller waits | The table also ends after 5 to 6 s of elapsed time. Either end exceeds the former limits of 2 s and 4.1 s |

@@ -40,5 +40,5 @@ The gateway's dips, ramps and trips are asserted without any excuse in virtual t
 local control across tables, lockouts, unknown control, the delay of trips and of SIGTERM's safe values, scale factors, stale setpoints, and a second battery.
 
 `test_each_fault_stops_only_…` also failed now and then with a write of 1 GW. It changed a scale factor at any time, and so could meet the open part of
-[gateway-11](gateway-11-panel-actions-and-scale-factor.md). It now changes it just before a read, with the same limits. The change before a write has
+[gateway-11](bugs/gateway-11-panel-actions-and-scale-factor.md). It now changes it just before a read, with the same limits. The change before a write has
 `a_write_with_an_outdated_scale_factor_lasts_two_cycles` and its expected failure.

@@ -14,7 +14,7 @@ every 0.7 s, and rarely up to 0.7 s, gave four of the seven, one at the same lin
 - The simulated `fdatasync` failure also dropped bytes that the incident of an earlier miss had synchronized.
 - A power bound of 10 kW ignored the documented lead of 20 kW after a miss. It now applies until the first miss.
 - Two further tests assumed that a period had a frame, or a decision, and that no earlier incident existed.
-- One failure was a bug of the product: [protocol-29](protocol-29-saved-address-after-early-lookup.md).
+- One failure was a bug of the product: [protocol-29](bugs/protocol-29-saved-address-after-early-lookup.md).
 
 The failure of `failing_steps_another_processor_and_an_overwritten_library_leave_the_other_loops_running` did not repeat; it had the same wait.
 

@@ -45,4 +45,4 @@ correct replicas choose from different vectors. That ballot fails, and is contin
 Not continuing a ballot that has replaced a continued one removed that: `delayed-async` passed 6,000 schedules, and the test below missed 3 periods instead of 40. **That is not in the product either,**
 because `overload-byzantine` 459 and `overload-2000` 18 then decide nothing for over 130 periods. That is 2 of their 660 schedules, against none of 1,320 without the continuation. Those two were not traced.
 
-The rule that replaced both is in [deadline-13](deadline-13-oversized-shards.md).
+The rule that replaced both is in [deadline-13](bugs/deadline-13-oversized-shards.md).

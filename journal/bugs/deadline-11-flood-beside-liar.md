@@ -17,7 +17,7 @@ and replica 0 lies in loops 32 to 63. Each loop has one faulty replica, yet near
 | None, with a shard and sockets for each half of the loops | 15,552 |
 | The same, with 2 workers | 11,296 |
 
-Neither a more generous receiver nor separate sockets help, as in [earlier simulations](campaign.md). A receiver cannot make a replica send in time whose own
+Neither a more generous receiver nor separate sockets help, as in [earlier simulations](../campaign.md). A receiver cannot make a replica send in time whose own
 worker is busy with a flood. Only a process and a host per loop would separate the loops.
 
 **Test.** `tests/known_issues/deadlines/flood_beside_liar.py`, an expected failure.

@@ -14,7 +14,7 @@ exceed the limit, because they measure it.
 
 ## An overload outlasted its cause
 
-Traces of real runs [showed it](overload-after-stalls.md). With slow hops that still suffice for ballot 0, one contested period cost up to 49 periods.
+Traces of real runs [showed it](../overload-after-stalls.md). With slow hops that still suffice for ballot 0, one contested period cost up to 49 periods.
 
 **Cause.** Each tick started the next recovery ballot, whose `STATUS` ruled out the `COMMIT` of the previous one. Only a long ballot ended that.
 

@@ -17,7 +17,7 @@ its visit before it takes a task, so that a stall just after the lock leads to a
 
 ## In a device node: open
 
-[A lock for each loop](device-stalls.md) was tried again, and given up before its conflicts were resolved, for three reasons that come from reading it:
+[A lock for each loop](../device-stalls.md) was tried again, and given up before its conflicts were resolved, for three reasons that come from reading it:
 
 - It drops the votes of a locked loop. So a stall of a few Δ would cost that loop a deadline, while today the votes wait in the socket.
 - Records wait for the stalled visit while feedback is already sent, so the checker would need a new exemption.
