@@ -56,7 +56,12 @@ impl ControlLaw {
             (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
         description.check_limits(state_size, &plausible_ranges)?;
         Ok(Self {
-            conditions: Conditions::new(controller.get_conditions(), &description, controller.get_state_size())?,
+            conditions: Conditions::new(
+                controller.get_conditions(),
+                &description,
+                description.channels.len() * CHANNEL_STATE_SIZE,
+                controller.get_state_size(),
+            )?,
             merge_plan: MergePlan::new(&description, &plausible_ranges),
             safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
             provisional_setpoints: controller.get_provisional_setpoints(),

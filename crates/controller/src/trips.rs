@@ -1,11 +1,6 @@
 //! Decides which setpoint values are trips. Those pass the ride-through latch and outlast a restart of the actuator node.
 
-use std::ops::RangeInclusive;
-
 use crate::{Program, RideThrough, Setpoint};
-
-/// The trip range of a setpoint that has no trips.
-pub const EMPTY_RANGE: RangeInclusive<f32> = f32::INFINITY..=f32::NEG_INFINITY;
 
 /// A value at this fraction of the distance from the safe value shows whether the kept values extend to the safe one.
 const PROBE_FRACTION: f32 = 1.0 / 1024.0;

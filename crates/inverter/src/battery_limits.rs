@@ -1,6 +1,6 @@
 //! What the battery and the power electronics allow.
 
-use quorumloop_controller::{Input, math};
+use quorumloop_controller_api::{Input, math};
 
 use crate::cause::Cause;
 use crate::observation::find_reading;

@@ -2,7 +2,7 @@
 
 use std::mem::offset_of;
 
-use quorumloop_controller::Condition;
+use quorumloop_controller_api::Condition;
 
 use crate::cause::Cause;
 use crate::protection::Protection;

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use quorumloop_controller::{Condition, Controller, Description, EMPTY_RANGE, Input, StoredState, math};
+use quorumloop_controller_api::{Condition, Controller, Description, EMPTY_RANGE, Input, StoredState, math};
 
 use crate::conditions::list_conditions;
 use crate::conversion;

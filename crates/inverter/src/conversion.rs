@@ -1,6 +1,6 @@
 //! Converts a stored state to the current version and period.
 
-use quorumloop_controller::StoredState;
+use quorumloop_controller_api::StoredState;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::site::VERSION;

@@ -1,6 +1,6 @@
 //! Ramps the operator's command, and decides from which power the site resumes after an interruption.
 
-use quorumloop_controller::math;
+use quorumloop_controller_api::math;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::observation::Interval;

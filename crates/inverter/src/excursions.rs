@@ -1,6 +1,6 @@
 //! Times the voltage and frequency excursions, including the time in which their channels had no reading.
 
-use quorumloop_controller::Input;
+use quorumloop_controller_api::Input;
 
 use crate::cause::Cause;
 use crate::observation::{Interval, is_age_recent};

@@ -1,6 +1,6 @@
 //! Computes the power references from dispatch, frequency response and voltage support.
 
-use quorumloop_controller::{Input, math};
+use quorumloop_controller_api::{Input, math};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::cause::Cause;

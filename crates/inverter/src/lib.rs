@@ -24,6 +24,7 @@ mod tracking;
 
 pub use controller::{InverterController, get_demonstration_dispatch_kw};
 pub use plant::{EVENT_KINDS, GridModel, InverterPlant};
+#[cfg(not(target_family = "wasm"))]
 use quorumloop_controller::{PlantSettings, Registry, TRACE_EVENT_KIND};
 pub use settings::{Settings, Tracking};
 pub use signal::Limits;
@@ -33,6 +34,7 @@ pub use signal::Limits;
 /// # Panics
 ///
 /// If `registry` already has one of these names.
+#[cfg(not(target_family = "wasm"))]
 pub fn register_controllers(registry: &mut Registry) {
     for (suffix, profile) in [("", Settings::new_ieee_1547()), ("-50hz", Settings::new_gb())] {
         for (name, tracking) in [("inverter", Tracking::Predictive), ("droop", Tracking::Proportional)] {

@@ -1,6 +1,6 @@
 //! What a step knows: which readings are recent, and how much of the time since the previous step was observed.
 
-use quorumloop_controller::{AGE_UNKNOWN, Input};
+use quorumloop_controller_api::{AGE_UNKNOWN, Input};
 use std::ops::Range;
 
 use crate::settings::Settings;

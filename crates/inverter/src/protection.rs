@@ -1,6 +1,6 @@
 //! Selects the operating mode: trips, momentary cessation, stale inputs and the return to service.
 
-use quorumloop_controller::Input;
+use quorumloop_controller_api::Input;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::cause::Cause;

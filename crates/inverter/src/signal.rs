@@ -3,7 +3,7 @@
 use std::f64::consts::LN_10;
 use std::ops::Range;
 
-use quorumloop_controller::{Input, math};
+use quorumloop_controller_api::{Input, math};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Returns a channel's last valid reading. No product of a few `f32` values overflows `f64`.

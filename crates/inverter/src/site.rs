@@ -3,7 +3,7 @@
 use std::iter::repeat_n;
 use std::ops::{Range, RangeInclusive};
 
-use quorumloop_controller::{Channel, CommandField, Description, Setpoint, Source, UNLIMITED_RANGE};
+use quorumloop_controller_api::{Channel, CommandField, Description, Setpoint, Source, UNLIMITED_RANGE};
 
 pub const RATED_POWER_KW: f64 = 2500.0;
 pub const RATED_APPARENT_POWER_KVA: f64 = 2750.0;

@@ -1,6 +1,6 @@
 //! What one loop carries from step to step.
 
-use quorumloop_controller::Input;
+use quorumloop_controller_api::Input;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::grid_support::GridSupport;

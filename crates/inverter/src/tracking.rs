@@ -1,6 +1,6 @@
 //! Turns power references into ramp-limited setpoints, and resumes from the applied value after missed periods.
 
-use quorumloop_controller::Input;
+use quorumloop_controller_api::Input;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::grid_support::Reference;

@@ -9,10 +9,10 @@ use super::abi::{
     InitializeState, OptionalFunctions, RawController, RawInput, RawStoredState, Step, WriteSafeSetpoints,
 };
 use super::guarded_buffer::{call_with_guarded_copies, widen_guards};
-use crate::controller::{DEFAULT_AGE_LIMIT_MS, DEFAULT_TRIAL_STEP_COUNT};
-use crate::description::CHANNEL_COUNT_MAX;
+use crate::CHANNEL_COUNT_MAX;
 use crate::erased_controller::{ErasedController, TrialSettings, are_finite};
 use crate::{Condition, EMPTY_RANGE, Input, StoredState, UNLIMITED_RANGE, math};
+use crate::{DEFAULT_AGE_LIMIT_MS, DEFAULT_TRIAL_STEP_COUNT};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {

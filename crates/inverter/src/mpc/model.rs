@@ -4,7 +4,7 @@
 
 use std::array;
 
-use quorumloop_controller::math;
+use quorumloop_controller_api::math;
 
 use super::problem::HORIZON;
 use crate::site::INVERTER_TIME_CONSTANT_S;

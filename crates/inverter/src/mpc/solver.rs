@@ -6,7 +6,7 @@
 
 use std::array;
 
-use quorumloop_controller::math;
+use quorumloop_controller_api::math;
 
 use super::model::Cost;
 use super::problem::{HORIZON, Problem};

@@ -1,6 +1,6 @@
 //! The battery: charge, terminal voltage and temperature.
 
-use quorumloop_controller::math;
+use quorumloop_controller_api::math;
 
 use crate::signal::apply_lag;
 

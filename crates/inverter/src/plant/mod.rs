@@ -13,7 +13,7 @@ use events::{Disturbance, Events};
 use grid::Grid;
 pub use grid::GridModel;
 use noise::Noise;
-use quorumloop_controller::{Plant, PlantSettings, Trace, math};
+use quorumloop_controller_api::{Plant, PlantSettings, Trace, math};
 
 use crate::get_demonstration_dispatch_kw;
 use crate::power::Power;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorumloop_controller::PlantSettings;
+use quorumloop_controller_api::PlantSettings;
 
 use crate::site::channel;
 

@@ -11,7 +11,7 @@ pub const SOURCE_COUNT_MAX: usize = 4;
 /// The most channels that one source can supply.
 pub const SOURCE_CHANNEL_COUNT_MAX: usize = 60;
 /// Every channel has a source, so this limit follows from the two above.
-pub(crate) const CHANNEL_COUNT_MAX: usize = SOURCE_COUNT_MAX * SOURCE_CHANNEL_COUNT_MAX;
+pub const CHANNEL_COUNT_MAX: usize = SOURCE_COUNT_MAX * SOURCE_CHANNEL_COUNT_MAX;
 /// The most setpoints that one loop can have.
 pub const SETPOINT_COUNT_MAX: usize = 32;
 /// The most fields that an operator command can have.
@@ -22,6 +22,8 @@ pub const STATE_SIZE_MAX: usize = 16384 + 512;
 
 /// The plausible range of a channel that declares none: every finite number.
 pub const UNLIMITED_RANGE: RangeInclusive<f32> = f32::MIN..=f32::MAX;
+/// The trip range of a setpoint that has no trips.
+pub const EMPTY_RANGE: RangeInclusive<f32> = f32::INFINITY..=f32::NEG_INFINITY;
 
 /// The inputs and outputs of a controller.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -126,7 +128,8 @@ pub struct DescriptionError {
 
 impl Description {
     /// Checks the description, and the total `state_size` and the ranges that go with it, against the limits.
-    pub(crate) fn check_limits(
+    #[doc(hidden)]
+    pub fn check_limits(
         &self,
         state_size: usize,
         plausible_ranges: &[RangeInclusive<f32>],
@@ -198,7 +201,8 @@ impl Description {
 
     /// Hashes every field, and those of `plausible_ranges` that are limited, in an encoding that is the same for all
     /// compilers and processors.
-    pub(crate) fn compute_hash(&self, plausible_ranges: &[RangeInclusive<f32>]) -> u64 {
+    #[doc(hidden)]
+    pub fn compute_hash(&self, plausible_ranges: &[RangeInclusive<f32>]) -> u64 {
         let mut hasher = Xxh3::new();
         let mut add_record = |kind: u8, texts: &[&str], numbers: &[u64]| {
             hasher.update(&[kind, numbers.len() as u8]);

@@ -6,8 +6,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{Condition, Description, Input, StoredState, UNLIMITED_RANGE};
 
-pub(crate) const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
-pub(crate) const DEFAULT_TRIAL_STEP_COUNT: u32 = 1024;
+#[doc(hidden)]
+pub const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
+#[doc(hidden)]
+pub const DEFAULT_TRIAL_STEP_COUNT: u32 = 1024;
 
 /// A deterministic control law. `self` holds its parameters and is shared by all loops and threads.
 ///

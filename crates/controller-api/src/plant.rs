@@ -69,7 +69,7 @@ pub struct NoisePlant {
 }
 
 impl NoisePlant {
-    /// Creates the plant of one loop. Pass this function to [`Registry::register`](crate::Registry::register).
+    /// Creates the plant of one loop. Pass this function to `Registry::register`.
     pub fn new(settings: &PlantSettings) -> Self {
         Self {
             generator: fastrand::Rng::with_seed(settings.compute_loop_seed()),

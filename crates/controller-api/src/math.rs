@@ -3,7 +3,7 @@
 //! IEEE 754 specifies `+ - * / %`, comparisons, casts, `abs`, `sqrt`, `mul_add`, `clamp` and the rounding methods
 //! exactly, and Rust never fuses or reorders them, so a controller can use those directly. The standard library's
 //! transcendental methods call the platform's C library, whose results vary, and its `min` and `max` may return either
-//! of 0.0 and -0.0. This module replaces both groups; `clippy.toml` in this crate rejects the originals.
+//! of 0.0 and -0.0. This module replaces both groups; `clippy.toml` in `quorumloop-controller` rejects the originals.
 
 pub use libm::{
     acos, acosh, asin, asinh, atan, atan2, atanh, cbrt, cos, cosh, exp, exp2, expm1, hypot, log as ln, log1p as ln_1p,

@@ -27,8 +27,10 @@ pub struct Input<'a> {
     pub command: Option<&'a [f32]>,
     /// A command is in force or has been, also under a controller whose state `carry_over` has discarded.
     pub has_had_command: bool,
-    pub(crate) values: &'a [F32],
-    pub(crate) ages: &'a [U16],
+    #[doc(hidden)]
+    pub values: &'a [F32],
+    #[doc(hidden)]
+    pub ages: &'a [U16],
 }
 
 impl Input<'_> {

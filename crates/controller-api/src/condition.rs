@@ -40,15 +40,17 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    /// `controller_state_size` is the size of the controller's own state.
-    pub(crate) fn new(
+    /// `controller_state_size` is the size of the controller's own state, and `controller_offset` its offset.
+    #[doc(hidden)]
+    pub fn new(
         declared: Vec<Condition>,
         description: &Description,
+        controller_offset: usize,
         controller_state_size: usize,
     ) -> Result<Self, DescriptionError> {
         validate_conditions(&declared, controller_state_size)
             .map_err(|reason| DescriptionError { controller_name: description.name.clone(), reason })?;
-        Ok(Self { declared, controller_offset: description.channels.len() * crate::channel_merge::CHANNEL_STATE_SIZE })
+        Ok(Self { declared, controller_offset })
     }
 
     /// True if the controller declares a critical condition. After a crash, its actuator node then sends no feedback for

@@ -1,0 +1,20 @@
+//! What a control law and its plant implement. This crate uses no operating system, so it also compiles for `wasm32`.
+//!
+//! `quorumloop-controller` re-exports all of it, and adds the code that executes a controller.
+
+#![warn(missing_docs)]
+
+mod condition;
+mod controller;
+mod description;
+mod input;
+pub mod math;
+mod plant;
+mod stored_state;
+
+pub use condition::*;
+pub use controller::*;
+pub use description::*;
+pub use input::*;
+pub use plant::*;
+pub use stored_state::*;
