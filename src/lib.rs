@@ -14,10 +14,10 @@ pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;
 pub use quorumloop_controller::{
     AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, Channel, ClosedLoop, Command, CommandError, CommandField, CommandIssue,
-    CommandValues, Condition, Controller, Description, DescriptionError, EMPTY_RANGE, Input, NoisePlant, Plant,
-    PlantSettings, Program, Registration, Registry, RegistryError, SETPOINT_COUNT_MAX, SOURCE_CHANNEL_COUNT_MAX,
-    SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, StepContext, StepError, StoredState, TRACE_EVENT_KIND, Trace,
-    UNLIMITED_RANGE, math,
+    CommandValues, Condition, Controller, Description, DescriptionError, EMPTY_RANGE, Input, LoopLimits, NoisePlant,
+    Parameter, Plant, PlantSettings, Program, Registration, Registry, RegistryError, SETPOINT_COUNT_MAX,
+    SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, StepContext, StepError, StoredState,
+    TRACE_EVENT_KIND, Trace, UNLIMITED_RANGE, math,
 };
 pub use quorumloop_engine::{ActuatorDevice, LoopName, SensorDevice};
 pub use {anyhow, zerocopy};

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Condition, Description, Input, StoredState, UNLIMITED_RANGE};
+use crate::{Condition, Description, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE};
 
 #[doc(hidden)]
 pub const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
@@ -75,6 +75,17 @@ pub trait Controller: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Declares the parameters, in the order of their values in [`Input::parameters`].
+    fn get_parameters(&self) -> Vec<Parameter> {
+        Vec::new()
+    }
+
+    /// Checks that `parameters`, each within its range, are consistent with each other and with the period, and adapts
+    /// `limits`, which start as declared. An error must name the parameters in question.
+    fn apply_parameters(&self, _parameters: &[f64], _period_ns: i64, _limits: LoopLimits) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Advances `state` to the period of `input` and writes `setpoints`, which start at their safe values.
     fn step(&self, state: &mut Self::State, input: &Input, setpoints: &mut [f32]);
 
@@ -88,6 +99,20 @@ pub trait Controller: Send + Sync + 'static {
     /// `write_safe_setpoints` keeps passes the ride-through latch, and outlasts a power loss of the actuator node. With `None`,
     /// trips are inferred from `write_safe_setpoints`, and reach the disk only on SIGTERM.
     fn get_trip_range(&self, _setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        None
+    }
+
+    /// Returns the complete setpoints of a loop under an operator's trip. With `None`, they are the declared safe values.
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
+        None
+    }
+
+    /// Returns the setpoints that mean "a trip cannot be ruled out". They must be safe whether or not there was a trip.
+    ///
+    /// After lost state, `step` gives them until it has feedback, and at no other time. An actuator node holds them from
+    /// its start until it applies others, and afterwards signals a miss in their place. So `step` must trip if that
+    /// feedback shows them or a trip.
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
         None
     }
 

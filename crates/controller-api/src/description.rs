@@ -141,6 +141,21 @@ impl Description {
             .map_err(|reason| DescriptionError { controller_name: self.name.clone(), reason })
     }
 
+    /// Checks that `values` has one finite number per setpoint, and returns them without negative zeros.
+    #[doc(hidden)]
+    pub fn validate_setpoints(
+        &self,
+        kind: &str,
+        values: Option<Vec<f32>>,
+    ) -> Result<Option<Vec<f32>>, DescriptionError> {
+        let (Some(values), count) = (values, self.setpoints.len()) else { return Ok(None) };
+        if values.len() != count || !values.iter().all(|value| value.is_finite()) {
+            let reason = format!("the {kind} setpoints are {values:?}, expected {count} finite numbers");
+            return Err(DescriptionError { controller_name: self.name.clone(), reason });
+        }
+        Ok(Some(values.iter().map(|value| value + 0.0).collect()))
+    }
+
     fn validate_counts(&self, state_size: usize) -> Result<(), String> {
         validate_count("source count", self.sources.len(), 1..=SOURCE_COUNT_MAX)?;
         validate_count("setpoint count", self.setpoints.len(), 1..=SETPOINT_COUNT_MAX)?;

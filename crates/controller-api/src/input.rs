@@ -23,6 +23,13 @@ pub struct Input<'a> {
     /// Set after a cold start, and after the replicas lost recent steps: the state is then the initial one or an old
     /// one, and only the readings of this period and later have a known age.
     pub is_state_lost: bool,
+    /// The time since the previous step is unknown, and may be any amount longer than `elapsed_periods`. A timer that
+    /// protects something must take it as unbounded.
+    pub is_gap_unknown: bool,
+    /// An operator's trip has been in force since the previous step, and has been reset. No step runs during such a trip.
+    pub was_tripped: bool,
+    /// The loop's value of each [declared parameter](crate::Controller::get_parameters).
+    pub parameters: &'a [f64],
     /// The operator command in force, with one value per declared field.
     pub command: Option<&'a [f32]>,
     /// A command is in force or has been, also under a controller whose state `carry_over` has discarded.

@@ -9,6 +9,7 @@ mod controller;
 mod description;
 mod input;
 pub mod math;
+mod parameters;
 mod plant;
 mod stored_state;
 
@@ -16,5 +17,6 @@ pub use condition::*;
 pub use controller::*;
 pub use description::*;
 pub use input::*;
+pub use parameters::*;
 pub use plant::*;
 pub use stored_state::*;

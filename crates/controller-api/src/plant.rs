@@ -35,6 +35,9 @@ pub trait Plant: Send {
     /// the feedback channels.
     fn sample(&mut self, channels: &mut [f32]);
 
+    /// Takes the loop's value of each parameter that the controller declares, before the first `advance`.
+    fn set_parameters(&mut self, _parameters: &[f64]) {}
+
     /// Starts a disturbance. `kind` is one of the event kinds registered with the plant.
     fn start_event(&mut self, _kind: &str) {}
 

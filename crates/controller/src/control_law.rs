@@ -32,6 +32,9 @@ pub struct ControlLaw {
     pub conditions: Conditions,
     merge_plan: MergePlan,
     pub safe_values: Vec<f32>,
+    pub trip_setpoints: Vec<f32>,
+    pub unknown_state_setpoints: Option<Vec<f32>>,
+    pub default_parameters: Vec<f64>,
     pub provisional_setpoints: Option<Vec<f32>>,
     /// By setpoint.
     pub trip_ranges: Vec<Option<RangeInclusive<f32>>>,
@@ -55,7 +58,13 @@ impl ControlLaw {
         let plausible_ranges: Vec<_> =
             (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
         description.check_limits(state_size, &plausible_ranges)?;
+        let safe_values =
+            Vec::from_iter(description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)));
+        let validate_setpoints = |kind, values| description.validate_setpoints(kind, values);
         Ok(Self {
+            trip_setpoints: validate_setpoints("trip", controller.get_trip_setpoints())?.unwrap_or(safe_values.clone()),
+            unknown_state_setpoints: validate_setpoints("unknown-state", controller.get_unknown_state_setpoints())?,
+            default_parameters: controller.get_parameters().iter().map(|parameter| parameter.default).collect(),
             conditions: Conditions::new(
                 controller.get_conditions(),
                 &description,
@@ -63,7 +72,7 @@ impl ControlLaw {
                 controller.get_state_size(),
             )?,
             merge_plan: MergePlan::new(&description, &plausible_ranges),
-            safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
+            safe_values,
             provisional_setpoints: controller.get_provisional_setpoints(),
             trip_ranges: (0..description.setpoints.len()).map(|index| controller.get_trip_range(index)).collect(),
             integer_field_indexes: (0..description.command_fields.len())
@@ -155,6 +164,9 @@ impl ControlLaw {
             elapsed_periods,
             period_ns,
             is_state_lost,
+            is_gap_unknown: is_state_lost,
+            was_tripped: false,
+            parameters: &self.default_parameters,
             command,
             has_had_command,
             values,

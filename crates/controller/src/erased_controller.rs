@@ -8,7 +8,7 @@ use object::read::elf::ElfFile64;
 use object::{NativeEndian, Object, ReadCache};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Condition, Controller, Input, StoredState, math};
+use crate::{Condition, Controller, Input, LoopLimits, Parameter, StoredState, math};
 
 /// What a controller contributes to its trial run.
 pub(crate) struct TrialSettings {
@@ -36,6 +36,10 @@ pub(crate) trait ErasedController: Send + Sync {
     fn is_integer_field(&self, _field_index: usize) -> bool {
         false
     }
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>>;
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>>;
+    fn get_parameters(&self) -> Vec<Parameter>;
+    fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String>;
     fn get_conditions(&self) -> Vec<Condition>;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
@@ -101,6 +105,22 @@ impl<C: Controller> ErasedController for NativeController<C> {
 
     fn is_integer_field(&self, field_index: usize) -> bool {
         self.0.is_integer_field(field_index)
+    }
+
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
+        self.0.get_trip_setpoints()
+    }
+
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
+        self.0.get_unknown_state_setpoints()
+    }
+
+    fn get_parameters(&self) -> Vec<Parameter> {
+        self.0.get_parameters()
+    }
+
+    fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String> {
+        self.0.apply_parameters(parameters, period_ns, limits)
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

@@ -21,8 +21,8 @@ use crate::erased_controller::{ErasedController, NativeController};
 use crate::isolation::{Function, Isolation, Isolations};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{
-    AGE_UNKNOWN, AcceptedCommand, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandHistory, Conditions, Controller,
-    ControllerRevision, Description, DescriptionError, Step, StepContext, StepError,
+    AGE_UNKNOWN, AcceptedCommand, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandField, CommandHistory, Conditions,
+    Controller, ControllerRevision, Description, DescriptionError, Step, StepContext, StepError,
 };
 
 /// A validated controller with run-time sizes. Clones share one controller.
@@ -184,6 +184,22 @@ impl Program {
     /// Returns each setpoint's declared safe value, which an actuator holds until it first applies a setpoint.
     pub fn get_default_setpoints(&self) -> Vec<f32> {
         self.law.safe_values.clone()
+    }
+
+    /// Returns what a loop outputs under an operator's trip. See [`Controller::get_trip_setpoints`].
+    pub fn get_trip_setpoints(&self) -> &[f32] {
+        &self.law.trip_setpoints
+    }
+
+    /// See [`Controller::get_unknown_state_setpoints`].
+    #[inline]
+    pub fn get_unknown_state_setpoints(&self) -> Option<&[f32]> {
+        self.law.unknown_state_setpoints.as_deref()
+    }
+
+    /// Returns the command fields, with the ranges that follow from the parameters of `loop_id`.
+    pub fn get_command_fields(&self, _loop_id: u32) -> &[CommandField] {
+        &self.law.description.command_fields
     }
 
     /// See [`Controller::get_provisional_setpoints`].

@@ -117,6 +117,10 @@ impl Controller for InverterController {
         }
     }
 
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
+        Some(site::TRIP_SETPOINTS.into())
+    }
+
     fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
         Some(PROVISIONAL_SETPOINTS.into())
     }

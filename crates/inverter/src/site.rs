@@ -19,6 +19,9 @@ pub(crate) const VERSION: u32 = 5;
 /// The setpoints after lost state, until the feedback arrives: standby, with a cooling that no other standby has.
 pub const PROVISIONAL_SETPOINTS: [f32; setpoint::COUNT] = [0.0, 0.0, Mode::Standby as u8 as f32, 99.0];
 
+/// The setpoints under an operator's trip.
+pub const TRIP_SETPOINTS: [f32; setpoint::COUNT] = [0.0, 0.0, Mode::Trip as u8 as f32, 100.0];
+
 /// Channel indexes.
 pub mod channel {
     use super::Range;
@@ -105,6 +108,8 @@ pub enum Mode {
     Cease = 2,
     /// No power, and the breaker opens.
     Trip = 3,
+    /// No power after a grid trip or lost state; the breaker stays as it is. No command can request it.
+    GridTrip = 4,
 }
 
 impl Mode {
@@ -114,6 +119,7 @@ impl Mode {
             0 => Self::Standby,
             1 => Self::Run,
             2 => Self::Cease,
+            4 => Self::GridTrip,
             _ => Self::Trip,
         }
     }

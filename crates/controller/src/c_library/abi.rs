@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_char, c_void};
 
 use libloading::os::unix::Library;
 
-use crate::{Channel, CommandField, Condition, Description, Setpoint, Source};
+use crate::{Channel, CommandField, Condition, Description, Parameter, Setpoint, Source};
 
 pub const ABI_VERSION: u32 = 1;
 /// Above every limit of a description. It stops a garbage count from being used as an array length.
@@ -49,6 +49,22 @@ pub struct RawCondition {
 }
 
 #[repr(C)]
+pub struct RawParameter {
+    name: *const c_char,
+    unit: *const c_char,
+    minimum: f64,
+    maximum: f64,
+    default_value: f64,
+}
+
+#[repr(C)]
+pub struct RawLimits {
+    pub command_ranges: *mut [f32; 2],
+    pub plausible_ranges: *mut [f32; 2],
+    pub age_limits_ms: *mut u32,
+}
+
+#[repr(C)]
 pub struct RawInput {
     pub period: i64,
     pub period_ns: i64,
@@ -58,11 +74,15 @@ pub struct RawInput {
     pub values: *const f32,
     pub ages: *const u16,
     pub command: *const f32,
+    pub parameters: *const f64,
+    pub is_gap_unknown: bool,
+    pub was_tripped: bool,
 }
 
 pub type InitializePlant = unsafe extern "C" fn(*mut c_void, u32, u64, f64);
 pub type AdvancePlant = unsafe extern "C" fn(*mut c_void, f64, *const f32);
 pub type SamplePlant = unsafe extern "C" fn(*mut c_void, *mut f32);
+pub type SetPlantParameters = unsafe extern "C" fn(*mut c_void, *const f64);
 pub type StartEvent = unsafe extern "C" fn(*mut c_void, usize);
 
 #[repr(C)]
@@ -84,6 +104,11 @@ pub type WriteSafeSetpoints = unsafe extern "C" fn(*mut f32);
 pub struct OptionalFunctions {
     pub get_plausible_range: Option<unsafe extern "C" fn(u32, *mut f32, *mut f32)>,
     pub get_trip_range: Option<unsafe extern "C" fn(u32, *mut f32, *mut f32)>,
+    pub write_trip_setpoints: Option<WriteSafeSetpoints>,
+    pub write_unknown_state_setpoints: Option<WriteSafeSetpoints>,
+    get_parameters: Option<unsafe extern "C" fn(*mut usize) -> *const RawParameter>,
+    pub apply_parameters: Option<unsafe extern "C" fn(*const f64, i64, *const RawLimits) -> *const c_char>,
+    pub set_plant_parameters: Option<SetPlantParameters>,
     pub is_channel_used: Option<unsafe extern "C" fn(u32) -> bool>,
     pub get_age_limit_ms: Option<unsafe extern "C" fn(u32) -> u32>,
     pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
@@ -109,6 +134,14 @@ impl OptionalFunctions {
             Self {
                 get_plausible_range: library.get(b"quorumloop_get_plausible_range").ok().map(|symbol| *symbol),
                 get_trip_range: library.get(b"quorumloop_get_trip_range").ok().map(|symbol| *symbol),
+                write_trip_setpoints: library.get(b"quorumloop_write_trip_setpoints").ok().map(|symbol| *symbol),
+                write_unknown_state_setpoints: library
+                    .get(b"quorumloop_write_unknown_state_setpoints")
+                    .ok()
+                    .map(|symbol| *symbol),
+                get_parameters: library.get(b"quorumloop_get_parameters").ok().map(|symbol| *symbol),
+                apply_parameters: library.get(b"quorumloop_apply_parameters").ok().map(|symbol| *symbol),
+                set_plant_parameters: library.get(b"quorumloop_set_plant_parameters").ok().map(|symbol| *symbol),
                 is_channel_used: library.get(b"quorumloop_is_channel_used").ok().map(|symbol| *symbol),
                 get_age_limit_ms: library.get(b"quorumloop_get_age_limit_ms").ok().map(|symbol| *symbol),
                 is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),
@@ -116,6 +149,19 @@ impl OptionalFunctions {
                 get_conditions: library.get(b"quorumloop_get_conditions").ok().map(|symbol| *symbol),
                 convert_state: library.get(b"quorumloop_convert_state").ok().map(|symbol| *symbol),
             }
+        }
+    }
+
+    pub fn read_parameters(&self) -> Result<Vec<Parameter>, String> {
+        let (Some(get_parameters), mut count) = (self.get_parameters, 0) else { return Ok(Vec::new()) };
+        // SAFETY: the header requires the result to be null or an array of `count` elements, whose strings are C strings.
+        unsafe {
+            let pointer = get_parameters(&mut count);
+            let parameters = read_array("parameters", pointer, count)?.iter().map(|parameter| {
+                let RawParameter { name, unit, minimum, maximum, default_value } = *parameter;
+                Parameter::new(read_string(name), read_string(unit), minimum..=maximum, default_value)
+            });
+            Ok(parameters.collect())
         }
     }
 
@@ -216,7 +262,7 @@ unsafe fn read_array<'a, T>(field: &str, pointer: *const T, length: usize) -> Re
 /// # Safety
 ///
 /// `pointer` is null, or points to a C string.
-unsafe fn read_string(pointer: *const c_char) -> String {
+pub unsafe fn read_string(pointer: *const c_char) -> String {
     if pointer.is_null() {
         return String::new();
     }

@@ -6,12 +6,13 @@ use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::abi::{
-    InitializeState, OptionalFunctions, RawController, RawInput, RawStoredState, Step, WriteSafeSetpoints,
+    InitializeState, OptionalFunctions, RawController, RawInput, RawLimits, RawStoredState, Step, WriteSafeSetpoints,
+    read_string,
 };
 use super::guarded_buffer::{call_with_guarded_copies, widen_guards};
 use crate::CHANNEL_COUNT_MAX;
 use crate::erased_controller::{ErasedController, TrialSettings, are_finite};
-use crate::{Condition, EMPTY_RANGE, Input, StoredState, UNLIMITED_RANGE, math};
+use crate::{Condition, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, math};
 use crate::{DEFAULT_AGE_LIMIT_MS, DEFAULT_TRIAL_STEP_COUNT};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
@@ -26,6 +27,8 @@ pub struct LibraryController {
     step: Step,
     write_safe_setpoints: Option<WriteSafeSetpoints>,
     conditions: Vec<Condition>,
+    parameters: Vec<Parameter>,
+    safe_values: Vec<f32>,
     optional: OptionalFunctions,
     /// The addresses of the library's writable sections.
     pub global_variables: Vec<Range<usize>>,
@@ -43,9 +46,18 @@ impl LibraryController {
             step: raw.step.ok_or("step is NULL")?,
             write_safe_setpoints: raw.write_safe_setpoints,
             conditions: optional.read_conditions()?,
+            parameters: optional.read_parameters()?,
+            safe_values: raw.read_description()?.setpoints.iter().map(|setpoint| setpoint.safe_value).collect(),
             optional,
             global_variables: Vec::new(),
         })
+    }
+
+    fn read_declared_setpoints(&self, write_setpoints: WriteSafeSetpoints) -> Vec<f32> {
+        let mut setpoints = self.safe_values.clone();
+        // SAFETY: `setpoints` has one value per declared setpoint.
+        unsafe { write_setpoints(setpoints.as_mut_ptr()) };
+        setpoints
     }
 }
 
@@ -103,6 +115,38 @@ impl ErasedController for LibraryController {
         Some(minimum..=maximum)
     }
 
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
+        self.optional.write_trip_setpoints.map(|function| self.read_declared_setpoints(function))
+    }
+
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
+        self.optional.write_unknown_state_setpoints.map(|function| self.read_declared_setpoints(function))
+    }
+
+    fn get_parameters(&self) -> Vec<Parameter> {
+        self.parameters.clone()
+    }
+
+    fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String> {
+        let Some(apply_parameters) = self.optional.apply_parameters else { return Ok(()) };
+        let ranges = [limits.command_ranges, limits.plausible_ranges];
+        let mut bounds =
+            ranges.each_ref().map(|ranges| Vec::from_iter(ranges.iter().map(|range| [*range.start(), *range.end()])));
+        let [command_ranges, plausible_ranges] = bounds.each_mut().map(|bounds| bounds.as_mut_ptr());
+        let raw_limits =
+            RawLimits { command_ranges, plausible_ranges, age_limits_ms: limits.age_limits_ms.as_mut_ptr() };
+        // SAFETY: every array has the declared length and outlives the call.
+        let reason = unsafe { apply_parameters(parameters.as_ptr(), period_ns, &raw_limits) };
+        if !reason.is_null() {
+            // SAFETY: the header requires a C string.
+            return Err(unsafe { read_string(reason) });
+        }
+        for (range, [minimum, maximum]) in ranges.into_iter().flatten().zip(bounds.into_iter().flatten()) {
+            *range = minimum..=maximum;
+        }
+        Ok(())
+    }
+
     fn is_channel_used(&self, channel_index: usize) -> bool {
         // SAFETY: the index is that of a declared channel.
         self.optional.is_channel_used.is_none_or(|is_channel_used| unsafe { is_channel_used(channel_index as u32) })
@@ -152,6 +196,9 @@ impl ErasedController for LibraryController {
             values: values.as_ptr(),
             ages: ages.as_ptr(),
             command: input.command.map_or(std::ptr::null(), <[f32]>::as_ptr),
+            parameters: input.parameters.as_ptr(),
+            is_gap_unknown: input.is_gap_unknown,
+            was_tripped: input.was_tripped,
         };
         call_with_guarded_copies(state, setpoints.as_mut_bytes(), |state, setpoints| {
             // SAFETY: every array is aligned, has the declared length and outlives the call.

@@ -70,6 +70,7 @@ unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> 
         );
     }
     elf::check_code_sections(&image)?;
+    let set_plant_parameters = optional_functions.set_plant_parameters;
     let mut controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
     controller.global_variables =
         elf::find_global_variables(&image, entry_address).ok_or("its ELF sections are invalid")?;
@@ -78,7 +79,7 @@ unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> 
     let Some(raw_plant) = raw.plant else {
         return Ok(Registration::new(program, NoisePlant::new, Vec::new()));
     };
-    let model = Arc::new(PlantModel::new(raw_plant, program.get_description())?);
+    let model = Arc::new(PlantModel::new(raw_plant, set_plant_parameters, program.get_description())?);
     let event_kinds = model.event_kinds.clone();
     Ok(Registration::new(program, move |settings| LibraryPlant::new(model.clone(), settings), event_kinds))
 }

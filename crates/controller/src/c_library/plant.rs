@@ -3,7 +3,7 @@
 use std::ffi::c_void;
 use std::sync::Arc;
 
-use super::abi::{AdvancePlant, InitializePlant, RawPlant, SamplePlant, StartEvent};
+use super::abi::{AdvancePlant, InitializePlant, RawPlant, SamplePlant, SetPlantParameters, StartEvent};
 use crate::{Description, Plant, PlantSettings};
 
 const PLANT_STATE_SIZE_MAX: usize = 16 << 20;
@@ -18,10 +18,15 @@ pub struct PlantModel {
     advance: AdvancePlant,
     sample: SamplePlant,
     start_event: Option<StartEvent>,
+    set_parameters: Option<SetPlantParameters>,
 }
 
 impl PlantModel {
-    pub fn new(raw: &RawPlant, description: &Description) -> Result<Self, String> {
+    pub fn new(
+        raw: &RawPlant,
+        set_parameters: Option<SetPlantParameters>,
+        description: &Description,
+    ) -> Result<Self, String> {
         let event_kinds = raw.read_event_kinds()?;
         if raw.start_event.is_none() && !event_kinds.is_empty() {
             return Err("plant.start_event is NULL, but the plant declares event kinds".to_owned());
@@ -38,6 +43,7 @@ impl PlantModel {
             advance: raw.advance.ok_or("plant.advance is NULL")?,
             sample: raw.sample.ok_or("plant.sample is NULL")?,
             start_event: raw.start_event,
+            set_parameters,
         })
     }
 }
@@ -78,6 +84,13 @@ impl Plant for LibraryPlant {
         let channels = &mut channels[..self.model.channel_count];
         // SAFETY: the state is initialised, and `channels` has one value per channel.
         unsafe { (self.model.sample)(self.get_state_pointer(), channels.as_mut_ptr()) }
+    }
+
+    fn set_parameters(&mut self, parameters: &[f64]) {
+        if let Some(set_parameters) = self.model.set_parameters {
+            // SAFETY: the state is initialised, and `parameters` has one value per declared parameter.
+            unsafe { set_parameters(self.get_state_pointer(), parameters.as_ptr()) }
+        }
     }
 
     fn start_event(&mut self, kind: &str) {

@@ -76,7 +76,7 @@ impl InverterPlant {
         self.is_breaker_closed = mode == Mode::Run || (self.is_breaker_closed && mode != Mode::Trip);
         let target = match mode {
             Mode::Run => Power::from_kilo_units([applied[setpoint::ACTIVE_POWER], applied[setpoint::REACTIVE_POWER]]),
-            Mode::Standby | Mode::Cease | Mode::Trip => Power::default(),
+            Mode::Standby | Mode::Cease | Mode::Trip | Mode::GridTrip => Power::default(),
         };
         let time_constant_count = elapsed_s * (1.0 / INVERTER_TIME_CONSTANT_S);
         self.power.active_pu = apply_lag(self.power.active_pu, target.active_pu, time_constant_count);
