@@ -17,6 +17,7 @@ mod conversion;
 mod erased_controller;
 mod failed_steps;
 mod isolation;
+mod loop_time;
 mod panics;
 mod program;
 mod registry;
@@ -31,6 +32,9 @@ pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandIs
 pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory, CommandRules, OrderError};
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention};
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
+pub use loop_time::{
+    CLOCK_TOLERANCE, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX, UtcInterval,
+};
 pub use program::{Program, TrialError};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
