@@ -12,6 +12,7 @@ mod closed_loop;
 mod command;
 mod command_history;
 mod command_state;
+pub mod commands;
 mod control_law;
 mod conversion;
 mod erased_controller;

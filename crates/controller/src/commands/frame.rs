@@ -1,0 +1,276 @@
+//! A command, and its frame in the agreed input.
+//!
+//! A frame is a header of fixed size, whose first byte is the kind, then the values and the fallback values. The header
+//! ends with a body of 32 bytes whose meaning depends on the kind, so a further kind can name a SHA-256 digest.
+
+use std::ops::RangeInclusive;
+
+use arrayvec::ArrayVec;
+use zerocopy::little_endian::{F32, I64, U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
+
+use crate::COMMAND_FIELD_COUNT_MAX;
+use crate::channel_merge::clear_zero_sign;
+
+/// One value per declared field.
+pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
+/// The bytes of an encoded [`Command`].
+pub type CommandFrame = ArrayVec<u8, { get_frame_size(COMMAND_FIELD_COUNT_MAX) }>;
+/// Identifies an operator key. [`NO_SIGNER`] is none.
+pub type SignerId = u32;
+
+/// The signer of a command that no key has signed, so that no revocation affects it.
+pub const NO_SIGNER: SignerId = 0;
+
+/// A change to one loop's commands. It takes effect at most once, in a step of one of `periods`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Command {
+    /// Random, and not 0. The state's receipts name the command by it.
+    pub id: u64,
+    /// The key that has signed it.
+    pub signer: SignerId,
+    /// The state that the sender has read. A scenario's operator reads none: its command needs an `id` above those of the
+    /// earlier ones instead. The management channel accepts no such command.
+    pub base: Option<Base>,
+    /// The periods in which a step accepts it. The times in `action` count from the tick of the first.
+    pub periods: RangeInclusive<i64>,
+    /// What it changes.
+    pub action: Action,
+}
+
+/// What a [`Command`] requires of the state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Base {
+    /// The period of the epoch's first step.
+    pub epoch: i64,
+    /// Each accepted command changes it.
+    pub version: u64,
+    /// An immediate trip requires only that this has not grown.
+    pub trip_count: u32,
+}
+
+/// The kinds of [`Command`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Gives the controller new values, now or later.
+    Set(Setting),
+    /// Starts an operator's trip, under which the loop outputs the controller's declared trip setpoints.
+    Trip,
+    /// Ends an operator's trip, and leaves the loop without a command.
+    Reset,
+    /// Removes the commands that have not started.
+    CancelPending,
+    /// Gives a loop whose time is unknown the UTC of the first period's tick, in nanoseconds since 1970.
+    SetTime(i64),
+    /// From replicas that no longer accept a key: removes the pending commands of every signer but the frame's.
+    Revoke,
+    /// From replicas whose clocks are synchronized. The loop's time interprets it, and it has no base or receipt.
+    TimeOffer([u8; BODY_SIZE]),
+}
+
+/// The arguments of [`Action::Set`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Setting {
+    /// What the steps get from the start until the expiry.
+    pub target: Target,
+    /// What they get afterwards. With `None`, the loop returns to the previous command.
+    pub fallback: Option<Target>,
+    /// Periods until the start. With 0, it is in force from the step that accepts it; otherwise it is pending first.
+    pub delay_period_count: u32,
+    /// Periods from the start until the expiry.
+    pub duration_period_count: Option<u64>,
+    /// The number by which the operator knows it.
+    pub sequence: u64,
+    /// What `sequence` must be.
+    pub sequence_rule: SequenceRule,
+    /// It also removes the commands that have not started.
+    pub cancels_pending: bool,
+    /// As [`Action::SetTime`], if the loop's time is unknown and none of its commands has a start or an expiry ahead.
+    pub utc: Option<i64>,
+}
+
+/// Values for the controller.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Target {
+    /// In the order of the declared fields.
+    pub values: CommandValues,
+    /// The controller declares them as latching, so they start an operator's trip when they come in force.
+    pub is_latching: bool,
+}
+
+/// How [`Setting::sequence`] relates to the loop's last explicit sequence number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SequenceRule {
+    /// It is only a label.
+    #[default]
+    Label,
+    /// It must exceed that number, and replaces it.
+    Increase,
+    /// It replaces that number.
+    Restart,
+}
+
+const BODY_SIZE: usize = 32;
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    kind: u8,
+    flags: u8,
+    id: U64,
+    signer: U32,
+    epoch: I64,
+    version: U64,
+    trip_count: U32,
+    first_period: I64,
+    /// From the first period to the last.
+    period_span: U32,
+    body: [u8; BODY_SIZE],
+}
+
+/// The body of [`Action::Set`] and [`Action::SetTime`]. A time or a duration of 0 is none.
+#[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+struct SettingBody {
+    utc: I64,
+    delay_period_count: U32,
+    duration_period_count: U64,
+    sequence: U64,
+    sequence_rule: u8,
+    unused: [u8; 3],
+}
+
+const SET: u8 = 1;
+const TRIP: u8 = 2;
+const RESET: u8 = 3;
+const CANCEL_PENDING: u8 = 4;
+const SET_TIME: u8 = 5;
+const REVOKE: u8 = 6;
+const TIME_OFFER: u8 = 7;
+
+const HAS_BASE: u8 = 1;
+const IS_LATCHING: u8 = 2;
+const HAS_FALLBACK: u8 = 4;
+const IS_FALLBACK_LATCHING: u8 = 8;
+const CANCELS_PENDING: u8 = 16;
+
+/// Returns the size of every frame of a controller with `field_count` command fields.
+pub const fn get_frame_size(field_count: usize) -> usize {
+    size_of::<Header>() + 2 * field_count * size_of::<F32>()
+}
+
+/// Returns `field_count` values of `target`, then as many of `fallback`. Missing ones are 0.
+pub(super) fn encode_targets<'a>(
+    target: Option<&'a Target>,
+    fallback: Option<&'a Target>,
+    field_count: usize,
+) -> impl Iterator<Item = u8> + 'a {
+    let list_values = move |target: Option<&'a Target>| {
+        target.into_iter().flat_map(|target| &target.values).chain(std::iter::repeat(&0.0)).take(field_count)
+    };
+    list_values(target).chain(list_values(fallback)).flat_map(|&value| clear_zero_sign(value).to_le_bytes())
+}
+
+#[inline]
+pub(super) fn decode_values(bytes: &[u8]) -> CommandValues {
+    bytes.as_chunks().0.iter().map(|&value| f32::from_le_bytes(value)).collect()
+}
+
+impl Command {
+    /// Returns the frame of a replica's time offer.
+    pub fn from_time_offer(offer: [u8; BODY_SIZE]) -> Self {
+        Self { id: 0, signer: NO_SIGNER, base: None, periods: 0..=0, action: Action::TimeOffer(offer) }
+    }
+
+    /// True if it starts an operator's trip in the step that accepts it.
+    pub fn is_immediate_trip(&self) -> bool {
+        match &self.action {
+            Action::Set(setting) => setting.target.is_latching && setting.delay_period_count == 0,
+            action => *action == Action::Trip,
+        }
+    }
+
+    /// Returns the frame for a controller with `field_count` command fields.
+    pub fn encode(&self, field_count: usize) -> CommandFrame {
+        let (mut flags, mut body) = (u8::from(self.base.is_some()) * HAS_BASE, SettingBody::new_zeroed());
+        let (mut target, mut fallback) = (None, None);
+        let kind = match &self.action {
+            Action::Set(setting) => {
+                (target, fallback) = (Some(&setting.target), setting.fallback.as_ref());
+                flags |= (u8::from(setting.target.is_latching) * IS_LATCHING)
+                    | (u8::from(fallback.is_some()) * HAS_FALLBACK)
+                    | (u8::from(fallback.is_some_and(|fallback| fallback.is_latching)) * IS_FALLBACK_LATCHING)
+                    | (u8::from(setting.cancels_pending) * CANCELS_PENDING);
+                body.utc = setting.utc.unwrap_or(0).into();
+                body.delay_period_count = setting.delay_period_count.into();
+                body.duration_period_count = setting.duration_period_count.map_or(0, |count| count.max(1)).into();
+                (body.sequence, body.sequence_rule) = (setting.sequence.into(), setting.sequence_rule as u8);
+                SET
+            }
+            Action::Trip => TRIP,
+            Action::Reset => RESET,
+            Action::CancelPending => CANCEL_PENDING,
+            Action::SetTime(utc) => {
+                body.utc = (*utc).into();
+                SET_TIME
+            }
+            Action::Revoke => REVOKE,
+            Action::TimeOffer(offer) => {
+                body = transmute!(*offer);
+                TIME_OFFER
+            }
+        };
+        let (base, (first_period, last_period)) = (self.base.unwrap_or_default(), self.periods.clone().into_inner());
+        let header = Header {
+            kind,
+            flags,
+            id: self.id.into(),
+            signer: self.signer.into(),
+            epoch: base.epoch.into(),
+            version: base.version.into(),
+            trip_count: base.trip_count.into(),
+            first_period: first_period.into(),
+            period_span: (last_period.saturating_sub(first_period).clamp(0, u32::MAX.into()) as u32).into(),
+            body: transmute!(body),
+        };
+        header.as_bytes().iter().copied().chain(encode_targets(target, fallback, field_count)).collect()
+    }
+
+    /// Returns `None` if `frame` has an unknown kind, or not the size for up to [`COMMAND_FIELD_COUNT_MAX`] fields.
+    pub fn decode(frame: &[u8]) -> Option<Self> {
+        let (header, numbers) = Header::ref_from_prefix(frame).ok()?;
+        (0..=COMMAND_FIELD_COUNT_MAX).find(|&field_count| get_frame_size(field_count) == frame.len())?;
+        let (values, fallback) = numbers.split_at(numbers.len() / 2);
+        let (body, has_flag): (SettingBody, _) = (transmute!(header.body), |flag: u8| header.flags & flag != 0);
+        let decode_target = |bytes, flag| Target { values: decode_values(bytes), is_latching: has_flag(flag) };
+        let action = match header.kind {
+            SET => Action::Set(Setting {
+                target: decode_target(values, IS_LATCHING),
+                fallback: has_flag(HAS_FALLBACK).then(|| decode_target(fallback, IS_FALLBACK_LATCHING)),
+                delay_period_count: body.delay_period_count.get(),
+                duration_period_count: Some(body.duration_period_count.get()).filter(|&count| count != 0),
+                sequence: body.sequence.get(),
+                sequence_rule: *[SequenceRule::Label, SequenceRule::Increase, SequenceRule::Restart]
+                    .get(usize::from(body.sequence_rule))?,
+                cancels_pending: has_flag(CANCELS_PENDING),
+                utc: Some(body.utc.get()).filter(|&utc| utc != 0),
+            }),
+            TRIP => Action::Trip,
+            RESET => Action::Reset,
+            CANCEL_PENDING => Action::CancelPending,
+            SET_TIME => Action::SetTime(body.utc.get()),
+            REVOKE => Action::Revoke,
+            TIME_OFFER => Action::TimeOffer(header.body),
+            _ => return None,
+        };
+        let (epoch, version, trip_count) = (header.epoch.get(), header.version.get(), header.trip_count.get());
+        let first_period = header.first_period.get();
+        Some(Self {
+            id: header.id.get(),
+            signer: header.signer.get(),
+            base: has_flag(HAS_BASE).then_some(Base { epoch, version, trip_count }),
+            periods: first_period..=first_period.saturating_add(header.period_span.get().into()),
+            action,
+        })
+    }
+}
