@@ -26,8 +26,9 @@ pub struct Input<'a> {
     /// The time since the previous step is unknown, and may be any amount longer than `elapsed_periods`. A timer that
     /// protects something must take it as unbounded.
     pub is_gap_unknown: bool,
-    /// An operator's trip has been in force since the previous step, and has been reset. No step runs during such a trip.
-    pub was_tripped: bool,
+    /// An operator's trip is in force. Unless there is a `command`, the loop outputs its
+    /// [trip setpoints](crate::Controller::get_trip_setpoints), whatever the step writes.
+    pub is_operator_tripped: bool,
     /// The loop's value of each [declared parameter](crate::Controller::get_parameters).
     pub parameters: &'a [f64],
     /// The operator command in force, with one value per declared field.

@@ -165,7 +165,7 @@ impl ControlLaw {
             period_ns,
             is_state_lost,
             is_gap_unknown: is_state_lost,
-            was_tripped: false,
+            is_operator_tripped: false,
             parameters: &self.default_parameters,
             command,
             has_had_command,

@@ -34,6 +34,10 @@ impl InverterState {
 
     /// Returns the requested power and mode. The first command ends the demonstration.
     pub(crate) fn take_command(&mut self, input: &Input) -> (Power, Option<Mode>) {
+        if input.is_operator_tripped {
+            self.demonstration_pu = 0.0;
+            return (Power::default(), Some(Mode::Trip));
+        }
         if let Some(&[active_kw, reactive_kvar, mode]) = input.command {
             self.demonstration_pu = 0.0;
             return (Power::from_kilo_units([active_kw, reactive_kvar]), Some(Mode::from_value(mode)));

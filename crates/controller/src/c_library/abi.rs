@@ -76,7 +76,7 @@ pub struct RawInput {
     pub command: *const f32,
     pub parameters: *const f64,
     pub is_gap_unknown: bool,
-    pub was_tripped: bool,
+    pub is_operator_tripped: bool,
 }
 
 pub type InitializePlant = unsafe extern "C" fn(*mut c_void, u32, u64, f64);

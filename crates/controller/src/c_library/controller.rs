@@ -198,7 +198,7 @@ impl ErasedController for LibraryController {
             command: input.command.map_or(std::ptr::null(), <[f32]>::as_ptr),
             parameters: input.parameters.as_ptr(),
             is_gap_unknown: input.is_gap_unknown,
-            was_tripped: input.was_tripped,
+            is_operator_tripped: input.is_operator_tripped,
         };
         call_with_guarded_copies(state, setpoints.as_mut_bytes(), |state, setpoints| {
             // SAFETY: every array is aligned, has the declared length and outlives the call.

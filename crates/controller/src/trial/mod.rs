@@ -182,7 +182,7 @@ impl Trial<'_> {
             period_ns: self.period_ns,
             is_state_lost,
             is_gap_unknown: is_state_lost,
-            was_tripped: false,
+            is_operator_tripped: false,
             parameters: &self.law.default_parameters,
             command,
             has_had_command: command.is_some(),
