@@ -111,7 +111,7 @@ impl DispatchArguments {
         let Targets { loops, all, .. } = &self.targets;
         let mut selected = loops.iter().map(|text| configuration.find_loop(text)).collect::<Result<BTreeSet<_>>>()?;
         selected.extend(self.select_sites(configuration)?.iter().flat_map(|site| site.loops.clone()));
-        selected.extend((0..configuration.cluster.get_loop_count()).filter(|_| *all));
+        selected.extend(configuration.get_loops().filter(|_| *all));
         Ok(selected.into_iter().collect())
     }
 

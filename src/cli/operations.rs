@@ -114,7 +114,7 @@ pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<Ex
     let deadline = Instant::now() + Duration::from_secs(arguments.wait_s.into());
     loop {
         let status = fetch_status(&configuration);
-        let node = node.map(|node| &status.nodes[usize::from(node.id)]);
+        let node = node.and_then(|node| status.nodes.iter().find(|other| other.name == node.name));
         let is_success = node.map_or(status.is_healthy, |node| node.stop_hazard.is_none());
         if is_success || Instant::now() >= deadline {
             let text = match node.filter(|_| !arguments.json).map(|node| (&node.name, &node.stop_hazard)) {

@@ -38,15 +38,15 @@ pub enum DefaultParts {
     Last,
 }
 
-/// Returns the loop of the recording in `directory` that `text` names, by its number or as `SITE/INDEX`.
+/// Returns the loop of the recording in `directory` that `text` names, by its number or as `SITE/NAME`.
 pub fn find_loop(text: &str, directory: &Path, registry: &Registry) -> Result<LoopId> {
     let setup = Setup::read_from(directory, registry)?;
     let sites = setup.cluster.get_sites();
     let find_name = || {
-        let (site_id, index) = text.rsplit_once('/')?;
-        sites.find_loop(LoopName { site_id, index: index.parse().ok()? })
+        let (site_id, name) = text.rsplit_once('/')?;
+        sites.find_loop(LoopName::new(site_id, name))
     };
-    let example = setup.cluster.get_loop_name(0);
+    let example = setup.cluster.get_loop_name(setup.cluster.shards[0].loops.start);
     let loop_id = text.parse().ok().or_else(find_name);
     loop_id.with_context(|| format!("--loop is {text:?}, expected a recorded loop's number or name, such as {example}"))
 }

@@ -67,7 +67,7 @@ struct Merger<'a> {
 impl Merger<'_> {
     /// Clocks differ between hosts, so a shift by a period keeps frames before decisions and those before applications.
     fn get_order(&self, entry: &TimedEntry) -> Result<Time> {
-        let node = self.configuration.nodes.get(usize::from(entry.node));
+        let node = self.configuration.find_node(entry.node);
         let shift = match node.with_context(|| format!("the configuration has no node {}", entry.node))?.kind {
             NodeKind::Sensor => -1,
             NodeKind::Replica => 0,
@@ -216,7 +216,10 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
         Scenario::parse_recorded(&format_scenario(configuration, period_count)?, &configuration.registration)?;
     let cluster = &configuration.cluster;
     let deployment = Deployment {
-        node_names: configuration.nodes.iter().map(|node| node.name.clone()).collect(),
+        node_names: (0..=quorumloop_wire::NodeId::MAX)
+            .take(configuration.get_node_id_end())
+            .map(|node_id| configuration.find_node(node_id).map_or_else(String::new, |node| node.name.clone()))
+            .collect(),
         shards: cluster.shards.clone(),
         sites: Some(cluster.get_sites().clone()),
         alternative_keys: alternative_keys.clone(),

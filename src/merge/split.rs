@@ -98,7 +98,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         part.note_keys(configuration);
         part.segments.entry(recording_index).or_default().push(segment.clone());
         part.start_time = part.start_time.min(time);
-        let kind = configuration.nodes.get(usize::from(node)).map(|node| node.kind);
+        let kind = configuration.find_node(node).map(|node| node.kind);
         actuator_segments.extend((kind == Some(NodeKind::Actuator)).then_some(segment));
         if kind == Some(NodeKind::Replica) {
             part.has_replica = true;

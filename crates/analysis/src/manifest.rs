@@ -110,9 +110,7 @@ enum StoredShard {
 fn deserialize_shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D::Error> {
     let convert_shard = |shard| match shard {
         StoredShard::Current(shard) => shard,
-        StoredShard::SingleDevice { id, replicas, device } => {
-            Shard { id, loops: device.loops.clone(), replicas, devices: vec![device] }
-        }
+        StoredShard::SingleDevice { id, replicas, device } => Shard::new(id, replicas, vec![device]),
     };
     Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_shard).collect())
 }
@@ -238,9 +236,11 @@ impl Setup {
 
     /// Returns the shard of a loop that a user has named.
     pub fn get_shard(&self, loop_id: LoopId) -> Result<&Shard> {
-        let last_loop_id = self.scenario.loop_count - 1;
+        let (first_loop_id, last_loop_id) = (self.cluster.shards[0].loops.start, self.cluster.get_loop_id_end() - 1);
         let shard = self.cluster.find_shard(loop_id);
-        shard.with_context(|| format!("loop {loop_id} is not in the recording: expected 0 to {last_loop_id}"))
+        shard.with_context(|| {
+            format!("loop {loop_id} is not in the recording: expected {first_loop_id} to {last_loop_id}")
+        })
     }
 
     pub fn get_node_name(&self, node: NodeId) -> String {
@@ -267,10 +267,8 @@ impl Setup {
                 place_devices(&scenario.list_devices(), manifest.shard_size, manifest.shard_count_min, &replica_nodes)
             }
         };
-        let loop_count =
-            shards.iter().try_fold(0, |start, shard| (shard.loops.start == start).then_some(shard.loops.end));
         ensure!(
-            loop_count == Some(scenario.loop_count as LoopId),
+            shards.iter().map(|shard| shard.loops.len()).sum::<usize>() == scenario.loop_count,
             "{FILE_NAME}: the shards do not hold the loops in order"
         );
         let program =
@@ -289,11 +287,8 @@ impl Setup {
         .with_ride_through(scenario.ride_through);
         let cluster = match manifest.deployment.as_ref().and_then(|deployment| deployment.sites.clone()) {
             Some(sites) => {
-                let site_end = sites
-                    .0
-                    .iter()
-                    .try_fold(0, |start, (_, loops)| (loops.start == start && loops.end > start).then_some(loops.end));
-                ensure!(site_end == loop_count, "{FILE_NAME}: the sites do not hold the loops in order");
+                let has_same_loops = sites.get_names().map(|(loop_id, _)| loop_id).eq(cluster.get_loops());
+                ensure!(has_same_loops, "{FILE_NAME}: the sites do not hold the loops in order");
                 cluster.with_sites(sites)
             }
             None => cluster,

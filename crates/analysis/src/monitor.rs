@@ -140,7 +140,9 @@ impl Monitor {
 
     fn get_shard_indexes(&self, entry: Entry) -> Range<usize> {
         match entry {
-            Entry::Block { shard, .. } | Entry::Lost { shard, .. } => shard.into()..usize::from(shard) + 1,
+            Entry::Block { shard, .. } | Entry::Lost { shard, .. } => {
+                self.setup.cluster.find_shard_index(shard).map_or(0..0, |index| index..index + 1)
+            }
             _ => 0..self.shards.len(),
         }
     }
@@ -288,7 +290,7 @@ fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>)
     let mut violations = result.first_violations.clone();
     // Each iteration moves every remaining violation ahead by at least `FAULT_GAP_PERIODS`.
     loop {
-        let witnesses = find_witnesses(directory, &violations)?;
+        let witnesses = find_witnesses(directory, setup, &violations)?;
         let mut explanations = vec![Vec::new(); shards.len()];
         for replica in 0..REPLICA_COUNT {
             let suspects = Vec::from_iter(violations.iter().enumerate().filter_map(|(index, violation)| {
@@ -331,17 +333,18 @@ fn format_faulty_replicas(setup: &Setup, exclusions: &[Vec<Exclusion>]) -> Strin
 }
 
 /// Returns, by shard id, the replicas that recorded a decision of the violation's loop in its period, or in one next to it.
-fn find_witnesses(directory: &Path, violations: &[Option<Violation>]) -> Result<Vec<BTreeSet<NodeId>>> {
+fn find_witnesses(directory: &Path, setup: &Setup, violations: &[Option<Violation>]) -> Result<Vec<BTreeSet<NodeId>>> {
     let (mut reader, mut witnesses) = (RecordingReader::open(directory)?, vec![BTreeSet::new(); violations.len()]);
     while reader.read_chunk(|entry| {
         if let Entry::Block { node, shard, bytes } = entry
-            && let Some(Some(violation)) = violations.get(usize::from(shard))
+            && let Some(index) = setup.cluster.find_shard_index(shard)
+            && let Some(Some(violation)) = violations.get(index)
         {
             let is_disputed = |record| {
                 matches!(record, Ok(Record::Decision(decision))
                     if decision.loop_id == violation.loop_id && decision.period.abs_diff(violation.period) <= 1)
             };
-            witnesses[usize::from(shard)].extend(Block::parse(bytes)?.any(is_disputed).then_some(node));
+            witnesses[index].extend(Block::parse(bytes)?.any(is_disputed).then_some(node));
         }
         Ok(())
     })? {}

@@ -192,18 +192,18 @@ impl NodeReport {
 impl SharedSettings {
     pub fn new(cluster: &Cluster) -> Self {
         let (description, timing) = (cluster.program.get_description(), cluster.settings.timing);
-        let (name, version, fingerprint) = (&description.name, description.version, cluster.fingerprint);
+        let (name, version) = (&description.name, description.version);
         let loop_count = cluster.get_loop_count();
         let keys: Vec<_> = cluster.public_keys.iter().flat_map(|key| key.signing).collect();
         Self {
-            controller: format!("{name} version {version} (hash {:08x})", fingerprint.controller),
+            controller: format!("{name} version {version} (hash {:08x})", cluster.program.get_fingerprint() as u32),
             period_ns: timing.period_ns,
             delay_bound_ns: timing.delay_bound_ns,
             sensor_delay_ns: timing.sensor_delay_ns,
             placement: format!(
                 "{loop_count} loops in {} shards (hash {:04x})",
                 cluster.shards.len(),
-                fingerprint.placement
+                cluster.compute_placement_hash()
             ),
             public_keys: format!("hash {:016x}", hash_state(&keys)),
         }

@@ -77,8 +77,7 @@ impl DeploymentBuilder {
         for (index, address) in parameters.replicas.iter().enumerate() {
             text += &self.add_node("[[replica]]", &format!("replica{index}"), address)?;
         }
-        text +=
-            "\n# A site's loops share its sensor and actuator nodes. Loops are numbered through the sites in order.";
+        text += "\n# A site's loops share its sensor and actuator nodes. To name them, replace loop_count with loops = [\"a\", \"b\"].";
         for (index, [sensor, actuator]) in parameters.sites.iter().enumerate() {
             text += &format!("\n[[site]]\nname = \"site{index}\"\nloop_count = {loop_count}\n");
             text += &self.add_node("[[site.sensor]]", &format!("sensor{index}"), sensor)?;

@@ -57,7 +57,7 @@ impl Exposition<'_> {
 
     fn add_loop_labels<const N: usize>(&self, loop_id: LoopId, labels: [(&'static str, &str); N]) -> Labels {
         let cluster = &self.configuration.cluster;
-        let site = find_site(self.configuration, loop_id);
+        let site = self.configuration.get_site_of(loop_id);
         let mut all_labels = self.add_site_label(site, [("loop", &cluster.get_loop_name(loop_id).to_string())]);
         all_labels.extend(labels.map(|(name, value)| (name, value.to_owned())));
         all_labels
@@ -76,7 +76,7 @@ impl Exposition<'_> {
             }
             let loops = report.alarms.iter().filter(|alarm| alarm.name == name).flat_map(|alarm| &alarm.loops);
             for site in &sites {
-                let loop_count = loops.clone().filter(|loop_id| site.loops.contains(loop_id)).count();
+                let loop_count = loops.clone().filter(|loop_id| site.loops.binary_search(loop_id).is_ok()).count();
                 loop_samples.push((self.add_site_label(site, labels), loop_count as f64));
             }
         }
@@ -89,7 +89,9 @@ impl Exposition<'_> {
         let (conditions, mut samples) = (self.configuration.cluster.program.get_conditions(), Vec::new());
         for site in list_sites(self.configuration, self.node) {
             let mut loops = BTreeMap::<_, BTreeSet<_>>::new();
-            for (loop_id, &mask) in report.condition_masks.range(site.loops.clone()) {
+            for (loop_id, &mask) in
+                site.loops.iter().filter_map(|loop_id| report.condition_masks.get_key_value(loop_id))
+            {
                 for Condition { name, cause, is_critical, .. } in conditions.list_conditions(mask) {
                     let severity = if *is_critical { "critical" } else { "warning" };
                     let labels = [("condition", &**name), ("cause", cause), ("severity", severity)];
@@ -118,9 +120,9 @@ impl Exposition<'_> {
         self.families.add_value("checkpoints_lost", help, report.checkpoint_loss.is_some());
         let mut stale_counts = BTreeMap::<Labels, f64>::new();
         for (&id, shard_report) in &report.shards {
-            let devices = &self.configuration.cluster.shards[usize::from(id)].devices;
+            let devices = &self.configuration.cluster.get_shard(id).devices;
             for (device, counts) in devices.iter().zip(&shard_report.stale_device_loop_counts) {
-                let site = find_site(self.configuration, device.loops.start);
+                let site = self.configuration.get_site_of(device.loops.start);
                 for (channel, count) in counts {
                     *stale_counts.entry(self.add_site_label(site, [("channel", channel)])).or_default() +=
                         *count as f64;
@@ -215,15 +217,12 @@ impl Exposition<'_> {
     }
 }
 
-fn find_site(configuration: &Configuration, loop_id: LoopId) -> &Site {
-    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= loop_id)]
-}
-
 /// The sites in which `node` has a role.
 fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) -> Vec<&'a Site> {
     let devices = configuration.cluster.get_shards_of(node.id).flat_map(|shard| &shard.devices);
-    let mut sites: Vec<_> = devices.map(|device| find_site(configuration, device.loops.start)).collect();
-    sites.dedup_by_key(|site| site.loops.start);
+    let mut sites: Vec<_> = devices.map(|device| configuration.get_site_of(device.loops.start)).collect();
+    sites.sort_by_key(|site| site.loops[0]);
+    sites.dedup_by_key(|site| site.loops[0]);
     sites
 }
 

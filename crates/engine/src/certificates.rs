@@ -119,7 +119,7 @@ impl EarlierLayouts {
             AcceptedLayout { keys: parse_keys(&layout), layout, loops, retention }
         };
         let find_epoch = |bytes| Some(Certificate::parse_checkpoint(bytes).ok()?.id.epoch);
-        let loop_count = if layouts.is_empty() { 0 } else { cluster.get_loop_count() };
+        let loop_count = if layouts.is_empty() { 0 } else { cluster.get_loop_id_end() };
         Self {
             layouts: layouts.iter().cloned().map(open_layout).collect(),
             is_accepted: (0..loop_count).map(|_| true.into()).collect(),
@@ -135,8 +135,8 @@ impl EarlierLayouts {
     #[must_use]
     pub fn with_discarded_times(self, cluster: &Cluster, times: &BTreeMap<String, Time>) -> Self {
         let find_period = |(name, &time): (&String, _)| {
-            let (site_id, index) = name.rsplit_once('/')?;
-            let loop_id = cluster.get_sites().find_loop(LoopName { site_id, index: index.parse().ok()? })?;
+            let (site_id, name) = name.rsplit_once('/')?;
+            let loop_id = cluster.get_sites().find_loop(LoopName::new(site_id, name))?;
             Some((loop_id, cluster.settings.timing.get_period(time)))
         };
         Self { discarded_periods: times.iter().filter_map(find_period).collect(), ..self }

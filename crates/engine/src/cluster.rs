@@ -6,6 +6,7 @@ use crate::parallel::map_in_parallel;
 use crate::reply_pacer::ReplyPacer;
 use crate::simulation_guard::DeviceKind;
 use crate::{CommandMailbox, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
+use crate::{LOOP_ID_END_MAX, assign_ports};
 use quorumloop_controller::{Program, Retention, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
 use quorumloop_wire::{
@@ -27,8 +28,8 @@ pub enum ClusterError {
     )]
     InvalidSensorDelay { sensor_delay_us: i64, max_us: i64 },
     #[error(
-        "shard {0} must have 1 to {SHARD_SIZE_MAX} loops on at most {DEVICE_COUNT_MAX} devices, and each of its roles on \
-         a different known node"
+        "shard {0} must have an id of its own, 1 to {SHARD_SIZE_MAX} loops after those of the previous shard on at most \
+         {DEVICE_COUNT_MAX} devices, and each of its roles on a different known node"
     )]
     InvalidShard(ShardId),
     #[error(transparent)]
@@ -40,13 +41,16 @@ pub struct Cluster {
     pub id: ClusterId,
     pub program: Program,
     pub settings: Settings,
-    /// Indexed by shard id, in loop order.
+    /// In loop order. The ids of shards and of loops can have gaps.
     pub shards: Vec<Shard>,
+    /// By shard id: the index in `shards`.
+    shard_indexes: Vec<Option<usize>>,
     /// [`Shard::select_device`] of each device of each shard.
     device_shards: Vec<Shard>,
-    /// Indexed by node id.
+    /// Indexed by node id. An id that no node has any more has [`PublicKey::ABSENT`].
     pub public_keys: Vec<PublicKey>,
-    pub fingerprint: Fingerprint,
+    /// One for each of `shards`.
+    fingerprints: Vec<Fingerprint>,
     /// The bindings in `program` follow from these.
     sites: Sites,
     /// What to keep of stored state, by [`Layout::compute_change_id`](crate::Layout::compute_change_id).
@@ -64,7 +68,7 @@ impl Cluster {
         timing: Timing,
         mode: ExecutionMode,
         candidate_limit: usize,
-        shards: Vec<Shard>,
+        mut shards: Vec<Shard>,
         public_keys: Vec<PublicKey>,
     ) -> Result<Self, ClusterError> {
         if timing.delay_bound_ns <= 0 || timing.period_ns < 8 * timing.delay_bound_ns {
@@ -78,8 +82,11 @@ impl Cluster {
         let description = program.get_description();
         let replica_count =
             if shards.first().is_some_and(|shard| shard.replicas.len() == 1) { 1 } else { REPLICA_COUNT };
+        let mut shard_indexes = vec![None; shards.iter().map(|shard| usize::from(shard.id) + 1).max().unwrap_or(0)];
         for (index, shard) in shards.iter().enumerate() {
-            let is_valid = usize::from(shard.id) == index
+            let is_valid = shard_indexes[usize::from(shard.id)].replace(index).is_none()
+                && shards[..index].last().is_none_or(|previous| previous.loops.end <= shard.loops.start)
+                && shard.loops.end <= LOOP_ID_END_MAX
                 && shard.replicas.len() == replica_count
                 && shard.devices.iter().all(|device| device.sources.len() == description.sources.len())
                 && shard.is_valid(public_keys.len());
@@ -98,22 +105,24 @@ impl Cluster {
             setpoint_count: description.setpoints.len(),
         };
         let sites = Sites::new_single(&shards);
-        let (program, fingerprint) = bind_program(&program, timing, &shards, &sites);
+        assign_ports(&mut shards);
         let device_shards =
             shards.iter().flat_map(|shard| shard.devices.iter().map(|device| shard.select_device(device)));
-        Ok(Self {
+        let cluster = Self {
             device_shards: device_shards.collect(),
-            sites,
+            shard_indexes,
+            sites: Sites::default(),
             carry_over: BTreeMap::new(),
             id,
             program,
             settings,
             shards,
             public_keys,
-            fingerprint,
+            fingerprints: Vec::new(),
             ride_through: None,
             step_timeout: None,
-        })
+        };
+        Ok(cluster.with_sites(sites))
     }
 
     /// Sets [`Settings::early_votes`]. Nodes that differ in it stay safe, so it is not part of the fingerprint.
@@ -136,11 +145,40 @@ impl Cluster {
         Self { ride_through, ..self }
     }
 
-    /// Names the loops, which binds their states to those names. `sites` must cover the loops in order.
+    /// Names the loops, which binds their states to those names. `sites` must name every loop.
     #[must_use]
-    pub fn with_sites(self, sites: Sites) -> Self {
-        let (program, fingerprint) = bind_program(&self.program, self.settings.timing, &self.shards, &sites);
-        Self { fingerprint, program, sites, ..self }
+    pub fn with_sites(mut self, sites: Sites) -> Self {
+        let period_ns = self.settings.timing.period_ns;
+        let bindings = sites.compute_bindings(self.program.get_fingerprint(), period_ns);
+        (self.program, self.sites) = (self.program.with_period(period_ns).with_bindings(bindings), sites);
+        self.fingerprints = self.shards.iter().map(|shard| self.compute_fingerprint(shard)).collect();
+        self
+    }
+
+    fn compute_fingerprint(&self, shard: &Shard) -> Fingerprint {
+        let timing = self.settings.timing;
+        let devices = shard.devices.iter().flat_map(|device| {
+            let nodes = device.sources.iter().chain([&device.actuator]).map(|&id| i64::from(id));
+            nodes.chain([device.loops.start.into(), device.loops.end.into()])
+        });
+        let names = shard.loops.clone().map(|loop_id| self.get_loop_name(loop_id).compute_binding(0, 0) as i64);
+        let placement = shard.replicas.iter().map(|&id| i64::from(id)).chain(devices).chain(names);
+        Fingerprint {
+            controller: self.program.get_fingerprint() as u32,
+            timing: hash_numbers([timing.period_ns, timing.delay_bound_ns, timing.sensor_delay_ns]) as u16,
+            placement: hash_numbers(placement.chain([shard.generation.into()])) as u16,
+        }
+    }
+
+    /// The replicas of a shard refuse each other's datagrams for it unless this is equal. No other shard affects it.
+    #[inline]
+    pub fn get_fingerprint(&self, shard_id: ShardId) -> Fingerprint {
+        self.fingerprints[self.find_shard_index(shard_id).expect("the shard is in the cluster")]
+    }
+
+    /// Returns a hash of the placement of all shards, by which an operator can compare two nodes.
+    pub fn compute_placement_hash(&self) -> u16 {
+        hash_numbers(self.fingerprints.iter().map(|fingerprint| fingerprint.placement.into())) as u16
     }
 
     #[must_use]
@@ -152,8 +190,39 @@ impl Cluster {
         &self.sites
     }
 
+    /// In ascending order.
+    pub fn get_loops(&self) -> impl Iterator<Item = LoopId> + Clone {
+        self.shards.iter().flat_map(|shard| shard.loops.clone())
+    }
+
     pub fn get_loop_count(&self) -> LoopId {
+        self.shards.iter().map(|shard| shard.loops.len() as LoopId).sum()
+    }
+
+    /// The length of a table that is indexed by loop id.
+    pub fn get_loop_id_end(&self) -> LoopId {
         self.shards.last().map_or(0, |shard| shard.loops.end)
+    }
+
+    /// The length of a table that is indexed by shard id.
+    pub fn get_shard_id_end(&self) -> usize {
+        self.shard_indexes.len()
+    }
+
+    /// Returns the index in [`Self::shards`].
+    #[inline]
+    pub fn find_shard_index(&self, shard_id: ShardId) -> Option<usize> {
+        *self.shard_indexes.get(usize::from(shard_id))?
+    }
+
+    /// Panics if there is no such shard.
+    pub fn get_shard(&self, shard_id: ShardId) -> &Shard {
+        &self.shards[self.find_shard_index(shard_id).expect("the shard is in the cluster")]
+    }
+
+    /// The number of UDP ports that the shards of `node_id` span, from the port of its address.
+    pub fn count_ports_of(&self, node_id: NodeId) -> usize {
+        self.get_shards_of(node_id).map(|shard| usize::from(shard.port_offsets[&node_id]) + 1).max().unwrap_or(0)
     }
 
     /// The number of loops in which `node_id` has a role.
@@ -174,28 +243,8 @@ impl Cluster {
     }
 }
 
-fn bind_program(program: &Program, timing: Timing, shards: &[Shard], sites: &Sites) -> (Program, Fingerprint) {
-    let bindings = sites.compute_bindings(program.get_fingerprint(), timing.period_ns);
-    (program.with_period(timing.period_ns).with_bindings(bindings), compute_fingerprint(program, timing, shards, sites))
-}
-
-fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard], sites: &Sites) -> Fingerprint {
-    fn hash_numbers(numbers: impl IntoIterator<Item = i64>) -> u64 {
-        xxh3_64(&numbers.into_iter().flat_map(i64::to_le_bytes).collect::<Vec<_>>())
-    }
-    let placement = shards.iter().flat_map(|shard| {
-        let devices = shard.devices.iter().flat_map(|device| {
-            let nodes = device.sources.iter().chain([&device.actuator]).map(|&id| i64::from(id));
-            nodes.chain([device.loops.start.into(), device.loops.end.into()])
-        });
-        shard.replicas.iter().map(|&id| i64::from(id)).chain(devices)
-    });
-    let site_ids = sites.0.iter().map(|(site_id, _)| xxh3_64(site_id.as_bytes()) as i64);
-    Fingerprint {
-        controller: program.get_fingerprint() as u32,
-        timing: hash_numbers([timing.period_ns, timing.delay_bound_ns, timing.sensor_delay_ns]) as u16,
-        placement: hash_numbers(placement.chain(site_ids)) as u16,
-    }
+fn hash_numbers(numbers: impl IntoIterator<Item = i64>) -> u64 {
+    xxh3_64(&numbers.into_iter().flat_map(i64::to_le_bytes).collect::<Vec<_>>())
 }
 
 /// One node's view of the cluster.
@@ -241,10 +290,11 @@ impl Node {
             map_in_parallel(&chunks, chunks.len(), create_keyring).into_iter().collect::<Result<_, _>>()?;
         let keyring = Arc::new(keyrings.into_iter().reduce(Keyring::merge_peers).expect("node_ids has the node"));
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
-        let timelines = cluster.shards.iter().map(|_| Arc::default()).collect();
+        let timelines = (0..cluster.get_shard_id_end()).map(|_| Arc::default()).collect();
         // The nonces disclose most of their seed, but nobody else can sign it.
         let process_secret = keyring.sign_bytes(&[&b"quorumloop challenge"[..], &nonce_seed.to_le_bytes()].concat());
-        let challenges = cluster.shards.iter().map(|shard| Challenges::new(&process_secret, shard.id)).collect();
+        let shard_ids = (0..=ShardId::MAX).take(cluster.get_shard_id_end());
+        let challenges = shard_ids.map(|shard_id| Challenges::new(&process_secret, shard_id)).collect();
         let (settings, shards) = (&cluster.settings, cluster.get_shards_of(node_id));
         let loop_count = cluster.count_loops_of(node_id);
         let mut reply_pacers = BTreeMap::new();
@@ -253,7 +303,7 @@ impl Node {
         }
         let (device_kind, is_stopping) = (DeviceKind::default(), Arc::default());
         Ok(Self {
-            start_conditions: crate::StartConditions::new(cluster.get_loop_count()).into(),
+            start_conditions: crate::StartConditions::new(cluster.get_loop_id_end()).into(),
             cluster,
             keyring,
             timelines,

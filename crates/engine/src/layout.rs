@@ -1,67 +1,12 @@
 //! What a loop's stored state and commands belong to: the loop's name, the controller and the period.
 
-use crate::{Cluster, Shard};
+use crate::{Cluster, LoopName, Shard, Sites};
 use quorumloop_controller::ControllerIdentity;
 use quorumloop_wire::{Certificate, LoopId, NodeId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-/// The site of a cluster that names none, such as a scenario's.
-const DEFAULT_SITE_ID: &str = "site0";
-
-/// A loop's identity. Unlike its number, it does not change when other loops are added or removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[warn(missing_docs)]
-pub struct LoopName<'a> {
-    /// The `id` of the loop's site, which is its name unless the site has been renamed.
-    pub site_id: &'a str,
-    /// Within the site, from 0.
-    pub index: LoopId,
-}
-
-impl fmt::Display for LoopName<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{}/{}", self.site_id, self.index)
-    }
-}
-
-impl LoopName<'_> {
-    pub(crate) fn compute_binding(&self, controller_fingerprint: u64, period_ns: Time) -> u64 {
-        let numbers = [self.index.into(), controller_fingerprint, period_ns as u64].map(u64::to_le_bytes);
-        xxh3_64_with_seed(self.site_id.as_bytes(), xxh3_64(numbers.as_flattened()))
-    }
-}
-
-/// The id and the loop numbers of each site, in loop order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sites(pub Vec<(String, Range<LoopId>)>);
-
-impl Sites {
-    pub fn new_single(shards: &[Shard]) -> Self {
-        Self(vec![(DEFAULT_SITE_ID.into(), 0..shards.last().map_or(0, |shard| shard.loops.end))])
-    }
-
-    pub(crate) fn compute_bindings(&self, controller_fingerprint: u64, period_ns: Time) -> Arc<[u64]> {
-        let names = self
-            .0
-            .iter()
-            .flat_map(|(site_id, loops)| (0..loops.len() as LoopId).map(|index| LoopName { site_id, index }));
-        names.map(|name| name.compute_binding(controller_fingerprint, period_ns)).collect()
-    }
-
-    pub fn find_name(&self, loop_id: LoopId) -> Option<LoopName<'_>> {
-        let (site_id, loops) = self.0.get(self.0.partition_point(|(_, loops)| loops.end <= loop_id))?;
-        Some(LoopName { site_id, index: loop_id.checked_sub(loops.start)? })
-    }
-
-    pub fn find_loop(&self, name: LoopName) -> Option<LoopId> {
-        self.0.iter().find(|(site_id, _)| site_id == name.site_id)?.1.clone().nth(name.index as usize)
-    }
-}
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The settings under which certificates were signed, as a checkpoint file records them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +58,8 @@ impl Layout {
     /// Returns the key under which a configuration's `carry_over` decides about the change from this layout to `next`.
     /// It is the same on all replicas, whichever of them have had their keys replaced.
     pub fn compute_change_id(&self, next: &Self) -> String {
-        let settings = [self, next].map(|layout| (&layout.controller, layout.period_ns, &layout.sites, &layout.shards));
+        let settings =
+            [self, next].map(|layout| (&layout.controller, layout.period_ns, layout.sites.get_runs(), &layout.shards));
         format!("change-{:08x}", xxh3_64(format!("{settings:?}").as_bytes()) as u32)
     }
 }

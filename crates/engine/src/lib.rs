@@ -15,6 +15,7 @@ mod interface;
 mod lane;
 mod layout;
 mod link;
+mod loop_names;
 mod output_sender;
 mod parallel;
 mod placement;
@@ -39,10 +40,11 @@ pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use constants::WITNESS_PERIODS;
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use interface::compute_interface_hash;
-pub use layout::{Layout, LoopName, Sites};
+pub use layout::Layout;
+pub use loop_names::{LOOP_ID_END_MAX, LoopName, LoopRun, Sites};
 pub use placement::{
-    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, place_devices, place_loops,
-    split_evenly,
+    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, assign_ports, place_devices,
+    place_loops, split_evenly,
 };
 pub use quorumloop_protocol::{
     CHECKPOINT_PERIODS, Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, START_TIME_MAX,

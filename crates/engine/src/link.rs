@@ -381,7 +381,7 @@ impl Inbox {
             if kind == Kind::Clock {
                 // Replicas with different settings share the timeline, and nothing else.
                 match (
-                    compare_fingerprints(header.fingerprint, node.cluster.fingerprint),
+                    compare_fingerprints(header.fingerprint, node.cluster.get_fingerprint(lane.shard.id)),
                     ClockMessage::parse(payload)?,
                 ) {
                     (Err(reason), _) => lane.count_drops(link, reason, 1),
@@ -501,7 +501,7 @@ impl Sender {
                         challenges.note_request(replica, message.token);
                     }
                     let period = node.cluster.settings.timing.get_period(host.read_clock().monotonic);
-                    (node.cluster.fingerprint, challenges.create_challenge(period))
+                    (node.cluster.get_fingerprint(lane.shard.id), challenges.create_challenge(period))
                 }
                 (None, Role::Replica(replica), None) => {
                     (Fingerprint::from_challenge(challenges.get_peer_challenge(replica)), caused_at)

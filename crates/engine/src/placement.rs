@@ -5,6 +5,7 @@ use arrayvec::ArrayVec;
 use quorumloop_protocol::SHARD_SIZE_MAX;
 use quorumloop_wire::{BATCH_SIZE_MAX, BUILDER_BATCH_COUNT, LoopId, NodeId, REPLICA_COUNT, ShardId};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 const _: () =
@@ -34,6 +35,12 @@ pub struct Shard {
     pub replicas: Vec<NodeId>,
     /// In loop order. No node belongs to two of them.
     pub devices: Vec<Device>,
+    /// The generation of the configuration in which the shard's descriptor last changed.
+    #[serde(default)]
+    pub generation: u32,
+    /// Each node's UDP port for this shard, less the port of its address. [`assign_ports`] adds the missing ones.
+    #[serde(default)]
+    pub port_offsets: BTreeMap<NodeId, u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +65,12 @@ impl Device {
 }
 
 impl Shard {
+    /// Returns a shard of generation 0, without ports. `devices` must not be empty.
+    pub fn new(id: ShardId, replicas: Vec<NodeId>, devices: Vec<Device>) -> Self {
+        let loops = devices[0].loops.start..devices[devices.len() - 1].loops.end;
+        Self { id, loops, replicas, devices, generation: 0, port_offsets: BTreeMap::new() }
+    }
+
     /// Returns the index of the device that the sensor or actuator node `node_id` belongs to.
     pub fn find_device_index(&self, node_id: NodeId) -> Option<usize> {
         self.devices.iter().position(|device| device.actuator == node_id || device.sources.contains(&node_id))
@@ -76,11 +89,14 @@ impl Shard {
 
     /// Returns the shard as the nodes of `device` see it: with only that device and its loops.
     pub fn select_device(&self, device: &Device) -> Self {
+        let nodes = self.replicas.iter().copied().chain(device.get_nodes());
         Self {
             id: self.id,
             loops: device.loops.clone(),
             replicas: self.replicas.clone(),
             devices: vec![device.clone()],
+            generation: self.generation,
+            port_offsets: nodes.filter_map(|node_id| Some((node_id, *self.port_offsets.get(&node_id)?))).collect(),
         }
     }
 
@@ -128,14 +144,35 @@ impl Shard {
     }
 }
 
+/// Gives each node that has no port in one of its `shards` its lowest free one. The other ports stay as they are.
+pub fn assign_ports(shards: &mut [Shard]) {
+    let mut used_ports = BTreeSet::new();
+    for shard in &mut *shards {
+        let nodes = Vec::from_iter(shard.get_nodes());
+        shard.port_offsets.retain(|node_id, _| nodes.contains(node_id));
+        used_ports.extend(shard.port_offsets.clone());
+    }
+    let mut next_offsets = HashMap::<NodeId, u16>::new();
+    for shard in shards {
+        for node_id in Vec::from_iter(shard.get_nodes()) {
+            shard.port_offsets.entry(node_id).or_insert_with(|| {
+                let offset = next_offsets.entry(node_id).or_default();
+                while !used_ports.insert((node_id, *offset)) && *offset < u16::MAX {
+                    *offset += 1;
+                }
+                *offset
+            });
+        }
+    }
+}
+
 /// Splits `0..count` into `part_count` ranges whose lengths differ by at most 1.
 pub fn split_evenly(count: usize, part_count: usize) -> impl Iterator<Item = Range<usize>> {
     (0..part_count).map(move |index| index * count / part_count..(index + 1) * count / part_count)
 }
 
 /// Splits the loops of `devices` evenly into at least `shard_count_min` shards of at most `shard_size` loops, and spreads
-/// those evenly over `replica_nodes`. A shard has either whole devices or a part of one. The result depends only on the
-/// arguments, so each node can compute it.
+/// those evenly over `replica_nodes`. A shard has either whole devices or a part of one.
 pub fn place_devices(
     devices: &[Device],
     shard_size: usize,
@@ -157,13 +194,9 @@ pub fn place_devices(
         })
     }));
     let replica_count = replica_nodes.len().min(REPLICA_COUNT);
-    let create_shard = |(index, range): (usize, Range<usize>)| Shard {
-        id: index as ShardId,
-        loops: parts[range.start].loops.start..parts[range.end - 1].loops.end,
-        replicas: (0..replica_count)
-            .map(|i| replica_nodes[(index * replica_count + i) % replica_nodes.len()])
-            .collect(),
-        devices: parts[range].to_vec(),
+    let create_shard = |(index, range): (usize, Range<usize>)| {
+        let replicas = (0..replica_count).map(|i| replica_nodes[(index * replica_count + i) % replica_nodes.len()]);
+        Shard::new(index as ShardId, replicas.collect(), parts[range].to_vec())
     };
     let shard_count = if shard_count < devices.len() { shard_count } else { parts.len() };
     split_evenly(parts.len(), shard_count).enumerate().map(create_shard).collect()

@@ -161,28 +161,20 @@ impl Network {
     /// `addresses` has each node's first address, by node id. A peer whose IP address is unspecified or has no route
     /// is unreachable until [`Self::move_peer`].
     pub fn open(node: &Node, addresses: &[SocketAddr]) -> Result<Self, NetworkError> {
-        let mut network = Self { lanes: Vec::new(), lane_indexes: Vec::new(), send_error_count: 0.into() };
-        let mut lane_counts = vec![0; addresses.len()];
-        for shard in &node.cluster.shards {
+        let lane_indexes = vec![0; node.cluster.get_shard_id_end()];
+        let mut network = Self { lanes: Vec::new(), lane_indexes, send_error_count: 0.into() };
+        for shard in node.get_shards() {
             let get_address = |node_id: NodeId| {
-                let (address, lane_index) = (addresses[usize::from(node_id)], lane_counts[usize::from(node_id)]);
-                let port = u16::try_from(usize::from(address.port()) + lane_index);
-                let port = port.map_err(|_| NetworkError::PortRange { address, port_count: lane_index + 1 })?;
+                let (address, offset) = (addresses[usize::from(node_id)], shard.port_offsets[&node_id]);
+                let port = address.port().checked_add(offset);
+                let port = port.ok_or(NetworkError::PortRange { address, port_count: usize::from(offset) + 1 })?;
                 Ok(SocketAddr::new(address.ip(), port))
             };
-            network.lane_indexes.push(network.lanes.len());
-            if shard.find_role(node.get_id()).is_some() {
-                let address = get_address(node.get_id())?;
-                let remotes = shard
-                    .get_peers(node.get_id())
-                    .into_iter()
-                    .map(|peer| Ok((peer, lane_counts[usize::from(peer)] as u16, get_address(peer)?)));
-                let lane = Lane::open(address, remotes.collect::<Result<_, _>>()?);
-                network.lanes.push(lane.map_err(|cause| NetworkError::Socket { address, cause })?);
-            }
-            for node_id in shard.get_nodes() {
-                lane_counts[usize::from(node_id)] += 1;
-            }
+            network.lane_indexes[usize::from(shard.id)] = network.lanes.len();
+            let (address, peers) = (get_address(node.get_id())?, shard.get_peers(node.get_id()).into_iter());
+            let remotes = peers.map(|peer| Ok((peer, shard.port_offsets[&peer], get_address(peer)?)));
+            let lane = Lane::open(address, remotes.collect::<Result<_, _>>()?);
+            network.lanes.push(lane.map_err(|cause| NetworkError::Socket { address, cause })?);
         }
         Ok(network)
     }

@@ -2,7 +2,9 @@
 //! README has the format.
 
 use crate::write_atomically;
-use quorumloop_engine::{CHECKPOINT_PERIODS, Clock, Layout, Node, START_TIME_MAX, SavedTimeline, Shard, Sites};
+use quorumloop_engine::{
+    CHECKPOINT_PERIODS, Clock, Layout, LoopRun, Node, START_TIME_MAX, SavedTimeline, Shard, Sites,
+};
 use quorumloop_wire::{ClusterId, DecodeError, LoopId, Period, Reader, ShardId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -39,8 +41,8 @@ struct LoopNames {
 
 impl LoopNames {
     fn list_names(sites: &Sites, loops: &Range<LoopId>) -> impl Iterator<Item = Self> {
-        let sites = &sites.0[sites.0.partition_point(|(_, site)| site.end <= loops.start)..];
-        sites.iter().take_while(|(_, site)| site.start < loops.end).map(|(site_id, site)| Self {
+        let runs = &sites.get_runs()[sites.get_runs().partition_point(|run| run.loops.end <= loops.start)..];
+        runs.iter().take_while(|run| run.loops.start < loops.end).map(|LoopRun { site_id, loops: site, .. }| Self {
             site_hash: xxh3_64(site_id.as_bytes()),
             indexes: loops.start.saturating_sub(site.start)..loops.end.min(site.end).saturating_sub(site.start),
         })

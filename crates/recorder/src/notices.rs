@@ -85,7 +85,7 @@ impl Notice {
     fn verify_notice(&self, configuration: &Configuration, recipient: NodeId, now_s: i64) -> Result<()> {
         let Trigger { severity, ref cause, time_s } = self.trigger;
         let public_key = match self.signer {
-            Some(signer) => &configuration.nodes.get(usize::from(signer)).context("the signer is unknown")?.public_key,
+            Some(signer) => &configuration.find_node(signer).context("the signer is unknown")?.public_key,
             None => &configuration.operator_public_key,
         };
         ensure!(self.signer.is_none() || severity != Severity::Request, "only the operator can make a request");

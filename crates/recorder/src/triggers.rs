@@ -56,7 +56,7 @@ impl TriggerDetector {
         let cluster = configuration.cluster.clone();
         Self {
             trip_condition: configuration.flight_recorder.find_trip_condition(cluster.program.get_description()),
-            loops: vec![LoopState::default(); cluster.get_loop_count() as usize],
+            loops: vec![LoopState::default(); cluster.get_loop_id_end() as usize],
             cluster,
             started_at: None,
             event: None,

@@ -181,7 +181,7 @@ impl Checker<'_> {
         }
         self.sections.push(String::new());
         if readings.iter().any(|reading| !reading.is_nan()) {
-            let loop_id = site.loops.start + loop_index as LoopId;
+            let loop_id = site.loops[loop_index];
             self.write_row("controller", check_controller(self.program, loop_id, period_ns, readings))?;
         }
         if let Err(error) = control {

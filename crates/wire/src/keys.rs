@@ -29,6 +29,11 @@ pub struct PublicKey {
     pub exchange: [u8; 32],
 }
 
+impl PublicKey {
+    /// Fills the gaps of a table that is indexed by node id. It is of small order, so it verifies no signature.
+    pub const ABSENT: Self = Self { signing: [0; _], exchange: [0; _] };
+}
+
 /// HKDF-SHA-256 with a fixed salt.
 fn derive_key(secret: &[u8], context: &[&[u8]]) -> [u8; 32] {
     let mut key = [0; 32];

@@ -103,7 +103,7 @@ impl Devices for StandardStreams {
         let (mut senders, mut receivers) = (HashMap::new(), HashMap::new());
         for loop_id in daemon.get_loops() {
             let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
-            let name = daemon.configuration.cluster.get_loop_name(loop_id);
+            let name = daemon.configuration.get_loop_name(loop_id);
             senders.insert(name.index, (sender, daemon.device_health.create_reporter(name)));
             receivers.insert(name.index, receiver);
         }

@@ -106,7 +106,8 @@ impl Coverage {
     }
 
     fn check_role(&self, node: NodeId, shard_id: ShardId) -> Result<()> {
-        let role = self.setup.cluster.shards.get(usize::from(shard_id)).and_then(|shard| shard.find_role(node));
+        let cluster = &self.setup.cluster;
+        let role = cluster.find_shard_index(shard_id).and_then(|index| cluster.shards[index].find_role(node));
         role.map(drop).with_context(|| format!("{} has no role in shard {shard_id}", self.setup.get_node_name(node)))
     }
 

@@ -32,15 +32,15 @@ pub fn export_directory(
     output: impl Write,
 ) -> Result<()> {
     let setup = Setup::read_from(directory, registry)?;
-    let loop_count = setup.scenario.loop_count;
-    let mut states: Vec<_> = (0..loop_count).map(|_| loops.is_none().then(LoopState::default)).collect();
+    let loop_id_end = setup.cluster.get_loop_id_end() as usize;
+    let mut states: Vec<_> = (0..loop_id_end).map(|_| loops.is_none().then(LoopState::default)).collect();
     for &loop_id in loops.unwrap_or_default() {
         setup.get_shard(loop_id)?;
         states[loop_id as usize] = Some(LoopState::default());
     }
     let printer =
         Printer { setup: &setup, periods: 0..0, period_shift: 0, output: BufWriter::with_capacity(1 << 16, output) };
-    let (step_meter, period_shifts) = (StepMeter::new(&setup), vec![0; setup.scenario.loop_count]);
+    let (step_meter, period_shifts) = (StepMeter::new(&setup), vec![0; loop_id_end]);
     match (Exporter { printer, loops: states, step_meter, period_shifts }).export_entries(directory) {
         Err(error)
             if error.downcast_ref::<io::Error>().is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) =>
@@ -187,9 +187,11 @@ impl<W: Write> Exporter<'_, W> {
             coverage.note_entry(&entry)?;
             self.printer.periods = coverage.scheduled_periods.clone();
             match entry {
-                Entry::Block { node, shard, bytes } => {
-                    selection[usize::from(shard)].map_or(Ok(()), |shard| self.export_block(shard, node, bytes))
-                }
+                Entry::Block { node, shard, bytes } => setup
+                    .cluster
+                    .find_shard_index(shard)
+                    .and_then(|index| selection[index])
+                    .map_or(Ok(()), |shard| self.export_block(shard, node, bytes)),
                 _ => Ok(()),
             }
         })? {}

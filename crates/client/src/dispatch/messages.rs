@@ -89,8 +89,8 @@ impl SignedCommand {
     }
 
     pub(super) fn get_signed_bytes(&self, cluster: &Cluster, is_resubmission: bool) -> Result<Vec<u8>> {
-        let (loop_id, loop_count) = (self.loop_id, cluster.get_loop_count());
-        ensure!(loop_id < loop_count, "loop {loop_id} is not in the configuration: expected below {loop_count}");
+        let loop_id = self.loop_id;
+        ensure!(cluster.find_shard(loop_id).is_some(), "loop {loop_id} is not in the configuration");
         let binding = cluster.get_loop_binding(loop_id).to_le_bytes();
         let (time, kind) = (self.signing_time.to_le_bytes(), [is_resubmission.into()]);
         Ok([SIGNATURE_CONTEXT, &cluster.id, &loop_id.to_le_bytes(), &binding, &time, &kind, &self.frame].concat())

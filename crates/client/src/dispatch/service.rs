@@ -80,10 +80,12 @@ pub fn add_handlers(
 }
 
 fn count_site_loops(node: &Node) -> BTreeMap<String, usize> {
-    let sites = node.cluster.get_sites().0.iter().filter(|(_, loops)| {
-        node.get_shards().any(|shard| shard.loops.start < loops.end && loops.start < shard.loops.end)
-    });
-    sites.map(|(site_id, loops)| (site_id.clone(), loops.len())).collect()
+    let (runs, mut counts) = (node.cluster.get_sites().get_runs(), BTreeMap::new());
+    for loop_id in node.get_shards().flat_map(|shard| &shard.devices).map(|device| device.loops.start) {
+        counts.insert(node.cluster.get_loop_name(loop_id).site_id.to_owned(), 0);
+    }
+    runs.iter().for_each(|run| _ = counts.get_mut(&run.site_id).map(|count| *count += run.loops.len()));
+    counts
 }
 
 fn check_batch_size(commands: &[SignedCommand]) -> Result<()> {

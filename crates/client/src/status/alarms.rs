@@ -36,7 +36,7 @@ impl<'a> ConfirmedAlarms<'a> {
         let alarms = self.0.iter().map(|(&(name, cause), loops)| Alarm {
             name: name.into(),
             cause: cause.into(),
-            loops: loops.range(site.loops.clone()).copied().collect(),
+            loops: site.loops.iter().copied().filter(|loop_id| loops.contains(loop_id)).collect(),
         });
         alarms.filter(|alarm| !alarm.loops.is_empty()).collect()
     }

@@ -46,7 +46,7 @@ pub fn fetch_commands(configuration: &Configuration, loops: impl Iterator<Item =
     let node_ids: BTreeSet<_> = shards.flat_map(|shard| shard.replicas.iter().copied()).collect();
     let nodes: Vec<_> = node_ids.into_iter().map(|node_id| configuration.get_node(node_id)).collect();
     let responses = fetch_reports(configuration, &nodes);
-    let mut reports = vec![None; configuration.nodes.len()];
+    let mut reports = vec![None; configuration.get_node_id_end()];
     for (node, response) in nodes.iter().zip(&responses) {
         reports[usize::from(node.id)] = response.as_ref().ok();
     }

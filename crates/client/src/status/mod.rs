@@ -85,9 +85,12 @@ pub fn fetch_status(configuration: &Configuration) -> FleetStatus {
 }
 
 impl FleetStatus {
-    /// `responses` has one entry per node, by id.
+    /// `responses` has one entry for each of the configuration's nodes.
     pub fn new(configuration: &Configuration, responses: &[Result<NodeReport>]) -> Self {
-        let reports: Vec<_> = responses.iter().map(|response| response.as_ref().ok()).collect();
+        let mut reports = vec![None; configuration.get_node_id_end()];
+        for (node, response) in configuration.nodes.iter().zip(responses) {
+            reports[usize::from(node.id)] = response.as_ref().ok();
+        }
         let (node_reports, settings) = (NodeReports(&reports), SharedSettings::new(&configuration.cluster));
         let alarms = ConfirmedAlarms::new(configuration, &reports);
         let file = SettingsFile::parse_text(&configuration.text).expect("the configuration was parsed from this text");

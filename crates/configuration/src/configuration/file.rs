@@ -60,7 +60,8 @@ pub struct RootTable {
 pub struct SiteTable {
     pub name: String,
     pub id: Option<String>,
-    pub loop_count: usize,
+    pub loop_count: Option<usize>,
+    pub loops: Option<Vec<String>>,
     pub shard_count: Option<usize>,
     pub shard_size: Option<usize>,
     pub sensor: Vec<NodeTable>,

@@ -1,9 +1,9 @@
 //! The names of a configuration's loops, and the layout that a recorded configuration describes.
 
-use super::Configuration;
 use super::file::RootTable;
 use super::nodes::list_nodes;
 use super::placement::{list_site_loops, place_sites};
+use super::{Configuration, Site, list_examples};
 use anyhow::{Context, Result};
 use quorumloop_controller::{ControllerIdentity, Description};
 use quorumloop_engine::{Layout, LoopName};
@@ -24,21 +24,33 @@ pub fn parse_version_1_layout(text: &str) -> Result<Layout> {
 }
 
 impl Configuration {
-    /// Returns the number of the loop that `text` names: `SITE/INDEX`, with the site's name or id, or that number.
+    /// Returns the id of the loop that `text` names: `SITE/NAME`, with the site's name or id, or that id itself.
     pub fn find_loop(&self, text: &str) -> Result<LoopId> {
-        let last_loop_id = self.cluster.get_loop_count() - 1;
-        let Some((site_text, index)) = text.rsplit_once('/') else {
-            let loop_id = text.parse().ok().filter(|&loop_id| loop_id <= last_loop_id);
-            return loop_id
-                .with_context(|| format!("there is no loop {text:?}: expected SITE/INDEX, or 0 to {last_loop_id}"));
+        let Some((site_text, name)) = text.rsplit_once('/') else {
+            let loop_id = text.parse().ok().filter(|&loop_id| self.cluster.find_shard(loop_id).is_some());
+            let ids = list_examples(self.get_loops().map(|loop_id| loop_id.to_string()));
+            return loop_id.with_context(|| format!("there is no loop {text:?}: expected SITE/NAME, or one of {ids}"));
         };
         let site = self.sites.iter().find(|site| site.name == site_text || site.id == site_text);
         let site = site.with_context(|| format!("there is no loop {text:?}: no site has the name {site_text:?}"))?;
-        let loop_id = index
-            .parse()
-            .ok()
-            .and_then(|index| self.cluster.get_sites().find_loop(LoopName { site_id: &site.id, index }));
-        loop_id
-            .with_context(|| format!("there is no loop {text:?}: expected an index from 0 to {}", site.loops.len() - 1))
+        self.cluster.get_sites().find_loop(LoopName::new(&site.id, name)).with_context(|| {
+            let names = list_examples(site.loop_names.iter().cloned());
+            format!("there is no loop {text:?}: site {} has the loops {names}", site.name)
+        })
+    }
+
+    /// Returns the ids of all loops in ascending order. They can have gaps.
+    pub fn get_loops(&self) -> impl Iterator<Item = LoopId> + Clone {
+        self.cluster.get_loops()
+    }
+
+    /// Panics unless `loop_id` is one of [`get_loops`](Self::get_loops).
+    pub fn get_loop_name(&self, loop_id: LoopId) -> LoopName<'_> {
+        self.cluster.get_loop_name(loop_id)
+    }
+
+    /// Panics unless `loop_id` is one of [`get_loops`](Self::get_loops).
+    pub fn get_site_of(&self, loop_id: LoopId) -> &Site {
+        &self.sites[self.site_indexes[self.get_loop_name(loop_id).site_id]]
     }
 }

@@ -20,6 +20,7 @@ use quorumloop_engine::{Cluster, ExecutionMode};
 use quorumloop_files::cluster_keys::{convert_candidate_limit, convert_step_timeout};
 use quorumloop_files::toml_file::{self, check_range};
 use quorumloop_wire::{ClusterId, NodeId, PublicKey};
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,16 +35,20 @@ pub struct Configuration {
     pub path: PathBuf,
     /// The TOML source.
     pub text: String,
-    /// The loops, shards and settings that all nodes must share.
+    /// The engine's view of the loops, shards and settings. It is not part of the public interface.
+    #[doc(hidden)]
     pub cluster: Arc<Cluster>,
     /// The selected controller and its plant.
     pub registration: Registration,
     /// The C library from which the controller was loaded, if any.
     pub controller_library: Option<PathBuf>,
-    /// By node id.
+    /// In the order of their ids, which can have gaps.
     pub nodes: Vec<NodeConfiguration>,
-    /// In loop order.
+    /// In the order of the file.
     pub sites: Vec<Site>,
+    /// By site id: the index in `sites`.
+    #[doc(hidden)]
+    pub site_indexes: HashMap<String, usize>,
     /// The key that verifies operator commands.
     pub operator_public_key: PublicKey,
     /// Holds one directory per node.
@@ -165,6 +170,7 @@ impl Configuration {
             registration: registration.clone(),
             controller_library: table.controller_library.map(|library| path.with_file_name("").join(library)),
             nodes,
+            site_indexes: sites.iter().map(|site| site.id.clone()).zip(0..).collect(),
             sites,
             operator_public_key: table.operator_public_key,
             data_directory: path.with_file_name("").join(table.data_directory.unwrap_or(DEFAULT_DATA_DIRECTORY.into())),
@@ -180,17 +186,31 @@ impl Configuration {
         self.path.with_file_name("")
     }
 
-    /// Panics unless `node_id` is an index in [`nodes`](Self::nodes).
+    /// Returns the time from one tick to the next.
+    pub fn get_period(&self) -> Duration {
+        Duration::from_nanos(self.cluster.settings.timing.period_ns as u64)
+    }
+
+    /// Returns the node that has `node_id`, unless it has been removed or never existed.
+    pub fn find_node(&self, node_id: NodeId) -> Option<&NodeConfiguration> {
+        Some(&self.nodes[self.nodes.binary_search_by_key(&node_id, |node| node.id).ok()?])
+    }
+
+    /// Panics unless one of [`nodes`](Self::nodes) has `node_id`.
     pub fn get_node(&self, node_id: NodeId) -> &NodeConfiguration {
-        &self.nodes[usize::from(node_id)]
+        self.find_node(node_id).expect("the node is in the configuration")
+    }
+
+    /// Returns the length of a table that is indexed by node id.
+    pub fn get_node_id_end(&self) -> usize {
+        self.cluster.public_keys.len()
     }
 
     /// Returns the node that the file calls `name`.
     pub fn get_node_by_name(&self, name: &str) -> Result<&NodeConfiguration> {
         self.nodes.iter().find(|node| node.name == name).with_context(|| {
-            let names: Vec<_> = self.nodes.iter().take(12).map(|node| &*node.name).collect();
-            let ellipsis = if names.len() < self.nodes.len() { ", ..." } else { "" };
-            format!("{} has no node {name:?}, expected one of: {}{ellipsis}", self.path.display(), names.join(", "))
+            let names = list_examples(self.nodes.iter().map(|node| node.name.clone()));
+            format!("{} has no node {name:?}, expected one of: {names}", self.path.display())
         })
     }
 
@@ -204,4 +224,10 @@ impl Configuration {
 /// Reads a text file, and names `path` in an error.
 pub fn read_text(path: &Path) -> Result<String> {
     toml_file::read_text(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Joins the first of `items` for a message.
+fn list_examples(mut items: impl Iterator<Item = String>) -> String {
+    let examples = Vec::from_iter(items.by_ref().take(12)).join(", ");
+    if items.next().is_some() { examples + ", ..." } else { examples }
 }

@@ -27,7 +27,7 @@ pub enum NodeKind {
 /// The settings of one node.
 #[derive(Clone, Debug, PartialEq)]
 pub struct NodeConfiguration {
-    /// The node's number in messages, and its index in [`Configuration::nodes`].
+    /// The node's number in messages. It never changes, and no later node gets it.
     pub id: NodeId,
     /// The name in the configuration file.
     pub name: String,
@@ -88,10 +88,14 @@ pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
     (0..).zip(tables).map(convert_node).collect()
 }
 
+/// The name of a node or a loop becomes a file name, a systemd instance name, a metric label and an argument.
+pub fn is_valid_name(name: &str) -> bool {
+    (1..=64).contains(&name.len())
+        && name.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))
+}
+
 fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
-    // The name becomes a file name, a systemd instance name and a metric label.
-    let is_valid = table.name.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character));
-    ensure!(is_valid && (1..=64).contains(&table.name.len()), "a name must be 1 to 64 letters, digits, - or _");
+    ensure!(is_valid_name(&table.name), "a name must be 1 to 64 letters, digits, - or _");
     ensure!(table.name != OPERATOR_NAME, "this name is reserved for the operator's key");
     ensure!(kind == NodeKind::Sensor || table.sources.is_none(), "only a sensor node has the key `sources`");
     ensure!(
@@ -123,7 +127,7 @@ pub fn check_identities(nodes: &[NodeConfiguration], operator_public_key: &Publi
 
 pub fn check_ports(nodes: &[NodeConfiguration], cluster: &Cluster) -> Result<()> {
     // One port per shard, and one for probes.
-    let count_ports = |node: &NodeConfiguration| cluster.get_shards_of(node.id).count() + 1;
+    let count_ports = |node: &NodeConfiguration| cluster.count_ports_of(node.id) + 1;
     let mut ranges: Vec<_> =
         nodes.iter().map(|node| (node, usize::from(node.address.port) + count_ports(node) - 1)).collect();
     ranges.sort_by_key(|(node, _)| &node.address);

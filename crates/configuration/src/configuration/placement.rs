@@ -1,17 +1,16 @@
 //! Spreads the sites' loops over the replica nodes.
 
 use super::file::{RootTable, SiteTable};
-use super::nodes::{NodeConfiguration, NodeKind};
+use super::nodes::{NodeConfiguration, NodeKind, is_valid_name};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Description;
 use quorumloop_engine::{
-    Cluster, DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, SHARD_SIZE_MAX, Shard, Sites,
-    place_devices,
+    Cluster, DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, LoopName, SHARD_SIZE_MAX, Shard,
+    Sites, place_devices,
 };
 use quorumloop_files::toml_file::check_range;
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 
 const LOOP_COUNT_MAX: usize = 100_000;
 /// The part of the period that each loop of a shard needs: 2 ms for 128 loops.
@@ -24,8 +23,10 @@ pub struct Site {
     pub name: String,
     /// Part of its loops' identities. It is the name, unless the site has been renamed.
     pub id: String,
-    /// The numbers of its loops.
-    pub loops: Range<LoopId>,
+    /// The ids of its loops, in ascending order. They can have gaps.
+    pub loops: Vec<LoopId>,
+    /// The name of each of `loops` within the site.
+    pub loop_names: Vec<String>,
     /// The sensor node of each source.
     pub sources: Vec<NodeId>,
     /// The id of its actuator node.
@@ -60,7 +61,34 @@ pub fn check_shard_sizes(cluster: &Cluster) -> Result<()> {
 }
 
 pub fn list_site_loops(sites: &[Site]) -> Sites {
-    Sites(sites.iter().map(|site| (site.id.clone(), site.loops.clone())).collect())
+    let names = sites.iter().flat_map(|site| site.loop_names.iter().map(|name| LoopName::new(&site.id, name)));
+    let mut names = Vec::from_iter(sites.iter().flat_map(|site| site.loops.iter().copied()).zip(names));
+    names.sort_by_key(|&(loop_id, _)| loop_id);
+    names.into_iter().collect()
+}
+
+/// Returns the names of the site's loops, of which there may be `count_max`.
+fn list_loop_names(table: &SiteTable, count_max: usize) -> Result<Vec<String>> {
+    let site = &table.name;
+    match (table.loop_count, &table.loops) {
+        (Some(count), None) => {
+            check_range(&format!("loop_count of site {site}"), count, 1..=count_max)?;
+            Ok((0..count).map(|index| index.to_string()).collect())
+        }
+        (None, Some(names)) => {
+            check_range(&format!("the number of loops of site {site}"), names.len(), 1..=count_max)?;
+            let mut known_names = HashSet::new();
+            for name in names {
+                ensure!(
+                    is_valid_name(name),
+                    "the loop name {name:?} of site {site} must be 1 to 64 letters, digits, - or _"
+                );
+                ensure!(known_names.insert(name), "site {site} has the loop name {name:?} twice");
+            }
+            Ok(names.clone())
+        }
+        _ => bail!("site {site} must have either `loop_count` or `loops`"),
+    }
 }
 
 /// One site's loops, and how they may be divided.
@@ -105,8 +133,8 @@ pub fn place_sites(
         ensure!(names.insert(name), "the site name {name:?} is used twice");
         let id = table.id.as_ref().unwrap_or(name);
         ensure!(id == name || names.insert(id), "the id {id:?} of site {name} is the name or the id of another site");
-        let first_loop = sites.last().map_or(0, |site| site.loops.end);
-        check_range(&format!("loop_count of site {name}"), table.loop_count, 1..=LOOP_COUNT_MAX - first_loop as usize)?;
+        let first_loop = plans.last().map_or(0, |plan: &SitePlan| plan.device.loops.end);
+        let loop_names = list_loop_names(table, LOOP_COUNT_MAX - first_loop as usize)?;
         let shard_count = table.shard_count.unwrap_or(cycle_length.div_ceil(tables.len()));
         check_range(&format!("shard_count of site {name}"), shard_count, 1..=ShardId::MAX.into())?;
         let shard_size = table.shard_size.unwrap_or(DEFAULT_SHARD_SIZE);
@@ -115,10 +143,10 @@ pub fn place_sites(
         let sources: Vec<_> = sources.into_iter().map(|name| node_ids[name]).collect();
         let actuator = node_ids[&*table.actuator.name];
 
-        let loops = first_loop..first_loop + table.loop_count as LoopId;
+        let loops = first_loop..first_loop + loop_names.len() as LoopId;
         let device = Device { loops: loops.clone(), sources: sources.clone(), actuator };
         plans.push(SitePlan { device, shard_size, shard_count });
-        sites.push(Site { name: name.clone(), id: id.clone(), loops, sources, actuator });
+        sites.push(Site { name: name.clone(), id: id.clone(), loops: loops.collect(), loop_names, sources, actuator });
     }
     let mut shards = Vec::new();
     for group in

@@ -52,6 +52,11 @@ fn each_mistake_in_the_file_gets_one_line() {
         (&second_key, &first_key, "replica0 and replica1 have the same public key"),
         (&second_key, &second_key[2..], "has 126 characters"),
         ("loop_count = 200", "loop_count = 0", "loop_count of site site0 is 0"),
+        ("loop_count = 200", "", "must have either `loop_count` or `loops`"),
+        ("loop_count = 200", "loop_count = 1\nloops = [\"a\"]", "must have either `loop_count` or `loops`"),
+        ("loop_count = 200", "loops = []", "the number of loops of site site0 is 0"),
+        ("loop_count = 200", "loops = [\"a\", \"a\"]", "has the loop name \"a\" twice"),
+        ("loop_count = 200", "loops = [\"a/b\"]", "the loop name \"a/b\" of site site0 must be"),
         ("loop_count = 200", "loop_count = 200\nshard_size = 513", "shard_size of site site0 is 513"),
         ("\"sensor0\"", "\"sensor0\"\nsources = [\"ac\"]", "no sensor node supplies the source"),
         ("\"replica1\"", "\"replica1\"\nworker_count = 1\ncores = [1, 2]", "cores has 2 entries"),
@@ -111,11 +116,11 @@ fn loops_are_spread_evenly_over_distinct_hosts() {
             initialize_directory(&create_blueprint(replica_count, site_count, loop_count));
         let cluster = &configuration.cluster;
         for site in &configuration.sites {
-            for shard in site.loops.clone().map(|loop_id| cluster.find_shard(loop_id).unwrap()) {
+            for shard in site.loops.iter().map(|&loop_id| cluster.find_shard(loop_id).unwrap()) {
                 assert_eq!(
                     (
                         BTreeSet::from_iter(&shard.replicas).len(),
-                        shard.get_device(site.loops.start.max(shard.loops.start)).actuator
+                        shard.get_device(site.loops[0].max(shard.loops.start)).actuator
                     ),
                     (4, site.actuator)
                 );
@@ -241,4 +246,21 @@ fn no_value_of_a_key_causes_a_panic() {
         }
     }
     assert!(refusal_count > 300, "refusal_count = {refusal_count}");
+}
+
+#[test]
+fn a_loop_is_found_by_its_name_and_not_by_its_position() {
+    let (_directory, configuration) = initialize_directory(&create_blueprint(4, 1, 3));
+    let text = configuration.text.replace("loop_count = 3", "loops = [\"north\", \"2\", \"02\"]");
+    let named = configuration.parse_revision(&text).unwrap();
+    let names = ["site0/north", "site0/2", "site0/02"];
+    assert_eq!(names.map(|name| named.find_loop(name).unwrap()), [0, 1, 2]);
+    assert_eq!([0, 1, 2].map(|loop_id| named.get_loop_name(loop_id).index), [u32::MAX, 2, u32::MAX]);
+    assert_error_line(named.find_loop("site0/0"), "site site0 has the loops north, 2, 02");
+    assert_eq!(named.cluster.get_loop_binding(1), configuration.cluster.get_loop_binding(2));
+
+    let [hash, named_hash] = [&configuration, &named]
+        .map(|configuration| configuration.cluster.find_interface_hash(&configuration.cluster.shards[0], [0, 2]));
+    assert_ne!(hash, named_hash);
+    assert_ne!(configuration.cluster.get_fingerprint(0), named.cluster.get_fingerprint(0));
 }

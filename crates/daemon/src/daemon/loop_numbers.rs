@@ -68,7 +68,7 @@ pub fn start_exchange(
     let numbers = former_first_loops.clone();
     handlers.add_handler(move |FormerNumberRequest { site_id, first_loop }| {
         // The replica may not have restarted with the changed configuration yet.
-        let running = sites.find_loop(LoopName { site_id: &site_id, index: 0 }).filter(|&number| number != first_loop);
+        let running = sites.find_loop(LoopName::new(&site_id, "0")).filter(|&number| number != first_loop);
         Ok(running.or(numbers.lock().get(&site_id).copied()))
     });
     let (numbers, own_sites_hash) = (former_first_loops.clone(), request.sites_hash);
@@ -89,11 +89,13 @@ fn poll_peers(
     configuration: &Mutex<Arc<Configuration>>,
 ) {
     let (cluster, own_id) = (&host.get_node().cluster, host.get_node().get_id());
-    let mut pending_sites = Vec::from_iter(cluster.get_sites().0.iter().filter_map(|(site_id, loops)| {
-        let replicas = &cluster.find_shard(loops.start)?.replicas;
-        let peers = Vec::from_iter(replicas.iter().copied().filter(|&id| id != own_id));
-        (replicas.contains(&own_id) && !former_first_loops.lock().contains_key(site_id)).then_some((site_id, peers))
-    }));
+    let mut pending_sites = Vec::from_iter(cluster.get_sites().get_runs().iter().filter_map(
+        |quorumloop_engine::LoopRun { site_id, loops, .. }| {
+            let replicas = &cluster.find_shard(loops.start)?.replicas;
+            let peers = Vec::from_iter(replicas.iter().copied().filter(|&id| id != own_id));
+            (replicas.contains(&own_id) && !former_first_loops.lock().contains_key(site_id)).then_some((site_id, peers))
+        },
+    ));
     let (mut responses, mut interval) = (BTreeMap::new(), *PEER_REQUEST_INTERVALS.start());
     while !pending_sites.is_empty() {
         let configuration = configuration.lock().clone();

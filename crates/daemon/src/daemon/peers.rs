@@ -79,7 +79,7 @@ impl Peers {
         data_directory: &Path,
         is_stopping: impl Fn() -> bool,
     ) -> Result<Self> {
-        let mut addresses = vec![UNRESOLVED_ADDRESS; configuration.nodes.len()];
+        let mut addresses = vec![UNRESOLVED_ADDRESS; configuration.get_node_id_end()];
         let node_ids = configuration.get_peers(node.id).map(|peer| peer.id).chain([node.id]);
         let mut peers = Self {
             configuration: configuration.clone(),

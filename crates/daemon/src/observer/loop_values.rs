@@ -27,7 +27,7 @@ pub struct LoopValues {
 
 impl LoopValues {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { loops: vec![LoopState::default(); cluster.get_loop_count() as usize], cluster }
+        Self { loops: vec![LoopState::default(); cluster.get_loop_id_end() as usize], cluster }
     }
 
     pub fn store_setpoints(&mut self, loop_id: LoopId, setpoints: &[u8]) {

@@ -53,7 +53,7 @@ fn receive_probe(socket: &UdpSocket) -> io::Result<(Option<Words>, SocketAddr)> 
 
 /// The UDP port after those of the node's shards.
 pub fn get_probe_address(configuration: &Configuration, node: &NodeConfiguration, ip: IpAddr) -> SocketAddr {
-    SocketAddr::new(ip, node.address.port + configuration.cluster.get_shards_of(node.id).count() as u16)
+    SocketAddr::new(ip, node.address.port + configuration.cluster.count_ports_of(node.id) as u16)
 }
 
 /// Answers the probes of the hosts that `is_allowed` until the process exits. Returns the monotonic time of the last.

@@ -17,7 +17,7 @@ fn a_device_node_with_other_loop_names_is_refused_until_it_restarts_with_the_sam
     for node_id in [SENSORS, ACTUATOR] {
         let mut nodes = start_cluster();
         let cluster = nodes.cluster.clone();
-        nodes.cluster = Arc::new((*cluster).clone().with_sites(Sites(vec![("other".into(), 0..2)])));
+        nodes.cluster = Arc::new((*cluster).clone().with_sites(Sites::new_numbered([("other", 0..2)])));
         nodes.restart_node(node_id);
         nodes.run_periods(20, &Faults::default());
         assert!(nodes.take_records(|record| matches!(record, Record::Dropped { peer, reason: DropReason::InterfaceDiffers, .. } if *peer == node_id)));

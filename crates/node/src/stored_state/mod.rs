@@ -155,7 +155,7 @@ impl Loader<'_> {
     /// operator has yet to decide about.
     fn check_removed_and_moved_loops(&self, refusals: &mut Refusals) {
         let Source { writer, file, retention: None, .. } = &self.own else { return };
-        for stored_id in writer.layout.sites.0.iter().flat_map(|(_, loops)| loops.clone()) {
+        for stored_id in writer.layout.sites.get_names().map(|(loop_id, _)| loop_id) {
             let Some(name) = writer.layout.sites.find_name(stored_id).filter(|_| !file.certificates.is_empty()) else {
                 return;
             };
@@ -259,7 +259,7 @@ impl Loader<'_> {
                 continue;
             }
             let [earlier, current] =
-                [&source.writer.layout, self.current].map(|layout| (&layout.sites.0, &layout.shards));
+                [&source.writer.layout, self.current].map(|layout| (&layout.sites, &layout.shards));
             let bytes = serde_json::to_vec(&[earlier, current]).expect("sites and shards are serializable");
             let decision_id = format!("timeline-{:08x}", xxh3_64(&bytes) as u32);
             if earlier != current && !is_accepted(self.node, &decision_id) {
@@ -475,8 +475,9 @@ pub fn load_stored_state(
 }
 
 fn note_renumbered_sites(earlier: &Layout, current: &Layout, file: &mut CheckpointFile) {
-    let first_loops: std::collections::BTreeMap<_, _> = earlier.sites.0.iter().cloned().collect();
-    for (site_id, loops) in &current.sites.0 {
+    let first_loops: std::collections::BTreeMap<_, _> =
+        earlier.sites.get_runs().iter().map(|run| (&run.site_id, &run.loops)).collect();
+    for quorumloop_engine::LoopRun { site_id, loops, .. } in current.sites.get_runs() {
         if let Some(earlier) = first_loops.get(site_id).filter(|earlier| earlier.start != loops.start) {
             if file.former_first_loops.insert(site_id.clone(), earlier.start) == Some(earlier.start) {
                 continue;
