@@ -58,3 +58,24 @@ therefore stores the digests above 250,000 loop-periods per second. The decoder 
 During the work, the order of two predictions changed, and a recording of the earlier build decoded without an error into other
 digests. The checker reported 8.5 million violations. A chunk now also has a checksum of its entries before compression, and a stored
 recording of version 3 is a test.
+
+## Plain Zstandard, measured again
+
+A design review proposed to delete the model and to use plain Zstandard. The question is whether that meets the budgets: the flight
+recorder's default `memory_mib` of 64, or 67.1 MB, must hold 8 s of every node with 200 inverters, and `run` has 100 bytes per loop-period.
+
+The input is 2 s of `simulate` with 200 inverters and an equivocating replica, cut into the product's chunks of 256 KiB. A node's stream is what its flight
+recorder holds, and the shards' streams are what `run` writes. Sizes are exact. Times are single runs on a loaded machine.
+
+| Stream | Entries | The model | Level -3 | Level 1 | Level 9 |
+|---|---|---|---|---|---|
+| Sensor node, MB in 8 s | 190 | 46 | 86 | 77 | 78 |
+| Replica, MB in 8 s | 62 | 32 | 40 | 38 | 38 |
+| Actuator node, MB in 8 s | 110 | 11 | 20 | 18 | 18 |
+| `run`, bytes per loop-period | 684 | 82 | 176 | 158 | 162 |
+| Sensor node, ms of CPU per second | | 18 | 38 | 74 | 449 |
+| `run`, ms of CPU per second | | 57 | 101 | 152 | 720 |
+
+No level meets either budget, and each takes at least 1.8 times the CPU time on the sensor node and in `run`. A sensor node would lose the first second
+of every incident. The gain would be small too: stored recordings need the model and the decoder, so only the encoder's 271 of 1,047 lines could go.
+The compressor stays. A new type of record needs no change in it, and only takes more space.

@@ -233,6 +233,7 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
     let manifest = Manifest {
         nodes: cluster.public_keys.iter().map(|&key| key.into()).collect(),
         deployment: Some(deployment),
+        records_version: part.records_version,
         has_timeline: part.controller.is_some(),
         controller: part.controller.as_ref().map(|file| file.description.clone()),
         controller_fingerprint: part.controller.as_ref().map_or([0; _], |file| file.fingerprint),

@@ -16,6 +16,8 @@ pub struct Part {
     pub configuration: Configuration,
     /// `None` for version 0.1.0.
     pub controller: Option<ControllerFile>,
+    /// The version of the segments' `recording.bin`.
+    pub records_version: u32,
     /// Each other key that a node has in any segment.
     pub alternative_keys: Vec<(NodeId, NodeKeys)>,
     /// By the index of the recording, oldest first.

@@ -8,31 +8,33 @@ use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_analysis::recorded_controller::select_recorded_controller;
 use quorumloop_configuration::{Configuration, NodeKind, init};
 use quorumloop_controller::Registry;
+use quorumloop_files::recording::RecordingReader;
 use quorumloop_recorder::{ControllerFile, IncidentFile, read_time_marker};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-/// Parsed configurations, by their text and the recorded fingerprint.
-type ConfigurationCache = BTreeMap<(String, Option<[u8; 8]>), Configuration>;
+/// Parsed configurations, by their text, the recorded fingerprint and the version of the records.
+type ConfigurationCache = BTreeMap<(String, Option<[u8; 8]>, u32), Configuration>;
 
 fn read_settings<'a>(
     segment: &Path,
     registry: &Registry,
     cache: &'a mut ConfigurationCache,
-) -> Result<(&'a Configuration, Option<ControllerFile>)> {
+) -> Result<(&'a Configuration, Option<ControllerFile>, u32)> {
     let (path, controller) = (segment.join(init::FILE_NAME), ControllerFile::read_from(segment)?);
     let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let key = (text, controller.as_ref().map(|file| file.fingerprint));
+    let records_version = RecordingReader::open(segment)?.version;
+    let key = (text, controller.as_ref().map(|file| file.fingerprint), records_version);
     if !cache.contains_key(&key) {
         let mut registry = registry.clone();
         if let Some(ControllerFile { description, fingerprint, .. }) = &controller {
-            let (registration, _) = select_recorded_controller(&registry, description, *fingerprint)?;
+            let (registration, _) = select_recorded_controller(&registry, description, *fingerprint, records_version)?;
             registry = Registry::default();
             registry.insert(registration)?;
         }
         cache.insert(key.clone(), Configuration::parse(&key.0, &path, &registry)?);
     }
-    Ok((&cache[&key], controller))
+    Ok((&cache[&key], controller, records_version))
 }
 
 /// Reads all `recordings` to their ends.
@@ -60,7 +62,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         };
         let incident_file = IncidentFile::read_from(segment)
             .map(|file| incident_files.extend(file.map(|file| (segment.clone(), file))));
-        let (configuration, controller) =
+        let (configuration, controller, records_version) =
             match incident_file.and_then(|()| read_settings(segment, registry, &mut cache)) {
                 Ok(settings) => settings,
                 Err(error) => {
@@ -72,6 +74,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         let is_confirmed = unconfirmed_clock.is_none();
         let index = parts.iter().position(|part| {
             part.controller == controller
+                && part.records_version == records_version
                 && part.unconfirmed_clock == unconfirmed_clock
                 && part.has_settings_of(configuration)
         });
@@ -81,6 +84,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
             parts.push(Part {
                 configuration,
                 controller,
+                records_version,
                 alternative_keys,
                 segments,
                 device_segments,

@@ -50,7 +50,7 @@ fn an_incident_opens_with_its_cause_and_every_record() {
     expect_parts(&site.run_command("check data", 0), &expected);
     expect_parts(
         &site.run_command("replay data --loop 1", 0),
-        &["210 periods", " 0 missed", "210 steps reproduced bit for bit, 0 differ"],
+        &["210 periods", " 0 missed", "only that release can re-execute"],
     );
     site.run_command("report data --loop 1", 0);
     expect_parts(&fs::read_to_string(site.get_path("data/report.html")).unwrap(), &["loop 1 (site0/1) tripped"]);
@@ -76,12 +76,12 @@ fn an_incident_opens_with_its_cause_and_every_record() {
 }
 
 #[test]
-fn the_output_of_simulate_opens_and_an_unchanged_controller_reproduces_it() {
+fn the_output_of_simulate_opens_with_every_record() {
     let site = Site::copy_fixture("release-0.2.0/simulation");
     expect_parts(&site.run_command("check .", 0), &["6 of 60", "actuator_down 6", "violations 0"]);
     expect_parts(
         &site.run_command("replay . --loop 0", 0),
-        &["periods 20 to 22: actuator_down", "30 steps reproduced bit for bit, 0 differ"],
+        &["periods 20 to 22: actuator_down", "only that release can re-execute"],
     );
     let expected = [("frame", 720), ("decision", 231), ("applied", 54), ("missed", 6), ("rejoined", 2)];
     expect_record_counts(&site.export_records("."), &expected);
@@ -89,7 +89,7 @@ fn the_output_of_simulate_opens_and_an_unchanged_controller_reproduces_it() {
 
     let site = Site::copy_pressure_fixture();
     let replay = site.run_command("replay simulation --loop 0 --controller-library libpressure.so", 0);
-    expect_parts(&replay, &["30 steps reproduced bit for bit, 0 differ"]);
+    expect_parts(&replay, &["only that release can re-execute"]);
 }
 
 #[test]

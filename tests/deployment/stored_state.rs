@@ -99,7 +99,7 @@ fn the_recordings_of_version_0_1_0_open() {
     for (name, directory, loop_id, period_count) in [("inverter", "data", 1, 48), ("simulation", ".", 0, 50)] {
         let site = Site::copy_fixture(&format!("version-1/{name}"));
         let report = site.run_command(&format!("check {directory}"), 0);
-        assert!(report.contains("quorumloop 0.1.0 made this") && report.contains("violations 0"), "{report}");
+        assert!(report.contains("An earlier release made this") && report.contains("violations 0"), "{report}");
         let replay = site.run_command(&format!("replay {directory} --loop {loop_id} --period 30"), 0);
         assert!(replay.contains(&format!("{period_count} periods")) && replay.contains(" 0 differ"), "{replay}");
         assert!(site.run_command(&format!("export {directory}"), 0).contains(r#""type":"applied""#));

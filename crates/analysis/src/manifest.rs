@@ -5,13 +5,14 @@ use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, Registration, Registry};
 use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, Shard, Sites, place_devices};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
+use quorumloop_files::recording;
 use quorumloop_scenario::{Scenario, get_replica_node};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 pub const FILE_NAME: &str = "manifest.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +33,9 @@ pub struct NodeKeys {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub version: u32,
+    /// The version of `recording.bin` that the nodes wrote, which a merge does not change. 0 stands for 5 or earlier.
+    #[serde(default)]
+    pub records_version: u32,
     pub driver: Driver,
     /// The scenario's TOML source.
     pub scenario: String,
@@ -149,6 +153,7 @@ impl Manifest {
         let nodes = secret_keys.iter().map(|key| key.derive_public_key().into()).collect();
         Self {
             version: VERSION,
+            records_version: recording::VERSION,
             driver,
             scenario: scenario.text.clone(),
             scenario_directory: scenario.directory.clone(),
@@ -200,13 +205,18 @@ impl Setup {
     /// Interprets the manifest of a recording, which anyone may have made. It opens no file that the manifest names,
     /// so `registry` must have a controller of the recorded name.
     pub fn new(manifest: Manifest, registry: &Registry) -> Result<Self> {
-        let (registration, controller_match) = match &manifest.controller {
-            Some(description) => select_recorded_controller(registry, description, manifest.controller_fingerprint)?,
-            None => {
-                let name = manifest.find_version_1_controller(registry)?;
-                (select_named_controller(registry, &name)?.clone(), ControllerMatch::Unknown)
-            }
+        let description = match &manifest.controller {
+            Some(description) => description,
+            None => select_named_controller(registry, &manifest.find_version_1_controller(registry)?)?
+                .program
+                .get_description(),
         };
+        let (registration, controller_match) = select_recorded_controller(
+            registry,
+            description,
+            manifest.controller_fingerprint,
+            manifest.records_version,
+        )?;
         let scenario = Scenario::parse_recorded(&manifest.scenario, &registration)?;
         Self::from_scenario(manifest, scenario, controller_match)
     }

@@ -5,6 +5,7 @@ use quorumloop_controller::{
     Controller, ControllerIdentity, ControllerRevision, Conversion, Description, Input, Program, Registration, Registry,
 };
 use quorumloop_engine::Cluster;
+use quorumloop_files::recording;
 use quorumloop_wire::LoopId;
 
 /// How the controller that reads a recording relates to the one that made it.
@@ -13,11 +14,11 @@ pub enum ControllerMatch {
     Same,
     /// The fingerprints differ, so no step is re-executed.
     Changed,
-    /// The recording is of format version 1, whose states have another layout. Steps are re-executed if the controller
-    /// takes those states, but only their setpoints are compared, and a difference proves nothing.
-    Unknown,
+    /// An earlier release made the recording. Its states and command frames have other layouts, so both are opaque, and no
+    /// step is re-executed.
+    FormerRelease,
     /// The recording is of this earlier version of the controller, whose description is otherwise equal. Steps are
-    /// re-executed as for [`Self::Unknown`].
+    /// re-executed if the controller takes its states, but only their setpoints are compared, and a difference proves nothing.
     Earlier(u32),
 }
 
@@ -26,13 +27,10 @@ impl ControllerMatch {
     pub(crate) fn import_state(self, cluster: &Cluster, loop_id: LoopId, recorded: &[u8]) -> Option<Vec<u8>> {
         match self {
             Self::Same => Some(recorded.into()),
-            Self::Changed => None,
-            Self::Unknown | Self::Earlier(_) => {
+            Self::Changed | Self::FormerRelease => None,
+            Self::Earlier(version) => {
                 let (program, period_ns) = (&cluster.program, cluster.settings.timing.period_ns);
-                let revision = match self {
-                    Self::Earlier(version) => Some(ControllerRevision { version, ..*program.get_revision() }),
-                    _ => None,
-                };
+                let revision = Some(ControllerRevision { version, ..*program.get_revision() });
                 let stored_controller = &ControllerIdentity { revision, ..program.get_identity() };
                 let conversion =
                     Conversion { loop_id, stored_controller, stored_period_ns: period_ns, period_ns, retention: None };
@@ -56,9 +54,9 @@ impl ControllerMatch {
                  re-executed only as far as it converts their states and gives their setpoints; the others count as \
                  unverified. {rest}."
             )),
-            Self::Unknown => Some(format!(
-                "quorumloop 0.1.0 made this recording. Its steps are re-executed only as far as today's {name:?} takes \
-                 their states and gives their setpoints; the others count as unverified. {rest}."
+            Self::FormerRelease => Some(format!(
+                "An earlier release made this recording, and only that release can re-execute its steps, check its held \
+                 setpoints and decode its commands; those count as unverified. {rest}."
             )),
         }
     }
@@ -95,19 +93,22 @@ pub fn select_named_controller<'a>(registry: &'a Registry, name: &str) -> Result
 }
 
 /// Returns the controller with `fingerprint`, or else one with the recorded `description` that cannot execute.
+/// `records_version` is that of the `recording.bin` which the nodes wrote.
 pub fn select_recorded_controller(
     registry: &Registry,
     description: &Description,
     fingerprint: [u8; 8],
+    records_version: u32,
 ) -> Result<(Registration, ControllerMatch)> {
     let mut registration = select_named_controller(registry, &description.name)?.clone();
-    let fingerprint = u64::from_be_bytes(fingerprint);
-    if registration.program.has_fingerprint(fingerprint) {
+    let (fingerprint, is_current) = (u64::from_be_bytes(fingerprint), records_version == recording::VERSION);
+    if is_current && registration.program.has_fingerprint(fingerprint) {
         registration.program = registration.program.with_fingerprint(fingerprint);
         return Ok((registration, ControllerMatch::Same));
     }
     let present = registration.program.get_description();
-    if description.version < present.version
+    if is_current
+        && description.version < present.version
         && *present == (Description { version: present.version, ..description.clone() })
     {
         return Ok((registration, ControllerMatch::Earlier(description.version)));
@@ -115,5 +116,5 @@ pub fn select_recorded_controller(
     let provisional_setpoints = registration.program.get_provisional_setpoints().map(Vec::from);
     registration.program =
         Program::new(DescribedController { description: description.clone(), provisional_setpoints })?;
-    Ok((registration, ControllerMatch::Changed))
+    Ok((registration, if is_current { ControllerMatch::Changed } else { ControllerMatch::FormerRelease }))
 }

@@ -12,7 +12,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
-const VERSION: u32 = 5;
+/// Version 6 changed the layouts of the states and command frames within records, but not the container.
+pub const VERSION: u32 = 6;
 /// Earlier versions have the encoded entries as they are. Versions 2, 4 and 5 only add types of records.
 const FIRST_COMPRESSED_VERSION: u32 = 3;
 /// The stream of [`RecordingWriter::push_entry`].
@@ -106,6 +107,7 @@ pub struct RecordingReader {
     file: File,
     buffer: Vec<u8>,
     chunk_index: u64,
+    pub version: u32,
     /// `None` if the file's version has no compression.
     decompressor: Option<Decompressor>,
     /// The writer stopped here because of its budget.
@@ -123,6 +125,7 @@ impl RecordingReader {
             file,
             buffer: Vec::new(),
             chunk_index: 0,
+            version: 0,
             decompressor: None,
             is_over_budget: false,
             is_truncated: false,
@@ -135,6 +138,7 @@ impl RecordingReader {
             "{}: version is {version}, expected 1 to {VERSION}",
             reader.path.display()
         );
+        reader.version = version;
         reader.decompressor = (version >= FIRST_COMPRESSED_VERSION).then(Decompressor::default);
         Ok(reader)
     }

@@ -32,7 +32,7 @@ fn may_be_earlier_trip(setpoints: &[u8], context: &Context) -> bool {
     if context.controller_match == ControllerMatch::Same || values.len() != declared.len() {
         return false;
     }
-    if context.controller_match != ControllerMatch::Changed {
+    if matches!(context.controller_match, ControllerMatch::Earlier(_)) {
         program.write_safe_setpoints(&mut kept);
     }
     (0..values.len())

@@ -37,6 +37,9 @@ impl CommandDurability {
     pub fn check_installation(&mut self, certificate: &Certificate, replicas: &[NodeId], context: &mut Context) {
         let epoch = certificate.checkpoint.id.epoch;
         let Some(SavedCommand { effect_period, sequence }) = self.confirmed else { return };
+        if context.controller_match == ControllerMatch::FormerRelease {
+            return context.count_unverified();
+        }
         let state = context.controller_match.import_state(context.cluster, context.loop_id, certificate.state);
         // The program that replaces a changed controller lacks only the controller's own state, which comes first.
         let offset = certificate.state.len().checked_sub(context.cluster.program.get_state_size());

@@ -259,6 +259,9 @@ impl EpochLog {
             }
             context.count_unverified();
         }
+        if let Some((time_series, state)) = context.statistics.time_series.as_mut().zip(self.executed.state.as_ref()) {
+            time_series.note_state(context.loop_id, period - context.periods.start, state);
+        }
         let conditions = context.cluster.program.get_conditions();
         let list_conditions =
             |state| conditions.list_conditions(conditions.read_mask(state)).map(ToString::to_string).collect();
@@ -301,8 +304,11 @@ fn find_input<'a>(
         }
         return None;
     }
-    // For a deployment, a replica has recorded the command.
-    if outcome.frames[COMMAND_SOURCE] != 0 && input[COMMAND_SOURCE].is_empty() {
+    if context.controller_match == ControllerMatch::FormerRelease {
+        // The step counts as unverified, and with it the origin of its command, whose frame has another layout.
+        input[COMMAND_SOURCE] = &[];
+    } else if outcome.frames[COMMAND_SOURCE] != 0 && input[COMMAND_SOURCE].is_empty() {
+        // For a deployment, a replica has recorded the command.
         *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], context)?;
         input[COMMAND_SOURCE] = command;
     }

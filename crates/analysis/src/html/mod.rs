@@ -1,6 +1,7 @@
 //! `report.html`: one file with inline SVG and no script. `maud` escapes every value, so a user's text stays text.
 
 pub mod chart;
+mod conditions;
 mod latency;
 mod panels;
 mod stops;
@@ -57,6 +58,7 @@ fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Mark
             }
             body {
                 (render_header(setup, report, verdict, time_series.get_start_time()))
+                (time_series.conditions.render_table(setup))
                 (render_figures(report, period_us))
                 (render_violations(report))
                 section {
@@ -100,6 +102,7 @@ fn render_header(setup: &Setup, report: &Report, verdict: &Verdict, start_time: 
                     @if let Some(incident) = &deployment.incident { " · " (incident) }
                 }
             }
+            @if let Some(limitation) = setup.controller_match.describe_limitation(&scenario.controller) { p { (limitation) } }
             @for warning in report.get_warnings() { p.alert { "Warning: " (warning) } }
         }
     }

@@ -1,6 +1,7 @@
 //! Reduces a run to a bounded number of equal intervals, whose width doubles as the run goes on.
 
 use super::Stops;
+use super::conditions::ConditionSpans;
 use crate::manifest::Setup;
 use quorumloop_engine::{Cluster, Item, Record, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Sample, Time, decode_floats};
@@ -83,6 +84,7 @@ pub struct TimeSeries {
     /// By source. A divergent sensor records variants after the true frame of this period.
     sampled_periods: [Period; SOURCE_COUNT_MAX],
     stops: Stops,
+    pub(super) conditions: ConditionSpans,
     buckets: Vec<Bucket>,
     /// The base-2 logarithm of the periods in a bucket.
     width_log2: u32,
@@ -98,6 +100,7 @@ impl TimeSeries {
             cluster: setup.cluster.clone(),
             sampled_periods: [0; _],
             stops: Stops::default(),
+            conditions: ConditionSpans::default(),
             buckets: Vec::new(),
             width_log2: 0,
         }
@@ -128,6 +131,7 @@ impl TimeSeries {
 
     /// Adds the series of another shard.
     pub fn merge_series(&mut self, other: Self) {
+        self.conditions.merge_spans(other.conditions);
         while self.width_log2 < other.width_log2 {
             self.widen_buckets();
         }
@@ -158,6 +162,14 @@ impl TimeSeries {
                     *bucket.rejoin_counts.entry(node).or_default() += 1
                 }),
             _ => {}
+        }
+    }
+
+    /// `state` is the loop's after the re-executed step of `period`, which counts from time 0.
+    #[inline]
+    pub fn note_state(&mut self, loop_id: LoopId, period: Period, state: &[u8]) {
+        if (0..self.periods.end - self.periods.start).contains(&period) {
+            self.conditions.note_mask(loop_id, period, self.cluster.program.get_conditions().read_mask(state));
         }
     }
 

@@ -49,3 +49,16 @@ fn a_run_that_never_started_claims_no_verdict() {
     let entries = trace.get_entries().into_iter().take_while(|entry| !matches!(entry, Entry::Start { .. }));
     assert!(render_page(&trace.replace_entries(entries)).contains("No period was checked"));
 }
+
+#[test]
+fn the_page_names_the_cause_of_a_trip_in_any_loop() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("frequency.csv");
+    std::fs::write(&path, "time (s),frequency\n0,60\n1,60\n1.05,56\n3,56\n").unwrap();
+    let keys = "duration_ms = 3000\nloop_count = 3\nperiod_us = 50000\n";
+    assert!(!render_page(&Trace::simulate_text(keys)).contains("Conditions"));
+    let events = format!("event = [{{ kind = 'trace', file = {path:?}, loops = [2] }}]");
+    let page = render_page(&Trace::simulate_text(&format!("{keys}{events}")));
+    let row = page.split("<tr>").find(|row| row.contains("tripped: frequency below 56.5 Hz")).expect("no cause");
+    assert!(row.contains(">loop 2<") && row.contains(">1.") && row.contains(">3 s<"), "{row}");
+}

@@ -1,0 +1,70 @@
+//! The conditions that the controller reported in any loop, such as the cause of a trip.
+
+use super::chart::convert_to_seconds;
+use crate::manifest::Setup;
+use maud::{Markup, html};
+use quorumloop_wire::{LoopId, Period};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// The loops that a row names. It only counts the others.
+const NAMED_LOOP_COUNT: usize = 8;
+
+/// By the index of a condition, and then by loop: the first and the last period, from time 0, in which it held.
+#[derive(Default)]
+pub struct ConditionSpans(BTreeMap<u32, BTreeMap<LoopId, RangeInclusive<Period>>>);
+
+impl ConditionSpans {
+    fn add_span(&mut self, index: u32, loop_id: LoopId, periods: RangeInclusive<Period>) {
+        let span = self.0.entry(index).or_default().entry(loop_id).or_insert(periods.clone());
+        *span = *span.start().min(periods.start())..=*span.end().max(periods.end());
+    }
+
+    /// `mask` is that of the state after the step of `period`.
+    pub fn note_mask(&mut self, loop_id: LoopId, period: Period, mut mask: u64) {
+        while mask != 0 {
+            self.add_span(mask.trailing_zeros(), loop_id, period..=period);
+            mask &= mask - 1;
+        }
+    }
+
+    pub fn merge_spans(&mut self, other: Self) {
+        for (index, spans) in other.0 {
+            spans.into_iter().for_each(|(loop_id, periods)| self.add_span(index, loop_id, periods));
+        }
+    }
+
+    /// Returns a table with one row per condition, the earliest first, or nothing if none held.
+    pub fn render_table(&self, setup: &Setup) -> Markup {
+        let conditions = setup.cluster.program.get_conditions();
+        let mut rows = Vec::from_iter(self.0.iter().filter_map(|(index, spans)| {
+            let first_period = spans.values().map(|span| *span.start()).min()?;
+            let last_period = spans.values().map(|span| *span.end()).max()?;
+            Some((first_period, last_period, conditions.list_conditions(1 << index).next()?, spans))
+        }));
+        rows.sort_by_key(|&(first_period, ..)| first_period);
+        let format_time = |period| format!("{} s", convert_to_seconds(setup.scenario.timing.get_tick(period)));
+        html! {
+            @if !rows.is_empty() {
+                section {
+                    h2 { "Conditions that the controller reported" }
+                    table {
+                        tr { th {} th {} th.number { "from" } th.number { "until" } }
+                        @for (first_period, last_period, condition, spans) in rows {
+                            @let loop_ids = Vec::from_iter(spans.keys().take(NAMED_LOOP_COUNT).map(LoopId::to_string));
+                            tr {
+                                td.alert[condition.is_critical] { (condition.to_string()) }
+                                td {
+                                    (if spans.len() == 1 { "loop " } else { "loops " }) (loop_ids.join(", "))
+                                    @if spans.len() > loop_ids.len() { " and " (spans.len() - loop_ids.len()) " more" }
+                                }
+                                td.number { (format_time(first_period)) }
+                                td.number { (format_time(last_period + 1)) }
+                            }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
