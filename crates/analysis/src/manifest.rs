@@ -8,6 +8,7 @@ use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_files::recording;
 use quorumloop_scenario::{Scenario, get_replica_node};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -98,25 +99,22 @@ pub struct DamagedSegment {
     pub is_corrupt: bool,
 }
 
+/// Up to version 2, a shard has the fields of its one device.
 #[derive(Deserialize)]
-#[serde(untagged)]
-enum StoredShard {
-    Current(Shard),
-    /// Up to version 2, a shard has the fields of its one device.
-    SingleDevice {
-        id: ShardId,
-        replicas: Vec<NodeId>,
-        #[serde(flatten)]
-        device: Device,
-    },
+struct SingleDeviceShard {
+    id: ShardId,
+    replicas: Vec<NodeId>,
+    #[serde(flatten)]
+    device: Device,
 }
 
+/// An untagged enum could not read a map with integer keys.
 fn deserialize_shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D::Error> {
-    let convert_shard = |shard| match shard {
-        StoredShard::Current(shard) => shard,
-        StoredShard::SingleDevice { id, replicas, device } => Shard::new(id, replicas, vec![device]),
+    let convert_shard = |value: serde_json::Value| match value.get("devices") {
+        Some(_) => Shard::deserialize(value),
+        None => SingleDeviceShard::deserialize(value).map(|old| Shard::new(old.id, old.replicas, vec![old.device])),
     };
-    Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_shard).collect())
+    Vec::deserialize(deserializer)?.into_iter().map(convert_shard).collect::<Result<_, _>>().map_err(D::Error::custom)
 }
 
 impl From<PublicKey> for NodeKeys {

@@ -48,6 +48,8 @@ impl Reception {
 pub enum Work {
     /// Handled this many messages, frames or votes.
     Messages(usize),
+    /// This many of the [`Self::Messages`] were no digests of observations, so the rules handle each by itself.
+    RuleInputs(usize),
     /// Hashed this many leaves and path nodes of a Merkle tree.
     Hashes(usize),
     Sign,

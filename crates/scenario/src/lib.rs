@@ -49,6 +49,9 @@ pub struct Scenario {
     pub isolate_steps: bool,
     /// In the simulator, the datagrams of one send arrive together and take one read.
     pub receive_offload: bool,
+    pub cost_model: CostModel,
+    /// Multiplies the simulator's costs of computation.
+    pub host_slowdown: f64,
     pub replica_node_count: usize,
     /// Pairs of a sensor node and an actuator node, among which the loops are divided evenly.
     pub device_count: usize,
@@ -432,4 +435,15 @@ impl Scenario {
     pub fn get_noise_scale(&self, loop_id: LoopId) -> f64 {
         self.find_load(loop_id, Time::MIN).map_or(1.0, |load| load.noise_scale)
     }
+}
+
+/// What the simulator charges for computation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CostModel {
+    /// Fitted to profiles of real nodes.
+    Measured,
+    /// A recovery ballot costs about a quarter of that. It shows what the rules achieve where the CPU is not the limit, but
+    /// hides overloads, so it is not for sizing. See `journal/late-loops.md`.
+    Optimistic,
 }

@@ -1,6 +1,7 @@
 //! The engine's [`Host`] in virtual time. Each action of a worker advances that worker's clock by its cost.
 
 use super::Delivery;
+use super::costs::Costs;
 use quorumloop_controller::{Program, Step, StepContext, StepError, StepLimits};
 use quorumloop_engine::{Clock, Host, LinkSet, Poll, Reception, Work, Worker};
 use quorumloop_faults::origin::get_scenario_time;
@@ -16,16 +17,6 @@ use std::sync::mpsc::{Receiver, Sender};
 /// The shared clock minus the monotonic clock, which is the simulator's own time.
 pub const CLOCK_OFFSET: Time = 1_800_000_000_000_000_000;
 
-// Costs in nanoseconds, near those of a current server core.
-const RECEIVE_COST: Time = 1_000;
-const SEND_COST: Time = 3_000;
-const DATAGRAM_COST: Time = 300;
-const MESSAGE_COST: Time = 100;
-/// A leaf and its share of the inner nodes.
-const HASH_COST: Time = 130;
-const SIGN_COST: Time = 10_000;
-const VERIFY_COST: Time = 25_000;
-const STEP_COST: Time = 1_500;
 /// A step that takes longer in real time counts as one that never returns. The host's speed must not decide that.
 const REAL_STEP_TIMEOUT: Time = 200_000_000;
 /// The bytes that Ethernet, IPv4 and UDP add to a datagram.
@@ -132,6 +123,7 @@ pub struct VirtualHost<'a> {
     /// The monotonic time of time 0, once it is set.
     pub origin: Option<Time>,
     pub scenario: &'a Scenario,
+    costs: Costs,
     pub peripherals: &'a mut Peripherals,
     pub effects: Effects,
     pub preemption: Option<Preemption>,
@@ -139,7 +131,15 @@ pub struct VirtualHost<'a> {
 
 impl<'a> VirtualHost<'a> {
     pub fn new(now: Time, origin: Option<Time>, scenario: &'a Scenario, peripherals: &'a mut Peripherals) -> Self {
-        Self { now, origin, scenario, peripherals, effects: Effects::default(), preemption: None }
+        Self {
+            now,
+            origin,
+            scenario,
+            costs: Costs::new(scenario),
+            peripherals,
+            effects: Effects::default(),
+            preemption: None,
+        }
     }
 
     fn find_socket(&mut self, shard: ShardId, peer: NodeId) -> Option<&mut Socket> {
@@ -183,13 +183,13 @@ impl Host for VirtualHost<'_> {
         let datagrams = socket.queue.pop_front()?;
         socket.queued_size -= datagrams.len().max(DATAGRAM_SIZE_MAX);
         buffer[..datagrams.len()].copy_from_slice(&datagrams);
-        self.now += RECEIVE_COST + DATAGRAM_COST * count_datagrams(datagrams.len());
+        self.now += self.costs.receive_call + self.costs.datagram * count_datagrams(datagrams.len());
         Some(Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX })
     }
 
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
         for datagrams in datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX) {
-            self.now += SEND_COST + DATAGRAM_COST * count_datagrams(datagrams.len());
+            self.now += self.costs.send_call + self.costs.datagram * count_datagrams(datagrams.len());
             let mut sent_at = self.now;
             if let Some(uplink) = &mut self.peripherals.uplink {
                 sent_at = uplink.queue_datagrams(datagrams, sent_at);
@@ -224,7 +224,7 @@ impl Host for VirtualHost<'_> {
             let result = std::mem::replace(&mut step.result, Ok(()));
             let duration = match result {
                 Err(StepError::Timeout) => limits.timeout,
-                _ => STEP_COST + self.scenario.get_extra_step_time(context.loop_id, started_at),
+                _ => self.costs.step + self.scenario.get_extra_step_time(context.loop_id, started_at),
             };
             let time = DelayedResult { result, duration, is_virtual: true }.start_delay(step, limits);
             self.effects.steps.push((context, started_at..started_at + time));
@@ -242,10 +242,11 @@ impl Host for VirtualHost<'_> {
 
     fn note_work(&mut self, work: Work) {
         self.now += match work {
-            Work::Messages(count) => MESSAGE_COST * count as Time,
-            Work::Hashes(count) => HASH_COST * count as Time,
-            Work::Sign => SIGN_COST,
-            Work::Verify => VERIFY_COST,
+            Work::Messages(count) => self.costs.message * count as Time,
+            Work::RuleInputs(count) => self.costs.rule_input * count as Time,
+            Work::Hashes(count) => self.costs.hash * count as Time,
+            Work::Sign => self.costs.signature,
+            Work::Verify => self.costs.verification,
             Work::TimeSlice(time) => time,
             Work::PreemptionPoint => return self.stall_if_due(),
         };

@@ -1,6 +1,7 @@
 //! Runs a scenario in virtual time: the production engine and real signatures, on simulated cores, links and disks.
 //! The result depends only on the scenario.
 
+mod costs;
 mod disk;
 mod host;
 mod machine;

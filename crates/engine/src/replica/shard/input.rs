@@ -10,7 +10,7 @@ use crate::replica::steps::StepBatch;
 use crate::visit_log::Choices;
 use crate::{DropReason, Host, Record, Role, Work};
 use quorumloop_protocol::Clock;
-use quorumloop_wire::{Kind, LoopId, MessageGroup, Reader, Sample, Time};
+use quorumloop_wire::{Kind, LoopId, MessageGroup, MessageType, Reader, Sample, Time};
 
 impl ReplicaShard {
     /// Takes what the worker computed without the lock.
@@ -68,7 +68,7 @@ impl ReplicaShard {
                 let (link, is_shifted) = (&lane.links[link_index], shifted_links >> link_index & 1 == 1);
                 let message_count = match (kind, link.role) {
                     (Kind::Messages, Role::Replica(peer)) => {
-                        read_payload(lane, link, payload, |reader| self.store_group(peer, reader))
+                        read_payload(lane, link, payload, |reader| self.store_group(peer, reader, host))
                     }
                     (Kind::Frames, Role::Sensor) => read_payload(lane, link, payload, |reader| {
                         let frame = Sample::decode(reader)?;
@@ -116,10 +116,13 @@ impl ReplicaShard {
     }
 
     #[inline]
-    fn store_group(&mut self, peer: usize, reader: &mut Reader) -> Result<Stored, DropReason> {
+    fn store_group(&mut self, peer: usize, reader: &mut Reader, host: &mut dyn Host) -> Result<Stored, DropReason> {
         let group = MessageGroup::decode(reader)?;
         let loop_count = group.mask.count_ones() as usize;
         let message_count = if group.rows.is_empty() { loop_count.div_ceil(8) } else { loop_count };
+        if group.header.message_type != MessageType::Observed {
+            host.note_work(Work::RuleInputs(message_count));
+        }
         Ok((message_count, self.replica.store_messages(peer, &group).map_err(DropReason::from)))
     }
 }

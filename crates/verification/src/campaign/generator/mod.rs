@@ -227,6 +227,8 @@ impl Generator {
             ("shard_count", random.draw_item(if is_large { &[1] } else { &[1, 1, 2] }).to_string()),
             ("shard_size", SHARD_SIZE_MAX.to_string()),
             ("receive_offload", self.receive_offload.to_string()),
+            // The families' loop counts are at the limit of these costs.
+            ("cost_model", "'optimistic'".into()),
             ("command", format_tables(&commands)),
             ("load", format_tables(&self.loads)),
             ("fault", format_tables(&self.faults)),
