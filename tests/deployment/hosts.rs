@@ -277,3 +277,12 @@ fn a_loopback_or_partial_answer_does_not_replace_the_own_address() {
     site.start_named_node("replica0");
     assert_eq!(site.processes.remove("replica0").unwrap().wait().unwrap().code(), Some(75));
 }
+
+/// `systemd-time-wait-sync` holds `time-sync.target` for as long as no time server answers.
+#[test]
+fn no_unit_waits_for_a_time_server_without_a_timeout() {
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/packaging/systemd")).unwrap() {
+        let text = std::fs::read_to_string(entry.unwrap().path()).unwrap();
+        assert!(!text.lines().any(|line| !line.starts_with('#') && line.contains("time-sync.target")), "{text}");
+    }
+}
