@@ -13,7 +13,6 @@ from wire import (
     CLOCK,
     FEEDBACK,
     OUTPUTS,
-    ClockMessage,
     Sample,
     Vote,
     decode_floats,
@@ -51,7 +50,7 @@ class Actuator:
             for peer_id, datagram in self.node.receive_datagrams(REPLICA_IDS, self.timeline, self.period):
                 with contextlib.suppress(InvalidTag, InvalidSignature, ValueError, struct.error):
                     if has_kind(datagram, CLOCK):
-                        self.handle_clock_message(peer_id, self.node.open_clock_message(peer_id, datagram))
+                        self.timeline.store_message(peer_id, self.node.open_clock_message(peer_id, datagram))
                     else:
                         self.store_votes(peer_id, datagram)
                 self.apply_agreed_setpoints()
@@ -59,13 +58,6 @@ class Actuator:
         self.votes.pop(self.period, None)
         self.verification_counts.clear()
         self.period, self.open_loops = self.period + 1, set(self.node.loop_ids)
-
-    def handle_clock_message(self, replica_id: int, message: ClockMessage) -> None:
-        if message.timeline_id == 0:
-            answer = self.timeline.create_answer(message)
-            self.node.send_payloads([replica_id], CLOCK, answer.time, [answer.encode()])
-        else:
-            self.timeline.store_message(replica_id, message)
 
     def follow_timeline(self) -> int:
         """Gives the open period its new number after a move of the timeline, and returns the current period."""

@@ -138,19 +138,6 @@ def test_an_actuator_counts_votes_only_after_3_answers_to_its_own_requests():
     assert HOUR_NS <= follower.read_time() < HOUR_NS + 10**10
 
 
-def test_the_python_actuator_tells_a_replica_its_time_and_whether_that_is_confirmed() -> None:
-    node = Mock(period_ns=50_000_000, delay_bound_ns=6_000_000, loop_ids=range(2))
-    actuator = Actuator(node)
-    actuator.timeline.offset = HOUR_NS - timeline.read_elapsed_time()
-    for is_confirmed in (False, True):
-        actuator.timeline.is_confirmed = is_confirmed
-        actuator.handle_clock_message(3, wire.ClockMessage(0, token=77))
-        recipients, _, _, [payload] = node.send_payloads.call_args.args
-        answer = wire.ClockMessage(*wire.CLOCK_MESSAGE.unpack(payload))
-        assert (recipients, answer.token, answer.is_tentative) == ([3], 77, not is_confirmed)
-        assert answer.timeline_id != 0 and HOUR_NS <= answer.time < HOUR_NS + 10**10
-
-
 def test_the_python_actuator_sends_no_feedback_before_its_first_application() -> None:
     node = Mock(period_ns=50_000_000, delay_bound_ns=6_000_000, loop_ids=range(2))
     actuator = Actuator(node)

@@ -310,61 +310,6 @@ fn read_timeline_shift_s(site: &Site) -> f64 {
     sample.rsplit(' ').next().unwrap().parse().unwrap()
 }
 
-#[test]
-fn two_clocks_that_were_set_back_do_not_move_the_timeline_at_the_next_boot() {
-    const HOUR_NS: i64 = 3_600_000_000_000;
-    let mut site = Site::new(1);
-    site.prepare_virtual_hosts();
-    NODE_NAMES[..4].iter().for_each(|name| site.start_node(name));
-    NODE_NAMES[4..].iter().for_each(|name| site.start_virtual_host(name));
-    site.wait_for_recovery();
-    site.set_host_fault(HostFault::WallOffsetNs, -HOUR_NS);
-    wait_until("both copies of `periods` have the correction", || {
-        NODE_NAMES[4..].iter().all(|name| {
-            let bytes = fs::read(site.get_path(&format!("data/{name}/periods"))).unwrap_or(vec![0; 4096]);
-            bytes.chunks(4096).all(|copy| i64::from_le_bytes(*copy[96..].first_chunk().unwrap()) > HOUR_NS / 2)
-        })
-    });
-    NODE_NAMES.iter().rev().for_each(|name| site.stop_node(name, Signal::KILL));
-    site.set_host_fault(HostFault::WallOffsetNs, 0);
-    site.change_boot_id();
-    NODE_NAMES.iter().rev().for_each(|name| site.start_virtual_host(name));
-    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
-    assert!(read_timeline_shift_s(&site) < 60.0);
-}
-
-#[test]
-fn a_running_actuator_node_tells_replicas_that_boot_with_clocks_behind_the_length_of_the_outage() {
-    let mut site = create_site();
-    NODE_NAMES[3..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    site.set_host_fault(HostFault::WallOffsetNs, -3_600_000_000_000_i64);
-    NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
-    site.wait_for_log("replica0", "is running");
-    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
-    let lag_s = 3600.0 - read_timeline_shift_s(&site);
-    assert!(lag_s.abs() < 1.0, "the timeline lags behind the elapsed time by {lag_s} s");
-}
-
-/// After the first boot the clocks continue from the shutdown, so they are not behind the saved time.
-#[test]
-fn the_time_from_an_actuator_node_is_not_added_to_correct_clocks_at_the_next_boot() {
-    let mut site = create_site();
-    NODE_NAMES[3..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    for (wall_offset_ns, expected_shift_s) in [(-4_000_000_000_i64, 4.0), (0, 0.0)] {
-        site.set_host_fault(HostFault::WallOffsetNs, wall_offset_ns);
-        site.change_boot_id();
-        NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
-        site.wait_for_log("replica0", "is running");
-        wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
-        // A boot within 2 s of the last write skips the rest of those.
-        let shift_s = read_timeline_shift_s(&site);
-        assert!((-1.0..3.0).contains(&(shift_s - expected_shift_s)), "shift_s={shift_s}, expected {expected_shift_s}");
-        NODE_NAMES[2..].iter().for_each(|name| site.stop_node(name, Signal::TERM));
-    }
-}
-
 /// No node has kept running. Timed commands expire by the timeline, so they run longer by its lag.
 #[test]
 #[should_panic(expected = "the timeline lags behind the elapsed time")]

@@ -64,6 +64,11 @@ pub enum Work {
 pub trait Host {
     fn read_clock(&mut self) -> Clock;
 
+    /// Returns the bound on the wall clock's error if the kernel reports one. It can cost a system call.
+    fn read_clock_error_bound(&mut self) -> Option<Time> {
+        Some(0)
+    }
+
     /// Returns the links of `shard` on which a datagram may be waiting.
     fn poll_links(&mut self, shard: ShardId) -> LinkSet;
 

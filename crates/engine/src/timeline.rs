@@ -12,12 +12,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Late or duplicated clock answers hide at most this many later losses.
 const LATE_ANSWER_COUNT_MAX: i8 = 2;
+/// A clock with a larger error bound counts as unsynchronized. The kernel's bound grows by 0.5 ms for each second without an update.
+const CLOCK_ERROR_MAX: Time = 1_000_000_000;
+/// A larger difference between two readings of the wall clock's offset is a step.
+const CLOCK_STEP_MIN: u64 = 1_000_000;
 
 /// One shard's timeline on this node as of the lane's last visit, for threads that do not hold the lane's lock.
 #[derive(Default)]
 pub struct PublishedTimeline {
     shift: AtomicI64,
-    peer_shift_difference: AtomicI64,
     offset: AtomicI64,
     id: AtomicU32,
     is_confirmed: AtomicBool,
@@ -28,11 +31,6 @@ impl PublishedTimeline {
     #[inline]
     pub fn get_shift(&self) -> Time {
         self.shift.load(Relaxed)
-    }
-
-    /// How far the wall clock is behind those of 2 replicas that agree, or 0 if none do.
-    pub fn get_peer_shift_difference(&self) -> Time {
-        self.peer_shift_difference.load(Relaxed)
     }
 
     /// The shard's time minus the monotonic clock.
@@ -129,9 +127,6 @@ impl LaneTimeline {
         let mut timeline = Timeline::new(settings, role, wall, seed, Period::from(node_id) + Period::from(shard.id));
         if let TimelineRole::Replica(_) = role {
             timeline.restore_saved_timeline(node.saved_timelines.get(&shard.id).copied().unwrap_or_default(), wall);
-            let peers = shard.get_peers(node_id).into_iter().enumerate();
-            let actuator_links = peers.filter(|&(_, peer)| shard.find_role(peer) == Some(Role::Actuator));
-            timeline.set_actuators(actuator_links.map(|(link_index, _)| 1 << link_index).sum());
         }
         let lane_timeline = Self { timeline, unanswered_counts: [None; _] };
         lane_timeline.publish_clock(&node.timelines[usize::from(shard.id)], wall);
@@ -158,7 +153,7 @@ impl LaneTimeline {
         }
         if let Some((replicas, request)) = self.timeline.take_request(wall) {
             let links = select_roles(lane, |role| matches!(role, Role::Replica(index) if replicas.contains(index)));
-            outbox.messages.push((links | self.timeline.get_awaited_actuators(), request));
+            outbox.messages.push((links, request));
             for (replica, count) in self.unanswered_counts.iter_mut().enumerate() {
                 *count = count.map(|count| count.saturating_add(replicas.contains(replica).into()));
             }
@@ -182,7 +177,7 @@ impl LaneTimeline {
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Clock) {
             let (link, answer_count) = (&lane.links[datagram.link_index], &mut answer_counts[datagram.link_index]);
             match (ClockMessage::parse(datagram.payload), link.role) {
-                (Ok(request), _) if request.is_request() => {
+                (Ok(request), _) if request.is_request() && self.timeline.is_replica() => {
                     let answer = self.timeline.create_answer(&request, wall);
                     let answer =
                         if matches!(link.role, Role::Replica(_)) { Some(answer) } else { convert_for_device(answer) };
@@ -194,7 +189,7 @@ impl LaneTimeline {
                         outbox.messages.push(entry);
                     }
                 }
-                (Ok(message), Role::Replica(replica)) => {
+                (Ok(message), Role::Replica(replica)) if !message.is_request() => {
                     if message.token != 0 {
                         let count = self.unanswered_counts[replica].get_or_insert(1);
                         if *count > 1 {
@@ -204,15 +199,9 @@ impl LaneTimeline {
                     }
                     self.timeline.store_message(replica, &message, wall, get_used_periods)
                 }
-                (Ok(message), Role::Actuator) => {
-                    self.timeline.store_actuator_answer(datagram.link_index, &message, wall, get_used_periods)
-                }
                 _ => lane.count_drops(link, DropReason::Malformed, 1),
             }
         }
-        let shift = self.timeline.convert_clock(wall).now - wall.now;
-        let difference = self.timeline.find_peer_shift().map_or(0, |peer_shift| shift.saturating_sub(peer_shift));
-        lane.timeline.peer_shift_difference.store(difference, Relaxed);
     }
 
     /// A store would invalidate the cache line on the other cores, so only a change is stored.
@@ -232,7 +221,13 @@ impl LaneTimeline {
     }
 }
 
+/// Returns the bound on the error of the reading `wall`, if the kernel reports a small one and the clock has not been set since.
+pub fn find_clock_error_bound(host: &mut dyn Host, wall: Clock) -> Option<Time> {
+    let error_bound = host.read_clock_error_bound().filter(|&error_bound| error_bound <= CLOCK_ERROR_MAX)?;
+    (host.read_clock().get_offset().abs_diff(wall.get_offset()) <= CLOCK_STEP_MIN).then_some(error_bound)
+}
+
 /// A device node gets only confirmed times, with 0 in the field `tentative`.
 fn convert_for_device(message: ClockMessage) -> Option<ClockMessage> {
-    (!message.is_tentative).then_some(ClockMessage { is_unverified: false, ..message })
+    (!message.is_tentative).then_some(ClockMessage { is_unverified: false, has_stored_timeline: false, ..message })
 }

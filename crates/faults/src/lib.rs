@@ -173,6 +173,12 @@ impl Host for FaultyHost<'_> {
         clock
     }
 
+    /// All nodes of a scenario share one clock, which so has no error unless a fault steps it.
+    fn read_clock_error_bound(&mut self) -> Option<Time> {
+        let is_stepped = self.state.active.0.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
+        (!is_stepped).then_some(0)
+    }
+
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         self.host.note_work(Work::PreemptionPoint);
         self.host.poll_links(shard)

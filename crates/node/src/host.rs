@@ -234,6 +234,10 @@ impl Host for SystemHost {
         Clock { now: monotonic + self.clock.get_offset(), monotonic }
     }
 
+    fn read_clock_error_bound(&mut self) -> Option<Time> {
+        Some(crate::read_clock_error_bound().ok()??.as_nanos() as Time)
+    }
+
     #[inline]
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         let network = &self.resources.network;

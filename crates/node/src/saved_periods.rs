@@ -193,7 +193,7 @@ impl TimelineCollector {
             let timeline = &node.timelines[usize::from(shard.id)];
             if timeline.is_confirmed() {
                 let (shift, offset) = (timeline.get_shift(), timeline.get_offset());
-                let correction = self.compute_correction(shard.id, shift, timeline.get_peer_shift_difference());
+                let correction = self.compute_correction(shard.id, shift, 0);
                 let create_entry =
                     |names| Entry { names, time: monotonic + offset, shift, offset: Some(offset), correction };
                 entries.extend(LoopNames::list_names(node.cluster.get_sites(), &shard.loops).map(create_entry));

@@ -121,10 +121,11 @@ pub const BOOT_DURATION_MAX: Time = 120_000_000_000;
 pub const START_TIME_MAX: Time = 3 << 60;
 /// The year 2113. A later time in an answer is false, and following it could leave no room below the largest time.
 pub const ANSWER_TIME_MAX: Time = 63 << 56;
-/// A year. Beyond [`START_TIME_MAX`], a single peer or the actuator nodes move a replica that has booted by at most this.
+/// A year. Beyond [`START_TIME_MAX`], a single peer moves a replica that has booted by at most this.
 pub const LATE_OUTAGE_DURATION_MAX: Time = 1 << 55;
-/// Periods for which a replica that has booted waits for the actuator nodes' time, and the longest round trip that it accepts.
-pub const ACTUATOR_TIME_PERIODS: Period = CLOCK_REQUEST_PERIODS;
+/// A replica whose timeline moves further ends its voting until a later slot, so that a move of 2 replicas ends the epoch. A
+/// loop's offset to UTC depends on this.
+pub const TIMELINE_MOVE_MAX: Time = 1_000_000_000;
 /// Periods after its arrival for which an answer can move a replica. The fault may move after 4.
 pub const FRESH_ANSWER_PERIODS: Period = 2;
 

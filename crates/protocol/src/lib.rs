@@ -37,4 +37,4 @@ pub use memory::{allocate_bytes, allocate_vector};
 pub use replica::{Output, Replica};
 pub use settings::*;
 pub use step::{StepFailure, StepJob};
-pub use timeline::{ActuatorSet, FenceGuard, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
+pub use timeline::{FenceGuard, SavedTimeline, Timeline, TimelineRole, UsedPeriods};

@@ -1,77 +1,169 @@
 ------------------------------ MODULE Timeline ------------------------------
 (***************************************************************************)
-(* When a replica moves its timeline by more than a boot can explain, as   *)
-(* in crates/protocol/README.md. A move past the true time would end timed *)
-(* commands early.                                                         *)
+(* The timeline of one shard and the time of one loop, as in the sections  *)
+(* "Timeline" and "Loop time" of crates/protocol/README.md.                *)
 (*                                                                         *)
-(* Only the 3 correct replicas have variables. The fourth is down, or it   *)
-(* lies and gives whatever answer completes a quorum. A fresh answer is    *)
-(* its sender's present state. A rule may use any subset of the answers,   *)
-(* at any time, which covers loss and every waiting period.                *)
+(* One unit stands for a period and for any duration over 1 s, so every    *)
+(* move is a large one. Only the correct replicas have variables. The liar *)
+(* gives whatever answer, vote or offer completes a quorum. A rule may use *)
+(* any subset of the answers at any time, which covers loss and every      *)
+(* waiting period. The moves include more than the code allows.            *)
 (***************************************************************************)
-EXTENDS Integers, FiniteSets
+EXTENDS Integers, FiniteSets, TLC
 
-\* HasActuator: the actuator nodes keep running, and so does a correct replica. Both answer a replica that has booted before it acts.
-CONSTANTS Replicas, HasLiar, HasActuator, BootCountMax
+\* A replica in Running never boots, and its answers reach every replica that has lost its disk.
+CONSTANTS Replicas, Running, HasLiar, DiskLossCountMax, TimeMax, None
 
-\* 0 is the true time, and -1 the lowest time that the saved period allows.
-Offsets == -1..1
+\* A clock or a timeline minus real time.
+Errors == -2..1
+Symmetry == Permutations(Replicas \ Running)
 
 VARIABLES
-    offset,     \* By replica: that of its timeline.
-    clock,      \* By replica: that of its wall clock at its last boot.
-    tentative,  \* Sets of replicas.
-    resumed,    \* Tentative, with the offset from before a restart without a boot, or that of the actuator nodes.
-    booted
-variables == <<offset, clock, tentative, resumed, booted>>
+    now,           \* Real UTC.
+    offset,        \* By replica: its timeline minus real time.
+    fence,         \* By replica: it casts no vote in a slot whose previous period is below this.
+    unused,        \* By replica: its log and its disk exclude the periods below this.
+    tentative,     \* Sets of replicas.
+    blank,         \* Tentative, with neither a stored timeline nor a synchronized clock.
+    unverified,
+    signers,       \* Their present processes have signed the present epoch.
+    holders,       \* They have the last slot, in memory or on their disks.
+    erased,        \* They have lost a disk. It stays empty if DiskLossCountMax sets no limit.
+    loop,          \* The replicated state after the last decided slot.
+    setting,       \* The last time that an operator has signed.
+    highest,       \* The highest period or epoch number so far.
+    isRepeated
+replicaVariables == <<offset, fence, unused, tentative, blank, unverified, signers, holders, erased>>
+loopVariables == <<loop, highest, isRepeated>>
 
-Init == offset = [r \in Replicas |-> 0] /\ clock = offset /\ tentative = {} /\ resumed = {} /\ booted = {}
+Init ==
+    /\ now = 0 /\ highest = 0 /\ isRepeated = FALSE /\ setting = None
+    /\ offset = [r \in Replicas |-> 0] /\ fence = offset /\ unused = [r \in Replicas |-> 1]
+    /\ tentative = {} /\ blank = {} /\ erased = {}
+    /\ unverified = {} /\ signers = {} /\ holders = Replicas
+    \* tick is the real time of the step, which no replica knows.
+    /\ loop = [epoch |-> -1, period |-> 0, offset |-> 0, lowerBound |-> 0, tick |-> 0]
 
+Max(a, b) == IF a > b THEN a ELSE b
+Time(r) == now + offset[r]
 Established == Replicas \ tentative
-\* The answer of an earlier liar is not fresh.
-FalseAnswerCount == IF HasLiar THEN 1 ELSE 0
-HasTwoAnswers(r, senders) == Cardinality(senders \ {r}) + FalseAnswerCount >= 2
+LiarCount == IF HasLiar THEN 1 ELSE 0
+IsQuorum(replicas) == Cardinality(replicas) + LiarCount >= 3
 
-Boot(r, t) ==
-    /\ Cardinality(booted \cup {r}) <= BootCountMax
-    /\ offset' = [offset EXCEPT ![r] = IF HasActuator THEN 0 ELSE t] /\ clock' = [clock EXCEPT ![r] = t]
-    /\ tentative' = tentative \cup {r} /\ booted' = booted \cup {r}
-    /\ resumed' = IF HasActuator THEN resumed \cup {r} ELSE resumed \ {r}
+Tick == now < TimeMax /\ now' = now + 1 /\ UNCHANGED <<replicaVariables, loopVariables, setting>>
 
-\* Beside a liar, a restart is no better than a boot with a correct clock.
-Restart(r) ==
-    /\ ~HasLiar /\ r \in Established
-    /\ tentative' = tentative \cup {r} /\ resumed' = resumed \cup {r}
-    /\ UNCHANGED <<offset, clock, booted>>
+------------------------------------------------------------------------------
+\* The timeline
 
-\* A resumed replica prevails only over wall clocks.
-IsContradicted(r) == \E p \in Established \cup resumed : offset[p] # offset[r]
-NeedsEstablishedPeers(r) == r \in Established \/ (r \in resumed /\ ~IsContradicted(r))
+\* A kernel that reports a bounded error has no error of a unit.
+Boot(r, error, isSynchronized, losesDisk) ==
+    /\ r \notin Running
+    /\ isSynchronized => error = 0
+    /\ erased' = IF losesDisk /\ DiskLossCountMax < 3 THEN erased \cup {r} ELSE erased
+    /\ Cardinality(erased') <= DiskLossCountMax
+    /\ unused' = [unused EXCEPT ![r] = IF losesDisk THEN -2 ELSE @]
+    /\ offset' = [offset EXCEPT ![r] = Max(error, unused'[r] - now)]
+    /\ offset'[r] \in Errors
+    /\ blank' = IF unused'[r] = -2 /\ ~isSynchronized THEN blank \cup {r} ELSE blank \ {r}
+    /\ tentative' = tentative \cup {r}
+    /\ unverified' = unverified \cup {r} /\ signers' = signers \ {r}
+    /\ holders' = IF losesDisk THEN holders \ {r} ELSE holders
+    /\ fence' = [fence EXCEPT ![r] = 0]
+    /\ UNCHANGED <<now, loopVariables, setting>>
+
+\* The start rule: beside a stored timeline, a blank replica counts only at the time of one.
+Counts(p) == p \in blank /\ Running # {} => \E q \in Replicas \ blank : offset[q] = offset[p]
+HasTwoAnswers(r, senders) == Cardinality({p \in senders \ {r} : Counts(p)}) + LiarCount >= 2
 
 MayFollowPair(r, t) ==
-    LET senders == IF ~NeedsEstablishedPeers(r) THEN Replicas ELSE Established
-    IN  \/ t > offset[r] /\ HasTwoAnswers(r, {p \in senders : offset[p] >= t})
-        \/ /\ t < offset[r] /\ HasTwoAnswers(r, {p \in Replicas : offset[p] <= t})
-           /\ r \notin resumed \/ r \in booted \/ HasLiar \/ \E p \in Established \cup resumed : offset[p] <= t
+    \/ t > offset[r] /\ HasTwoAnswers(r, {p \in Replicas : offset[p] >= t})
+    \/ t < offset[r] /\ HasTwoAnswers(r, {p \in Replicas : offset[p] <= t})
 
-\* The wall clock may have been corrected since the boot.
-MayFollowSinglePeer(r, t) ==
-    /\ r \in tentative \ resumed
-    /\ \/ t > offset[r] /\ (clock[r] < 0 \/ t \in {0, clock[r]}) /\ (HasLiar \/ \E p \in Replicas : offset[p] = t)
-       \/ t < offset[r] /\ (HasLiar \/ \E p \in Established \cup resumed : offset[p] = t)
+MayFollowSinglePeer(r, t) == r \in tentative /\ (HasLiar \/ \E p \in Replicas \ blank : offset[p] = t)
 
 Move(r, t) ==
+    /\ t # offset[r] /\ now + t + 1 >= unused[r]
     /\ MayFollowPair(r, t) \/ MayFollowSinglePeer(r, t)
-    /\ offset' = [offset EXCEPT ![r] = t] /\ resumed' = resumed \ {r}
-    /\ UNCHANGED <<clock, tentative, booted>>
+    /\ offset' = [offset EXCEPT ![r] = t]
+    /\ fence' = [fence EXCEPT ![r] = IF r \in tentative THEN @ ELSE Max(now + t + 1, unused[r])]
+    /\ unverified' = IF t < offset[r] THEN unverified \cup {r} ELSE unverified
+    /\ UNCHANGED <<now, unused, tentative, blank, signers, holders, erased, loopVariables, setting>>
 
+\* A tentative replica renews its fence in every period.
 Establish(r) ==
-    /\ HasTwoAnswers(r, {p \in Replicas : offset[p] = offset[r]})
-    /\ tentative' = tentative \ {r} /\ resumed' = resumed \ {r}
-    /\ UNCHANGED <<offset, clock, booted>>
+    /\ r \in tentative /\ Counts(r) /\ HasTwoAnswers(r, {p \in Replicas : offset[p] = offset[r]})
+    /\ tentative' = tentative \ {r} /\ blank' = blank \ {r}
+    /\ fence' = [fence EXCEPT ![r] = Time(r) + 1]
+    /\ UNCHANGED <<now, offset, unused, unverified, signers, holders, erased, loopVariables, setting>>
 
-Next == \E r \in Replicas : Establish(r) \/ Restart(r) \/ \E t \in Offsets : Boot(r, t) \/ Move(r, t)
+Verify(r) ==
+    /\ r \in unverified \ tentative
+    /\ LET reached == {p \in Replicas : offset[p] <= offset[r]}
+       IN  reached = Replicas \/ HasTwoAnswers(r, reached \ unverified)
+    /\ unverified' = unverified \ {r}
+    /\ fence' = [fence EXCEPT ![r] = IF r \in signers THEN @ ELSE Max(@, Time(r) + 1)]
+    /\ UNCHANGED <<now, offset, unused, tentative, blank, signers, holders, erased, loopVariables, setting>>
 
-NeverAhead == \A r \in Established : offset[r] <= 0
-NeverMoved == \A r \in Established : offset[r] = 0
+------------------------------------------------------------------------------
+\* The loop
+
+UseNumber(replicas, number) ==
+    /\ \A r \in replicas : number >= unused[r]
+    /\ unused' = [r \in Replicas |-> IF r \in replicas THEN number + 1 ELSE unused[r]]
+    /\ isRepeated' = (isRepeated \/ number <= highest) /\ highest' = Max(highest, number)
+    /\ holders' = replicas
+    /\ UNCHANGED <<now, offset, tentative, blank, unverified, erased, setting>>
+
+\* The state may be an older one, which only has a lower bound that is lower. A signer needs no later slot to vote.
+StartEpoch(replicas, number) ==
+    /\ \A r \in replicas : Time(r) = number /\ fence[r] <= number
+    /\ loop' = [loop EXCEPT !.epoch = number, !.period = number]
+    /\ fence' = [r \in Replicas |-> IF r \in replicas THEN number ELSE fence[r]]
+    /\ signers' = replicas /\ UseNumber(replicas, number)
+
+\* Rule O takes no period that lies over 1 s back.
+IsRecent(r, period) == period = Time(r)
+IsVoting(r) == r \in Established /\ fence[r] <= loop.period /\ (r \in unverified => r \in signers)
+
+\* The operator's clock is correct. Its client reads the epoch, and then one timeline from 3 replicas.
+SignTime(replicas, t) ==
+    /\ \A r \in replicas : offset[r] = t
+    /\ setting' = [epoch |-> loop.epoch, offset |-> -t]
+    /\ loop.period # loop.epoch /\ UNCHANGED <<now, replicaVariables, loopVariables>>
+
+\* An offer needs 2 replicas, of which one is correct, and has a synchronized clock with the error 0.
+Offsets(voters) ==
+    {IF loop.period = loop.epoch THEN None ELSE loop.offset}
+        \cup {error - offset[r] : error \in {0}, r \in voters}
+        \cup (IF setting # None /\ setting.epoch = loop.epoch THEN {setting.offset} ELSE {})
+
+Decide(voters, period) ==
+    /\ period > loop.period /\ holders # {} /\ \A r \in voters : IsVoting(r) /\ IsRecent(r, period)
+    /\ \E new \in Offsets(voters) :
+        loop' = [loop EXCEPT !.period = period, !.offset = new, !.tick = now,
+                             !.lowerBound = IF new = None THEN @ + 1 ELSE period + new]
+    /\ UseNumber(voters, period) /\ UNCHANGED <<fence, signers>>
+
+Next ==
+    \/ Tick
+    \/ \E r \in Replicas :
+        \/ Establish(r) \/ Verify(r)
+        \/ \E t \in Errors : Move(r, t) \/ \E isSynchronized, losesDisk \in BOOLEAN : Boot(r, t, isSynchronized, losesDisk)
+    \/ \E replicas \in SUBSET Established :
+        /\ IsQuorum(replicas)
+        /\ \/ \E number \in -2..TimeMax + 1 : StartEpoch(replicas, number) \/ Decide(replicas, number)
+           \/ \E t \in Errors : SignTime(replicas, t)
+
+------------------------------------------------------------------------------
+\* Invariants
+
+IsInForce(start, expiry) == start <= loop.lowerBound /\ loop.offset # None /\ loop.lowerBound < expiry
+HasPassed(time) == time <= loop.lowerBound
+
+\* A timed command is in force only within its real time, and is replaced by its fallback only after that.
+RealTime == \A start, expiry \in -2..TimeMax + 2 :
+    /\ IsInForce(start, expiry) => start <= loop.tick /\ loop.tick < expiry
+    /\ HasPassed(expiry) => expiry <= loop.tick
+
+NoRepeatedNumber == ~isRepeated
 ==============================================================================

@@ -15,11 +15,19 @@ pub struct ClockMessage {
     pub timeline_id: u32,
     /// The sender's time is only a proposal, which no other replicas have confirmed.
     pub is_tentative: bool,
-    /// The tentative time continues a confirmed one, because the sender's host has not booted since or the actuator nodes have not.
+    /// The tentative time continues a confirmed one, because the sender's host has not booted since.
     pub is_resumed: bool,
     /// The confirmed time may be behind periods that were used before a loss of disks. Only replicas may get this.
     pub is_unverified: bool,
+    /// The sender's disk holds a timeline. Only replicas may get this.
+    pub has_stored_timeline: bool,
+    /// The tentative time rests neither on a stored timeline nor on a synchronized clock.
+    pub is_blank: bool,
 }
+
+/// The flags of the field `tentative`, above the 2 bits of its state.
+const HAS_STORED_TIMELINE: u32 = 4;
+const IS_BLANK: u32 = 8;
 
 impl ClockMessage {
     pub fn is_request(&self) -> bool {
@@ -28,9 +36,9 @@ impl ClockMessage {
 
     pub fn encode_in_buffer(&self, buffer: &mut DatagramBuffer) {
         let [time, token] = [self.time, self.token].map(|number| number.clamp(0, NUMBER_MAX));
-        let tentative =
-            if self.is_tentative { 1 + i64::from(self.is_resumed) } else { 3 * i64::from(self.is_unverified) };
-        let status = i64::from(self.timeline_id) | tentative << 32;
+        let state = if self.is_tentative { 1 + u32::from(self.is_resumed) } else { 3 * u32::from(self.is_unverified) };
+        let flags = (u32::from(self.has_stored_timeline) * HAS_STORED_TIMELINE) | (u32::from(self.is_blank) * IS_BLANK);
+        let status = i64::from(self.timeline_id) | i64::from(state | flags) << 32;
         buffer.push_datagram(Kind::Clock, [time, token, self.shift, status].map(i64::to_le_bytes).as_flattened());
     }
 
@@ -43,10 +51,18 @@ impl ClockMessage {
             timeline_id: reader.read_u32()?,
             ..Self::default()
         };
-        let (is_tentative, is_resumed, is_unverified) = match reader.read_u32()? {
-            value @ 4.. => return Err(DecodeError::InvalidField { name: "tentative", value: value.into() }),
-            value => (value == 1 || value == 2, value == 2, value == 3),
-        };
-        reader.check_end().map(|()| Self { is_tentative, is_resumed, is_unverified, ..message })
+        let tentative = reader.read_u32()?;
+        let state = tentative & !(HAS_STORED_TIMELINE | IS_BLANK);
+        if state > 3 {
+            return Err(DecodeError::InvalidField { name: "tentative", value: tentative.into() });
+        }
+        reader.check_end().map(|()| Self {
+            is_tentative: state == 1 || state == 2,
+            is_resumed: state == 2,
+            is_unverified: state == 3,
+            has_stored_timeline: tentative & HAS_STORED_TIMELINE != 0,
+            is_blank: tentative & IS_BLANK != 0,
+            ..message
+        })
     }
 }

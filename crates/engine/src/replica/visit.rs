@@ -102,9 +102,9 @@ impl Visit {
         self.command_frames.clear();
     }
 
-    /// The choices are the delay of the peers' datagrams, the sending time, two for each peer's reply allowance or each certificate to verify, the hash of the output, and those of the inbox.
+    /// The choices are the clock's synchronization, the delay of the peers' datagrams, the sending time, two for each peer's reply allowance or each certificate to verify, the hash of the output, and those of the inbox.
     pub fn count_choices(inbox: &Inbox) -> usize {
-        2 + (2 * (REPLICA_COUNT - 1) + TRANSFER_COUNT_MAX) + 1 + inbox.count_choices()
+        3 + (2 * (REPLICA_COUNT - 1) + TRANSFER_COUNT_MAX) + 1 + inbox.count_choices()
     }
 
     pub fn write_entry(&mut self, inbox: &Inbox, writer: &mut EntryWriter) {
@@ -148,7 +148,7 @@ impl Visit {
         host: &mut dyn Host,
     ) -> Outcome {
         let Self { wall, steps, verifier, batch, outbox, clock_outbox, .. } = self;
-        let clock = state.update_clock((lane, inbox), *wall, clock_outbox, host);
+        let clock = state.update_clock((lane, inbox), *wall, clock_outbox, choices, host);
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let caused_at = state.get_cause_time(clock);

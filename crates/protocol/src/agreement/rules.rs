@@ -2,7 +2,7 @@
 
 use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, group_recipients, unite_slots};
 use super::{Agreement, Context, MessageSink, get_loop_index};
-use crate::{FRAME_PERIODS, LoopSet, SlotSet};
+use crate::{FRAME_PERIODS, LONG_BALLOT_PERIODS, LoopSet, SlotSet, TIMELINE_MOVE_MAX};
 use quorumloop_wire::{
     Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Request, SlotId, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
 };
@@ -232,7 +232,10 @@ impl Agreement {
     /// Rules O.2 and O.3. Only a value whose readings are here can be adopted.
     #[inline]
     fn find_adoption(&mut self, slot: usize, context: &Context) -> Option<ValueId> {
-        let (index, periods) = (get_loop_index(slot), self.slots[slot].earliest_period..=self.period);
+        // Two replicas could otherwise decide for ever on timelines that are far apart, and so on different offsets to UTC.
+        let age_max = self.timing.get_period(TIMELINE_MOVE_MAX).max(LONG_BALLOT_PERIODS);
+        let first_period = self.slots[slot].earliest_period.max(self.period - age_max);
+        let (index, periods) = (get_loop_index(slot), first_period..=self.period);
         if self.masks.resolvable.contains(slot) {
             self.resolve_local_digests(slot);
         }

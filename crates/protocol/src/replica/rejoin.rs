@@ -264,6 +264,14 @@ impl Replica {
         self.update_fence(index);
     }
 
+    /// Call after a large move of a confirmed timeline. The loops vote again only after a slot that the other 3 replicas decide on the
+    /// new timeline, or in a new epoch. They forget no vote.
+    pub fn fence_moved_loops(&mut self) {
+        for index in self.loops {
+            self.raise_voting_fence(index, self.period.max(self.log.heads[index].period) + 2);
+        }
+    }
+
     /// Ends this replica's voting for good, before an orderly stop. It still learns and executes decisions.
     pub fn stop_voting(&mut self) {
         (0..self.progress.len()).for_each(|index| self.raise_voting_fence(index, Period::MAX));
@@ -274,12 +282,14 @@ impl Replica {
         self.saved_period = period;
     }
 
-    /// The highest period that this replica knows to be used.
+    /// The highest period that this replica knows to be used. Its peers may have decided one that it has only committed.
     pub fn get_log_period(&self) -> Period {
-        let loops = self.log.heads.iter().zip(&self.recoveries);
-        loops
-            .map(|(head, recovery)| head.period.max(recovery.checkpoints.certified.period))
-            .fold(self.saved_period, Period::max)
+        let get_used_period = |index: usize| {
+            let commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index));
+            let decided_period = self.log.heads[index].period.max(self.recoveries[index].checkpoints.certified.period);
+            commit.map_or(decided_period, |value| value.period.max(decided_period))
+        };
+        self.loops.into_iter().map(get_used_period).fold(self.saved_period, Period::max)
     }
 
     pub fn get_used_periods(&self) -> crate::UsedPeriods {

@@ -14,6 +14,8 @@ pub struct Answer {
     pub is_tentative: bool,
     pub is_resumed: bool,
     pub is_verified: bool,
+    pub has_stored_timeline: bool,
+    pub is_blank: bool,
     pub timeline_id: u32,
     pub shift: Time,
     /// The monotonic time of the request.
@@ -82,6 +84,10 @@ impl ReplicaBounds {
 
     pub fn get_answers(&self) -> impl Iterator<Item = &Answer> + Clone {
         self.peers.iter().filter_map(|peer| peer.answer.as_ref())
+    }
+
+    pub fn retain_answers(&mut self, is_retained: impl Fn(&Answer) -> bool) {
+        self.peers.iter_mut().for_each(|peer| peer.answer = peer.answer.filter(&is_retained));
     }
 
     /// True if a weak quorum of *fresh* answers calls for the move from `offset` to `target`: they have just arrived, to recent
@@ -178,11 +184,6 @@ impl ReplicaBounds {
         offset.clamp(lowest + delay, highest - delay)
     }
 
-    /// Returns the monotonic time of the request with `token`, if that can be one of this process.
-    pub fn find_request_time(&self, token: i64) -> Option<Time> {
-        Some(token - self.token_base).filter(|&sent_at| sent_at >= self.started_at)
-    }
-
     /// Returns true if `message`, which arrived by `now`, answers a request of this process that is newer than the last.
     pub fn store_message(&mut self, replica: usize, message: &ClockMessage, now: Time) -> bool {
         let stored = self.peers[replica].answer;
@@ -208,6 +209,8 @@ impl ReplicaBounds {
             is_tentative,
             is_resumed,
             is_verified: !is_tentative && !is_unverified,
+            has_stored_timeline: message.has_stored_timeline,
+            is_blank: message.is_blank,
             timeline_id,
             shift,
             sent_at,

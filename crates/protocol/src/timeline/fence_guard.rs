@@ -1,7 +1,7 @@
 //! A replica's fence protects the votes of its earlier process only if it is set on that process's timeline.
 
 use super::Timeline;
-use crate::{Clock, Effects, LoopSet, Replica};
+use crate::{Clock, Effects, LoopSet, Replica, TIMELINE_MOVE_MAX};
 use quorumloop_wire::{Period, Time};
 
 /// Gives a replica its clock, and renews its fences for as long as that clock may be behind the earlier process's.
@@ -32,7 +32,8 @@ impl FenceGuard {
         replica: &mut Replica,
         effects: &mut impl Effects,
     ) -> bool {
-        let has_moved = std::mem::replace(&mut self.offset, clock.get_offset()) != clock.get_offset();
+        let distance = clock.get_offset() - std::mem::replace(&mut self.offset, clock.get_offset());
+        let has_moved = distance != 0;
         if has_moved {
             replica.keep_fences(clock, self.guarded_loops);
         }
@@ -41,6 +42,9 @@ impl FenceGuard {
             replica.fence_unknown_epochs();
         }
         replica.set_clock(clock, effects);
+        if distance.abs() > TIMELINE_MOVE_MAX && !self.was_tentative {
+            replica.fence_moved_loops();
+        }
         if timeline.is_verified() && (has_moved || !was_verified) {
             replica.lower_epoch_fence();
         }

@@ -1,26 +1,22 @@
-//! A shard's *timeline*: the time that defines its periods.
+//! A shard's *timeline*: the time that defines and orders its periods. It says nothing about UTC.
 //!
 //! It is each node's monotonic clock plus an *offset*, so it counts elapsed time and ignores every step of a wall clock.
 //! The replicas own it. A new process starts with a *tentative* offset, and learns the right one from the replicas'
 //! answers to its requests. Answers give bounds as wide as a round trip. The wall clock plus the replicas' *shift* is
 //! more precise, and is used if it agrees with them.
 
-mod actuators;
 mod bounds;
 mod device;
 mod fence_guard;
 mod replica;
+mod start;
 
-pub use actuators::ActuatorSet;
 pub use fence_guard::FenceGuard;
 pub use replica::{SavedTimeline, UsedPeriods};
 
 use crate::{Clock, START_TIME_MAX, Settings, Timing};
 use bounds::ReplicaBounds;
-use quorumloop_wire::{ClockMessage, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
-
-/// Above the difference between two wall clocks that NTP synchronizes.
-const PEER_SHIFT_TOLERANCE: u64 = 100_000_000;
+use quorumloop_wire::{ClockMessage, Period, ReplicaSet, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimelineRole {
@@ -49,8 +45,8 @@ pub struct Timeline {
     is_estimate: bool,
     needs_announcement: bool,
     bounds: ReplicaBounds,
-    actuators: actuators::ActuatorBounds,
     replica: replica::ReplicaState,
+    start: start::StartState,
 }
 
 impl Timeline {
@@ -73,8 +69,8 @@ impl Timeline {
             is_estimate: true,
             needs_announcement: true,
             bounds: ReplicaBounds::new(settings.timing, replicas, wall.monotonic, seed, phase),
-            actuators: Default::default(),
             replica: Default::default(),
+            start: Default::default(),
         }
     }
 
@@ -82,6 +78,11 @@ impl Timeline {
     #[inline]
     pub fn convert_clock(&self, wall: Clock) -> Clock {
         Clock { now: wall.monotonic + self.offset, ..wall }
+    }
+
+    #[inline]
+    pub fn is_replica(&self) -> bool {
+        matches!(self.role, TimelineRole::Replica(_))
     }
 
     /// True until enough replicas have confirmed this process's time.
@@ -100,15 +101,6 @@ impl Timeline {
     #[inline]
     pub fn get_id(&self) -> u32 {
         self.id
-    }
-
-    /// Returns the timeline minus the wall clocks of 2 peers, if those agree.
-    pub fn find_peer_shift(&self) -> Option<Time> {
-        let shifts = self.bounds.get_answers().filter(|answer| !answer.is_tentative).map(|answer| answer.shift);
-        let is_common = |shift: &Time| {
-            shifts.clone().filter(|other| shift.abs_diff(*other) <= PEER_SHIFT_TOLERANCE).count() >= WEAK_QUORUM_SIZE
-        };
-        shifts.clone().filter(is_common).min_by_key(|shift| shift.unsigned_abs())
     }
 
     fn update_wall_offset(&mut self, wall: Clock) {
@@ -133,7 +125,7 @@ impl Timeline {
         get_used_periods: impl FnOnce() -> UsedPeriods,
     ) {
         self.update_wall_offset(wall);
-        let is_replica = matches!(self.role, TimelineRole::Replica(_));
+        let is_replica = self.is_replica();
         let leaves_own_shift = self.bounds.find_answer(replica).is_some_and(|stored| {
             let has_own_shift = self.timing.is_same_offset(stored.shift, self.offset - self.wall_offset);
             has_own_shift && stored.timeline_id != message.timeline_id
@@ -159,13 +151,15 @@ impl Timeline {
             is_tentative: self.is_tentative,
             is_resumed: self.is_resumed,
             is_unverified: !self.is_verified && !self.is_tentative,
+            has_stored_timeline: self.start.has_stored_timeline,
+            is_blank: self.is_blank(),
         }
     }
 
     /// Returns the message that makes a replica's peers ask again, if its timeline has changed since the last call.
     #[inline]
     pub fn take_announcement(&mut self, wall: Clock) -> Option<ClockMessage> {
-        let is_due = std::mem::take(&mut self.needs_announcement) && matches!(self.role, TimelineRole::Replica(_));
+        let is_due = std::mem::take(&mut self.needs_announcement) && self.is_replica();
         is_due.then(|| self.create_answer(&ClockMessage::default(), wall))
     }
 

@@ -39,7 +39,7 @@ pub struct ReplicaState {
     /// The monotonic time since which the offset has been in doubt.
     doubted_since: Option<Time>,
     /// The wall clock was behind a used period at the boot, so the offset says nothing about the length of the outage.
-    pub is_clock_behind: bool,
+    is_clock_behind: bool,
     /// See [`Timeline::find_single_peer_offset`].
     has_followed_single_peer: bool,
 }
@@ -47,6 +47,7 @@ pub struct ReplicaState {
 impl Timeline {
     /// Call once on a new replica, with its default if the disk holds none.
     pub fn restore_saved_timeline(&mut self, saved: SavedTimeline, wall: Clock) {
+        self.start.has_stored_timeline = saved != SavedTimeline::default();
         let wall_time = wall.now.saturating_add(saved.shift);
         self.offset = self.timing.limit_start_time(wall_time) - wall.monotonic;
         match saved.offset {
@@ -70,11 +71,6 @@ impl Timeline {
     /// Returns the offset with the fewest whole periods added that has reached `time` at the monotonic time `now`.
     fn skip_periods(&self, time: Time, now: Time) -> Time {
         self.offset - self.timing.get_period(now + self.offset - time).min(0) * self.timing.period_ns
-    }
-
-    /// Returns the lowest offset, in whole periods from the present one, that avoids the times of the earlier process.
-    pub(super) fn get_unused_offset(&self, now: Time) -> Time {
-        self.offset - self.timing.get_period(now + self.offset - self.replica.unused_time) * self.timing.period_ns
     }
 
     /// Returns a time that the timeline had not reached when a process stopped whose disk holds `saved_period`.
@@ -126,10 +122,19 @@ impl Timeline {
         self.get_unused_time(CHECKPOINT_PERIODS)
     }
 
-    /// Returns the highest offset to take from a single peer or from the actuator nodes. Either may be false, and the
+    /// Returns the highest offset to take from a single peer. It may lie, and the
     /// timeline can neither go back nor run past [`crate::ANSWER_TIME_MAX`].
-    pub(super) fn get_witnessed_offset_max(&self, now: Time) -> Time {
+    pub(super) fn get_single_peer_offset_max(&self, now: Time) -> Time {
         (START_TIME_MAX - now).max(self.offset + LATE_OUTAGE_DURATION_MAX)
+    }
+
+    /// Returns the offset of the peer that has given `answer`. The wall clock is more precise if it agrees.
+    pub(super) fn estimate_peer_offset(&self, answer: &Answer) -> Time {
+        let tolerance = self.timing.delay_bound_ns;
+        match (answer.lowest - tolerance..=answer.highest + tolerance).contains(&self.wall_offset) {
+            true => self.wall_offset,
+            false => self.bounds.estimate_offset((answer.lowest, answer.highest), self.offset),
+        }
     }
 
     /// With one replica down, 2 tentative ones that share a clock error cannot move the third, so they follow it. It may
@@ -137,6 +142,7 @@ impl Timeline {
     fn find_single_peer_offset(&self, now: Time, used_period: Period) -> Option<Time> {
         if !self.is_tentative
             || self.is_resumed
+            || self.is_blank()
             || self.replica.has_followed_single_peer
             || self.has_quorum(self.offset)
         {
@@ -144,13 +150,10 @@ impl Timeline {
         }
         let tolerance = self.timing.delay_bound_ns;
         self.bounds.get_answers().find_map(|answer| {
-            let wall_offset = Some(self.wall_offset)
-                .filter(|offset| (answer.lowest - tolerance..=answer.highest + tolerance).contains(offset));
-            let offset =
-                wall_offset.unwrap_or(self.bounds.estimate_offset((answer.lowest, answer.highest), self.offset));
+            let offset = self.estimate_peer_offset(answer);
             if offset > self.offset + tolerance {
-                let is_credible = wall_offset.is_some() || self.replica.is_clock_behind;
-                return (is_credible && offset <= self.get_witnessed_offset_max(now)).then_some(offset);
+                let is_credible = offset == self.wall_offset || self.replica.is_clock_behind;
+                return (is_credible && offset <= self.get_single_peer_offset_max(now)).then_some(offset);
             }
             let offset_min = self.replica.unused_time.max(self.timing.get_tick(used_period)) - now;
             (!answer.is_from_wall_clock() && self.offset - offset > self.get_unused_time(0))
@@ -160,11 +163,10 @@ impl Timeline {
 
     pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
         let (timing, now) = (self.timing, wall.monotonic);
-        self.follow_actuators(now);
+        self.start.has_stored_timeline |= !self.is_tentative && used.logged > 0;
+        self.drop_blank_answers();
+        self.join_stored_timeline(now);
         let Some((peer_offset, is_estimate)) = self.find_peer_offset() else { return };
-        if !self.is_established_offset(peer_offset) && self.wait_for_actuators(now) {
-            return;
-        }
         let mut target = peer_offset;
         self.replica.is_new_timeline &= used.offered.is_some();
         // Two replicas without disks would otherwise wait for a third that cannot go back to their time.
@@ -186,7 +188,7 @@ impl Timeline {
         } else if now + target < unused_time && !self.is_established_offset(target) {
             target = target.max(self.offset);
         }
-        // Tentative peers may share a clock error, which would end timed commands. Only a certificate proves their time.
+        // Tentative peers may share a clock error, and the timeline can never return from it. Only a certificate proves their time.
         let is_certified = timing.get_period(now + self.offset) + 1 < used.logged.max(used.offered.unwrap_or(0));
         let is_near = |answer: &&Answer| answer.lowest.abs_diff(self.offset) <= self.get_boot_lead_max() as u64;
         let has_established_peer = self.bounds.get_answers().filter(is_near).any(|answer| !answer.is_tentative);
@@ -241,6 +243,5 @@ impl Timeline {
         let is_still_verified = self.is_verified && target >= self.offset;
         self.set_offset(target, self.is_tentative && !has_quorum);
         self.is_verified = is_still_verified || !self.is_tentative && self.bounds.verify_offset(target);
-        self.is_resumed |= self.is_tentative && self.actuators.is_near(self.offset, self.get_boot_lead_max());
     }
 }

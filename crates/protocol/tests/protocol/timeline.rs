@@ -4,8 +4,8 @@ use crate::fixture::{
     EPOCH, Node, PROOF, TIMING, create_certificate, create_checkpoint, create_clock, create_input, create_settings,
 };
 use quorumloop_protocol::{
-    ANSWER_TIME_MAX, ActuatorSet, Clock, FenceGuard, LoopSet, Replica, START_TIME_MAX, SavedTimeline, Settings,
-    Timeline, TimelineRole, Timing, UsedPeriods,
+    ANSWER_TIME_MAX, Clock, FenceGuard, LoopSet, Replica, START_TIME_MAX, SavedTimeline, Settings, Timeline,
+    TimelineRole, UsedPeriods,
 };
 use quorumloop_wire::{
     Body, Checkpoint, CheckpointId, ClockMessage, Digest, EpochProposal, NUMBER_MAX, Period, Report, SlotId, SlotIndex,
@@ -43,8 +43,8 @@ struct Shard {
     /// Arrival time, sender and recipient.
     messages: VecDeque<(Time, usize, usize, ClockMessage)>,
     start_count: u64,
-    /// A replica that boots asks the actuator node for its time.
-    is_actuator_asked: bool,
+    /// The kernels report a bounded clock error, whether or not that is true.
+    are_clocks_synchronized: bool,
 }
 
 impl Shard {
@@ -60,7 +60,7 @@ impl Shard {
             lie: 0,
             messages: VecDeque::new(),
             start_count: 0,
-            is_actuator_asked: false,
+            are_clocks_synchronized: true,
         };
         (0..NODE_COUNT).for_each(|node| shard.restart_node(node, SavedTimeline::default()));
         shard.run_periods(40);
@@ -84,7 +84,9 @@ impl Shard {
         let timeline = self.timelines[node].insert(Timeline::new(&create_settings(), role, wall, seed, node as Period));
         if node < SENSOR {
             timeline.restore_saved_timeline(saved, wall);
-            timeline.set_actuators(ActuatorSet::from(self.is_actuator_asked) << ACTUATOR);
+            if self.are_clocks_synchronized && timeline.is_blank() {
+                timeline.accept_synchronized_clock(wall);
+            }
         }
     }
 
@@ -113,6 +115,7 @@ impl Shard {
 
     fn send_message(&mut self, sender: usize, recipient: usize, mut message: ClockMessage) {
         if sender == self.liar {
+            message.has_stored_timeline |= self.lie != 0;
             (message.time, message.shift) = ((message.time + self.lie).clamp(0, NUMBER_MAX), message.shift + self.lie);
         }
         self.messages.push_back((self.now + self.delays[recipient], sender, recipient, message));
@@ -130,8 +133,6 @@ impl Shard {
                 if message.is_request() {
                     let answer = timeline.create_answer(&message, wall);
                     self.send_message(recipient, sender, answer);
-                } else if sender == ACTUATOR {
-                    timeline.store_actuator_answer(sender, &message, wall, || used_periods);
                 } else {
                     timeline.store_message(sender, &message, wall, || used_periods);
                 }
@@ -140,11 +141,8 @@ impl Shard {
                 let wall = self.read_wall_clock(node);
                 let Some(timeline) = &mut self.timelines[node] else { continue };
                 let (announcement, request) = (timeline.take_announcement(wall), timeline.take_request(wall));
-                let actuators = timeline.get_awaited_actuators();
                 for peer in (0..NODE_COUNT).filter(|&peer| peer != node) {
-                    let request = request.filter(|(replicas, _)| {
-                        replicas.iter().any(|replica| replica == peer) || actuators >> peer & 1 == 1
-                    });
+                    let request = request.filter(|(replicas, _)| replicas.iter().any(|replica| replica == peer));
                     let messages = announcement.into_iter().chain(request.map(|(_, request)| request));
                     messages.for_each(|message| self.send_message(node, peer, message));
                 }
@@ -293,11 +291,11 @@ enum Start {
 fn a_replica_that_missed_a_backward_move_joins_its_two_peers() {
     let starts = [Start::KeptRunning, Start::Restarted, Start::Booted, Start::BootedBehind];
     let pairs = starts.into_iter().flat_map(|first| starts.map(|second| [first, second]));
-    for (peer_starts, is_actuator_asked) in pairs.flat_map(|pair| [(pair, false), (pair, true)]) {
+    for peer_starts in pairs {
         let mut shard = Shard::start();
         let old_saved = shard.save_timeline(3);
         shard.now += 3 * SECOND;
-        (shard.timelines[0], shard.wall_errors, shard.is_actuator_asked) = (None, [HOUR; _], is_actuator_asked);
+        (shard.timelines[0], shard.wall_errors) = (None, [HOUR; _]);
         let offset = Some(shard.read_wall_clock(3).get_offset());
         shard.restart_node(3, SavedTimeline { offset, ..old_saved });
         for (start, replica) in peer_starts.into_iter().zip(1..).filter(|(start, _)| *start != Start::KeptRunning) {
@@ -311,10 +309,9 @@ fn a_replica_that_missed_a_backward_move_joins_its_two_peers() {
         let is_common =
             |error: &Option<Time>| error.zip(errors[1]).is_some_and(|(own, first)| (own - first).abs() <= HOP);
         // Hosts that have booted take replica 3 for the only one that knows the time, unless another node does.
-        let is_time_known =
-            is_actuator_asked || peer_starts.contains(&Start::KeptRunning) || peer_starts == [Start::Restarted; 2];
+        let is_time_known = peer_starts.contains(&Start::KeptRunning) || peer_starts == [Start::Restarted; 2];
         let is_continuous = errors[1].is_some_and(|error| (-HOP..3 * SECOND).contains(&error));
-        let message = format!("peer_starts={peer_starts:?}, is_actuator_asked={is_actuator_asked}: {errors:?}");
+        let message = format!("peer_starts={peer_starts:?}: {errors:?}");
         assert!(errors[1..4].iter().all(is_common) && (is_continuous || !is_time_known), "{message}");
     }
 }
@@ -403,38 +400,6 @@ fn two_replicas_whose_clocks_stood_still_in_an_outage_follow_the_third() {
     for is_third_restarted in [false, true] {
         assert_booted_pair_follows_third(600 * SECOND, -570 * SECOND, is_third_restarted);
     }
-}
-
-/// Without a running actuator node, they cannot tell the liar from the only replica that knows the length of the outage.
-#[test]
-#[should_panic(expected = "the liar moved the timeline")]
-fn known_issue_two_replicas_that_boot_with_clocks_behind_follow_a_liar() {
-    let mut shard = restart_after_outage(0..2, 5 * SECOND, |shard| {
-        (shard.timelines[2], shard.lie) = (None, HOUR);
-        shard.wall_errors[..2].fill(-HOUR);
-    });
-    shard.run_periods(100);
-    assert!(shard.get_errors()[0].is_none_or(|error| error <= HOP), "the liar moved the timeline");
-}
-
-/// Without a running actuator node, they cannot tell the established replica from a liar beside three correct clocks.
-#[test]
-#[should_panic(expected = "the wrong clocks moved the timeline")]
-fn known_issue_three_replicas_that_boot_with_one_wrong_clock_move_the_fourth() {
-    let mut shard = restart_after_outage(0..3, 5 * SECOND, |shard| shard.wall_errors[..3].fill(HOUR));
-    shard.run_periods(150);
-    assert!(shard.get_errors()[3].is_none_or(|error| error <= HOP), "the wrong clocks moved the timeline");
-}
-
-/// Without a running actuator node, they cannot tell the liar from an established replica beside two clocks that are ahead.
-#[test]
-#[should_panic(expected = "the liar shortened the outage")]
-fn known_issue_two_replicas_that_boot_with_correct_clocks_go_back_to_a_liar() {
-    let mut shard = restart_after_outage(0..2, HOUR, |shard| {
-        (shard.timelines[2], shard.drifts[LIAR]) = (None, -HOUR / 2);
-    });
-    shard.run_periods(100);
-    assert!(shard.get_errors()[0].is_none_or(|error| error >= -HOP), "the liar shortened the outage");
 }
 
 #[test]
@@ -846,149 +811,142 @@ fn known_issue_a_new_epoch_on_a_lost_timeline_can_get_the_number_of_the_old_one(
     assert!(!replica.votes_after_checkpoint(16), "the replica voted in a slot of its earlier process");
 }
 
-/// The actuator node has kept running during the outage.
-fn boot_beside_actuator(
-    replicas: Range<usize>,
-    outage: Time,
-    wall_error: Time,
-    edit: impl FnOnce(&mut Shard),
-) -> Shard {
-    let mut shard = restart_after_outage(replicas.clone(), outage, |shard| {
-        shard.is_actuator_asked = true;
-        shard.wall_errors[replicas].fill(wall_error);
-        edit(shard);
-    });
+/// The false time is 5 s below `ANSWER_TIME_MAX`, from which no node accepts an answer.
+#[test]
+fn a_single_peer_does_not_move_the_timeline_to_the_end_of_the_time_range() {
+    for has_disks in [true, false] {
+        let mut shard = Shard::start();
+        let saved = if has_disks { shard.save_timeline(0) } else { SavedTimeline::default() };
+        shard.now += 8 * SECOND;
+        (shard.timelines[2], shard.are_clocks_synchronized) = (None, false);
+        shard.lie = ANSWER_TIME_MAX - 5 * SECOND - shard.now;
+        shard.wall_errors[..2].fill(-HOUR);
+        (0..2).for_each(|replica| shard.restart_node(replica, saved));
+        shard.run_periods(150);
+        let wall = shard.read_wall_clock(0);
+        assert!(shard.get_timeline(0).convert_clock(wall).now <= shard.now, "has_disks={has_disks}");
+    }
+}
+
+#[test]
+fn a_single_peer_can_report_an_outage_on_a_timeline_past_the_latest_start_time() {
+    let mut shard = Shard::start();
+    let drift = START_TIME_MAX + HOUR - shard.now;
+    shard.drifts = [drift; _];
+    let saved = shard.save_timeline(0);
+    shard.now += HOUR;
+    (shard.timelines[3], shard.timelines[SENSOR]) = (None, None);
+    (0..2).for_each(|replica| shard.restart_node(replica, saved));
     shard.run_periods(150);
+    let errors = shard.get_errors();
+    assert!(errors[..3].iter().all(|error| error.is_some_and(|error| (error - drift).abs() <= HOP)), "{errors:?}");
+}
+
+/// Replicas 1 to 3 lose their disks, and boot with unsynchronized clocks that have `wall_error`. Replica 0 has a stored timeline.
+fn restart_blank_replicas(wall_error: Time, start: Start) -> Shard {
+    let mut shard = Shard::start();
+    shard.used_periods[0].logged = shard.save_timeline(0).period;
+    shard.run_periods(20);
+    let (saved, offset) = (shard.save_timeline(0), Some(shard.read_wall_clock(0).get_offset()));
+    shard.now += 5 * SECOND;
+    shard.are_clocks_synchronized = false;
+    shard.wall_errors[1..4].fill(wall_error);
+    if start != Start::KeptRunning {
+        shard.restart_node(0, SavedTimeline { offset: offset.filter(|_| start == Start::Restarted), ..saved });
+    }
+    (1..4).for_each(|replica| shard.restart_node(replica, SavedTimeline::default()));
     shard
 }
 
 #[test]
-fn replicas_that_boot_with_one_wrong_clock_take_the_time_of_a_running_actuator() {
-    let cases = (2..=4).flat_map(|count| [HOUR, -HOUR, -4 * SECOND].map(|error| (count, error)));
-    // Four clocks that are ahead are plausible, and no replica contradicts them.
-    for (boot_count, wall_error) in cases.filter(|&case| case != (4, HOUR)) {
-        for actuator_delay in [HOP / 4, 5 * PERIOD] {
-            let delay_requests = |shard: &mut Shard| shard.delays[ACTUATOR] = actuator_delay;
-            let errors = boot_beside_actuator(0..boot_count, 8 * SECOND, wall_error, delay_requests).get_errors();
-            let is_continuous = |error: &Option<Time>| error.is_some_and(|error| error.abs() <= 2 * actuator_delay);
-            assert!(errors[..4].iter().all(is_continuous), "{boot_count}, {wall_error}, {actuator_delay}: {errors:?}");
+fn blank_replicas_confirm_only_the_timeline_of_the_peer_that_has_stored_one() {
+    for start in [Start::KeptRunning, Start::Restarted, Start::Booted] {
+        for (wall_error, is_replica_down) in [-HOUR, -SECOND, 0, HOUR].into_iter().flat_map(|e| [(e, false), (e, true)])
+        {
+            let mut shard = restart_blank_replicas(wall_error, start);
+            shard.timelines[3].take_if(|_| is_replica_down);
+            for _ in 0..80 {
+                shard.run_periods(1);
+                let errors = shard.get_errors();
+                let is_stored_time = errors[..4].iter().flatten().all(|error| error.abs() <= HOP);
+                assert!(is_stored_time, "start={start:?}, wall_error={wall_error}: {errors:?}");
+            }
+            assert!(shard.get_errors()[..3].iter().all(Option::is_some), "start={start:?}, wall_error={wall_error}");
         }
     }
 }
 
 #[test]
-fn a_liar_moves_no_replica_that_boots_beside_a_running_actuator() {
-    for (wall_error, lie) in [(-HOUR, HOUR), (0, -HOUR / 2), (HOUR, HOUR), (-HOUR, -HOUR / 2)] {
-        for is_replica_down in [false, wall_error <= 0] {
-            let shard = boot_beside_actuator(0..2, HOUR, wall_error, |shard| {
-                shard.lie = lie;
-                shard.timelines[2].take_if(|_| is_replica_down);
-            });
-            let errors = shard.get_errors();
-            let is_continuous = |error: &Option<Time>| error.map_or(is_replica_down, |error| error.abs() <= HOP);
-            assert!(errors[..3].iter().all(is_continuous), "wall_error={wall_error}, lie={lie}: {errors:?}");
+fn blank_replicas_leave_the_false_timeline_of_a_liar_for_a_correct_one() {
+    for lie in [HOUR, -2 * HOUR] {
+        let mut shard = restart_blank_replicas(-HOUR, Start::Booted);
+        for _ in 0..150 {
+            // The liar confirms no time, because each of its answers has another one.
+            shard.lie = if shard.lie == 0 { lie } else { shard.lie + 10 * SECOND };
+            shard.run_periods(1);
         }
-    }
-}
-
-#[test]
-fn an_actuator_moves_no_replicas_that_run_or_boot_with_plausible_clocks() {
-    for (boot_count, drift) in (1..=4).flat_map(|count| [HOUR, -HOUR / 2].map(|drift| (count, drift))) {
-        let shard = boot_beside_actuator(0..boot_count, HOUR, 0, |shard| shard.drifts[ACTUATOR] = drift);
-        assert_eq!(shard.get_errors()[..4], [Some(0); 4], "boot_count={boot_count}, drift={drift}");
-    }
-}
-
-#[test]
-fn an_actuator_and_a_liar_take_no_replica_back_to_a_saved_period() {
-    let shard = boot_beside_actuator(0..3, 8 * SECOND, 0, |shard| (shard.drifts[ACTUATOR], shard.lie) = (-HOUR, -HOUR));
-    assert!(shard.get_errors()[0].unwrap() > -6 * SECOND, "{:?}", shard.get_errors());
-}
-
-/// No correct replica runs, and the actuator node alone overrides no plausible clock.
-#[test]
-#[should_panic(expected = "the liar confirmed the wrong clocks")]
-fn known_issue_a_liar_confirms_two_clocks_that_are_ahead_of_a_running_actuator() {
-    let shard = boot_beside_actuator(0..2, HOUR, HOUR, |shard| (shard.timelines[2], shard.lie) = (None, HOUR));
-    assert!(shard.get_errors()[0].is_none_or(|error| error <= HOP), "the liar confirmed the wrong clocks");
-}
-
-/// They cannot tell it from an actuator node that has counted an outage of an hour.
-#[test]
-#[should_panic(expected = "the actuator node moved the timeline")]
-fn known_issue_replicas_that_boot_with_clocks_behind_follow_a_false_actuator() {
-    let shard = boot_beside_actuator(0..4, 8 * SECOND, -HOUR, |shard| shard.drifts[ACTUATOR] = HOUR);
-    assert!(shard.get_errors()[0].unwrap() <= HOP, "the actuator node moved the timeline");
-}
-
-/// The false time is 5 s below `ANSWER_TIME_MAX`, from which no node accepts an answer.
-#[test]
-fn a_single_witness_does_not_move_the_timeline_to_the_end_of_the_time_range() {
-    for (witness, boot_count) in [(ACTUATOR, 4), (LIAR, 2)] {
-        let mut shard = boot_beside_actuator(0..boot_count, 8 * SECOND, -HOUR, |shard| {
-            shard.drifts[witness] = ANSWER_TIME_MAX - 5 * SECOND - shard.now;
-            (shard.timelines[2], shard.is_actuator_asked) = (None, witness == ACTUATOR);
-        });
-        if shard.get_errors()[0].is_some() {
-            shard.used_periods[0].logged = shard.save_timeline(0).period;
-            shard.used_periods[1].logged = shard.save_timeline(1).period;
-        }
-        (shard.now, shard.drifts[witness]) = (shard.now + 10 * SECOND, 0);
-        [2, witness].into_iter().for_each(|node| shard.restart_node(node, SavedTimeline::default()));
-        shard.run_periods(200);
-        assert!(shard.counts_votes(0), "witness={witness}: {:?}", shard.get_errors());
-    }
-}
-
-#[test]
-fn a_single_witness_can_report_an_outage_on_a_timeline_past_the_latest_start_time() {
-    for (is_actuator_asked, boot_count) in [(true, 3), (false, 2)] {
-        let mut shard = Shard::start();
-        let drift = START_TIME_MAX + HOUR - shard.now;
-        shard.drifts = [drift; _];
-        let saved = shard.save_timeline(0);
-        (shard.now, shard.is_actuator_asked) = (shard.now + HOUR, is_actuator_asked);
-        (shard.timelines[3], shard.timelines[SENSOR]) = (None, None);
-        (0..boot_count).for_each(|replica| shard.restart_node(replica, saved));
-        shard.run_periods(150);
         let errors = shard.get_errors();
-        let is_continuous = |error: &Option<Time>| error.is_some_and(|error| (error - drift).abs() <= HOP);
-        assert!(errors[..3].iter().all(is_continuous), "is_actuator_asked={is_actuator_asked}: {errors:?}");
+        assert!(errors[..3].iter().all(|error| error.is_some_and(|error| error.abs() <= HOP)), "{lie}: {errors:?}");
     }
 }
 
 #[test]
-fn a_replica_takes_the_time_of_its_actuators_only_if_all_confirm_it() {
-    let hour_ahead = |error, is_tentative| Some((HOUR + error, is_tentative));
-    for (second_answer, expected_error) in
-        [(hour_ahead(0, false), HOUR), (hour_ahead(SECOND, false), 0), (hour_ahead(0, true), 0), (None, 0)]
-    {
+fn blank_replicas_start_a_timeline_once_no_stored_one_answers_or_their_clocks_are_synchronized() {
+    for is_synchronized in [false, true] {
         let mut shard = Shard::start();
-        let saved = shard.save_timeline(0);
-        shard.restart_node(0, saved);
-        let wall = shard.read_wall_clock(0);
-        let timeline = shard.get_timeline(0);
-        let start_time = timeline.convert_clock(wall).now;
-        timeline.set_actuators(0b11);
-        let (_, request) = timeline.take_request(wall).unwrap();
-        for (actuator, (error, is_tentative)) in hour_ahead(0, false).into_iter().chain(second_answer).enumerate() {
-            let answer = ClockMessage { time: start_time + error, timeline_id: 1, is_tentative, ..request };
-            timeline.store_actuator_answer(actuator, &answer, wall, UsedPeriods::default);
+        (shard.are_clocks_synchronized, shard.lie) = (false, HOUR);
+        shard.wall_errors[1..3].fill(if is_synchronized { -HOUR } else { 0 });
+        (0..3).for_each(|replica| shard.restart_node(replica, SavedTimeline::default()));
+        shard.timelines[LIAR].take_if(|_| !is_synchronized);
+        shard.wall_errors = [0; _];
+        for replica in (0..3).filter(|_| is_synchronized) {
+            let wall = shard.read_wall_clock(replica);
+            shard.get_timeline(replica).accept_synchronized_clock(wall);
         }
-        assert_eq!(timeline.convert_clock(wall).now - start_time, expected_error, "second_answer={second_answer:?}");
+        shard.run_periods(2);
+        assert_eq!(shard.get_errors()[..3], [Some(0); 3], "is_synchronized={is_synchronized}");
+    }
+}
+
+/// Replica 0 votes. The monotonic clocks of its peers then jump, and its timeline follows them.
+#[test]
+fn a_move_of_over_1_s_ends_the_voting_until_a_later_slot() {
+    for (distance, expected_is_voting) in [(SECOND - PERIOD, true), (SECOND + PERIOD, false)] {
+        let (mut replica, third_timeline) = GuardedNode::start_behind(EPOCH + 30, 0);
+        replica.shard.timelines[2] = third_timeline;
+        let period = replica.run_periods(40);
+        assert!(replica.votes_after_checkpoint(period - EPOCH));
+        replica.node.receive_decision(period - EPOCH + 1, period + 1);
+        replica.run_periods(2);
+        assert!(replica.node.replica.is_voting(0));
+
+        replica.shard.drifts[1..4].fill(distance);
+        replica.run_periods(20);
+        assert!(replica.shard.get_errors()[0].is_some_and(|error| (error - distance).abs() <= HOP));
+        assert_eq!(replica.node.replica.is_voting(0), expected_is_voting, "distance={distance}");
+        assert!(!replica.node.replica.has_forgotten_votes(0));
+        let period = replica.run_periods(1);
+        assert!(replica.votes_after_checkpoint(period - EPOCH), "distance={distance}");
     }
 }
 
 #[test]
-fn a_clock_that_is_a_few_long_periods_behind_yields_to_the_actuator() {
-    let timing = Timing::new(SECOND / 2, SECOND / 20);
-    let (settings, wall) = (Settings { timing, ..create_settings() }, Clock { now: START, monotonic: 30 * SECOND });
-    let mut timeline = Timeline::new(&settings, TimelineRole::Replica(0), wall, 1, 0);
-    let period = timing.get_period(START - 20 * SECOND);
-    timeline.restore_saved_timeline(SavedTimeline { period, shift: 0, offset: None }, wall);
-    timeline.set_actuators(1);
-    let (_, request) = timeline.take_request(wall).unwrap();
-    let answer = ClockMessage { time: START + 7 * SECOND, timeline_id: 1, ..request };
-    timeline.store_actuator_answer(0, &answer, wall, UsedPeriods::default);
-    assert_eq!(timeline.convert_clock(wall).now, answer.time);
+fn a_replica_adopts_no_observation_whose_period_is_over_1_s_old() {
+    for (age, expected_is_adopted) in [(SECOND / PERIOD, true), (SECOND / PERIOD + 1, false)] {
+        let mut node = Node::start_voting(0);
+        node.replica.set_clock(create_clock(EPOCH + 1 + age, 0), &mut node.recorder);
+        node.receive_observation(&[1, 2], 1, create_input(EPOCH + 1, b"true"));
+        node.apply_rules();
+        assert_eq!(node.has_voted(1), expected_is_adopted, "age={age}");
+    }
+}
+
+/// Its peers may have decided that period.
+#[test]
+fn a_committed_period_counts_as_used() {
+    let mut node = Node::start_voting(0);
+    node.replica.set_clock(create_clock(EPOCH + 900, 0), &mut node.recorder);
+    node.receive_observation(&[1, 2], 1, create_input(EPOCH + 900, b"true"));
+    node.apply_rules();
+    assert_eq!((node.replica.get_head(0).1, node.replica.get_used_periods().logged), (EPOCH, EPOCH + 900));
 }

@@ -150,7 +150,9 @@ impl<'a> Clocks<'a> {
                 }
                 let offset = saved.offset.filter(|_| !self.has_boots);
                 timeline.restore_saved_timeline(SavedTimeline { offset, ..*saved }, wall);
-                timeline.set_actuators(self.schedule.scenario.asks_actuator.into());
+                if timeline.is_blank() && self.errors[node] == 0 && self.random.draw_chance(50) {
+                    timeline.accept_synchronized_clock(wall);
+                }
                 self.guards[node] = FenceGuard::new(&timeline, timeline.convert_clock(wall));
             }
             self.timelines[node] = timeline;
@@ -227,9 +229,6 @@ impl<'a> Clocks<'a> {
             }
             if let Some((replicas, request)) = self.timelines[node].take_request(wall) {
                 replicas.iter().for_each(|replica| self.send_message(now, (node, replica), request));
-                if self.timelines[node].get_awaited_actuators() != 0 {
-                    self.send_message(now, (node, ACTUATOR), request);
-                }
             }
             self.shift_max = self.shift_max.max(self.read_shift(node, now));
         }
@@ -249,10 +248,7 @@ impl<'a> Clocks<'a> {
             return self.send_message(now, (recipient, sender), answer);
         }
         let get_used_periods = || process.map(|process| process.replica.get_used_periods()).unwrap_or_default();
-        match sender {
-            ACTUATOR => self.timelines[recipient].store_actuator_answer(0, &message, wall, get_used_periods),
-            _ => self.timelines[recipient].store_message(sender, &message, wall, get_used_periods),
-        }
+        self.timelines[recipient].store_message(sender, &message, wall, get_used_periods);
     }
 
     fn falsify_answer(&mut self, answer: ClockMessage) -> ClockMessage {

@@ -113,8 +113,6 @@ pub struct Scenario {
     pub has_cut_clock_links: bool,
     /// The first 2 replicas that restart lose their saved timeline in each restart.
     pub has_empty_disks: bool,
-    /// A replica that boots asks the actuator for its time, as the engine does. Otherwise only its peers can answer.
-    pub asks_actuator: bool,
     /// Sources send at any time within a sensor delay above 0.
     pub has_sensor_delay: bool,
     /// The Byzantine replica serves 2 replicas only, and lets them decide at the last moment.
@@ -312,17 +310,12 @@ pub fn get_scenarios() -> Vec<Scenario> {
         let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
         rows.push((format!("{name}-empty"), row.1, row.2, row.3, row.4, row.5, row.6));
     }
-    for name in ["timeline", "timeline-async", "timeline-restart-byzantine-empty", "timeline-restart-all-empty"] {
-        let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
-        rows.push((name.replacen("timeline", "timeline-actuator", 1), row.1, row.2, row.3, row.4, row.5, row.6));
-    }
     let scenarios = rows.into_iter().map(|row| {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
             has_consistent_sources: name.ends_with("-consistent"),
             has_cut_clock_links: name.ends_with("-cut"),
             has_empty_disks: name.ends_with("-empty"),
-            asks_actuator: name.starts_with("timeline-actuator"),
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.contains("false-restart-") || node_fault.loses_votes()),
             has_false_lead: name.starts_with("leader-"),

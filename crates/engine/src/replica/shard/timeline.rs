@@ -5,7 +5,8 @@ use crate::Host;
 use crate::lane::Lane;
 use crate::link::Inbox;
 use crate::replica::effects::VisitEffects;
-use crate::timeline::ClockOutbox;
+use crate::timeline::{ClockOutbox, find_clock_error_bound};
+use crate::visit_log::Choices;
 use quorumloop_protocol::Clock;
 use quorumloop_wire::Period;
 
@@ -17,9 +18,16 @@ impl ReplicaShard {
         input: (&Lane<()>, &Inbox),
         wall: Clock,
         outbox: &mut ClockOutbox,
+        choices: &mut Choices,
         host: &mut dyn Host,
     ) -> Clock {
         let timeline_id = self.timeline.timeline.get_id();
+        if self.timeline.timeline.is_blank()
+            && input.1.has_clock_messages
+            && choices.choose_value(find_clock_error_bound(host, wall).is_some().into()) != 0
+        {
+            self.timeline.timeline.accept_synchronized_clock(wall);
+        }
         let clock = self.timeline.update_clock(input, wall, outbox, || self.replica.get_used_periods());
         self.shift = clock.now - wall.now;
         if self.timeline.timeline.get_id() != timeline_id {
