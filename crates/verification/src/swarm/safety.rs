@@ -11,6 +11,7 @@ use super::step::{compute_setpoints, get_first_checkpoint};
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
 use crate::violation::check_property;
+use quorumloop_protocol::TIMELINE_MOVE_MAX;
 use quorumloop_wire::{
     Certificate, Checkpoint, CheckpointId, Epoch, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, decode_floats,
 };
@@ -39,6 +40,8 @@ pub struct SafetyChecker<'a> {
     signatures: HashSet<(usize, Checkpoint)>,
     votes: BTreeMap<Period, Vec<Packet>>,
     applied_period: Period,
+    /// By epoch: the timeline minus true time at its first output.
+    epoch_shifts: BTreeMap<Epoch, Time>,
     /// By period: the epoch and setpoints that were applied on early votes and that no replica has executed yet.
     undecided_applications: BTreeMap<Period, (Epoch, Vec<u8>)>,
 }
@@ -63,6 +66,7 @@ impl<'a> SafetyChecker<'a> {
             double_voters: ReplicaSet::EMPTY,
             votes: BTreeMap::new(),
             applied_period: 0,
+            epoch_shifts: BTreeMap::new(),
             undecided_applications: BTreeMap::new(),
         }
     }
@@ -133,6 +137,14 @@ impl<'a> SafetyChecker<'a> {
             variant == ABSENT || frames.enumerate().any(|(i, frame)| frame.variant == variant && is_correct(i))
         };
         check_property!(proposal.variants.iter().enumerate().all(is_sent), "no forged frame", "value={proposal:?}");
+        Ok(())
+    }
+
+    /// A loop's offset to UTC lasts for an epoch, so all outputs of one must be on one timeline. `shift` is that of the sender.
+    pub fn check_output_shift(&mut self, executed: Executed, shift: Time) -> Result<(), Violation> {
+        let first_shift = *self.epoch_shifts.entry(executed.position.epoch).or_insert(shift);
+        let is_near = (shift - first_shift).abs() <= TIMELINE_MOVE_MAX;
+        check_property!(is_near, "one timeline per epoch", "{executed:?}, shift={shift}, expected near {first_shift}");
         Ok(())
     }
 

@@ -50,6 +50,7 @@ impl Simulation<'_> {
                 control_loop.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
                 control_loop.liveness.record_execution(self.now, replica, executed);
                 if executed.is_output {
+                    control_loop.safety.check_output_shift(executed, self.clocks.read_shift(replica, self.now))?;
                     self.clocks.note_output(replica, executed.proposal.period, self.now);
                 }
             }
