@@ -5,7 +5,7 @@ use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::DeviceKind;
-use crate::timeline::{ClockOutbox, LaneTimeline, select_roles};
+use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::unused_votes::UnusedVotes;
 use crate::vote_verifier::{SharedLane, VoteVerifier};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
@@ -124,7 +124,7 @@ impl ActuatorService {
     /// Returns the links of the replicas whose votes no loop needs.
     fn select_surplus_links(&self, lane: &Lane<ActuatorShard>, lane_index: usize) -> LinkSet {
         let demand = &self.shared[lane_index].demand;
-        select_roles(lane, |role| matches!(role, Role::Replica(replica) if !demand.needs_replica(replica)))
+        lane.select_roles(|role| matches!(role, Role::Replica(replica) if !demand.needs_replica(replica)))
     }
 
     /// Fills the inbox from one of `links`, round robin, so that a worker that stalls holds the votes of only one replica.

@@ -3,8 +3,8 @@
 use crate::budget::Budget;
 use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT};
 use crate::fair_queue::FairQueue;
+use crate::published_timeline::PublishedTimeline;
 use crate::reply_pacer::ReplyPacer;
-use crate::timeline::PublishedTimeline;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard, Work};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Clock, LOG_LENGTH, Rejection};
@@ -118,6 +118,12 @@ impl<State> Lane<State> {
             busy_duration: AtomicI64::new(0),
             has_drops: AtomicBool::new(false),
         }
+    }
+
+    /// Returns the links whose role `is_selected`.
+    #[inline]
+    pub fn select_roles(&self, is_selected: impl Fn(Role) -> bool) -> LinkSet {
+        self.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_selected(link.role)) << index).sum()
     }
 
     /// The links to the other replicas, each with its index and the peer's replica index.

@@ -19,6 +19,7 @@ mod loop_names;
 mod output_sender;
 mod parallel;
 mod placement;
+mod published_timeline;
 mod record;
 mod replica;
 mod reply_pacer;
@@ -46,6 +47,7 @@ pub use placement::{
     DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, assign_ports, place_devices,
     place_loops, split_evenly,
 };
+pub use published_timeline::PublishedTimeline;
 pub use quorumloop_protocol::{
     CHECKPOINT_PERIODS, Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, START_TIME_MAX,
     SavedTimeline, Settings, StepFailure, Timing, allocate_vector,
@@ -58,7 +60,6 @@ pub use replica::{classify_step_error, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;
 pub use start_conditions::StartConditions;
-pub use timeline::PublishedTimeline;
 
 /// The parts of which the roles are built, for a role that is defined outside this crate.
 pub mod service {

@@ -3,7 +3,6 @@
 use crate::constants::{DISCARD_READ_COUNT_MAX, VISIT_DATAGRAM_COUNT, WITNESS_PERIODS};
 use crate::fair_queue::{Postponed, VISIT_PAYLOAD_COUNT_MAX, VISIT_SIZE_MAX, list_links};
 use crate::lane::{Lane, Link};
-use crate::timeline::select_roles;
 use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
 use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
@@ -473,7 +472,7 @@ impl Sender {
         is_recipient: impl Fn(Role) -> bool,
     ) {
         if !buffer.is_empty() {
-            self.send_on_links(node, lane, buffer, caused_at, host, select_roles(lane, is_recipient));
+            self.send_on_links(node, lane, buffer, caused_at, host, lane.select_roles(is_recipient));
         }
     }
 

@@ -5,9 +5,8 @@ use crate::fair_queue::list_links;
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::{DropReason, Host, LinkSet, Node, Role, Shard};
-use quorumloop_protocol::{Clock, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
-use quorumloop_wire::{ClockMessage, DatagramBuffer, Fingerprint, Kind, Period, REPLICA_COUNT, Time};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
+use quorumloop_protocol::{Clock, Timeline, TimelineRole, UsedPeriods};
+use quorumloop_wire::{ClockMessage, DatagramBuffer, Kind, Period, REPLICA_COUNT, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Late or duplicated clock answers hide at most this many later losses.
@@ -16,51 +15,6 @@ const LATE_ANSWER_COUNT_MAX: i8 = 2;
 const CLOCK_ERROR_MAX: Time = 1_000_000_000;
 /// A larger difference between two readings of the wall clock's offset is a step.
 const CLOCK_STEP_MIN: u64 = 1_000_000;
-
-/// One shard's timeline on this node as of the lane's last visit, for threads that do not hold the lane's lock.
-#[derive(Default)]
-pub struct PublishedTimeline {
-    shift: AtomicI64,
-    offset: AtomicI64,
-    id: AtomicU32,
-    is_confirmed: AtomicBool,
-}
-
-impl PublishedTimeline {
-    /// The shard's time minus the wall clock.
-    #[inline]
-    pub fn get_shift(&self) -> Time {
-        self.shift.load(Relaxed)
-    }
-
-    /// The shard's time minus the monotonic clock.
-    #[inline]
-    pub fn get_offset(&self) -> Time {
-        self.offset.load(Relaxed)
-    }
-
-    #[inline]
-    pub fn convert_monotonic_time(&self, monotonic: Time) -> Clock {
-        Clock { now: monotonic + self.get_offset(), monotonic }
-    }
-
-    /// True once enough replicas have confirmed this process's time.
-    #[inline]
-    pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed.load(Acquire)
-    }
-
-    /// Returns what a replica saves beside its newest certified `period`.
-    pub fn find_saved_timeline(&self, period: Period) -> Option<SavedTimeline> {
-        self.is_confirmed().then(|| SavedTimeline { period, shift: self.get_shift(), offset: Some(self.get_offset()) })
-    }
-
-    /// Returns the fingerprint for a datagram on a device node's link, which holds the timeline id.
-    #[inline]
-    pub fn get_fingerprint(&self, interface_hash: u32) -> Fingerprint {
-        Fingerprint::create_for_device(self.id.load(Relaxed), interface_hash)
-    }
-}
 
 /// The clock messages that a worker sends once it has released the lane's lock.
 pub struct ClockOutbox {
@@ -99,12 +53,6 @@ impl ClockOutbox {
     }
 }
 
-/// Returns the links whose role `is_selected`.
-#[inline]
-pub fn select_roles<State>(lane: &Lane<State>, is_selected: impl Fn(Role) -> bool) -> LinkSet {
-    lane.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_selected(link.role)) << index).sum()
-}
-
 /// The timeline of a lane in any role.
 #[derive(educe::Educe)]
 #[educe(Clone)]
@@ -128,9 +76,8 @@ impl LaneTimeline {
         if let TimelineRole::Replica(_) = role {
             timeline.restore_saved_timeline(node.saved_timelines.get(&shard.id).copied().unwrap_or_default(), wall);
         }
-        let lane_timeline = Self { timeline, unanswered_counts: [None; _] };
-        lane_timeline.publish_clock(&node.timelines[usize::from(shard.id)], wall);
-        lane_timeline
+        node.timelines[usize::from(shard.id)].publish_clock(&timeline, wall);
+        Self { timeline, unanswered_counts: [None; _] }
     }
 
     /// Handles the clock messages of `inbox`, queues those that are due, and returns the shard's clock for the reading
@@ -147,18 +94,18 @@ impl LaneTimeline {
             self.read_messages(lane, inbox, wall, outbox, &get_used_periods);
         }
         if let Some(message) = self.timeline.take_announcement(wall) {
-            let device_links = select_roles(lane, |role| !matches!(role, Role::Replica(_)));
-            outbox.messages.push((select_roles(lane, |_| true) & !device_links, message));
+            let device_links = lane.select_roles(|role| !matches!(role, Role::Replica(_)));
+            outbox.messages.push((lane.select_roles(|_| true) & !device_links, message));
             outbox.messages.extend(convert_for_device(message).map(|message| (device_links, message)));
         }
         if let Some((replicas, request)) = self.timeline.take_request(wall) {
-            let links = select_roles(lane, |role| matches!(role, Role::Replica(index) if replicas.contains(index)));
+            let links = lane.select_roles(|role| matches!(role, Role::Replica(index) if replicas.contains(index)));
             outbox.messages.push((links, request));
             for (replica, count) in self.unanswered_counts.iter_mut().enumerate() {
                 *count = count.map(|count| count.saturating_add(replicas.contains(replica).into()));
             }
         }
-        self.publish_clock(&lane.timeline, wall)
+        lane.timeline.publish_clock(&self.timeline, wall)
     }
 
     #[cold]
@@ -202,22 +149,6 @@ impl LaneTimeline {
                 _ => lane.count_drops(link, DropReason::Malformed, 1),
             }
         }
-    }
-
-    /// A store would invalidate the cache line on the other cores, so only a change is stored.
-    #[inline]
-    fn publish_clock(&self, published: &PublishedTimeline, wall: Clock) -> Clock {
-        let clock = self.timeline.convert_clock(wall);
-        let (id, shift, is_confirmed) = (self.timeline.get_id(), clock.now - wall.now, !self.timeline.is_tentative());
-        let old_state =
-            (published.id.load(Relaxed), published.get_shift(), published.get_offset(), published.is_confirmed());
-        if old_state != (id, shift, clock.get_offset(), is_confirmed) {
-            published.shift.store(shift, Relaxed);
-            published.offset.store(clock.get_offset(), Relaxed);
-            published.id.store(id, Relaxed);
-            published.is_confirmed.store(is_confirmed, Release);
-        }
-        clock
     }
 }
 

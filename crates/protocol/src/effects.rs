@@ -99,12 +99,3 @@ pub enum RestartCause {
     /// The clock stepped back far enough that stored ballots would block the slot.
     ClockSteppedBack,
 }
-
-/// Why an authenticated input was dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Rejection {
-    #[error("a size or index does not match the loop's settings")]
-    Malformed,
-    #[error("the epoch, slot, period or ballot is outside the stored range")]
-    OutOfRange,
-}

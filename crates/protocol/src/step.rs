@@ -1,8 +1,20 @@
 //! One control step, as a replica hands it to a worker.
 
 use crate::frame_layout::{Readings, Row, SourceSet};
-use crate::{FrameLayout, Priority, Settings, allocate_bytes};
+use crate::{FrameLayout, Settings, allocate_bytes};
 use quorumloop_wire::{Input, LoopId, Period};
+
+/// The order in which steps run; the greatest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// A value that a recovery ballot could choose.
+    Alternative,
+    /// The observation, or a value that this replica or 2 others have prepared.
+    Likely,
+    /// The value that a new epoch would carry forward.
+    Carried,
+    Decided,
+}
 
 /// Why a step has no setpoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,13 +1,12 @@
 //! One Ed25519 signature over the Merkle root of many statements.
 
-use crate::merkle::DEPTH_MAX;
+use crate::merkle::{BATCH_SIZE_MAX, DEPTH_MAX};
 use crate::{
     ClusterId, DatagramBuffer, DecodeError, Digest, Epoch, Keyring, Kind, LoopId, MerkleTree, NodeId, PAYLOAD_SIZE_MAX,
     Period, Reader, SlotIndex, VerifyingKey, encode_floats,
 };
 use arrayvec::ArrayVec;
 
-pub const BATCH_SIZE_MAX: usize = 128;
 /// The full batches that a [`BatchBuilder`] holds without allocating.
 pub const BUILDER_BATCH_COUNT: usize = 4;
 const BATCH_BYTE_COUNT_MAX: usize = BATCH_SIZE_MAX * u8::MAX as usize;

@@ -5,9 +5,10 @@ use crate::sha256_blocks::{LANE_COUNT, compute_hashes};
 use arrayvec::ArrayVec;
 use sha2::{Digest as _, Sha256};
 use std::fmt;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// The first 20 bytes of SHA-256. Two of them fit in one SHA-256 block, which halves the cost of a Merkle node.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, zerocopy::IntoBytes, zerocopy::Immutable)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
 pub struct Digest(pub [u8; Self::SIZE]);
 
@@ -42,7 +43,11 @@ impl Digest {
     /// `bodies` are at most [`LANE_COUNT`], of equal size.
     fn compute_group(prefix: &[u8], bodies: &[&[u8]], digests: &mut [Self]) {
         #[cfg(target_arch = "x86_64")]
-        if crate::sha256_lanes::try_compute_digests(prefix, bodies, &mut digests[..bodies.len()]) {
+        if crate::sha256_lanes::try_compute_digests::<{ Self::SIZE }>(
+            prefix,
+            bodies,
+            zerocopy::transmute_mut!(&mut digests[..bodies.len()]),
+        ) {
             return;
         }
         match bodies {

@@ -1,7 +1,7 @@
 //! Node identities. One 32-byte secret yields a signing key and, with each peer's public key, a MAC key per direction.
 
 use crate::signing_key::SigningKey;
-use crate::{NodeId, VerifyingKey};
+use crate::{KeyError, NodeId, PublicKey, VerifyingKey};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::{agreement, hkdf};
 use std::sync::OnceLock;
@@ -9,30 +9,9 @@ use std::sync::OnceLock;
 /// Random per cluster. Signatures and MAC keys cover it, so nothing is valid in another cluster.
 pub type ClusterId = [u8; 16];
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum KeyError {
-    #[error("the public key of node {0} is not a valid key")]
-    InvalidPublicKey(NodeId),
-    #[error("the secret key does not belong to the public key of node {0}")]
-    WrongSecretKey(NodeId),
-}
-
 /// A node's only secret.
 #[derive(Clone)]
 pub struct SecretKey(pub [u8; 32]);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PublicKey {
-    /// Ed25519.
-    pub signing: [u8; 32],
-    /// X25519.
-    pub exchange: [u8; 32],
-}
-
-impl PublicKey {
-    /// Fills the gaps of a table that is indexed by node id. It is of small order, so it verifies no signature.
-    pub const ABSENT: Self = Self { signing: [0; _], exchange: [0; _] };
-}
 
 /// HKDF-SHA-256 with a fixed salt.
 fn derive_key(secret: &[u8], context: &[&[u8]]) -> [u8; 32] {

@@ -13,6 +13,7 @@ mod group;
 mod keys;
 mod merkle;
 mod message;
+mod public_key;
 mod replica_set;
 mod report;
 mod sample;
@@ -24,9 +25,7 @@ mod status;
 mod value;
 mod verifying_key;
 
-pub use batch::{
-    BATCH_SIZE_MAX, BUILDER_BATCH_COUNT, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch,
-};
+pub use batch::{BUILDER_BATCH_COUNT, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch};
 pub use checkpoint::{Certificate, Checkpoint, CheckpointId};
 pub use clock::ClockMessage;
 pub use codec::{DecodeError, NUMBER_MAX, Reader, decode_floats, encode_floats};
@@ -37,11 +36,12 @@ pub use datagram::{
 pub use digest::Digest;
 pub use frame_hash::{hash_frame, truncate_digest, truncate_frame_digest};
 pub use group::{GROUP_HEADER_SIZE, GroupHeader, GroupWriter, MessageGroup};
-pub use keys::{ClusterId, KeyError, Keyring, LinkKey, PublicKey, SecretKey};
-pub use merkle::MerkleTree;
+pub use keys::{ClusterId, Keyring, LinkKey, SecretKey};
+pub use merkle::{BATCH_SIZE_MAX, MerkleTree};
 pub use message::{
     Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message, MessageType, Request, SlotId, StoredVotes, get_relayed_origins,
 };
+pub use public_key::{KeyError, PublicKey};
 pub use replica_set::ReplicaSet;
 pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, REPORT_TAG_COUNT_MAX, Report, ValueTag};
 pub use sample::Sample;

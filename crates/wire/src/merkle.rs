@@ -1,10 +1,12 @@
 //! Merkle trees with proofs for a range of leaves. The path of one leaf is the proof of a range of one.
 
-use crate::{BATCH_SIZE_MAX, DecodeError, Digest, Reader};
+use crate::{DecodeError, Digest, Reader};
 use arrayvec::ArrayVec;
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
+/// The most leaves of one tree, and so the most statements under one signature.
+pub const BATCH_SIZE_MAX: usize = 128;
 pub(crate) const DEPTH_MAX: usize = BATCH_SIZE_MAX.ilog2() as usize;
 /// Statements start with a nonzero type, so a leaf cannot pass for an inner node.
 const INNER_NODE_PREFIX: [u8; 1] = [0];

@@ -2,7 +2,6 @@
 //!
 //! The libraries hash one message at a time, which for short ones is bound by latency; see `journal/hashing.md`.
 
-use crate::Digest;
 use crate::sha256_blocks::{BLOCK_SIZE, INITIAL_STATE, LANE_COUNT, split_messages};
 use fearless_simd::prelude::*;
 use fearless_simd::{Avx512, Level, u8x64, u32x16};
@@ -26,7 +25,7 @@ type Words = u32x16<Avx512>;
 
 /// Writes the digest of `prefix` and each of `bodies`, which must have equal sizes. Returns false, without a result, if the
 /// CPU lacks AVX-512 or the messages are too few.
-pub fn try_compute_digests(prefix: &[u8], bodies: &[&[u8]], digests: &mut [Digest]) -> bool {
+pub fn try_compute_digests<const SIZE: usize>(prefix: &[u8], bodies: &[&[u8]], digests: &mut [[u8; SIZE]]) -> bool {
     let Some(simd) = Level::new().as_avx512().filter(|_| bodies.len() >= MESSAGE_COUNT_MIN) else { return false };
     simd.vectorize(
         #[inline(always)]
@@ -36,7 +35,7 @@ pub fn try_compute_digests(prefix: &[u8], bodies: &[&[u8]], digests: &mut [Diges
 }
 
 #[inline(always)]
-fn compute_digests(simd: Avx512, prefix: &[u8], bodies: &[&[u8]], digests: &mut [Digest]) {
+fn compute_digests<const SIZE: usize>(simd: Avx512, prefix: &[u8], bodies: &[&[u8]], digests: &mut [[u8; SIZE]]) {
     let mut state = [Words::splat(simd, 0); 8];
     for (words, initial) in state.iter_mut().zip(INITIAL_STATE) {
         *words += initial;
@@ -47,9 +46,9 @@ fn compute_digests(simd: Avx512, prefix: &[u8], bodies: &[&[u8]], digests: &mut 
         #[inline(always)]
         |blocks| compress_blocks(&mut state, transpose_blocks(simd, blocks)),
     );
-    for (index, words) in state[..Digest::SIZE / 4].iter().enumerate() {
+    for (index, words) in state[..SIZE / 4].iter().enumerate() {
         for (digest, word) in digests.iter_mut().zip(words.swap_bytes().as_slice()) {
-            digest.0.as_chunks_mut().0[index] = word.to_le_bytes();
+            digest.as_chunks_mut().0[index] = word.to_le_bytes();
         }
     }
 }

@@ -8,21 +8,9 @@
 use super::choice::merge_observations;
 use super::tally::{OBSERVED_ID, ValueId, Vote};
 use super::{Agreement, get_loop_index};
-use crate::{LoopSet, SlotSet};
+use crate::{LoopSet, Priority, SlotSet};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{QUORUM_SIZE, REPLICA_COUNT, Value, WEAK_QUORUM_SIZE};
-
-/// The order in which steps run; the greatest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// A value that a recovery ballot could choose.
-    Alternative,
-    /// The observation, or a value that this replica or 2 others have prepared.
-    Likely,
-    /// The value that a new epoch would carry forward.
-    Carried,
-    Decided,
-}
 
 /// A value of a loop's next slot. This replica's observation is never named by its frames, so that none has to be hashed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,7 +15,7 @@ mod statuses;
 mod storage;
 mod tally;
 
-pub use candidates::{CandidateValue, Priority};
+pub use candidates::CandidateValue;
 pub use carry::CarryContext;
 
 use crate::effects::ShardEvidence;
