@@ -44,7 +44,6 @@ struct LongHorizon<C>(C);
 
 impl<C: Controller> Controller for LongHorizon<C> {
     type State = C::State;
-    const TRIAL_STEP_COUNT: u32 = 4;
 
     fn get_description(&self) -> Description {
         self.0.get_description()

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 const CLI_VARIABLE: &str = "QUORUMLOOP_TEST_RUNS_CLI";
 const TEST_NAME: &str = "failing_rust_steps_leave_the_other_loops_and_the_nodes_running";
 const NODE_NAMES: [&str; 6] = ["actuator0", "sensor0", "replica0", "replica1", "replica2", "replica3"];
-/// The command `defect = 1001 + i` gives the cause `CAUSES[i]`. The trial run never draws such a value.
+/// The command `defect = 1001 + i` gives the cause `CAUSES[i]`. The warm-up never draws such a value.
 const CAUSES: [&str; 5] = ["did not return", "did not return", "a call of exit", "SIGSEGV", "user_binary.rs:"];
 const RARE_BRANCH: f32 = 1010.0;
 
@@ -51,7 +51,7 @@ impl Controller for DefectiveController {
     fn step(&self, state: &mut u64, input: &Input, setpoints: &mut [f32]) {
         static TABLE: LazyLock<f32> = LazyLock::new(compute_table);
         static RARE_TABLE: LazyLock<f32> = LazyLock::new(compute_table);
-        // This is 1 in the deployment and in the warm-up, but not in the trial run, which has another period.
+        // This is 1 in the deployment, so the warm-up must have its period.
         setpoints[0] = *TABLE * (input.period_ns / 10_000_000) as f32 + *state as f32;
         match input.command.map_or(0.0, |command| command[0]) {
             1001.0 => loop {

@@ -40,7 +40,7 @@ pub struct OperatorArguments {
 
 /// Goes on without a `controller_library` that does not load.
 pub fn read_operator_configuration(path: &std::path::Path, registry: &Registry) -> Result<Configuration> {
-    Configuration::read_file_for_operator(path, registry).or_else(|error| {
+    Configuration::read_file(path, registry).or_else(|error| {
         let result = Configuration::read_file_without_library(path);
         result
             .inspect(|_| _ = writeln!(stderr(), "Continuing without the controller_library: {error:#}"))

@@ -4,11 +4,7 @@ use super::{Site, wait_until};
 use rustix::process::Signal;
 use std::fs;
 
-/// While the file `slow` exists, the trial run takes 17 minutes. The file `changed` alters its results.
-const CHANGEABLE_TRIAL: &str = "if (input->period_ns == 2000000 && access(\"slow\", F_OK) == 0) sleep(1);
-    if (input->period_ns == 2000000 && access(\"changed\", F_OK) == 0) return;";
-
-/// The step of the example starts with `statements`, and only the trial run tells its builds apart.
+/// The step of the example starts with `statements`. All builds have one fingerprint.
 fn compile_controller(site: &Site, statements: &str) {
     let source = include_str!("../../examples/c/pressure.c")
         .replace("controller_state *state =", &format!("{statements} controller_state *state ="))
@@ -21,10 +17,6 @@ fn start_site(statements: &str) -> Site {
     compile_controller(&site, statements);
     site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
     site.start_nodes();
-    // A replica's own trial run may still be in progress, and the tests' files must not affect it.
-    for name in ["replica0", "replica1"] {
-        site.run_command(&format!("status --safe-to-stop {name} --wait-s 60"), 0);
-    }
     site
 }
 
@@ -110,68 +102,27 @@ fn preflight_fails_a_step_that_times_out_under_a_command() {
     assert!(table.lines().any(|line| line.starts_with("fail") && line.contains(" cores, ")), "{table}");
 }
 
+/// A step of 2 ms is a tenth of the period. It appends a byte to the file `steps`, if that exists.
 #[test]
-fn a_rejoin_with_an_empty_disk_and_a_command_do_not_wait_for_the_trial_run() {
-    let mut site = start_site(CHANGEABLE_TRIAL);
-    fs::write(site.get_path("slow"), "").unwrap();
-    site.stop_node("replica0", Signal::KILL);
-    fs::remove_dir_all(site.get_path("data/replica0")).unwrap();
-    site.start_node("replica0");
-    site.wait_for_recovery();
-    // The operator's host may have another build.
-    compile_controller(&site, "sleep(1);");
-    site.run_command("dispatch --loop 0 target_bar=5", 0);
-
-    fs::rename(site.get_path("slow"), site.get_path("changed")).unwrap();
-    site.wait_for_log("replica0", "not in its parameter hash");
-    assert_eq!(site.processes.remove("replica0").unwrap().wait().unwrap().code(), Some(2));
-}
-
-#[test]
-fn a_stop_is_unsafe_until_the_other_replicas_have_confirmed_their_fingerprints() {
-    let mut site = start_site("if (input->period_ns == 2000000 && access(\"slow\", F_OK) == 0) sleep(1);");
-    fs::write(site.get_path("slow"), "").unwrap();
-    site.stop_node("replica0", Signal::TERM);
-    site.start_node("replica0");
-    site.wait_for_recovery();
-    wait_until("the trial run is the reason against the stop", || {
-        site.run_command("status --safe-to-stop replica1", 1).contains("the trial run of replica0 has not confirmed")
-    });
-    fs::remove_file(site.get_path("slow")).unwrap();
-    site.run_command("status --safe-to-stop replica1 --wait-s 60", 0);
-}
-
-/// Two such replicas could sign the setpoints of their changed control law.
-#[test]
-fn a_shard_has_at_most_one_replica_with_an_unconfirmed_fingerprint() {
-    let mut site = start_site(CHANGEABLE_TRIAL);
-    for name in ["slow", "changed"] {
-        fs::write(site.get_path(name), "").unwrap();
+fn a_restarted_replica_executes_at_most_2_steps_while_its_peers_are_down() {
+    let mut site = start_site(
+        "extern int open(const char *, int, ...); int file = open(\"steps\", 02001); usleep(2000);
+        if (file >= 0 && write(file, \"\", 1) == 1) close(file);",
+    );
+    for index in 0..4 {
+        site.stop_node(&format!("replica{index}"), Signal::KILL);
     }
-    site.stop_node("replica0", Signal::TERM);
+    fs::remove_file(site.get_path("replica0.log")).unwrap();
+    fs::write(site.get_path("steps"), "").unwrap();
     site.start_node("replica0");
-    site.wait_for_recovery();
-    site.stop_node("replica1", Signal::TERM);
-    fs::remove_file(site.get_path("replica1.log")).unwrap();
-    site.start_node("replica1");
-    let read_log = || fs::read_to_string(site.get_path("replica1.log")).unwrap();
-    let is_running = || read_log().contains("is running at");
-    wait_until("replica1 has asked its peers", || is_running() || read_log().contains("replica0 has not confirmed"));
-    fs::remove_file(site.get_path("slow")).unwrap();
-    wait_until("replica1 refuses its stored state", || is_running() || read_log().contains("carry_over"));
-    assert!(!is_running(), "replica1 ran with a changed controller: {}", read_log());
+    site.wait_for_log("replica0", "is running at");
+    let step_count = fs::read(site.get_path("steps")).unwrap().len();
+    assert!((1..=2).contains(&step_count), "step_count={step_count}");
 }
 
 #[test]
-#[should_panic(expected = "replica0 votes with a changed controller")]
-fn known_issue_a_parameter_outside_the_hash_lets_a_replica_vote_until_its_trial_run_ends() {
-    let mut site =
-        start_site("if (input->period_ns == 2000000 && access(\"changed\", F_OK) == 0) { sleep(1); return; }");
-    fs::write(site.get_path("changed"), "").unwrap();
-    site.stop_node("replica0", Signal::TERM);
-    site.start_node("replica0");
-    let read_log = || fs::read_to_string(site.get_path("replica0.log")).unwrap();
-    let is_refused = || read_log().contains("carry_over");
-    wait_until("replica0 has a fingerprint", || is_refused() || read_log().matches("is running at").count() == 2);
-    assert!(is_refused(), "replica0 votes with a changed controller: {}", site.wait_for_recovery());
+fn a_command_executes_no_step_of_the_operators_build() {
+    let site = start_site("");
+    compile_controller(&site, "sleep(1000);");
+    site.run_command("dispatch --loop 0 target_bar=5", 0);
 }

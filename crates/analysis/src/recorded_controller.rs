@@ -70,7 +70,6 @@ struct DescribedController {
 
 impl Controller for DescribedController {
     type State = ();
-    const TRIAL_STEP_COUNT: u32 = 0;
 
     fn get_description(&self) -> Description {
         self.description.clone()
@@ -102,8 +101,7 @@ pub fn select_recorded_controller(
 ) -> Result<(Registration, ControllerMatch)> {
     let mut registration = select_named_controller(registry, &description.name)?.clone();
     let (fingerprint, is_current) = (u64::from_be_bytes(fingerprint), records_version == recording::VERSION);
-    if is_current && registration.program.has_fingerprint(fingerprint) {
-        registration.program = registration.program.with_fingerprint(fingerprint);
+    if is_current && registration.program.get_fingerprint() == fingerprint {
         return Ok((registration, ControllerMatch::Same));
     }
     let present = registration.program.get_description();

@@ -52,8 +52,6 @@ pub struct NodeReport {
     pub initial_state_loops: Vec<LoopId>,
     /// Why this replica process could not use the checkpoints on its disk.
     pub checkpoint_loss: Option<String>,
-    /// The node took its fingerprint from replicas, and exits if its trial run gives another.
-    pub has_unconfirmed_fingerprint: bool,
     pub alarms: Vec<Alarm>,
     /// The loops that have a command in force.
     pub commands: BTreeMap<LoopId, CommandReport>,

@@ -20,7 +20,7 @@ pub mod server;
 
 pub use address::Address;
 pub use configuration::{
-    Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, RunningController, Site, TripCondition,
-    fingerprint, layout, read_text, settings,
+    Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, RunningController, Site, TripCondition, layout,
+    read_text, settings,
 };
 pub use replacement::replace_node;

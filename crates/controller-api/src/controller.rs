@@ -8,8 +8,6 @@ use crate::{Condition, Description, Input, LoopLimits, Parameter, StoredState, U
 
 #[doc(hidden)]
 pub const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
-#[doc(hidden)]
-pub const DEFAULT_TRIAL_STEP_COUNT: u32 = 1024;
 
 /// A deterministic control law. `self` holds its parameters and is shared by all loops and threads.
 ///
@@ -21,9 +19,9 @@ pub trait Controller: Send + Sync + 'static {
     /// whose bits differ between processors.
     type State: FromBytes + IntoBytes + Immutable + Copy;
 
-    /// The length of the trial run, whose digest is part of the fingerprint. A process waits for it unless 2
-    /// replicas with the same executable are running, so a lower count shortens a cold start.
-    const TRIAL_STEP_COUNT: u32 = DEFAULT_TRIAL_STEP_COUNT;
+    /// Set it only if a test ties the [version](Description::version) to the results, so that every change of the control law
+    /// increases it. Replicas then accept peers with another executable, which allows a rolling upgrade.
+    const IS_IDENTIFIED_BY_VERSION: bool = false;
 
     /// Declares the channels, sources, setpoints and command fields.
     fn get_description(&self) -> Description;
@@ -129,8 +127,8 @@ pub trait Controller: Send + Sync + 'static {
         0
     }
 
-    /// Returns one reading per channel from normal operation. The trial run, which detects a changed control law, varies
-    /// these as well as arbitrary readings. Implement it if the step ignores implausible readings.
+    /// Returns one reading per channel from normal operation. A node's first steps, which fill the tables that `step` computes
+    /// on first use, vary these as well as arbitrary readings. Implement it if the step ignores implausible readings.
     fn get_typical_readings(&self) -> Vec<f32> {
         Vec::new()
     }

@@ -1,7 +1,6 @@
 //! A validated controller and the layout of its loops' states. It executes on the calling thread.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::OnceLock;
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
 use crate::command::validate_values;
@@ -10,19 +9,12 @@ use crate::erased_controller::ErasedController;
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
 use crate::panics::{catch_panic, silence_panics};
 use crate::{
-    AGE_UNKNOWN, COMMAND_SOURCE, CommandRules, CommandValues, Conditions, ControllerRevision, Description,
-    DescriptionError, Input, StepContext, StepError,
+    AGE_UNKNOWN, COMMAND_SOURCE, CommandRules, CommandValues, Conditions, Description, DescriptionError, Input,
+    StepContext, StepError,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
 pub const BINDING_SIZE: usize = size_of::<u64>();
-
-/// What the trial runs of one controller share.
-#[derive(Default)]
-pub struct TrialState {
-    pub first_digest: OnceLock<u64>,
-    pub former_digests: OnceLock<Vec<u64>>,
-}
 
 /// What a [`Program`](crate::Program) and its step processes share. Its methods are documented there.
 pub struct ControlLaw {
@@ -44,9 +36,6 @@ pub struct ControlLaw {
     /// Where the command's part of the state starts.
     command_offset: usize,
     pub state_size: usize,
-    /// Computed on first use, because it takes a trial run.
-    pub revision: OnceLock<ControllerRevision>,
-    pub trial_state: TrialState,
 }
 
 impl ControlLaw {
@@ -81,8 +70,6 @@ impl ControlLaw {
             channel_uses: (0..description.channels.len())
                 .map(|index| (controller.is_channel_used(index), controller.get_age_limit_ms(index)))
                 .collect(),
-            revision: OnceLock::new(),
-            trial_state: TrialState::default(),
             controller,
             description,
             plausible_ranges,

@@ -1,24 +1,20 @@
 //! The interface that Rust and C controllers share.
 
-use std::io;
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
 
-use object::read::elf::ElfFile64;
-use object::{NativeEndian, Object, ReadCache};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Condition, Controller, Input, LoopLimits, Parameter, StoredState, math};
+use crate::{Condition, Controller, Input, LoopLimits, Parameter, StoredState};
 
-/// What a controller contributes to its trial run.
-pub(crate) struct TrialSettings {
-    pub step_count: u32,
-    /// The steps that show parameters which are neither in the code's file nor in the parameter hash.
-    pub first_step_count: u32,
-    /// The controller cannot have such parameters.
-    pub is_self_contained: bool,
-    /// By channel, or empty.
-    pub typical_readings: Vec<f32>,
+/// What tells two control laws apart that have the same description.
+#[derive(Clone, Copy)]
+pub(crate) enum CodeIdentity {
+    /// The author vouches that the version and the parameter hash do.
+    Declared,
+    /// The parameter hash is that of the file from which the controller was loaded.
+    File,
+    /// The controller is part of the running executable.
+    Executable,
 }
 
 /// [`Controller`] with unaligned bytes in place of the associated state type, which makes it object-safe.
@@ -30,8 +26,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn get_age_limit_ms(&self, channel_index: usize) -> u32;
     fn is_latching_command(&self, values: &[f32]) -> bool;
     fn uses_loop_id(&self) -> bool;
-    /// Returns a hash of the library or the executable.
-    fn hash_code_file(&self) -> io::Result<u64>;
+    fn get_code_identity(&self) -> CodeIdentity;
     fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>>;
     fn is_integer_field(&self, _field_index: usize) -> bool {
         false
@@ -53,7 +48,9 @@ pub(crate) trait ErasedController: Send + Sync {
     fn hash_global_variables(&self) -> Option<u64> {
         None
     }
-    fn get_trial_settings(&self) -> TrialSettings;
+    fn get_typical_readings(&self) -> Vec<f32> {
+        Vec::new()
+    }
     /// Leaves `state` unchanged unless it returns true.
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool;
     /// Reserves more address space around the buffers that steps on the calling thread write to.
@@ -91,12 +88,8 @@ impl<C: Controller> ErasedController for NativeController<C> {
         self.0.uses_loop_id()
     }
 
-    fn hash_code_file(&self) -> io::Result<u64> {
-        static HASH: OnceLock<u64> = OnceLock::new();
-        if let Some(&hash) = HASH.get() {
-            return Ok(hash);
-        }
-        hash_executable().map(|hash| *HASH.get_or_init(|| hash))
+    fn get_code_identity(&self) -> CodeIdentity {
+        if C::IS_IDENTIFIED_BY_VERSION { CodeIdentity::Declared } else { CodeIdentity::Executable }
     }
 
     fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
@@ -151,27 +144,12 @@ impl<C: Controller> ErasedController for NativeController<C> {
         self.0.get_provisional_setpoints()
     }
 
-    fn get_trial_settings(&self) -> TrialSettings {
-        TrialSettings {
-            step_count: C::TRIAL_STEP_COUNT,
-            first_step_count: C::TRIAL_STEP_COUNT.min(16),
-            is_self_contained: false,
-            typical_readings: self.0.get_typical_readings(),
-        }
+    fn get_typical_readings(&self) -> Vec<f32> {
+        self.0.get_typical_readings()
     }
 
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
         self.0.convert_state(stored).map(|converted| state.copy_from_slice(converted.as_bytes())).is_some()
-    }
-}
-
-/// The linker's build id, if there is one, saves reading the whole file.
-fn hash_executable() -> io::Result<u64> {
-    const PATH: &str = "/proc/self/exe";
-    let reader = ReadCache::new(std::fs::File::open(PATH)?);
-    match ElfFile64::<NativeEndian, _>::parse(&reader).and_then(|file| file.build_id()) {
-        Ok(Some(build_id)) => Ok(math::hash_bytes(build_id)),
-        _ => Ok(math::hash_bytes(&std::fs::read(PATH)?)),
     }
 }
 

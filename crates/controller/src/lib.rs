@@ -24,8 +24,8 @@ mod program;
 mod registry;
 mod ride_through;
 mod step;
-mod trial;
 mod trips;
+mod warm_up;
 
 pub use c_library::LibraryError;
 pub use closed_loop::ClosedLoop;
@@ -36,7 +36,7 @@ pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
 pub use loop_time::{
     CLOCK_TOLERANCE, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX, UtcInterval,
 };
-pub use program::{Program, TrialError};
+pub use program::Program;
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};

@@ -5,8 +5,6 @@ mod commands;
 mod conversion;
 mod revision;
 
-pub use revision::TrialError;
-
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Once};
@@ -25,6 +23,9 @@ use crate::{
     Controller, ControllerRevision, Description, DescriptionError, Step, StepContext, StepError,
 };
 
+/// The period of a program until [`Program::with_period`] sets one.
+const DEFAULT_PERIOD_NS: i64 = 2_000_000;
+
 /// A validated controller with run-time sizes. Clones share one controller.
 ///
 /// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
@@ -35,7 +36,7 @@ pub struct Program {
     pub(crate) law: Arc<ControlLaw>,
     pub(crate) isolation: Arc<Isolation>,
     isolations: Arc<Isolations>,
-    assumed_revision: Option<Arc<ControllerRevision>>,
+    revision: ControllerRevision,
     initial_state: InitialState,
     bindings: Bindings,
     is_isolated: bool,
@@ -65,12 +66,12 @@ impl Program {
         PANIC_HOOK.call_once(wrap_panic_hook);
         let law = Arc::new(ControlLaw::new(description, controller)?);
         let (isolations, initial_state) = (Arc::new(Isolations::default()), InitialState::Deployment);
-        let isolation = isolations.get_isolation(&law, crate::trial::PERIOD_NS);
+        let isolation = isolations.get_isolation(&law, DEFAULT_PERIOD_NS);
         Ok(Self {
+            revision: revision::compute_revision(&law),
             law,
             isolation,
             isolations,
-            assumed_revision: None,
             initial_state,
             bindings: Bindings::default(),
             is_isolated: true,
@@ -114,7 +115,7 @@ impl Program {
 
     /// See [`Controller::get_typical_readings`].
     pub fn get_typical_readings(&self) -> Vec<f32> {
-        self.law.controller.get_trial_settings().typical_readings
+        self.law.controller.get_typical_readings()
     }
 
     /// See [`Controller::get_conditions`].

@@ -164,7 +164,7 @@ impl Cluster {
         let names = shard.loops.clone().map(|loop_id| self.get_loop_name(loop_id).compute_binding(0, 0) as i64);
         let placement = shard.replicas.iter().map(|&id| i64::from(id)).chain(devices).chain(names);
         Fingerprint {
-            controller: self.program.get_fingerprint() as u32,
+            controller: self.program.get_code_hash() as u32,
             timing: hash_numbers([timing.period_ns, timing.delay_bound_ns, timing.sensor_delay_ns]) as u16,
             placement: hash_numbers(placement.chain([shard.generation.into()])) as u16,
         }

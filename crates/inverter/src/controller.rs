@@ -35,6 +35,7 @@ pub fn get_demonstration_dispatch_kw(loop_id: u32) -> f32 {
 
 impl Controller for InverterController {
     type State = InverterState;
+    const IS_IDENTIFIED_BY_VERSION: bool = true;
 
     fn get_description(&self) -> Description {
         site::build_description(&self.name)

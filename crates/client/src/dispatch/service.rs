@@ -43,7 +43,6 @@ pub fn add_handlers(
     node: &Node,
     operator_key: OperatorKey,
 ) {
-    handlers.add_fingerprint_handler(node.cluster.program.clone());
     let answers = Answers::new(*operator_key.lock()).into();
     let service = Arc::new(Service {
         node: node.clone(),

@@ -52,9 +52,6 @@ impl Stop<'_> {
             ));
         }
         let report = self.reports.0[usize::from(node_id)]?;
-        if report.has_unconfirmed_fingerprint {
-            return Some(format!("the trial run of {name} has not confirmed its controller's fingerprint"));
-        }
         // The text of an unknown alarm would be the faulty node's own.
         let alarms = report.alarms.iter().filter(|alarm| alarm.get_scope() == Scope::Node);
         let mut names =

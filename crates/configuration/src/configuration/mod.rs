@@ -1,9 +1,9 @@
 //! A validated configuration: the nodes, the sites, and the cluster that every node derives from them alone.
 
 mod file;
-pub mod fingerprint;
 mod flight_recorder;
 pub mod layout;
+mod loading;
 mod nodes;
 mod placeholder;
 mod placement;
@@ -93,7 +93,6 @@ impl Configuration {
             let context =
                 || format!("a restart is needed for controller = {name}, and this node cannot validate the file");
             registration = registry.get(&name).with_context(context)?.clone();
-            registration.program = registration.program.with_fingerprint(0);
         }
         Ok(Self { registration, ..self.clone() }.parse_revision(text)?.cluster.id)
     }

@@ -57,7 +57,7 @@ impl Controller for Placeholder {
 }
 
 impl Configuration {
-    /// Like [`read_file_for_operator`](Self::read_file_for_operator), but does not load the `controller_library`, and
+    /// Like [`read_file`](Self::read_file), but does not load the `controller_library`, and
     /// ignores the tables that only the controller can validate. No node can run with the result.
     pub fn read_file_without_library(path: &Path) -> Result<Self> {
         let text = read_text(path)?;

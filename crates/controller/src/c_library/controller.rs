@@ -11,18 +11,15 @@ use super::abi::{
 };
 use super::guarded_buffer::{call_with_guarded_copies, widen_guards};
 use crate::CHANNEL_COUNT_MAX;
-use crate::erased_controller::{ErasedController, TrialSettings, are_finite};
+use crate::DEFAULT_AGE_LIMIT_MS;
+use crate::erased_controller::{CodeIdentity, ErasedController, are_finite};
 use crate::{Condition, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, math};
-use crate::{DEFAULT_AGE_LIMIT_MS, DEFAULT_TRIAL_STEP_COUNT};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
     state_size: usize,
     parameter_hash: u64,
-    file_hash: u64,
-    pub is_self_contained: bool,
-    /// 0 if the hash of the file already shows every change.
-    trial_step_count: u32,
+    code_identity: CodeIdentity,
     initialize_state: Option<InitializeState>,
     step: Step,
     write_safe_setpoints: Option<WriteSafeSetpoints>,
@@ -39,9 +36,7 @@ impl LibraryController {
         Ok(Self {
             state_size: raw.state_size,
             parameter_hash: if raw.parameter_hash == 0 { file_hash } else { raw.parameter_hash },
-            file_hash,
-            is_self_contained: false,
-            trial_step_count: if raw.parameter_hash == 0 { 0 } else { DEFAULT_TRIAL_STEP_COUNT },
+            code_identity: if raw.parameter_hash == 0 { CodeIdentity::File } else { CodeIdentity::Declared },
             initialize_state: raw.initialize_state,
             step: raw.step.ok_or("step is NULL")?,
             write_safe_setpoints: raw.write_safe_setpoints,
@@ -70,17 +65,8 @@ impl ErasedController for LibraryController {
         self.parameter_hash
     }
 
-    fn get_trial_settings(&self) -> TrialSettings {
-        TrialSettings {
-            step_count: self.trial_step_count,
-            first_step_count: 0,
-            is_self_contained: self.is_self_contained,
-            typical_readings: Vec::new(),
-        }
-    }
-
-    fn hash_code_file(&self) -> std::io::Result<u64> {
-        Ok(self.file_hash)
+    fn get_code_identity(&self) -> CodeIdentity {
+        self.code_identity
     }
 
     fn uses_loop_id(&self) -> bool {

@@ -18,24 +18,6 @@ const ENDIAN: NativeEndian = NativeEndian;
 /// The C and C++ run-time libraries. Any other dependency would be neither hashed, sealed nor bound to the pinned math.
 const SYSTEM_LIBRARIES: [&str; 9] =
     ["ld-linux", "libc.", "libdl.", "libgcc_s.", "libm.", "libmvec.", "libpthread.", "librt.", "libstdc++."];
-/// Beside math and allocation. The compiler adds most of them by itself.
-const HOST_INDEPENDENT_IMPORTS: &[&str] = &[
-    "_ITM_deregisterTMCloneTable",
-    "_ITM_registerTMCloneTable",
-    "__assert_fail",
-    "__cxa_finalize",
-    "__gmon_start__",
-    "__stack_chk_fail",
-    "__stack_chk_guard",
-    "abort",
-    "free",
-    "memcmp",
-    "memcpy",
-    "memmove",
-    "memset",
-    "strcmp",
-    "strlen",
-];
 const INDIRECT_RELOCATION: u32 =
     if cfg!(target_arch = "x86_64") { elf::R_X86_64_IRELATIVE } else { elf::R_AARCH64_IRELATIVE };
 const DISPATCH_REASON: &str = "it selects code by processor model (an ifunc), so hosts can compute different results; \
@@ -59,17 +41,6 @@ pub fn bind_imports(image: &mut [u8]) -> Result<(), String> {
         entry.copy_from_slice(object::bytes_of(&bind_symbol(*symbol, &name, &system_math)?));
     }
     Ok(())
-}
-
-/// True if the library imports no function that could read a value from its host, such as a file or an environment variable.
-/// `image` must have passed [`bind_imports`].
-pub fn is_self_contained(image: &[u8]) -> Option<bool> {
-    let sections: Sections = FileHeader64::parse(image).ok()?.sections(ENDIAN, image).ok()?;
-    let symbols = sections.symbols(ENDIAN, image, elf::SHT_DYNSYM).ok()?;
-    Some(symbols.iter().filter(|symbol| symbol.is_undefined(ENDIAN)).all(|symbol| {
-        let name = symbols.symbol_name(ENDIAN, symbol).ok().and_then(|name| str::from_utf8(name).ok());
-        name.is_some_and(|name| name.is_empty() || is_exact_function(name) || HOST_INDEPENDENT_IMPORTS.contains(&name))
-    }))
 }
 
 pub fn check_code_sections(image: &[u8]) -> Result<(), String> {

@@ -74,7 +74,6 @@ unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> 
     let mut controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
     controller.global_variables =
         elf::find_global_variables(&image, entry_address).ok_or("its ELF sections are invalid")?;
-    controller.is_self_contained = elf::is_self_contained(&image) == Some(true);
     let program = Program::from_erased(raw.read_description()?, controller).map_err(|error| error.to_string())?;
     let Some(raw_plant) = raw.plant else {
         return Ok(Registration::new(program, NoisePlant::new, Vec::new()));

@@ -22,7 +22,6 @@ mod zygote;
 pub(crate) use calls::{Isolation, Isolations};
 pub(crate) use function::Function;
 pub(crate) use guarded_region::{GuardedRegion, select_guard_size};
-pub(crate) use resources::{detect_exhaustion, record_failed_allocation};
+pub(crate) use resources::record_failed_allocation;
 pub use step_runner::StepRunner;
 pub use system::INITIALIZATION_TIMEOUT;
-pub(crate) use system::{detach_from_parent, set_timeouts};

@@ -21,7 +21,7 @@ use super::guarded_region::{GuardedRegion, select_guard_size};
 use super::system::{INITIALIZATION_TIMEOUT, detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
 use crate::panics::silence_panics;
-use crate::trial::{WarmUp, iterate_first_steps};
+use crate::warm_up::{WarmUp, iterate_first_steps};
 
 const STACK_SIZE: usize = 2 << 20;
 /// C code can skip a guard page with one large array, so at least this much on both sides of the stack is inaccessible.

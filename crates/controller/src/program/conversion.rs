@@ -95,7 +95,8 @@ impl Program {
     ) -> Result<(), ConversionError> {
         let Conversion { loop_id, stored_controller, stored_period_ns, period_ns, retention } = *conversion;
         let has_same_name = stored_controller.name == self.law.description.name;
-        let is_unchanged = |revision| has_same_name && stored_period_ns == period_ns && self.has_revision(&revision);
+        let is_unchanged =
+            |revision| has_same_name && stored_period_ns == period_ns && *self.get_revision() == revision;
         if has_same_name && !stored_controller.revision.is_some_and(is_unchanged) {
             let version = stored_controller.revision.map(|revision| revision.version);
             let stored = &StoredState { loop_id, version, stored_period_ns, period_ns, bytes };

@@ -1,34 +1,33 @@
-//! What identifies a build of a controller to other nodes, in stored state and in recordings.
+//! What identifies a controller to other replicas, in stored state and in recordings. No step is executed for it.
 
 use std::io;
+use std::sync::OnceLock;
+
+use object::read::elf::ElfFile64;
+use object::{NativeEndian, Object, ReadCache};
 
 use super::Program;
 use crate::control_law::ControlLaw;
-use crate::trial::{compute_first_digest, compute_trial_digest, list_former_digests};
+use crate::erased_controller::CodeIdentity;
 use crate::{ControllerIdentity, ControllerRevision, Description, math};
-
-/// The host could not execute the controller's trial run. Another attempt can succeed.
-#[derive(Debug, thiserror::Error)]
-#[error("cannot execute the trial run of the controller within this host's limits on memory, processes and open files")]
-pub struct TrialError(#[source] io::Error);
 
 fn hash_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
     math::hash_bytes(words.map(u64::to_le_bytes).as_flattened())
 }
 
-/// Returns the function from a trial run's digest to the fingerprint.
-fn create_fingerprint_function(law: &ControlLaw) -> impl Fn(u64) -> u64 {
-    let (controller, description_hash) = (&law.controller, law.description.compute_hash(&law.plausible_ranges));
-    let (state_size, parameter_hash) = (controller.get_state_size() as u64, controller.get_parameter_hash());
-    move |digest| hash_words([description_hash, state_size, parameter_hash, digest])
-}
-
-fn create_revision(law: &ControlLaw, fingerprint: u64) -> ControllerRevision {
+pub(super) fn compute_revision(law: &ControlLaw) -> ControllerRevision {
     let hash_texts = |texts: Vec<&str>| math::hash_bytes(texts.join("\0").as_bytes());
-    let Description { version, channels, command_fields, .. } = &law.description;
+    let (controller, Description { version, channels, command_fields, .. }) = (&law.controller, &law.description);
+    let description_hash = law.description.compute_hash(&law.plausible_ranges);
     ControllerRevision {
         version: *version,
-        fingerprint,
+        // Stored states are bound to this value, so the unused last word stays.
+        fingerprint: hash_words([
+            description_hash,
+            controller.get_state_size() as u64,
+            controller.get_parameter_hash(),
+            0,
+        ]),
         channel_count: channels.len() as u16,
         channel_hash: hash_texts(channels.iter().flat_map(|channel| [&*channel.name, &channel.unit]).collect()),
         command_field_count: command_fields.len() as u8,
@@ -36,62 +35,55 @@ fn create_revision(law: &ControlLaw, fingerprint: u64) -> ControllerRevision {
     }
 }
 
+/// The linker's build id, if there is one, saves reading the whole file.
+fn hash_executable() -> io::Result<u64> {
+    const PATH: &str = "/proc/self/exe";
+    let reader = ReadCache::new(std::fs::File::open(PATH)?);
+    match ElfFile64::<NativeEndian, _>::parse(&reader).and_then(|file| file.build_id()) {
+        Ok(Some(build_id)) => Ok(math::hash_bytes(build_id)),
+        _ => Ok(math::hash_bytes(&std::fs::read(PATH)?)),
+    }
+}
+
 impl Program {
-    /// Returns a hash of the description, the state size, the controller's parameters and the results of a trial run.
+    /// Returns a hash of the description, the state size, and the parameter hash or the controller's file. Stored states, commands
+    /// and recordings are bound to it. It is the same in every program that has this controller.
     pub fn get_fingerprint(&self) -> u64 {
-        self.get_revision().fingerprint
+        self.revision.fingerprint
     }
 
-    /// Returns what identifies this build of the controller. Panics if [`compute_revision`](Self::compute_revision) has
-    /// not been called and fails.
+    /// Returns the fingerprint, and the layout of the controller's states.
     pub fn get_revision(&self) -> &ControllerRevision {
-        let compute_revision = || self.compute_revision().unwrap_or_else(|error| panic!("{error}"));
-        self.assumed_revision.as_deref().unwrap_or_else(compute_revision)
-    }
-
-    /// Makes the trial run, unless it has been made. It ignores [`with_fingerprint`](Self::with_fingerprint).
-    pub fn compute_revision(&self) -> Result<&ControllerRevision, TrialError> {
-        let law = &*self.law;
-        if let Some(revision) = law.revision.get() {
-            return Ok(revision);
-        }
-        let fingerprint = create_fingerprint_function(law)(compute_trial_digest(law).map_err(TrialError)?);
-        Ok(law.revision.get_or_init(|| create_revision(law, fingerprint)))
+        &self.revision
     }
 
     /// Returns the name and the revision that stored files record.
     pub fn get_identity(&self) -> ControllerIdentity {
-        ControllerIdentity { name: self.law.description.name.clone(), revision: Some(*self.get_revision()) }
+        ControllerIdentity { name: self.law.description.name.clone(), revision: Some(self.revision) }
     }
 
-    /// True if `fingerprint` is this controller's, or was under a release up to 0.3.0. That can take another trial run.
-    pub fn has_fingerprint(&self, fingerprint: u64) -> bool {
-        fingerprint == self.get_fingerprint()
-            || list_former_digests(&self.law).is_ok_and(|digests| {
-                digests.iter().copied().map(create_fingerprint_function(&self.law)).any(|former| former == fingerprint)
-            })
+    /// Returns a hash of the fingerprint and of all other code that determines a step. Replicas refuse peers with another one.
+    pub fn get_code_hash(&self) -> u64 {
+        static EXECUTABLE_HASH: OnceLock<u64> = OnceLock::new();
+        // An executable that cannot be read equals no other.
+        let create_unique_hash = |_| std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
+        match self.law.controller.get_code_identity() {
+            CodeIdentity::Declared | CodeIdentity::File => self.get_fingerprint(),
+            CodeIdentity::Executable => hash_words([
+                self.get_fingerprint(),
+                *EXECUTABLE_HASH.get_or_init(|| hash_executable().unwrap_or_else(create_unique_hash)),
+            ]),
+        }
     }
 
-    /// True if this controller has stored `revision`. See [`has_fingerprint`](Self::has_fingerprint).
-    pub fn has_revision(&self, revision: &ControllerRevision) -> bool {
-        *revision == create_revision(&self.law, revision.fingerprint) && self.has_fingerprint(revision.fingerprint)
+    /// False if no release can have given this controller `fingerprint`. Up to 0.4.0, it also covered the results of synthetic
+    /// steps, unless the controller was identified by its file.
+    pub fn may_have_former_fingerprint(&self, fingerprint: u64) -> bool {
+        !matches!(self.law.controller.get_code_identity(), CodeIdentity::File) || fingerprint == self.get_fingerprint()
     }
 
-    /// Returns the program that has `fingerprint` without a trial run.
+    /// Returns the program that stands for another one, which has `fingerprint`.
     pub fn with_fingerprint(&self, fingerprint: u64) -> Self {
-        Self { assumed_revision: Some(create_revision(&self.law, fingerprint).into()), ..self.clone() }
-    }
-
-    /// True if the file of the controller's code determines all its results, so that no trial run need confirm the fingerprint of an equal file.
-    pub fn is_self_contained(&self) -> bool {
-        self.law.controller.get_trial_settings().is_self_contained
-    }
-
-    /// Returns a hash of the file that holds the controller's code, its description and its parameters. Processes in
-    /// which it is equal compute the same fingerprint, but it takes at most 16 steps.
-    pub fn compute_build_hash(&self) -> Result<u64, TrialError> {
-        let first_digest = compute_first_digest(&self.law).map_err(TrialError)?;
-        let file_hash = self.law.controller.hash_code_file().map_err(TrialError)?;
-        Ok(create_fingerprint_function(&self.law)(hash_words([file_hash, first_digest])))
+        Self { revision: ControllerRevision { fingerprint, ..self.revision }, ..self.clone() }
     }
 }

@@ -129,7 +129,7 @@ fn global_state_fails_the_check_without_a_plant_and_without_an_effect_on_the_set
 }
 
 #[test]
-fn a_changed_constant_changes_the_fingerprint_even_if_the_library_declares_a_hash() {
+fn a_library_is_identified_by_its_file_unless_it_declares_a_hash() {
     let compute_fingerprints = |source: &str| {
         [source, &source.replace("= 0.2f;", "= 0.3f;")]
             .map(|source| load_source(source).unwrap().program.get_fingerprint())
@@ -137,8 +137,8 @@ fn a_changed_constant_changes_the_fingerprint_even_if_the_library_declares_a_has
     let [original, changed] = compute_fingerprints(EXAMPLE);
     assert_ne!(original, changed);
     let source = EXAMPLE.replace(".version = 1,", ".version = 1, .parameter_hash = 9,");
-    let [original, changed] = compute_fingerprints(&source);
-    assert_ne!(original, changed);
+    let [original, _] = compute_fingerprints(&source);
+    assert_ne!(compute_fingerprints(&source.replace("hash = 9", "hash = 10"))[0], original);
     let other_build = load_source(&format!("{source} int unused_variable = 1;")).unwrap();
     assert_eq!(other_build.program.get_fingerprint(), original);
 }

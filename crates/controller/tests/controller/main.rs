@@ -7,12 +7,12 @@ mod command;
 mod conditions;
 mod conversion;
 mod host_failures;
+mod identity;
 mod isolation;
 mod optional_items;
 mod preemption;
 mod program;
 mod ride_through;
-mod trial;
 
 /// Fails without the panic hook. A process that another test forks while the hook prints a backtrace inherits its locks.
 fn assert_promise(holds: bool, message: &str) {

@@ -39,7 +39,6 @@ use peers::Peers;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::dispatch::list_commands_in_force;
 use quorumloop_client::report::{NodeReport, ReportRequest};
-use quorumloop_configuration::fingerprint::has_unconfirmed_fingerprint;
 use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_configuration::management::Handlers;
 use quorumloop_configuration::server::bind_listener;
@@ -109,10 +108,8 @@ impl Daemon {
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         reserve_descriptors();
         let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
-        let configuration = Arc::new(
-            Configuration::read_file_for_node(&options.configuration_path, registry, &options.name)
-                .map_err(classify_read_error)?,
-        );
+        let configuration =
+            Arc::new(Configuration::read_file(&options.configuration_path, registry).map_err(classify_read_error)?);
         configuration.check_shard_sizes()?;
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
@@ -354,11 +351,7 @@ impl Daemon {
         let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
-            Ok(NodeReport {
-                commands: list_commands_in_force(&engine_node),
-                has_unconfirmed_fingerprint: has_unconfirmed_fingerprint(),
-                ..observer.create_report()
-            })
+            Ok(NodeReport { commands: list_commands_in_force(&engine_node), ..observer.create_report() })
         });
         telemetry.notices.add_handlers(&mut handlers);
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;

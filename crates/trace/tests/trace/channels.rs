@@ -11,7 +11,6 @@ struct IdleController(Vec<Channel>);
 
 impl Controller for IdleController {
     type State = ();
-    const TRIAL_STEP_COUNT: u32 = 1;
 
     fn get_description(&self) -> Description {
         let indexes = Vec::from_iter(0..self.0.len());

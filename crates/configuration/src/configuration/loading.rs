@@ -1,0 +1,30 @@
+//! Loads a configuration file together with its controller.
+
+use super::{Configuration, RootTable, read_text};
+use anyhow::{Context, Result};
+use quorumloop_controller::{Registration, Registry};
+use std::path::Path;
+
+impl Configuration {
+    /// Loads the `controller_library`, if the file names one. A native one runs its code, so the file is trusted like a program.
+    pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
+        Self::load_text(&read_text(path)?, path, registry)
+    }
+
+    fn load_text(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
+        let convert_table = |table| {
+            let registration = load_registration(&table, path, registry)?;
+            Self::convert_table(table, text, path, &registration)
+        };
+        RootTable::parse_text(text).and_then(convert_table).with_context(|| path.display().to_string())
+    }
+}
+
+/// Returns the controller of the file `path`, whose root table is `table`.
+#[expect(unsafe_code, reason = "this is the C boundary")]
+pub(crate) fn load_registration(table: &RootTable, path: &Path, registry: &Registry) -> Result<Registration> {
+    super::placement::check_site_names(table)?;
+    let Some(library) = &table.controller_library else { return Ok(registry.get(&table.controller)?.clone()) };
+    // SAFETY: the operator has named this library as the controller.
+    Ok(unsafe { Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library)) }?)
+}
