@@ -66,7 +66,7 @@ fn a_replica_without_a_commit_joins_two_peers_that_carry_one() {
 
 #[test]
 #[should_panic(expected = "stalled until the liar was restarted")]
-fn known_issue_a_restart_beside_a_liar_can_stall_a_loop() {
+fn stated_limit_a_restart_beside_a_liar_can_stall_a_loop() {
     let scenario = get_scenario("leader-restart-byzantine");
     for seed in 0..1500 {
         let ending = run_schedule(&scenario, seed, false).unwrap().ending;
@@ -77,7 +77,7 @@ fn known_issue_a_restart_beside_a_liar_can_stall_a_loop() {
 /// One replica is cut off, one has restarted, and one has missed the slot that only the fourth has executed.
 #[test]
 #[should_panic(expected = "no decided slot lost")]
-fn known_issue_a_restart_beside_a_partition_loses_an_uncertified_slot() {
+fn stated_limit_a_restart_beside_a_partition_loses_an_uncertified_slot() {
     run_schedule(&get_scenario("moving-partition"), 621, false).unwrap();
 }
 

@@ -442,6 +442,7 @@ impl Replica {
         // The replica must not vote in the old epoch for a period that the new one may decide.
         self.raise_voting_fence(index, period);
         self.reset_loops.add_member(index);
+        self.starting_loops.add_member(index);
         let (execution, recovery) = (&self.executor.loops[index], &mut self.recoveries[index]);
         let is_signed = |state: &&[u8]| Digest::compute(&[state]) == state_digest;
         let carried_value = recovery.epoch_change.find_carried_value(head);

@@ -2,13 +2,18 @@
 
 use super::Replica;
 use crate::{LoopSet, Rejection};
-use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Sample, SlotId, Time};
+use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Period, Sample, SlotId, Time};
 
 impl Replica {
     #[inline(always)]
     pub fn store_frame(&mut self, frame: &Sample) -> Result<(), Rejection> {
         self.needs_agreement = true;
         self.agreement.store_frame(self.find_index(frame.loop_id)?, frame.period, frame.source, frame.values)
+    }
+
+    /// True if the loop's local value of `period` has a frame of `source`.
+    pub fn has_local_frame(&self, index: usize, period: Period, source: usize) -> bool {
+        self.agreement.frames.get_local_row(index, period).sources >> source & 1 == 1
     }
 
     /// `sender` must be an authenticated peer. Returns the reason for the last message that was dropped, if any.

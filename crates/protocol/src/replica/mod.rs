@@ -125,6 +125,8 @@ pub struct Replica {
     needs_agreement: bool,
     /// The loops for which this process has signed a `RESET`.
     reset_loops: LoopSet,
+    /// See [`Self::get_starting_loops`].
+    starting_loops: LoopSet,
     /// In their last stalled period, they attempted a new epoch while only 2 peers reported.
     minimal_quorum_loops: LoopSet,
     /// No `FETCH` is due before this time on the shared clock.
@@ -225,6 +227,7 @@ impl Replica {
             }),
             needs_agreement: true,
             reset_loops: LoopSet::EMPTY,
+            starting_loops: LoopSet::EMPTY,
             minimal_quorum_loops: LoopSet::EMPTY,
             fetch_check_at: Time::MIN,
             signing_at: Time::MIN,
@@ -258,6 +261,12 @@ impl Replica {
     /// The loops that have not decided the current period.
     pub fn get_undecided_loops(&self) -> LoopSet {
         self.undecided_loops
+    }
+
+    /// The loops that may decide the first slot of an epoch in the current period: they have signed or installed a `RESET`
+    /// since their last decision.
+    pub fn get_starting_loops(&self) -> LoopSet {
+        self.starting_loops
     }
 
     /// The loops whose last slot needed a recovery ballot.

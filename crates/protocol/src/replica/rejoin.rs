@@ -165,6 +165,7 @@ impl Replica {
             if recovery.checkpoints.vouchers.get_last_reset_period() <= head.period {
                 self.note_progress(index, self.period - period);
             }
+            self.starting_loops |= LoopSet::from_iter([index]).keep_if(id.slot == 0);
             self.tag_replaced_slots(index, period);
             self.move_head(index, id, period);
             self.restart_fetch_timer(index, id.epoch > head.position.epoch);

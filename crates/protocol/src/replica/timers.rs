@@ -46,6 +46,10 @@ impl Replica {
         });
         regressed_loops.into_iter().for_each(|index| self.restart_loop(index, RestartCause::ClockSteppedBack, effects));
 
+        self.starting_loops = self.starting_loops.select_members(|index| {
+            let (head, vouchers) = (self.log.heads[index], &self.recoveries[index].checkpoints.vouchers);
+            head.position.slot == 0 || head.period < vouchers.get_last_reset_period()
+        });
         self.backlog.enter_period(self.unexecuted_loops);
         self.fetch_window.enter_period(period != last_period + 1);
 

@@ -194,7 +194,7 @@ fn a_deadlock_ends_only_after_the_usual_attempts_and_keeps_every_certified_slot(
 /// The replica gets the same messages as after a real restart beside a crash, in which it must resume.
 #[test]
 #[should_panic(expected = "decided steps were lost without a restart")]
-fn known_issue_a_false_restart_beside_a_lagging_and_a_silent_replica_loses_uncertified_steps() {
+fn stated_limit_a_false_restart_beside_a_lagging_and_a_silent_replica_loses_uncertified_steps() {
     let state = find_state_in_deadlock(3, EPOCH + 300);
     assert!(state.is_none_or(|state| state >= 5), "decided steps were lost without a restart");
 }

@@ -161,7 +161,7 @@ fn a_replayed_fetch_does_not_displace_one_that_needs_a_certificate() {
 /// Replica 3 lies once in a stalled slot, and replica 2 lies 10 periods later.
 #[test]
 #[should_panic(expected = "a forged value was executed")]
-fn known_issue_the_votes_of_successive_liars_add_up_within_their_lifetime() {
+fn stated_limit_the_votes_of_successive_liars_add_up_within_their_lifetime() {
     let (mut node, lie) = (Node::start_voting(0), Body::Logged(create_input(EPOCH + 1, b"fake")));
     for (liar, period) in [(3, EPOCH + 1), (2, EPOCH + 11)] {
         node.advance_time(period, 1);

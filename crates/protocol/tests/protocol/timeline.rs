@@ -802,7 +802,7 @@ fn a_tentative_replica_signs_no_reset() {
 /// then have the same names.
 #[test]
 #[should_panic(expected = "the replica voted in a slot of its earlier process")]
-fn known_issue_a_new_epoch_on_a_lost_timeline_can_get_the_number_of_the_old_one() {
+fn stated_limit_a_new_epoch_on_a_lost_timeline_can_get_the_number_of_the_old_one() {
     let (mut replica, _) = GuardedNode::start_behind(EPOCH + 30, 200);
     assert!(replica.signs_first_epoch());
     replica.node.receive_certificate(&[1, LIAR], &create_certificate(0));

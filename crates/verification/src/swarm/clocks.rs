@@ -54,7 +54,7 @@ impl<'a> Clocks<'a> {
         };
         let mut clocks = Self {
             schedule,
-            has_boots: random.draw_chance(50),
+            has_boots: random.draw_chance(50) || schedule.scenario.has_confirmed_boot,
             random,
             errors: [0; _],
             timelines: Vec::new(),
@@ -147,6 +147,9 @@ impl<'a> Clocks<'a> {
             if let Some(saved) = self.saved_timelines.get_mut(node) {
                 if self.schedule.scenario.has_empty_disks && self.erased_replicas.add_replica(node).len() <= 2 {
                     (*saved, self.erased_replicas) = (SavedTimeline::default(), self.erased_replicas.add_replica(node));
+                }
+                if self.schedule.scenario.has_confirmed_boot {
+                    self.cut_replicas = ReplicaSet::from_replica(node);
                 }
                 let offset = saved.offset.filter(|_| !self.has_boots);
                 timeline.restore_saved_timeline(SavedTimeline { offset, ..*saved }, wall);
@@ -251,7 +254,11 @@ impl<'a> Clocks<'a> {
         self.timelines[recipient].store_message(sender, &message, wall, get_used_periods);
     }
 
-    fn falsify_answer(&mut self, answer: ClockMessage) -> ClockMessage {
+    fn falsify_answer(&mut self, now: Time, answer: ClockMessage) -> ClockMessage {
+        if self.schedule.scenario.has_confirmed_boot {
+            let time = (0..REPLICA_COUNT).map(|replica| self.read_clock(replica, now).now).fold(answer.time, Time::max);
+            return ClockMessage { time, shift: answer.shift + time - answer.time, ..answer };
+        }
         let error_max = self.random.draw_item(&[0, 0, 2 * HOP, 40 * HOP, CLOCK_STEP_MAX]);
         let [time_error, shift_error] = [(); 2].map(|()| self.random.draw_number(0..=2 * error_max) - error_max);
         let time = self.random.draw_item(&[answer.time + time_error, answer.time + time_error, 0, NUMBER_MAX]);
@@ -263,12 +270,14 @@ impl<'a> Clocks<'a> {
     /// While a network fault lasts, a message may be lost, or arrive twice and late.
     fn send_message(&mut self, now: Time, route: Route, message: ClockMessage) {
         let is_lie = self.schedule.find_byzantine_replica() == Some(route.0) && !message.is_request();
-        let message = if is_lie { self.falsify_answer(message) } else { message };
+        let message = if is_lie { self.falsify_answer(now, message) } else { message };
         let is_faulty = self.schedule.scenario.network_fault != NetworkFault::None && now < self.schedule.faults_end_at;
         let copy_count = if is_faulty { self.random.draw_item(&[0, 1, 1, 2]) } else { 1 };
         // Δ covers the offset between two clocks as well.
         let delay_max = HOP - self.schedule.clock_offsets.iter().max().expect("there are nodes");
-        for _ in (0..copy_count).filter(|_| !is_faulty || !self.cut_replicas.iter().any(|replica| replica == route.1)) {
+        let is_cut = self.cut_replicas.iter().any(|replica| replica == route.1)
+            && !(self.schedule.scenario.has_confirmed_boot && message.is_request());
+        for _ in (0..copy_count).filter(|_| !is_faulty || !is_cut) {
             let is_late = is_faulty && self.random.draw_chance(30);
             let delay =
                 self.random.draw_number(1..=if is_late { 7 * self.schedule.get_period_ns() } else { delay_max.max(1) });

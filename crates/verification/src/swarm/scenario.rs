@@ -113,6 +113,8 @@ pub struct Scenario {
     pub has_cut_clock_links: bool,
     /// The first 2 replicas that restart lose their saved timeline in each restart.
     pub has_empty_disks: bool,
+    /// Restarts are boots. The restarted replica gets no clock answer while the faults last, and the Byzantine one confirms its time.
+    pub has_confirmed_boot: bool,
     /// Sources send at any time within a sensor delay above 0.
     pub has_sensor_delay: bool,
     /// The Byzantine replica serves 2 replicas only, and lets them decide at the last moment.
@@ -257,6 +259,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("timeline-byzantine-sync", Byzantine, Net::None, Node::CommonClockStep(0), 30, 0, Recovers(150)),
         ("timeline-byzantine", Byzantine, Net::Asynchrony, Node::CommonClockStep(0), 30, 0, Recovers(250)),
         ("timeline-restart-byzantine", Byzantine, Net::Asynchrony, Node::CommonClockStep(1), 12, 30, Recovers(250)),
+        ("timeline-confirmed-boot", Byzantine, Net::Asynchrony, Node::CommonClockStep(1), 12, 100, Recovers(250)),
         ("timeline-restart-all", CORRECT, Net::Asynchrony, Node::CommonClockStep(4), 12, 30, Recovers(150)),
         ("timeline-restart-cut", CORRECT, Net::Asynchrony, Node::CommonClockStep(4), 12, 120, Recovers(150)),
         ("corruption", CORRECT, Net::None, Node::Corruption, 20, 0, Masked),
@@ -316,6 +319,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
             has_consistent_sources: name.ends_with("-consistent"),
             has_cut_clock_links: name.ends_with("-cut"),
             has_empty_disks: name.ends_with("-empty"),
+            has_confirmed_boot: name == "timeline-confirmed-boot",
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.contains("false-restart-") || node_fault.loses_votes()),
             has_false_lead: name.starts_with("leader-"),
