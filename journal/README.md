@@ -22,6 +22,8 @@ describes the code at the time of writing, and later entries replace some of the
 
 - [timeline](timeline.md): periods count on a timeline that no clock step takes back.
 - [replica-timeline](replica-timeline.md): only the replicas own that timeline, and it runs on their monotonic clocks.
+- [loop-time](loop-time.md): UTC is part of a loop's state, and the timeline only orders periods.
+- [stated-limits](stated-limits.md): why each assumption of the promises remains one.
 - [several-devices](several-devices.md): sites with their own keys can share a shard.
 - [device-nodes](device-nodes.md): sensors get a delay, and the actuator skips votes that it does not need.
 - [device-throughput](device-throughput.md): what sensor and actuator nodes cost at thousands of loops.
