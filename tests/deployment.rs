@@ -150,6 +150,13 @@ impl Site {
         fs::rename(new_path, path).unwrap();
     }
 
+    /// The controller must be built in.
+    fn read_configuration(&self) -> quorumloop::operations::Configuration {
+        let mut registry = quorumloop::Registry::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        quorumloop::operations::Configuration::read_file(&self.get_path("quorumloop.toml"), &registry).unwrap()
+    }
+
     /// Writes `NAME.c`, and compiles it to `libNAME.so`.
     fn compile_library(&self, name: &str, source: &str) {
         fs::write(self.get_path(&format!("{name}.c")), source).unwrap();

@@ -8,7 +8,7 @@ use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_key_file}
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::Registry;
 use quorumloop_daemon::log::start_node_log;
-use quorumloop_daemon::{Daemon, DaemonOptions, DeviceSettingsError, RenumberedLoops, StartCancelled, TransientError};
+use quorumloop_daemon::{Daemon, DaemonOptions, DeviceSettingsError, StartCancelled, TransientError};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_sunspec::Gateway;
 use quorumloop_wire::SecretKey;
@@ -139,11 +139,9 @@ impl NodeArguments {
             DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };
         match Daemon::open(&options, kind, registry) {
             Err(error) if error.is::<StartCancelled>() => tracing::info!("{error}"),
-            result => run(result?).map_err(|error| {
-                match error.is::<RenumberedLoops>() || error.is::<DeviceSettingsError>() {
-                    true => error,
-                    false => TransientError(error).into(),
-                }
+            result => run(result?).map_err(|error| match error.is::<DeviceSettingsError>() {
+                true => error,
+                false => TransientError(error).into(),
             })?,
         }
         Ok(ExitCode::SUCCESS)

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod apply;
 mod check;
 mod check_controller;
 mod clock;
@@ -67,6 +68,8 @@ enum Command {
     WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node and site; exit with 1 unless all is well
     Status(operations::StatusArguments),
+    /// Plan, check and sign the changes of the configuration file, and send them to the nodes for their next start
+    Apply(apply::ApplyArguments),
     /// Give a node a new key and address in the configuration, to replace its host
     Replace(operations::ReplaceArguments),
     /// Make every node save the recent past that it keeps in memory; exit with 1 if one does not
@@ -99,6 +102,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::CheckSunspec(arguments) => sunspec::run_check(arguments, registry),
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => operations::show_status(arguments, registry),
+        Command::Apply(arguments) => apply::apply_configuration(arguments, registry),
         Command::Replace(arguments) => operations::replace_host(arguments, registry),
         Command::SaveRecording(arguments) => incidents::save_recordings(arguments, registry),
         Command::Merge(arguments) => operations::merge_directory(arguments, registry),

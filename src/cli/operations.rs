@@ -132,6 +132,7 @@ pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<Ex
 
 pub fn check_host(arguments: PreflightArguments, registry: &Registry) -> Result<ExitCode> {
     let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
+    configuration.check_descriptors()?;
     let node = configuration.get_node_by_name(&arguments.name)?;
     let [peer_timeout, duration] =
         [arguments.wait_s, arguments.duration_s].map(|time_s| Duration::from_secs(time_s.into()));

@@ -128,7 +128,6 @@ fn a_node_starts_reloads_and_stops_beside_a_hung_disk() {
     site.set_host_fault(HostFault::SyncDelayMs, 3_600_000);
     site.start_virtual_host("actuator0");
     site.wait_for_log("actuator0", "the disk is too slow");
-    assert!(site.get_path("data/actuator0/first_loop").exists());
     site.reload_nodes();
     site.wait_for_log("actuator0", "reloaded");
     assert_eq!(terminate_node(&mut site, "actuator0"), Some(0));

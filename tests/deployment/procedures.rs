@@ -23,13 +23,15 @@ enum Procedure {
     ReplaceHost(usize),
     ReplaceKeyWhileStopped(usize),
     AddLoop,
-    /// Adds a loop in a shard of its own, and then merges that shard with the one of site0/0.
+    /// Adds a loop in a shard of its own, and then merges the shards that have the same replicas.
     AddAndMergeShard,
-    /// With this value of `carry_over`.
-    RemoveLoop(&'static str),
-    /// With 6 or more, site1/0 moves through `import/`.
+    /// Adds a loop, and removes it again.
+    RemoveLoop,
+    /// Changes between two variants of the inverter, with this value of `--keep`.
+    ChangeController(&'static str),
+    /// Adds or removes one host at a time.
     SetHostCount(usize),
-    /// Adds hosts or removes them, and restores the former configuration and the backups.
+    /// Adds hosts or removes them, and then makes the opposite change.
     MoveAndUndo,
     ChangePeriod,
     /// By this many hours, while the nodes run.
@@ -79,11 +81,10 @@ impl Deployment {
         deployment.replica_tables = deployment.read_settings()["replica"].as_array().unwrap().clone();
         deployment.edit_settings(|settings| {
             settings.insert("sites_per_shard".into(), 1.into());
-            settings.insert("carry_over".into(), Table::new().into());
             settings["site"][0].as_table_mut().unwrap().insert("shard_count".into(), 1.into());
         });
         deployment.set_host_count(4);
-        deployment.start_nodes("everything");
+        deployment.start_nodes();
         deployment
     }
 
@@ -98,7 +99,7 @@ impl Deployment {
     }
 
     fn list_replicas(&self) -> &'static [&'static str] {
-        &REPLICA_NAMES[..self.read_settings()["replica"].as_array().unwrap().len()]
+        &REPLICA_NAMES[..self.site.read_configuration().nodes.len() - DEVICE_NAMES.len()]
     }
 
     fn get_loop_count(&self) -> i64 {
@@ -111,27 +112,10 @@ impl Deployment {
         self.edit_settings(|settings| settings["replica"] = self.replica_tables[..count].to_vec().into());
     }
 
-    /// Follows each refusal with a `carry_over` line, whose value for a change of the settings is `retention`.
-    fn start_nodes(&mut self, retention: &str) {
+    fn start_nodes(&mut self) {
         self.skipped_ns += 2_500_000_000;
         for &name in DEVICE_NAMES.iter().chain(self.list_replicas()) {
             self.site.start_virtual_host(name);
-        }
-        for &name in self.list_replicas() {
-            wait_until("a replica starts", || {
-                let status = self.site.processes.get_mut(name).unwrap().try_wait().unwrap();
-                let log = fs::read_to_string(self.site.get_path(&format!("{name}.log"))).unwrap();
-                if let Some(status) = status {
-                    assert_eq!(status.code(), Some(2), "{log}");
-                    let key = log.split(' ').find_map(|word| word.strip_prefix("carry_over.")).expect(&log);
-                    let value = if key.starts_with("change") { retention } else { "everything" };
-                    self.edit_settings(|settings| {
-                        _ = settings["carry_over"].as_table_mut().unwrap().insert(key.into(), value.into())
-                    });
-                    self.site.start_virtual_host(name);
-                }
-                log.contains("is running")
-            });
         }
         self.wait_until_voting();
     }
@@ -148,29 +132,29 @@ impl Deployment {
         });
     }
 
-    fn restart_nodes(&mut self, signal: Signal, retention: &str, edit: impl FnOnce(&mut Table)) {
-        self.site.stop_all_nodes(signal);
+    /// Applies `edit` while the nodes run, and restarts them. A command between the two must stay in force.
+    fn apply_edit(&mut self, signal: Signal, options: &str, edit: impl FnOnce(&mut Table)) {
+        let former_text = fs::read(self.site.get_path("quorumloop.toml")).unwrap();
         self.edit_settings(edit);
-        self.start_nodes(retention);
+        self.site.run_command(format!("apply {options}").trim_end(), 0);
+        let path = self.site.get_path("quorumloop.toml");
+        let text = fs::read(&path).unwrap();
+        fs::write(&path, former_text).unwrap();
+        self.dispatch_commands();
+        self.site.stop_all_nodes(signal);
+        fs::write(&path, text).unwrap();
+        self.start_nodes();
     }
 
     fn move_loop(&mut self, signal: Signal, host_count: usize) {
-        let list_holders = |count: usize| (4..8).map(move |index| REPLICA_NAMES[index % count]);
-        self.site.stop_all_nodes(signal);
-        for source in list_holders(self.list_replicas().len()) {
-            for directory in list_holders(host_count).map(|name| self.site.get_path(&format!("data/{name}/import"))) {
-                fs::create_dir_all(&directory).unwrap();
-                fs::copy(self.site.get_path(&format!("data/{source}/checkpoints")), directory.join(source)).unwrap();
-            }
+        while self.list_replicas().len() != host_count {
+            let count = self.list_replicas().len();
+            let tables = self.read_settings()["replica"].as_array().unwrap().clone();
+            self.replica_tables[..count].clone_from_slice(&tables);
+            let tables = self.replica_tables[..if count < host_count { count + 1 } else { count - 1 }].to_vec();
+            self.apply_edit(signal, "", |settings| settings["replica"] = tables.into());
+            self.check_promises();
         }
-        self.set_host_count(host_count);
-        self.start_nodes("everything");
-    }
-
-    fn list_backups(&self) -> Vec<std::path::PathBuf> {
-        let directories = REPLICA_NAMES.iter().flat_map(|name| self.site.get_path(&format!("data/{name}")).read_dir());
-        let paths = directories.flatten().map(|entry| entry.unwrap().path());
-        paths.filter(|path| path.extension().is_some_and(|extension| extension == "backup")).collect()
     }
 
     /// `signal` stops the nodes, if the procedure needs that.
@@ -188,55 +172,53 @@ impl Deployment {
             ReplaceKeyWhileStopped(index) => {
                 self.site.stop_all_nodes(signal);
                 self.site.run_command(&format!("replace replica{index}"), 0);
-                self.start_nodes("everything");
+                self.start_nodes();
             }
-            AddLoop => self.restart_nodes(signal, "everything", |settings| {
-                settings["site"][0]["loop_count"] = (loop_count + 1).into()
-            }),
+            AddLoop => {
+                self.apply_edit(signal, "", |settings| settings["site"][0]["loop_count"] = (loop_count + 1).into())
+            }
             AddAndMergeShard => {
-                for shard_count in [2, 1] {
-                    self.restart_nodes(signal, "everything", |settings| {
-                        settings["site"][0]["loop_count"] = (loop_count + 1).into();
-                        settings["site"][0]["shard_count"] = shard_count.into();
-                    });
-                    self.site.run_command("dispatch --loop site0/1 active_power_kw=0 reactive_power_kvar=0 mode=0", 0);
-                }
-            }
-            RemoveLoop(retention) => {
                 self.run_procedure(AddLoop, signal);
                 self.check_promises();
-                self.expected_powers_kw.retain(|_, _| retention != "nothing");
-                self.restart_nodes(signal, retention, |settings| {
-                    settings["site"][0]["loop_count"] = loop_count.into();
-                    settings["carry_over"] = Table::new().into();
+                self.apply_edit(signal, "--merge-shards", |settings| settings["sites_per_shard"] = 2.into());
+            }
+            RemoveLoop => {
+                self.run_procedure(AddLoop, signal);
+                self.check_promises();
+                self.apply_edit(signal, "--allow-removal", |settings| {
+                    settings["site"][0]["loop_count"] = loop_count.into()
                 });
+            }
+            ChangeController(retention) => {
+                self.apply_edit(signal, &format!("--keep {retention}"), |settings| {
+                    settings["controller"] =
+                        if settings["controller"] == "droop".into() { "inverter" } else { "droop" }.into();
+                });
+                self.expected_powers_kw.retain(|_, _| retention != "nothing");
             }
             SetHostCount(count) => self.move_loop(signal, count),
             MoveAndUndo => {
-                let former_settings = self.read_settings();
-                self.list_backups().iter().for_each(|path| fs::remove_file(path).unwrap());
-                self.move_loop(signal, if self.list_replicas().len() == 8 { 4 } else { 8 });
-                self.check_promises();
-                self.site.stop_all_nodes(signal);
-                self.list_backups()
-                    .iter()
-                    .for_each(|path| fs::rename(path, path.with_file_name("checkpoints")).unwrap());
-                self.restart_nodes(signal, "everything", |settings| *settings = former_settings);
+                let count = self.list_replicas().len();
+                self.move_loop(signal, if count > 5 { count - 2 } else { count + 2 });
+                self.move_loop(signal, count);
             }
-            ChangePeriod => self.restart_nodes(signal, "everything", |settings| {
+            ChangePeriod => self.apply_edit(signal, "", |settings| {
                 settings["period_us"] = if settings["period_us"] == 23_000.into() { 20_000 } else { 23_000 }.into();
             }),
             StepClocks(hour_count) => {
                 self.wall_offset_ns += hour_count * HOUR_NS;
                 self.site.set_host_fault(HostFault::WallOffsetNs, self.wall_offset_ns);
             }
-            Crash => self.restart_nodes(Signal::KILL, "everything", |_| {}),
+            Crash => {
+                self.site.stop_all_nodes(Signal::KILL);
+                self.start_nodes();
+            }
             BootTwice => {
                 for error_ns in [-24 * HOUR_NS, 0] {
                     self.site.stop_all_nodes(signal);
                     self.site.change_boot_id();
                     self.site.set_host_fault(HostFault::WallOffsetNs, self.wall_offset_ns + error_ns);
-                    self.start_nodes("everything");
+                    self.start_nodes();
                     self.check_promises();
                 }
             }
@@ -252,13 +234,14 @@ impl Deployment {
     }
 
     fn check_promises(&mut self) {
-        for (name, loop_id) in LOOP_NAMES.into_iter().zip([0, self.get_loop_count() as u32]) {
+        for (name, loop_id) in LOOP_NAMES.into_iter().zip([0, 1]) {
             let mut times = Vec::new();
-            wait_until("4 replicas have saved a later checkpoint, and dropped their earlier layouts", || {
+            wait_until("4 replicas have saved a later checkpoint, and dropped their predecessors", || {
                 let files =
                     Vec::from_iter(self.list_replicas().iter().map(|name| self.site.read_checkpoint_file(name)));
-                let current_files =
-                    files.iter().filter(|file| file.earlier_layouts.is_empty() && file.layout == files[0].layout);
+                let current_files = files.iter().filter(|file| {
+                    file.predecessors.is_empty() && file.former_keys.is_empty() && file.layout == files[0].layout
+                });
                 times = Vec::from_iter(current_files.filter_map(|file| {
                     let checkpoint = Certificate::parse_checkpoint(file.find_certificate(loop_id)?).unwrap();
                     Some(checkpoint.period * file.layout.as_ref()?.period_ns)
@@ -309,60 +292,8 @@ fn a_boot_with_wrong_clocks_does_not_move_the_timeline_at_the_next_boot() {
 }
 
 #[test]
-fn a_new_shard_moves_the_timed_command_of_a_shifted_one_only_with_a_carry_over_line() {
-    let mut deployment = Deployment::new();
-    deployment.run_procedure(StepClocks(2), Signal::TERM);
-    deployment.dispatch_commands();
-    deployment.run_procedure(AddAndMergeShard, Signal::TERM);
-    assert!(has_timeline_decision(&deployment), "no replica has refused the merge");
-}
-
-/// Both sites have a timed command, and site1/0 runs on other hosts, with a timeline that is 2 h ahead.
-fn create_deployment_with_two_timelines() -> Deployment {
-    let mut deployment = Deployment::new();
-    deployment.run_procedure(SetHostCount(8), Signal::TERM);
-    deployment.run_procedure(StepClocks(2), Signal::TERM);
-    deployment.site.stop_all_nodes(Signal::TERM);
-    for name in &REPLICA_NAMES[4..] {
-        fs::remove_dir_all(deployment.site.get_path(&format!("data/{name}"))).unwrap();
-    }
-    deployment.start_nodes("everything");
-    deployment.dispatch_commands();
-    deployment
-}
-
-fn merge_sites(settings: &mut Table) {
-    settings["sites_per_shard"] = 2.into();
-    settings["site"][0].as_table_mut().unwrap().remove("shard_count");
-}
-
-fn has_timeline_decision(deployment: &Deployment) -> bool {
-    deployment.read_settings()["carry_over"].as_table().unwrap().keys().any(|key| key.starts_with("timeline-"))
-}
-
-#[test]
-fn different_timelines_are_merged_only_without_a_timed_command() {
-    let mut deployment = create_deployment_with_two_timelines();
-    deployment.move_loop(Signal::TERM, 4);
-    deployment.site.stop_all_nodes(Signal::TERM);
-    let former_settings = deployment.read_settings();
-    deployment.edit_settings(merge_sites);
-    deployment.site.start_virtual_host("replica0");
-    deployment.site.wait_for_log("replica0", "the timed commands of site0/0 would expire up to 7");
-    assert_eq!(deployment.site.processes.remove("replica0").unwrap().wait().unwrap().code(), Some(2));
-
-    deployment.restart_nodes(Signal::TERM, "everything", |settings| *settings = former_settings);
-    deployment.site.run_command("dispatch --loop site0/0 active_power_kw=1 reactive_power_kvar=0 mode=1", 0);
-    deployment.restart_nodes(Signal::TERM, "everything", merge_sites);
-    assert!(!has_timeline_decision(&deployment));
-}
-
-#[test]
-fn an_imported_timeline_moves_a_timed_command_only_with_a_carry_over_line() {
-    let mut deployment = create_deployment_with_two_timelines();
-    deployment.edit_settings(merge_sites);
-    deployment.move_loop(Signal::TERM, 4);
-    assert!(has_timeline_decision(&deployment), "no replica has refused the merge");
+fn a_timed_command_survives_a_merge_with_a_shard_whose_timeline_differs() {
+    run_procedures([StepClocks(2), AddAndMergeShard].map(|procedure| (procedure, Signal::TERM)));
 }
 
 /// `PROCEDURE_SEED` selects another sequence.
@@ -373,9 +304,9 @@ fn random_procedures_keep_every_command_and_the_timeline() {
         ReplaceHost(random.usize(..4)),
         ReplaceKeyWhileStopped(random.usize(..4)),
         AddLoop,
-        RemoveLoop("everything"),
-        RemoveLoop("commands"),
-        RemoveLoop("nothing"),
+        RemoveLoop,
+        ChangeController("commands"),
+        ChangeController("nothing"),
         SetHostCount(random.usize(4..=8)),
         SetHostCount(random.usize(4..=8)),
         MoveAndUndo,

@@ -18,8 +18,6 @@ pub const READINGS_FILE: &str = "readings";
 pub const RESET_FILE: &str = "reset";
 /// Gets a line `applied|missed PERIOD SETPOINT...` for each call.
 pub const OUTPUTS_FILE: &str = "outputs";
-/// If it exists, the actuator node opens its devices by name, and writes the last name there.
-pub const NAMES_FILE: &str = "names";
 
 struct Sensor(SimulatedSensors);
 
@@ -94,11 +92,6 @@ fn run_node() {
         daemon.run_sensor(|loop_id| {
             let plant = configuration.registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale: 1.0 });
             Ok(Box::new(Sensor(SimulatedSensors::new(plant, configuration.cluster.settings.timing))))
-        })
-    } else if Path::new(NAMES_FILE).exists() {
-        daemon.run_named_actuator(|name| {
-            fs::write(NAMES_FILE, name.to_string())?;
-            Ok(Box::new(Actuator(start_output_thread())))
         })
     } else {
         let sender = start_output_thread();

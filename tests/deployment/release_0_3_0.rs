@@ -38,8 +38,8 @@ fn commands_trips_and_an_expiry_survive_an_upgrade() {
 fn an_unchanged_c_controller_keeps_its_state_its_command_and_its_recording() {
     let mut site = Site::copy_fixture("release-0.3.0/pressure");
     let source = fs::read_to_string(site.get_path("pressure.c")).unwrap();
-    site.compile_library("pressure", &source.replace("= 0.2f;", "= 0.3f;"));
-    expect_parts(&site.run_command("replica replica0", 2), &["carry_over"]);
+    site.compile_library("pressure", &source.replace(".version = 1", ".version = 2"));
+    expect_parts(&site.run_command("replica replica0", 2), &["An earlier release stored that state"]);
     site.compile_library("pressure", &source);
     let replay = site.run_command("replay simulation --loop 0 --controller-library libpressure.so", 0);
     expect_parts(&replay, &["only that release can re-execute"]);

@@ -80,12 +80,6 @@ impl Site {
             .map(|line| (line["loop"].as_u64().unwrap(), serde_json::from_value(line["setpoints"].clone()).unwrap()))
             .collect()
     }
-
-    /// Adds the line that the refusal of a replica proposes.
-    pub(crate) fn accept_proposal(&self, refusal: &str) {
-        let words: Vec<_> = refusal.split(' ').skip_while(|word| !word.starts_with("carry_over.")).take(3).collect();
-        self.edit_configuration("\ncluster_id", &format!("\n{}\ncluster_id", words.join(" ").trim_end_matches(',')));
-    }
 }
 
 /// Returns the loops that have a command in force, and its first value.
@@ -142,14 +136,15 @@ fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed
     site.run_command("replace replica1", 0);
     site.edit_configuration("period_us = 40000", "period_us = 20000");
     site.edit_configuration("\"site0\"\nloop_count = 1", "\"site0\"\nloop_count = 2");
+    site.run_command("apply", 0);
     let status = site.start_sites(2);
     assert_eq!(
         (list_commands(&status), status["initial_state_loops"].to_string()),
-        (vec![("[2]".into(), -2000.0)], "[1]".into())
+        (vec![("[1]".into(), -2000.0)], "[2]".into())
     );
     site.stop_sites();
     let setpoints = site.read_last_setpoints("");
-    assert!(setpoints[&0][0] == 0.0 && setpoints[&1][0] == 0.0 && setpoints[&2][0] < 0.0, "{setpoints:?}");
+    assert!(setpoints[&0][0] == 0.0 && setpoints[&2][0] == 0.0 && setpoints[&1][0] < 0.0, "{setpoints:?}");
 
     let report = site.run_command("check data", 0);
     assert!(report.matches("violations 0").count() == 3 && report.matches("Skipped").count() == 1, "{report}");
@@ -187,7 +182,7 @@ fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() 
     {
         assert!(refusal.contains(expected), "{refusal}");
     }
-    site.accept_proposal(&refusal);
+    site.run_command("apply --keep commands", 0);
     assert_eq!(list_commands(&site.start_sites(1)), [("[0]".into(), 5.5)]);
     site.stop_sites();
     let report = site.run_command("check data --controller-library libpressure.so", 0);
@@ -221,6 +216,7 @@ fn a_command_outlasts_a_new_period_beside_two_empty_disks_and_a_replica_that_is_
     site.stop_all_nodes(Signal::KILL);
     (0..2).for_each(|replica| fs::remove_dir_all(site.get_path(&format!("data/replica{replica}"))).unwrap());
     site.edit_configuration("period_us = 20000", "period_us = 50000");
+    site.run_command("apply", 0);
     crate::NODE_NAMES[..5].iter().for_each(|name| site.start_node(name));
     wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
     wait_until("status shows the command", || site.fetch_commands()[0]["values"][0][1] == 200.0);

@@ -46,10 +46,7 @@ impl Site {
     /// Changes the controller of the stopped nodes, and keeps only the commands.
     fn discard_controller_state(&self) {
         self.edit_configuration("controller = \"", "controller = \"droop\" # \"");
-        let output = self.create_command("replica replica0").output().unwrap();
-        let refusal = String::from_utf8(output.stderr).unwrap();
-        let key = refusal.split(' ').find(|word| word.starts_with("carry_over.")).expect(&refusal);
-        self.edit_configuration("\ncluster_id", &format!("\n{key} = 'commands'\ncluster_id"));
+        self.run_command("apply --keep commands", 0);
     }
 
     fn impose_reading(&self, channel_index: usize, reading: f32) {

@@ -7,6 +7,7 @@
 
 #[warn(missing_docs)]
 mod address;
+pub mod apply;
 mod configuration;
 pub mod init;
 #[warn(missing_docs)]
@@ -21,6 +22,6 @@ pub mod server;
 pub use address::Address;
 pub use configuration::{
     Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, RunningController, Site, TripCondition, layout,
-    read_text, settings,
+    plan, read_text, settings, stored,
 };
 pub use replacement::replace_node;

@@ -27,7 +27,7 @@ const RESPONSE_SIZE_MAX: usize = 4 << 20;
 /// The system's resolver asks its second server after 5 s, and this leaves that one time to answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests that [`send_requests`] has in flight.
-const CLIENT_THREAD_COUNT: usize = 64;
+pub(crate) const CLIENT_THREAD_COUNT: usize = 64;
 
 /// A type of request. To add one, implement this and pass its handler to [`Handlers::add_handler`].
 pub trait Request: Serialize + DeserializeOwned {
@@ -97,6 +97,16 @@ pub fn send_request<R: Request>(
     request: &R,
     timeout: Duration,
 ) -> Result<R::Response> {
+    send_cluster_request(&configuration.cluster.id, node, request, timeout)
+}
+
+/// As [`send_request`], for a node that no descriptor may name yet.
+pub(crate) fn send_cluster_request<R: Request>(
+    cluster_id: &ClusterId,
+    node: &NodeConfiguration,
+    request: &R,
+    timeout: Duration,
+) -> Result<R::Response> {
     let (nonce, arguments) = (draw_random_bytes()?, serde_json::to_value(request)?);
     let request = serde_json::to_vec(&Envelope { name: R::NAME.into(), nonce, arguments })?;
     let size = request.len();
@@ -105,7 +115,7 @@ pub fn send_request<R: Request>(
     write_message(connection, &request)?;
     let message = read_message(connection, RESPONSE_SIZE_MAX)?;
     let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
-    let signed_bytes = get_signed_bytes(&configuration.cluster.id, &request, response);
+    let signed_bytes = get_signed_bytes(cluster_id, &request, response);
     ensure!(
         VerifyingKey::new(node.id, &node.public_key)?.verify_signature(&signed_bytes, signature),
         "the response is not signed with the key that the configuration gives for {}",

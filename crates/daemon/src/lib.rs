@@ -11,6 +11,5 @@ pub mod observer;
 pub mod preflight;
 
 pub use daemon::{
-    Daemon, DaemonOptions, DeviceHealth, DeviceReporter, DeviceSettingsError, RenumberedLoops, StartCancelled,
-    TransientError,
+    Daemon, DaemonOptions, DeviceHealth, DeviceReporter, DeviceSettingsError, StartCancelled, TransientError,
 };

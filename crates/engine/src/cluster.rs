@@ -5,9 +5,9 @@ use crate::constants::THREAD_KEY_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::reply_pacer::ReplyPacer;
 use crate::simulation_guard::DeviceKind;
-use crate::{CommandMailbox, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
+use crate::{CommandMailbox, DEVICE_COUNT_MAX, Handover, Predecessor, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
 use crate::{LOOP_ID_END_MAX, assign_ports};
-use quorumloop_controller::{Program, Retention, RideThrough};
+use quorumloop_controller::{Program, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
 use quorumloop_wire::{
     ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT, SecretKey, ShardId, Time,
@@ -53,8 +53,10 @@ pub struct Cluster {
     fingerprints: Vec<Fingerprint>,
     /// The bindings in `program` follow from these.
     sites: Sites,
-    /// What to keep of stored state, by [`Layout::compute_change_id`](crate::Layout::compute_change_id).
-    pub carry_over: BTreeMap<String, Retention>,
+    /// Of the descriptors; 0 until the operator has signed some.
+    pub generation: u32,
+    /// The layouts that the descriptors name as replaced.
+    pub predecessors: Vec<Predecessor>,
     /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
     pub ride_through: Option<RideThrough>,
     /// Replaces the timeouts that a replica derives from the period. Replicas may differ in it.
@@ -112,7 +114,8 @@ impl Cluster {
             device_shards: device_shards.collect(),
             shard_indexes,
             sites: Sites::default(),
-            carry_over: BTreeMap::new(),
+            generation: 0,
+            predecessors: Vec::new(),
             id,
             program,
             settings,
@@ -182,8 +185,8 @@ impl Cluster {
     }
 
     #[must_use]
-    pub fn with_carry_over(self, carry_over: BTreeMap<String, Retention>) -> Self {
-        Self { carry_over, ..self }
+    pub fn with_generation(self, generation: u32, predecessors: Vec<Predecessor>) -> Self {
+        Self { generation, predecessors, ..self }
     }
 
     pub fn get_sites(&self) -> &Sites {
@@ -257,7 +260,7 @@ pub struct Node {
     pub nonce_seed: u128,
     pub command_mailbox: Arc<CommandMailbox>,
     /// [`Self::new`] gives none.
-    pub earlier_layouts: Arc<EarlierLayouts>,
+    pub handover: Option<Arc<Handover>>,
     pub start_conditions: Arc<crate::StartConditions>,
     /// What the disk held of each shard's timeline at the start. [`Self::new`] gives none.
     pub saved_timelines: Arc<BTreeMap<ShardId, crate::SavedTimeline>>,
@@ -313,7 +316,7 @@ impl Node {
             nonce_seed,
             device_kind,
             is_stopping,
-            earlier_layouts: Arc::default(),
+            handover: None,
             saved_timelines: Arc::default(),
             command_mailbox,
         })

@@ -1,74 +1,92 @@
 //! What a loop's stored state and commands belong to: the loop's name, the controller and the period.
 
-use crate::{Cluster, LoopName, Shard, Sites};
-use quorumloop_controller::ControllerIdentity;
-use quorumloop_wire::{Certificate, LoopId, NodeId, PublicKey, Time};
+use crate::{Cluster, LoopName, Sites};
+use quorumloop_controller::{ControllerIdentity, Retention};
+use quorumloop_wire::{Certificate, LoopId, NodeId, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64;
 
-/// The settings under which certificates were signed, as a checkpoint file records them.
+/// The version of the checkpoint file, and of the arrangement of a loop's state in it.
+pub const CHECKPOINT_VERSION: u32 = 4;
+
+/// The settings under which the certificates of some loops are signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
+    /// The [`CHECKPOINT_VERSION`] of the release that arranged the states.
+    pub version: u32,
     pub controller: ControllerIdentity,
     pub state_size: usize,
     pub period_ns: Time,
     pub sites: Sites,
     /// The loops and the replica nodes of each shard, in loop order.
     pub shards: Vec<(Range<LoopId>, Vec<NodeId>)>,
-    /// The signing key of each replica node.
-    pub signing_keys: BTreeMap<NodeId, [u8; 32]>,
+}
+
+/// A layout that the present one has replaced. A loop's newest certificate may still be of that layout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub layout: Layout,
+    /// What the operator has chosen to keep of its states. Without a choice, the controller must convert them.
+    pub retention: Option<Retention>,
 }
 
 impl Layout {
-    /// `public_keys` is indexed by node id.
-    pub fn new(
-        controller: ControllerIdentity,
-        state_size: usize,
-        period_ns: Time,
-        sites: Sites,
-        shards: &[Shard],
-        public_keys: &[PublicKey],
-    ) -> Self {
-        let replicas = shards.iter().flat_map(|shard| &shard.replicas);
-        let signing_keys = replicas.map(|&node_id| (node_id, public_keys[usize::from(node_id)].signing)).collect();
-        let shards = shards.iter().map(|shard| (shard.loops.clone(), shard.replicas.clone())).collect();
-        Self { controller, state_size, period_ns, sites, shards, signing_keys }
-    }
-
     /// By replica index; empty if there is no such loop.
     pub fn get_replicas(&self, loop_id: LoopId) -> &[NodeId] {
         let shard = self.shards.get(self.shards.partition_point(|(loops, _)| loops.end <= loop_id));
-        shard.map_or(&[], |(_, replicas)| replicas)
+        shard.filter(|(loops, _)| loops.contains(&loop_id)).map_or(&[], |(_, replicas)| replicas)
     }
 
-    /// Returns `None` for a layout of version 0.1.0, whose states have no binding.
+    /// Returns the layout of only `loops`, unless it has none of them.
+    pub fn select_loops(&self, loops: &Range<LoopId>) -> Option<Self> {
+        let later_shards = &self.shards[self.shards.partition_point(|(other, _)| other.end <= loops.start)..];
+        let shards = later_shards.iter().take_while(|(other, _)| other.start < loops.end);
+        let shards = Vec::from_iter(
+            shards.map(|(other, replicas)| (other.start.max(loops.start)..other.end.min(loops.end), replicas.clone())),
+        );
+        let (controller, sites) = (self.controller.clone(), self.sites.select_loops(loops.clone()));
+        (!shards.is_empty()).then_some(Self { controller, sites, shards, ..*self })
+    }
+
+    /// True if a state needs no conversion from this layout to `other`, apart from its binding.
+    pub fn has_same_program(&self, other: &Self) -> bool {
+        (self.version, &self.controller, self.period_ns) == (other.version, &other.controller, other.period_ns)
+    }
+
+    /// Returns `None` if the controller has no revision. Its states then have no binding.
     pub fn find_binding(&self, name: LoopName) -> Option<u64> {
         self.controller.revision.map(|revision| name.compute_binding(revision.fingerprint, self.period_ns))
     }
 
-    /// True if `certificate` claims to be one of the loop `name` under this layout.
-    pub(crate) fn is_certificate_of(&self, name: LoopName, certificate: &Certificate) -> bool {
-        self.sites.find_name(certificate.checkpoint.loop_id) == Some(name)
-            && certificate.state.len() == self.state_size
-            && self.find_binding(name).is_none_or(|binding| certificate.state.ends_with(&binding.to_le_bytes()))
+    /// True if `certificate` claims to be one of `loop_id` under this layout.
+    pub fn is_certificate_of(&self, loop_id: LoopId, certificate: &Certificate) -> bool {
+        let Some(name) = self.sites.find_name(loop_id) else { return false };
+        let has_id = certificate.checkpoint.loop_id == loop_id;
+        // A later loop can have a removed one's name. Only earlier releases have given a loop another id.
+        let has_binding = |binding: u64| {
+            certificate.state.ends_with(&binding.to_le_bytes()) && (has_id || self.version < CHECKPOINT_VERSION)
+        };
+        certificate.state.len() == self.state_size && self.find_binding(name).map_or(has_id, has_binding)
     }
+}
 
-    /// Returns the key under which a configuration's `carry_over` decides about the change from this layout to `next`.
-    /// It is the same on all replicas, whichever of them have had their keys replaced.
-    pub fn compute_change_id(&self, next: &Self) -> String {
-        let settings =
-            [self, next].map(|layout| (&layout.controller, layout.period_ns, layout.sites.get_runs(), &layout.shards));
-        format!("change-{:08x}", xxh3_64(format!("{settings:?}").as_bytes()) as u32)
+impl Predecessor {
+    /// See [`Layout::select_loops`].
+    pub fn select_loops(&self, loops: &Range<LoopId>) -> Option<Self> {
+        Some(Self { layout: self.layout.select_loops(loops)?, retention: self.retention })
     }
 }
 
 impl Cluster {
     pub fn get_layout(&self) -> Layout {
-        let (state_size, period_ns) = (self.settings.state_size, self.settings.timing.period_ns);
-        let (controller, sites) = (self.program.get_identity(), self.get_sites().clone());
-        Layout::new(controller, state_size, period_ns, sites, &self.shards, &self.public_keys)
+        Layout {
+            version: CHECKPOINT_VERSION,
+            controller: self.program.get_identity(),
+            state_size: self.settings.state_size,
+            period_ns: self.settings.timing.period_ns,
+            sites: self.get_sites().clone(),
+            shards: self.shards.iter().map(|shard| (shard.loops.clone(), shard.replicas.clone())).collect(),
+        }
     }
 
     /// Panics if there is no such loop.
@@ -84,16 +102,12 @@ impl Cluster {
 
     /// True if `state` is one of this loop, controller and period.
     pub fn has_current_binding(&self, loop_id: LoopId, state: &[u8]) -> bool {
-        state.len() == self.settings.state_size && self.ends_with_binding(loop_id, state)
+        state.len() == self.settings.state_size && state.ends_with(&self.get_loop_binding(loop_id).to_le_bytes())
     }
 
-    fn ends_with_binding(&self, loop_id: LoopId, bytes: &[u8]) -> bool {
-        bytes.ends_with(&self.get_loop_binding(loop_id).to_le_bytes())
-    }
-
-    /// True if the valid, encoded `certificate` has the loop's present number and binding, and so needs no conversion.
+    /// True if the valid, encoded `certificate` has the loop's id and present binding, and so needs no conversion.
     pub fn is_current_certificate(&self, loop_id: LoopId, certificate: &[u8]) -> bool {
         Certificate::parse_checkpoint(certificate).is_ok_and(|checkpoint| checkpoint.loop_id == loop_id)
-            && self.ends_with_binding(loop_id, certificate)
+            && Certificate::parse_state(certificate).is_ok_and(|state| self.has_current_binding(loop_id, state))
     }
 }

@@ -35,13 +35,13 @@ mod vote_demand;
 mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
-pub use certificates::{CertificateOpener, EarlierLayout, EarlierLayouts, OpenError, ReportedChange};
+pub use certificates::{CertificateOpener, Handover, OpenError, SigningKeys, StateConverter};
 pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use constants::WITNESS_PERIODS;
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use interface::compute_interface_hash;
-pub use layout::Layout;
+pub use layout::{CHECKPOINT_VERSION, Layout, Predecessor};
 pub use loop_names::{LOOP_ID_END_MAX, LoopName, LoopRun, Sites};
 pub use placement::{
     DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, assign_ports, place_devices,

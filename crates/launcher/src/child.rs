@@ -76,7 +76,7 @@ fn assemble_node(launch: &Launch, setup: &Setup, index: usize, meter: &MeterTarg
         worker_count: launch.process.get_node_worker_count(),
         addresses: &launch.addresses,
         data_directory: &launch.data_directory,
-        list_recorded_layouts: &Vec::new,
+        release_context: Default::default(),
     };
     let mut open_node = OpenNode::open(settings, RecordRings::open(rings_file, cluster, node_id)?)?;
     open_node.has_idle_background = launch.plan.shares_cores;

@@ -1,29 +1,38 @@
-//! Writes the checkpoint file. It keeps the former file before the first write, and deletes the imports after it.
+//! Writes the checkpoint file. Before the first write it keeps a damaged file, and after it the generation.
 
-use crate::{create_directory_durably, sync_parent_directory, write_atomically};
+use crate::{create_directory_durably, write_atomically};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What must succeed before the file is first written.
 pub(crate) enum Preparation {
     CreateDirectory,
-    /// Keeps these contents under a name that tells them apart, so that a wrong decision can be undone.
+    /// Keeps these contents under a name that tells them apart.
     WriteBackup(Vec<u8>),
     RenameUnreadableFile,
 }
 
+/// Returns the file that tells a copy of the checkpoint file `path` from before a change from the present one.
+fn get_generation_path(path: &Path) -> PathBuf {
+    path.with_file_name("saved_generation")
+}
+
+/// Returns the newest generation of the configuration under which the checkpoint file `path` has been written.
+pub(crate) fn read_saved_generation(path: &Path) -> u32 {
+    std::fs::read_to_string(get_generation_path(path)).ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)
+}
+
 #[derive(Default)]
 pub struct CheckpointWriter {
-    pub(crate) path: PathBuf,
-    pub(crate) preparations: Vec<Preparation>,
-    pub(crate) import_paths: Vec<PathBuf>,
-    has_undeleted_import: bool,
+    path: PathBuf,
+    preparation: Option<Preparation>,
+    new_generation: Option<u32>,
 }
 
 impl CheckpointWriter {
-    pub(crate) fn new(path: PathBuf) -> Self {
-        Self { path, ..Self::default() }
+    pub(crate) fn new(path: PathBuf, preparation: Option<Preparation>, new_generation: Option<u32>) -> Self {
+        Self { path, preparation, new_generation }
     }
 
     fn run_preparation(&self, preparation: &Preparation) -> io::Result<()> {
@@ -51,22 +60,13 @@ impl CheckpointWriter {
     }
 
     pub fn write_file(&mut self, bytes: &[u8]) -> io::Result<()> {
-        while let Some(preparation) = self.preparations.first() {
-            self.run_preparation(preparation)?;
-            self.preparations.remove(0);
-        }
+        self.preparation.as_ref().map_or(Ok(()), |preparation| self.run_preparation(preparation))?;
+        self.preparation = None;
         write_atomically(&self.path, bytes)?;
-        for path in self.import_paths.drain(..) {
-            if let Err(error) = std::fs::remove_file(&path).and_then(|()| sync_parent_directory(&path)) {
-                tracing::warn!("cannot delete {}, which is imported and now ignored: {error}", path.display());
-                self.has_undeleted_import = true;
-            }
+        if let Some(generation) = self.new_generation {
+            write_atomically(&get_generation_path(&self.path), format!("{generation}\n").as_bytes())?;
+            self.new_generation = None;
         }
         Ok(())
-    }
-
-    /// True if the next start may find an import that has been applied.
-    pub(crate) fn has_imports(&self) -> bool {
-        self.has_undeleted_import || !self.import_paths.is_empty()
     }
 }

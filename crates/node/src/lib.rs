@@ -36,10 +36,8 @@ pub use saved_periods::{AppliedPeriods, SavedPeriods};
 pub use saving::{PERIOD_SAVE_INTERVAL, SAVE_DURATION_MAX, STOP_TIMEOUT};
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError, raise_descriptor_limit, reserve_descriptors};
-pub use storage::{
-    CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError, UnconfirmedImport,
-};
-pub use stored_state::{StateLoss, StoredState, load_stored_state};
+pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};
+pub use stored_state::{StateLoss, StoredState, describe_conversion_failure, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;
 pub use system::mapping::Mapping;
 pub use system::memory_lock::lock_memory;

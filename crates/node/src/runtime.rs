@@ -146,7 +146,7 @@ impl Runtime {
     pub(crate) fn start_saving(
         &mut self,
         data: SavedData,
-        mut write: impl FnMut(WriteRequest) -> io::Result<bool> + Send + 'static,
+        mut write: impl FnMut(WriteRequest) -> io::Result<()> + Send + 'static,
         report: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<()> {
         let (host, is_stopping) = (self.host.clone(), self.is_stopping.clone());

@@ -25,8 +25,6 @@ pub(crate) const TIME_MAX: Time = 1 << 62;
 const OFFSET_PREFERENCE: Time = 1_000_000_000;
 /// How far a corrected timeline can lead a right clock, because each outage of unknown length counted as 2 s.
 const CORRECTED_LEAD_MAX: Time = 60_000_000_000;
-/// A larger change of a shift is a step of the wall clock or of the timeline.
-const SHIFT_TOLERANCE: u64 = 100_000_000;
 /// A smaller error of a wall clock needs no correction, because any boot can move the timeline as far.
 const CLOCK_ERROR_MIN: Time = 2_000_000_000;
 /// The longest time for which an actuator node with a working disk applies periods after the saved one.
@@ -76,13 +74,6 @@ impl Entry {
         time.clamp(self.time, self.time + UNSAVED_DURATION_MAX)
     }
 
-    /// Returns about the time with which a replica resumes from this entry at the reading `wall`.
-    fn estimate_resumed_time(&self, wall: Clock) -> Time {
-        let wall_time = Some(wall.now.saturating_add(self.select_shift(wall.now).0));
-        let wall_time = wall_time.filter(|&time| time < START_TIME_MAX).unwrap_or(0);
-        self.offset.map_or(wall_time.max(self.time + UNSAVED_DURATION_MAX), |offset| wall.monotonic + offset)
-    }
-
     /// Returns the shift to resume with at the wall time `now`, and the last shift under a plausible clock if the clock
     /// may still be wrong.
     fn select_shift(&self, now: Time) -> (Time, Option<Time>) {
@@ -102,13 +93,6 @@ impl Entry {
 /// Timelines by loop name. If several entries name a loop, the latest counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedPeriods(Vec<Entry>);
-
-/// The present time on a loop's stored timeline, and on the one that its shard resumes.
-pub(crate) struct TimelineJump {
-    pub loop_id: LoopId,
-    pub loop_time: Time,
-    pub shard_time: Time,
-}
 
 /// Combines the timelines that a node started with and those that it runs on.
 #[derive(Default)]
@@ -148,21 +132,6 @@ impl TimelineCollector {
         }
         node.saved_timelines = timelines.into();
         Self { stored, uncorrected_shifts, start_shifts }
-    }
-
-    /// Returns each loop of `node` whose shard resumes on another timeline than the loop's own.
-    pub fn list_timeline_jumps(&self, node: &Node, wall: Clock) -> Vec<TimelineJump> {
-        let find_time = |loops| Some(self.stored.find_entry(node, &loops)?.estimate_resumed_time(wall));
-        let mut jumps = Vec::new();
-        for shard in node.get_shards() {
-            let Some(shard_time) = find_time(shard.loops.clone()) else { continue };
-            jumps.extend(shard.loops.clone().filter_map(|loop_id| {
-                let loop_time = find_time(loop_id..loop_id + 1)?;
-                let is_jump = shard_time.abs_diff(loop_time) > CLOCK_ERROR_MIN as u64;
-                is_jump.then_some(TimelineJump { loop_id, loop_time, shard_time })
-            }));
-        }
-        jumps
     }
 
     /// The wall clock has proved to be right, so the present shifts apply after the next boot.
@@ -247,31 +216,6 @@ impl SavedPeriods {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub(crate) fn add_entries(&mut self, other: &Self) {
-        self.0.extend_from_slice(&other.0);
-    }
-
-    /// Gives imported entries for the same loops the lower median of their shifts that are plausible at the wall time
-    /// `now`. Each shift refers to its writer's clock, and one wrong clock must not move the timelines of all importers.
-    pub(crate) fn equalize_shifts(&mut self, now: Time) {
-        self.0.sort_by_key(|Entry { names, .. }| (names.site_hash, names.indexes.start, names.indexes.end));
-        for entries in self.0.chunk_by_mut(|left, right| left.names == right.names) {
-            let time = entries.iter().map(|entry| entry.time).fold(0, Time::max);
-            let candidates = entries.iter().map(|entry| (entry.select_shift(now).0, entry.shift, entry.correction));
-            let mut candidates: Vec<_> = candidates.filter(|(shift, ..)| now.saturating_add(*shift) >= time).collect();
-            candidates.sort_unstable();
-            if let Some(&(_, shift, correction)) = candidates.get(candidates.len().saturating_sub(1) / 2) {
-                entries.iter_mut().for_each(|entry| (entry.shift, entry.correction) = (shift, correction));
-            }
-        }
-    }
-
-    /// True if a replica with a right wall clock would resume at the same time from either.
-    pub(crate) fn has_same_shifts(&self, other: &Self) -> bool {
-        let is_same = |(left, right): (&Entry, &Entry)| left.shift.abs_diff(right.shift) <= SHIFT_TOLERANCE;
-        self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(is_same)
     }
 
     /// Returns a copy after its sequence number, or `None` for a wrong checksum, version or cluster id.
@@ -447,18 +391,6 @@ mod tests {
     }
 
     #[test]
-    fn one_wrong_clock_among_the_writers_of_imports_does_not_decide_the_shift() {
-        for (shifts, expected) in
-            [(&[0, 0, 0, HOUR][..], 0), (&[HOUR, 0], 0), (&[-HOUR, 0], 0), (&[HOUR, HOUR, 0], HOUR)]
-        {
-            let create_entry = |&shift| Entry { time: 100 * HOUR, shift, ..Entry::default() };
-            let mut periods = SavedPeriods(shifts.iter().map(create_entry).collect());
-            periods.equalize_shifts(100 * HOUR + 10);
-            assert!(periods.0.iter().all(|entry| entry.shift == expected), "shifts={shifts:?}");
-        }
-    }
-
-    #[test]
     fn a_clock_behind_those_of_the_peers_or_behind_a_joined_timeline_is_in_doubt() {
         let mut collector = TimelineCollector { start_shifts: [(1, 0), (2, 0)].into(), ..Default::default() };
         for (shard_id, shift, peer_difference, expected) in
@@ -484,7 +416,7 @@ mod tests {
     fn a_file_of_version_1_gives_the_periods_of_its_newer_copy() {
         let controller = serde_json::json!({"name": "c", "revision": {"version": 1, "fingerprint": 2, "channel_count": 0,
             "channel_hash": 0, "command_field_count": 0, "command_field_hash": 0}});
-        let layout = serde_json::json!({"controller": controller, "state_size": 8, "period_ns": 10, "signing_keys": {},
+        let layout = serde_json::json!({"controller": controller, "state_size": 8, "period_ns": 10, "version": 2,
             "sites": [["north", {"start": 0, "end": 2}]], "shards": [[{"start": 0, "end": 2}, [0, 1, 2, 3]]]});
         let layout: Layout = serde_json::from_value(layout).unwrap();
         let binding = layout.find_binding(layout.sites.find_name(0).unwrap()).unwrap();

@@ -3,11 +3,10 @@
 use crate::durable_files::create_write_timeout;
 use crate::saved_periods::TimelineCollector;
 use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_clock_error_bound, read_system_clock};
-use quorumloop_engine::{CHECKPOINT_PERIODS, CertificateOpener, Node, Shard};
+use quorumloop_engine::{CertificateOpener, Node, Shard};
 use quorumloop_wire::{Certificate, Checkpoint, LoopId, Period, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -24,9 +23,6 @@ const WRITE_OVERHEAD_SIZE: usize = 32 << 10;
 const DEFAULT_INTERVAL_MAX: Duration = Duration::from_secs(60);
 /// How long a node that stops waits for its disk.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-/// The age of the newest checkpoint at the last write, in periods, if the loop's other replicas stopped at about the same
-/// time. A loop that still runs has a newer one, and a replica that had lost its peers has an older one.
-const STOPPED_LOOP_AGES: Range<Period> = 3 * CHECKPOINT_PERIODS / 2..8 * CHECKPOINT_PERIODS;
 /// A wall clock counts as right once the time service has reported it as synchronized for this long.
 const SYNCHRONIZED_DURATION_MIN: Duration = Duration::from_secs(60);
 
@@ -44,13 +40,12 @@ pub(crate) struct WriteRequest {
 /// The thread that does the writes, so that one which never returns still raises the alarm.
 pub(crate) struct DiskThread {
     pub requests: Sender<WriteRequest>,
-    /// After a success, whether the data directory still has imports.
-    pub results: Receiver<io::Result<bool>>,
+    pub results: Receiver<io::Result<()>>,
 }
 
 impl DiskThread {
     /// Returns `None` if the node stops and the write has not finished after [`STOP_TIMEOUT`].
-    fn wait_for_result(&self, is_stopping: &AtomicBool) -> Option<io::Result<bool>> {
+    fn wait_for_result(&self, is_stopping: &AtomicBool) -> Option<io::Result<()>> {
         while !is_stopping.load(Relaxed) {
             if let Ok(result) = self.results.recv_timeout(SAVE_INTERVAL) {
                 return Some(result);
@@ -69,36 +64,31 @@ fn read_period(node: &Node, shard: &Shard) -> Period {
     node.cluster.settings.timing.get_period(read_system_clock().monotonic + offset)
 }
 
-fn list_stopped_loops(node: &Node, file: &CheckpointFile) -> BTreeSet<LoopId> {
-    let list_loops = |shard: &Shard| {
-        let period = read_period(node, shard);
-        let is_last = move |checkpoint: Checkpoint| STOPPED_LOOP_AGES.contains(&(period - checkpoint.period));
-        shard.loops.clone().filter(move |&loop_id| find_checkpoint(file, loop_id).is_some_and(is_last))
-    };
-    node.get_shards().flat_map(list_loops).collect()
-}
-
-/// Keeps in the file exactly those layouts that a loop's newest certificate on any replica may need.
-struct LayoutTracker {
-    loaded_checkpoints: BTreeMap<LoopId, Checkpoint>,
+/// Keeps the predecessors and the former keys in the file until no loop's newest certificate on any replica can need them.
+struct HandoverTracker {
+    /// The loops without a new certificate, and the checkpoint that each had at the start.
+    unsettled_loops: BTreeMap<LoopId, Option<Checkpoint>>,
+    /// The loops whose first new certificate awaits its write.
+    unwritten_loops: BTreeSet<LoopId>,
     /// The last period of a checkpoint on which a key that a reload has replaced can have been accepted.
     revocation_periods: BTreeMap<ShardId, Period>,
 }
 
-impl LayoutTracker {
-    fn new(file: &CheckpointFile) -> Self {
-        let checkpoints = file.certificates.keys().filter_map(|&id| Some((id, find_checkpoint(file, id)?)));
-        Self { loaded_checkpoints: checkpoints.collect(), revocation_periods: BTreeMap::new() }
+impl HandoverTracker {
+    fn new(node: &Node, file: &CheckpointFile) -> Self {
+        let loops = node.get_shards().flat_map(|shard| shard.loops.clone());
+        let unsettled_loops = loops.map(|loop_id| (loop_id, find_checkpoint(file, loop_id))).collect();
+        Self { unsettled_loops, unwritten_loops: BTreeSet::new(), revocation_periods: BTreeMap::new() }
     }
 
     /// Call it after collecting the certificates, so that `file` names the keys of each. Returns true after a change.
     fn apply_updates(&mut self, host: &SystemHost, file: &mut CheckpointFile) -> bool {
         let (node, mut updates) = (host.get_node(), host.get_store().lock_updates());
-        let has_changes =
-            !updates.layouts.is_empty() || updates.initial_starts.is_some() || !updates.former_first_loops.is_empty();
-        file.former_first_loops.append(&mut updates.former_first_loops);
-        for layout in updates.layouts.drain(..) {
-            file.replace_keys(layout, node.get_shards().flat_map(|shard| shard.loops.clone()).collect());
+        let has_changes = !updates.signing_keys.is_empty() || updates.initial_starts.is_some();
+        for signing_keys in updates.signing_keys.drain(..) {
+            file.former_keys = &(&file.former_keys | &file.signing_keys) - &signing_keys;
+            file.signing_keys = signing_keys;
+            self.unsettled_loops = Self::new(node, file).unsettled_loops;
             self.revocation_periods = node.get_shards().map(|shard| (shard.id, read_period(node, shard) + 1)).collect();
         }
         if let Some(initial_starts) = updates.initial_starts.take() {
@@ -107,30 +97,32 @@ impl LayoutTracker {
         drop(updates);
         let is_lost = |&loop_id: &LoopId| find_checkpoint(file, loop_id).is_none_or(|checkpoint| checkpoint.is_reset());
         file.lost_loops = file.lost_loops.iter().copied().filter(is_lost).collect();
-        self.retire_earlier_layouts(node, file) || has_changes
+        self.find_new_certificates(node, file) || has_changes
     }
 
-    /// Ends the validity of earlier layouts for each loop that has a new certificate. Besides the loaded one, a worker
-    /// offers only certificates from after its start. Returns true if that leaves a layout without loops.
-    fn retire_earlier_layouts(&self, node: &Node, file: &mut CheckpointFile) -> bool {
-        let (mut opener, layout_count) = (CertificateOpener::default(), file.earlier_layouts.len());
-        for loop_id in BTreeSet::from_iter(file.earlier_layouts.iter().flat_map(|earlier| &earlier.loops).copied()) {
+    /// Besides the loaded one, a worker offers only certificates from after its start, or of a predecessor. Returns true
+    /// once the last loop has a new one.
+    fn find_new_certificates(&mut self, node: &Node, file: &mut CheckpointFile) -> bool {
+        let (mut opener, had_unsettled_loop) = (CertificateOpener::default(), !self.unsettled_loops.is_empty());
+        let is_settled = |&loop_id: &LoopId, loaded: &mut Option<Checkpoint>| {
             let revocation_period =
                 node.cluster.find_shard(loop_id).and_then(|shard| self.revocation_periods.get(&shard.id));
-            let is_new = |checkpoint: Checkpoint| {
-                Some(&checkpoint) != self.loaded_checkpoints.get(&loop_id)
-                    && Some(&checkpoint.period) > revocation_period
-            };
-            if find_checkpoint(file, loop_id).is_some_and(is_new)
+            let is_new =
+                |checkpoint: Checkpoint| Some(checkpoint) != *loaded && Some(&checkpoint.period) > revocation_period;
+            find_checkpoint(file, loop_id).is_some_and(is_new)
                 && opener.is_of_present_layout(node, loop_id, &file.certificates[&loop_id])
-            {
-                node.earlier_layouts.retire_for(loop_id);
-                file.unconfirmed_imports.remove(&loop_id);
-                file.earlier_layouts.iter_mut().for_each(|earlier| _ = earlier.loops.remove(&loop_id));
-            }
+        };
+        self.unwritten_loops.extend(self.unsettled_loops.extract_if(.., is_settled).map(|(loop_id, _)| loop_id));
+        if self.unsettled_loops.is_empty() {
+            file.predecessors.clear();
+            file.former_keys.clear();
         }
-        file.earlier_layouts.retain(|earlier| !earlier.loops.is_empty());
-        file.earlier_layouts.len() < layout_count
+        had_unsettled_loop && self.unsettled_loops.is_empty()
+    }
+
+    /// Call it when the disk has all collected certificates.
+    fn note_saved_file(&mut self, node: &Node) {
+        std::mem::take(&mut self.unwritten_loops).into_iter().for_each(|id| node.start_conditions.note_settled(id));
     }
 }
 
@@ -150,7 +142,8 @@ pub(crate) fn save_certificates(
     is_stopping: &AtomicBool,
     mut report: impl FnMut(Option<io::Error>),
 ) -> io::Result<()> {
-    let (node, store, mut layouts) = (host.get_node(), host.get_store(), LayoutTracker::new(&file));
+    let (node, store) = (host.get_node(), host.get_store());
+    let mut handover = HandoverTracker::new(node, &file);
     let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, needs_write, false);
     let started_at = Instant::now();
     let [mut due_at, mut periods_due_at, mut collected_at, mut unsynchronized_at] = [started_at; _];
@@ -167,16 +160,11 @@ pub(crate) fn save_certificates(
         }
         let collection = store.collect_certificates(&mut file);
         let periods = timelines.collect_periods(node, read_system_clock().monotonic);
-        if is_last {
-            file.stopped_loops = list_stopped_loops(node, &file);
-        }
-        let has_new_header = layouts.apply_updates(host, &mut file)
-            || (!file.certificates.is_empty() && (is_last || !periods.has_same_shifts(&file.timelines)));
+        let has_new_header = handover.apply_updates(host, &mut file);
         has_unsaved_changes |= collection.has_changes || has_new_header;
         let is_urgent = has_alarm || is_last || collection.is_requested || has_new_header;
         let mut request = WriteRequest { periods: None, checkpoints: None };
         if has_alarm || (has_unsaved_changes && (is_urgent || collected_at >= due_at)) {
-            file.timelines.clone_from(&periods);
             let bytes = file.encode(&node.cluster.id);
             let interval = store.find_save_interval().unwrap_or(get_default_save_interval(bytes.len()));
             // The interval grows with the uptime, so that the state after a start or a conversion is saved soon.
@@ -202,13 +190,14 @@ pub(crate) fn save_certificates(
                 report(alarm);
             }
             match timely_result.or_else(|| disk.wait_for_result(is_stopping)) {
-                Some(Ok(has_imports)) => file.applied_imports.retain(|_| has_imports),
+                Some(Ok(())) => {}
                 Some(Err(error)) if is_last => return Err(error),
                 Some(Err(_)) => continue,
                 None => return Err(create_write_timeout(STOP_TIMEOUT)),
             }
         }
         if !has_unsaved_changes {
+            handover.note_saved_file(node);
             node.command_mailbox.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
         }
     }

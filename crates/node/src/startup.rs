@@ -7,7 +7,8 @@ use crate::{
     CheckpointFile, Network, NetworkError, RecordRings, Runtime, SavedPeriods, Scheduling, StorageError, StoredState,
     SystemHost, draw_random_bytes, load_stored_state, set_idle_policy,
 };
-use quorumloop_engine::{Cluster, ClusterError, Layout, Node, Worker};
+use quorumloop_engine::{Cluster, ClusterError, Node, Worker};
+use quorumloop_migration::ReleaseContext;
 use quorumloop_wire::{NodeId, SecretKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
@@ -38,8 +39,7 @@ pub struct NodeSettings<'a> {
     /// Each node's first address, by node id.
     pub addresses: &'a [SocketAddr],
     pub data_directory: &'a Path,
-    /// See [`load_stored_state`].
-    pub list_recorded_layouts: &'a dyn Fn() -> Vec<Layout>,
+    pub release_context: ReleaseContext<'a>,
 }
 
 /// A node that has its keys, sockets and checkpoints, but no threads yet.
@@ -83,7 +83,7 @@ impl OpenNode {
         let (checkpoint_path, mut stored) = (CheckpointFile::get_path(data_directory), StoredState::default());
         let periods_path = SavedPeriods::get_path(data_directory);
         if node.get_shards().any(|shard| shard.replicas.contains(&node_id)) {
-            stored = load_stored_state(&mut node, data_directory, settings.list_recorded_layouts)
+            stored = load_stored_state(&mut node, data_directory, settings.release_context)
                 .map_err(|cause| StartupError::Storage { path: checkpoint_path, cause })?;
         }
         let period_writer = PeriodWriter::new(periods_path, cluster.id);
@@ -106,8 +106,7 @@ impl OpenNode {
         let write_files = move |WriteRequest { periods, checkpoints }| {
             prepare_write()?;
             let period_result = periods.map_or(Ok(()), |periods| period_writer.write_periods(&periods));
-            checkpoints.map_or(Ok(()), |bytes| writer.write_file(&bytes)).and(period_result)?;
-            Ok(writer.has_imports())
+            checkpoints.map_or(Ok(()), |bytes| writer.write_file(&bytes)).and(period_result)
         };
         // Only a replica has a file.
         if file.layout.is_some() {

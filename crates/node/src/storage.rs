@@ -1,8 +1,8 @@
 //! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
 
-use crate::SavedPeriods;
-use quorumloop_engine::{Cluster, EarlierLayout, Layout, ReportedChange};
-use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, NodeId, Reader, Time};
+use quorumloop_engine::{CHECKPOINT_VERSION, Layout, Predecessor, SigningKeys};
+use quorumloop_migration::MigrationError;
+use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, Reader, Time};
 use serde::{Deserialize, Serialize};
 use spin::mutex::SpinMutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,6 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The shortest time between periodic writes. A command is written at once.
 pub const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const MAGIC: &[u8; 8] = b"QLCHECKP";
-const VERSION: u32 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -28,15 +27,22 @@ pub enum StorageError {
     Read(#[from] io::Error),
     #[error("its checksum does not match")]
     Corrupt,
-    #[error("its format version is {0}, and this program reads versions 1 to {VERSION}")]
+    #[error("its format version is {0}, and this program reads versions 1 to {CHECKPOINT_VERSION}")]
     UnknownVersion(u32),
     #[error("it belongs to another cluster_id: restore that setting, or delete the file to discard its state")]
     OtherCluster,
     /// The text names the changed settings and the way on.
     #[error("{0}")]
     Refused(String),
-    #[error("cannot import {}: {cause}", path.display())]
-    Import { path: PathBuf, cause: Box<Self> },
+}
+
+impl From<MigrationError> for StorageError {
+    fn from(error: MigrationError) -> Self {
+        match error {
+            MigrationError::Corrupt => Self::Corrupt,
+            MigrationError::Refused(text) => Self::Refused(text),
+        }
+    }
 }
 
 impl From<DecodeError> for StorageError {
@@ -54,55 +60,23 @@ pub struct InitialStart {
     pub is_state_lost: bool,
 }
 
-/// A loop's state is from the file of one former replica, which may have missed a command.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnconfirmedImport {
-    /// The key in `carry_over` that accepts the file.
-    pub decision_id: String,
-    /// The signing keys of the other former replicas.
-    pub witness_keys: BTreeSet<[u8; 32]>,
-}
-
-impl UnconfirmedImport {
-    /// Returns the other former replicas that are still in the configuration.
-    pub fn list_witnesses(&self, cluster: &Cluster) -> Vec<NodeId> {
-        let keys = (0..).zip(&cluster.public_keys);
-        keys.filter(|(_, key)| self.witness_keys.contains(&key.signing)).map(|(node_id, _)| node_id).collect()
-    }
-}
-
 /// The contents of a replica's checkpoint file. The crate's README has the format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointFile {
-    /// The writer's, which numbers the loops in all other fields. A file of version 1 has none.
+    /// Of the writer's configuration.
+    pub generation: u32,
+    /// The writer's, with all shards. Only a replica has one.
     pub layout: Option<Layout>,
-    /// In a file of version 2, they have neither a `change_id` nor `loops`.
-    pub earlier_layouts: Vec<EarlierLayout>,
-    /// Files of versions 1 and 2 have none.
-    pub writer_id: Option<NodeId>,
-    /// For a replica that imports the file.
-    pub timelines: SavedPeriods,
-    /// The loops that stopped together with the writer, so that no peer had a later state.
-    pub stopped_loops: BTreeSet<LoopId>,
+    /// Of the replicas of the writer's shards.
+    pub signing_keys: SigningKeys,
+    /// The layouts of the writer's earlier runs, until every loop has a new certificate.
+    pub predecessors: Vec<Predecessor>,
+    /// The keys that have been replaced or removed, for as long.
+    pub former_keys: SigningKeys,
     /// The loops whose certificate the writer has lost, and not yet replaced.
     pub lost_loops: BTreeSet<LoopId>,
     /// The loops that have recently started from their initial state, and have had no command since.
     pub initial_starts: BTreeMap<LoopId, InitialStart>,
-    /// The hashes of the imports that have been applied, until they are deleted.
-    pub applied_imports: BTreeSet<u64>,
-    /// By change id: how often a `carry_over` line has discarded state.
-    pub discard_counts: BTreeMap<String, u32>,
-    /// By loop name: the time of the checkpoint that the operator has last discarded.
-    pub discarded_times: BTreeMap<String, Time>,
-    /// By site id: the number of its first loop before the last change of that number.
-    #[serde(default)]
-    pub former_first_loops: BTreeMap<String, LoopId>,
-    /// By loop name: when the newest command in the writer's state took effect, or 0, as of the loop's last move.
-    #[serde(default)]
-    pub former_command_times: BTreeMap<String, Time>,
-    /// Until the loop has a new certificate.
-    #[serde(default)]
-    pub unconfirmed_imports: BTreeMap<LoopId, UnconfirmedImport>,
     /// The newest encoded certificate of each loop.
     #[serde(skip)]
     pub certificates: BTreeMap<LoopId, Vec<u8>>,
@@ -113,61 +87,42 @@ impl CheckpointFile {
         Self { layout: Some(layout), ..Self::default() }
     }
 
-    /// Takes the writer's layout and then the earlier ones, which is all that versions 1 and 2 tell about them.
-    pub(crate) fn set_layouts(&mut self, layouts: Vec<Layout>) {
-        let mut layouts = layouts.into_iter();
-        self.layout = layouts.next();
-        self.earlier_layouts =
-            layouts.map(|layout| EarlierLayout { layout, change_id: String::new(), loops: BTreeSet::new() }).collect();
-    }
-
-    /// Sets a `layout` that differs from the writer's only in keys. The former keys stay accepted for `loops`.
-    pub(crate) fn replace_keys(&mut self, layout: Layout, loops: BTreeSet<LoopId>) {
-        let former = self.layout.replace(layout).filter(|former| Some(former) != self.layout.as_ref());
-        self.earlier_layouts.extend(former.map(|layout| EarlierLayout { layout, change_id: String::new(), loops }));
-    }
-
-    /// Returns what a peer without these earlier layouts needs to open the certificates.
-    pub fn list_changes(&self) -> Vec<ReportedChange> {
-        let report_change = |EarlierLayout { layout, change_id, .. }: &EarlierLayout| ReportedChange {
-            period_ns: layout.period_ns,
-            change_id: change_id.clone(),
-        };
-        self.earlier_layouts.iter().map(report_change).collect()
-    }
-
     pub fn get_path(data_directory: &Path) -> PathBuf {
         data_directory.join("checkpoints")
     }
 
-    pub fn decode(bytes: &[u8], cluster_id: &ClusterId) -> Result<Self, StorageError> {
+    /// Checks what all versions share. Returns the version, and the bytes between the cluster id and the checksum.
+    pub(crate) fn open_envelope<'a>(bytes: &'a [u8], cluster_id: &ClusterId) -> Result<(u32, &'a [u8]), StorageError> {
         let (covered, checksum) = bytes.split_last_chunk().ok_or(StorageError::Corrupt)?;
         let reader = &mut Reader::new(covered);
         if xxh3_64(covered) != u64::from_le_bytes(*checksum) || reader.read_array()? != *MAGIC {
             return Err(StorageError::Corrupt);
         }
         let version = reader.read_u32()?;
-        if !(1..=VERSION).contains(&version) {
+        if !(1..=CHECKPOINT_VERSION).contains(&version) {
             return Err(StorageError::UnknownVersion(version));
         }
         if reader.read_array()? != *cluster_id {
             return Err(StorageError::OtherCluster);
         }
-        let mut file = Self::default();
-        if version > 1 {
-            let size = reader.read_u32()? as usize;
-            let header = reader.read_bytes(size)?;
-            let result = match version {
-                2 => serde_json::from_slice(header).map(|layouts| file.set_layouts(layouts)),
-                _ => serde_json::from_slice(header).map(|fields| file = fields),
-            };
-            result.map_err(|_| StorageError::Corrupt)?;
+        Ok((version, reader.get_remainder()))
+    }
+
+    /// Takes only the present version.
+    pub fn decode(bytes: &[u8], cluster_id: &ClusterId) -> Result<Self, StorageError> {
+        let (version, body) = Self::open_envelope(bytes, cluster_id)?;
+        if version != CHECKPOINT_VERSION {
+            return Err(StorageError::Refused(format!(
+                "its format version is {version}, and no replica has converted it"
+            )));
         }
+        let reader = &mut Reader::new(body);
+        let size = reader.read_u32()? as usize;
+        let mut file: Self = serde_json::from_slice(reader.read_bytes(size)?).map_err(|_| StorageError::Corrupt)?;
         while !reader.is_empty() {
-            let loop_id = (version > 1).then(|| reader.read_u32()).transpose()?;
-            let certificate = reader.read_sized_bytes()?;
-            let checkpoint = Certificate::parse_checkpoint(certificate)?;
-            file.certificates.insert(loop_id.unwrap_or(checkpoint.loop_id), certificate.into());
+            let (loop_id, certificate) = (reader.read_u32()?, reader.read_sized_bytes()?);
+            Certificate::parse_checkpoint(certificate)?;
+            file.certificates.insert(loop_id, certificate.into());
         }
         Ok(file)
     }
@@ -175,7 +130,7 @@ impl CheckpointFile {
     pub fn encode(&self, cluster_id: &ClusterId) -> Vec<u8> {
         let header = serde_json::to_vec(self).expect("the keys of all maps are strings or integers");
         let size = (header.len() as u32).to_le_bytes();
-        let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes(), cluster_id, &size, &header].concat();
+        let mut bytes = [&MAGIC[..], &CHECKPOINT_VERSION.to_le_bytes(), cluster_id, &size, &header].concat();
         for (loop_id, certificate) in &self.certificates {
             bytes.extend(loop_id.to_le_bytes());
             bytes.extend((certificate.len() as u16).to_le_bytes());
@@ -193,12 +148,10 @@ impl CheckpointFile {
 /// What threads other than the workers have for the checkpoint file.
 #[derive(Default)]
 pub struct FileUpdates {
-    /// The layout after each reload that replaced keys. The lock must be held while the keyring changes.
-    pub layouts: Vec<Layout>,
+    /// The keys after each reload that replaced one. The lock must be held while the keyring changes.
+    pub signing_keys: Vec<SigningKeys>,
     /// Replaces [`CheckpointFile::initial_starts`].
     pub initial_starts: Option<BTreeMap<LoopId, InitialStart>>,
-    /// Extends [`CheckpointFile::former_first_loops`].
-    pub former_first_loops: BTreeMap<String, LoopId>,
 }
 
 /// The hand-over between the workers and the thread that writes.
@@ -299,7 +252,7 @@ mod tests {
     fn create_file() -> CheckpointFile {
         let mut certificate = Vec::new();
         Checkpoint { loop_id: 7, ..Checkpoint::default() }.encode(&mut certificate);
-        CheckpointFile { certificates: [(8, certificate)].into(), writer_id: Some(2), ..CheckpointFile::default() }
+        CheckpointFile { certificates: [(8, certificate)].into(), generation: 2, ..CheckpointFile::default() }
     }
 
     #[test]
@@ -325,8 +278,8 @@ mod tests {
 
     #[test]
     fn a_later_version_is_refused_instead_of_overwritten() {
-        let mut bytes = [&MAGIC[..], &4_u32.to_le_bytes()].concat();
+        let mut bytes = [&MAGIC[..], &5_u32.to_le_bytes()].concat();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(4))));
+        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(5))));
     }
 }

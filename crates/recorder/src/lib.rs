@@ -25,9 +25,10 @@ pub use recorder::{Recorder, RecorderInput};
 pub use time_marker::read_time_marker;
 pub use triggers::{Severity, Trigger, TriggerDetector};
 
-use quorumloop_configuration::layout::parse_version_1_layout;
+use quorumloop_configuration::layout::parse_recorded_layout;
 use quorumloop_configuration::{Configuration, init};
-use quorumloop_engine::{Layout, Timing};
+use quorumloop_engine::Timing;
+use quorumloop_migration::ReleaseLayout;
 use quorumloop_wire::Time;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -73,12 +74,12 @@ pub fn has_recording_directory(data_directory: &Path) -> bool {
 
 /// Returns the layout of each segment that version 0.1.0 has left in `data_directory`, newest first. If recording is
 /// off, later changes of the configuration have left no segment, so there is none.
-pub fn list_version_1_layouts(configuration: &Configuration, data_directory: &Path) -> Vec<Layout> {
+pub fn list_version_1_layouts(configuration: &Configuration, data_directory: &Path) -> Vec<ReleaseLayout> {
     let segments = list_segments(&data_directory.join(DIRECTORY_NAME)).unwrap_or_default();
     let segments = segments.iter().rev().map(|(_, path)| path).filter(|_| configuration.recording_budget_mib > 0);
     let segments = segments.filter(|path| matches!(ControllerFile::read_from(path), Ok(None)));
     segments
-        .filter_map(|path| parse_version_1_layout(&std::fs::read_to_string(path.join(init::FILE_NAME)).ok()?).ok())
+        .filter_map(|path| parse_recorded_layout(&std::fs::read_to_string(path.join(init::FILE_NAME)).ok()?).ok())
         .collect()
 }
 

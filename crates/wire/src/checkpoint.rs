@@ -96,6 +96,14 @@ impl<'a> Certificate<'a> {
         Checkpoint::parse(Reader::new(bytes).read_bytes(Checkpoint::ENCODED_SIZE)?)
     }
 
+    /// Returns only the state with which an encoded certificate ends.
+    pub fn parse_state(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        reader.read_bytes(Checkpoint::ENCODED_SIZE)?;
+        (0..REPLICA_COUNT).try_for_each(|_| reader.read_sized_bytes().map(drop))?;
+        Ok(reader.get_remainder())
+    }
+
     /// Checks the number of signers and the state's digest. The caller must verify the signatures.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);

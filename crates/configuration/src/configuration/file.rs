@@ -1,18 +1,20 @@
 //! The tables of the configuration file, as TOML gives them. `docs/configuration.md` describes each key.
 
+use super::plan::AppliedTable;
+use super::{DEFAULT_DATA_DIRECTORY, NodeKind};
 use crate::Address;
 use crate::FlightRecorderSettings;
 use crate::keys::parse_public_key;
 use anyhow::{Result, ensure};
-use quorumloop_controller::{Retention, RideThroughSettings};
-use quorumloop_engine::Timing;
+use quorumloop_controller::RideThroughSettings;
+use quorumloop_engine::{DEVICE_COUNT_MAX, Timing};
 use quorumloop_files::cluster_keys::check_period;
 use quorumloop_files::toml_file::{check_range, parse_toml};
+use quorumloop_migration::CarryOverLines;
 use quorumloop_node::Polling;
 use quorumloop_wire::{ClusterId, PublicKey, REPLICA_COUNT, Time};
 use serde::{Deserialize, Deserializer, de};
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,11 +50,12 @@ pub struct RootTable {
     /// control. See `journal/inverter-feedback.md`.
     pub ride_through: Option<RideThroughSettings>,
     #[serde(default)]
-    pub carry_over: BTreeMap<String, Retention>,
+    pub carry_over: CarryOverLines,
     #[serde(default)]
     pub replica: Vec<NodeTable>,
     #[serde(default)]
     pub site: Vec<SiteTable>,
+    pub applied: Option<AppliedTable>,
 }
 
 #[derive(Deserialize)]
@@ -98,7 +101,30 @@ impl RootTable {
 
     pub fn check_table_counts(&self) -> Result<()> {
         check_range("the number of [[replica]] tables", self.replica.len(), REPLICA_COUNT..=256)?;
-        check_range("the number of [[site]] tables", self.site.len(), 1..=8192)
+        check_range("the number of [[site]] tables", self.site.len(), 1..=8192)?;
+        check_range("sites_per_shard", self.sites_per_shard.unwrap_or(1), 1..=DEVICE_COUNT_MAX)?;
+        let check_site = |site: &SiteTable| {
+            check_range(&format!("the number of sensors of site {}", site.name), site.sensor.len(), 1..=4)
+        };
+        self.site.iter().try_for_each(check_site)
+    }
+
+    /// In the order of their ids in generation 0. The first site comes before the replicas, so that one site has the ids
+    /// of a scenario.
+    pub fn list_node_tables(&self) -> Vec<(NodeKind, &NodeTable)> {
+        let mut tables = Vec::new();
+        for site in &self.site {
+            let mut sensors = site.sensor.iter().map(|sensor| (NodeKind::Sensor, sensor));
+            tables.extend(sensors.next().into_iter().chain([(NodeKind::Actuator, &site.actuator)]).chain(sensors));
+        }
+        let index = tables.len().min(2);
+        tables.splice(index..index, self.replica.iter().map(|replica| (NodeKind::Replica, replica)));
+        tables
+    }
+
+    /// `path` is that of the file.
+    pub fn get_data_directory(&self, path: &Path) -> PathBuf {
+        path.with_file_name("").join(self.data_directory.as_deref().unwrap_or(DEFAULT_DATA_DIRECTORY.as_ref()))
     }
 
     pub fn convert_timing(&self) -> Result<Timing> {

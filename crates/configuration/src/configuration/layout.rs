@@ -1,26 +1,35 @@
 //! The names of a configuration's loops, and the layout that a recorded configuration describes.
 
 use super::file::RootTable;
-use super::nodes::list_nodes;
-use super::placement::{list_site_loops, place_sites};
-use super::{Configuration, Site, list_examples};
+use super::placement::create_initial_plan;
+use super::plan::ShardProgram;
+use super::{Configuration, Site, list_examples, list_nodes, list_site_requests};
 use anyhow::{Context, Result};
 use quorumloop_controller::{ControllerIdentity, Description};
-use quorumloop_engine::{Layout, LoopName};
+use quorumloop_engine::{LoopName, Timing};
+use quorumloop_migration::ReleaseLayout;
 use quorumloop_wire::LoopId;
 
-/// Returns the layout of a configuration that version 0.1.0 ran, whose controller need not be available. The caller
-/// must set the state size.
-pub fn parse_version_1_layout(text: &str) -> Result<Layout> {
+/// Returns the layout of a recorded configuration without descriptors, whose controller need not be available. It has no
+/// revision, and a state size of 0.
+pub fn parse_recorded_layout(text: &str) -> Result<ReleaseLayout> {
     let mut table = RootTable::parse_text(text)?;
-    table.check_table_counts()?;
-    let nodes = list_nodes(&table)?;
     table.site.iter_mut().flat_map(|site| &mut site.sensor).for_each(|sensor| sensor.sources = None);
-    let (sites, shards) = place_sites(&table, &nodes, &Description::default())?;
-    let public_keys: Vec<_> = nodes.iter().map(|node| node.public_key).collect();
-    let period_ns = table.convert_timing()?.period_ns;
-    let controller = ControllerIdentity { name: table.controller, revision: None };
-    Ok(Layout::new(controller, 0, period_ns, list_site_loops(&sites), &shards, &public_keys))
+    let (nodes, Timing { period_ns, delay_bound_ns, sensor_delay_ns }) = (list_nodes(&table)?, table.convert_timing()?);
+    let controller = ControllerIdentity { name: table.controller.clone(), revision: None };
+    let program = ShardProgram {
+        checkpoint_version: 0,
+        controller: controller.clone(),
+        state_size: 0,
+        period_ns,
+        delay_bound_ns,
+        sensor_delay_ns,
+    };
+    let plan = create_initial_plan(&table, &nodes, &list_site_requests(&table, &Description::default())?, program)?;
+    let shards = Vec::from_iter(plan.descriptors.iter().map(|it| (it.shard.loops.clone(), it.shard.replicas.clone())));
+    let replicas = shards.iter().flat_map(|(_, replicas)| replicas);
+    let signing_keys = replicas.map(|&id| (id, nodes[usize::from(id)].public_key.signing)).collect();
+    Ok(ReleaseLayout { controller, state_size: 0, period_ns, sites: plan.list_sites(), shards, signing_keys })
 }
 
 impl Configuration {

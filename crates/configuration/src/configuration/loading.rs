@@ -1,5 +1,6 @@
 //! Loads a configuration file together with its controller.
 
+use super::stored::select_node_text;
 use super::{Configuration, RootTable, read_text};
 use anyhow::{Context, Result};
 use quorumloop_controller::{Registration, Registry};
@@ -9,6 +10,17 @@ impl Configuration {
     /// Loads the `controller_library`, if the file names one. A native one runs its code, so the file is trusted like a program.
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
         Self::load_text(&read_text(path)?, path, registry)
+    }
+
+    /// Like [`read_file`](Self::read_file), in the process of the node `name`, which may have stored a later generation.
+    pub fn read_file_for_node(
+        path: &Path,
+        registry: &Registry,
+        name: &str,
+        data_directory: Option<&Path>,
+    ) -> Result<Self> {
+        let configuration = Self::load_text(&select_node_text(path, name, data_directory)?, path, registry)?;
+        configuration.check_descriptors().map(|()| configuration)
     }
 
     fn load_text(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
@@ -23,7 +35,7 @@ impl Configuration {
 /// Returns the controller of the file `path`, whose root table is `table`.
 #[expect(unsafe_code, reason = "this is the C boundary")]
 pub(crate) fn load_registration(table: &RootTable, path: &Path, registry: &Registry) -> Result<Registration> {
-    super::placement::check_site_names(table)?;
+    super::check_site_names(table)?;
     let Some(library) = &table.controller_library else { return Ok(registry.get(&table.controller)?.clone()) };
     // SAFETY: the operator has named this library as the controller.
     Ok(unsafe { Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library)) }?)

@@ -1,25 +1,34 @@
-//! A validated configuration: the nodes, the sites, and the cluster that every node derives from them alone.
+//! A validated configuration: the nodes, the sites, and the cluster that its descriptors define.
 
-mod file;
+pub(crate) mod file;
 mod flight_recorder;
 pub mod layout;
 mod loading;
 mod nodes;
 mod placeholder;
 mod placement;
+pub mod plan;
+pub(crate) mod revision;
 pub mod settings;
+mod sites;
+pub mod stored;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use file::RootTable;
 pub use flight_recorder::{FlightRecorderSettings, TripCondition};
+pub(crate) use loading::load_registration;
+pub(crate) use nodes::list_nodes;
 pub use nodes::{NodeConfiguration, NodeKind};
 pub use placeholder::RunningController;
-pub use placement::Site;
+use plan::{Plan, ShardProgram};
 use quorumloop_controller::{Registration, Registry, RideThrough};
 use quorumloop_engine::{Cluster, ExecutionMode};
 use quorumloop_files::cluster_keys::{convert_candidate_limit, convert_step_timeout};
 use quorumloop_files::toml_file::{self, check_range};
+use quorumloop_migration::CarryOverLines;
 use quorumloop_wire::{ClusterId, NodeId, PublicKey};
+pub use sites::Site;
+pub(crate) use sites::{check_site_names, list_site_requests};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -61,6 +70,14 @@ pub struct Configuration {
     pub checkpoint_interval: Option<Duration>,
     /// The `controller_library` has not been loaded.
     pub has_placeholder: bool,
+    /// The descriptors, from which the loops, the shards and the timing are.
+    #[doc(hidden)]
+    pub plan: Arc<Plan>,
+    /// Names a setting of the file that differs from the descriptors.
+    #[doc(hidden)]
+    pub unapplied_change: Option<String>,
+    #[doc(hidden)]
+    pub carry_over: CarryOverLines,
 }
 
 impl Configuration {
@@ -74,10 +91,31 @@ impl Configuration {
         RootTable::parse_text(text).and_then(convert_table).with_context(|| path.display().to_string())
     }
 
+    pub(crate) fn parse_with_registration(text: &str, path: &Path, registration: &Registration) -> Result<Self> {
+        let convert_table = |table| Self::convert_table(table, text, path, registration);
+        RootTable::parse_text(text).and_then(convert_table).with_context(|| path.display().to_string())
+    }
+
+    /// Refuses a file that has been edited since `quorumloop apply`, or whose controller has been replaced. Only a node's
+    /// start and `preflight` do, so that an operator can command the loops while editing.
+    pub fn check_descriptors(&self) -> Result<()> {
+        let (controller, planned) = (self.cluster.program.get_identity(), &self.plan.get_program().controller);
+        let describe_controller = || format!("the controller, which was {planned} and is {controller}");
+        let Some(change) = self.unapplied_change.clone().or_else(|| (controller != *planned).then(describe_controller))
+        else {
+            return Ok(());
+        };
+        bail!(
+            "{} differs from generation {} in {change}: restore that, or run `quorumloop apply`",
+            self.path.display(),
+            self.plan.generation
+        )
+    }
+
     /// Parses an edited version of this configuration's file.
     pub fn parse_revision(&self, text: &str) -> Result<Self> {
         let convert_table = |table| {
-            placement::check_site_names(&table)?;
+            check_site_names(&table)?;
             let convert = if self.has_placeholder { Self::convert_with_placeholder } else { Self::convert_table };
             convert(table, text, &self.path, &self.registration)
         };
@@ -145,25 +183,37 @@ impl Configuration {
         table
             .checkpoint_interval_ms
             .map_or(Ok(()), |value| check_range("checkpoint_interval_ms", value, 250..=3_600_000))?;
-        table.check_table_counts()?;
 
-        let nodes = nodes::list_nodes(&table)?;
-        nodes::check_identities(&nodes, &table.operator_public_key)?;
-        let (sites, shards) = placement::place_sites(&table, &nodes, registration.program.get_description())?;
-        let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|node| node.public_key).collect());
-        let mode = ExecutionMode::Eager;
-        let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;
+        let (nodes, program) = (list_nodes(&table)?, registration.program.clone());
+        let requests = &list_site_requests(&table, program.get_description())?;
+        let plan = match &table.applied {
+            Some(applied) => applied.parse_plan()?,
+            None => placement::create_initial_plan(&table, &nodes, requests, ShardProgram::new(&program, timing))?,
+        };
+        let remedy = "the file does not fit its descriptors, so restore it or run `quorumloop apply`";
+        let nodes = nodes::list_planned_nodes(&plan, nodes).context(remedy)?;
+        let sites = sites::list_planned_sites(&plan, requests).context(remedy)?;
+        let planned_timing = plan.get_program().get_timing();
+        let unapplied_change = sites::find_changed_site(&plan, requests, &sites)
+            .or_else(|| (timing != planned_timing).then(|| "period_us, delay_bound_us or sensor_delay_us".into()));
+        let mut public_keys = vec![PublicKey::ABSENT; nodes.last().map_or(0, |node| usize::from(node.id) + 1)];
+        nodes.iter().for_each(|node| public_keys[usize::from(node.id)] = node.public_key);
+        let (shards, mode) = (plan.descriptors.iter().map(|it| it.shard.clone()).collect(), ExecutionMode::Eager);
+        let cluster =
+            Cluster::new(table.cluster_id, program, planned_timing, mode, candidate_limit, shards, public_keys);
+        let cluster = if plan.generation == 0 { cluster? } else { cluster.context(remedy)? };
         let ride_through =
             table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
         let cluster = cluster
-            .with_sites(placement::list_site_loops(&sites))
-            .with_carry_over(table.carry_over)
+            .with_sites(plan.list_sites())
+            .with_generation(plan.generation, plan.descriptors.iter().flat_map(|it| it.predecessors.clone()).collect())
             .with_early_votes(table.early_votes)
             .with_step_timeout(step_timeout)
             .with_ride_through(ride_through.transpose()?);
         nodes::check_ports(&nodes, &cluster)?;
         Ok(Self {
             path: path.into(),
+            data_directory: table.get_data_directory(path),
             cluster: Arc::new(cluster),
             text: text.into(),
             registration: registration.clone(),
@@ -172,11 +222,13 @@ impl Configuration {
             site_indexes: sites.iter().map(|site| site.id.clone()).zip(0..).collect(),
             sites,
             operator_public_key: table.operator_public_key,
-            data_directory: path.with_file_name("").join(table.data_directory.unwrap_or(DEFAULT_DATA_DIRECTORY.into())),
             recording_budget_mib,
             flight_recorder: table.flight_recorder,
             checkpoint_interval: table.checkpoint_interval_ms.map(Duration::from_millis),
             has_placeholder: false,
+            plan: plan.into(),
+            unapplied_change,
+            carry_over: table.carry_over,
         })
     }
 
@@ -226,7 +278,7 @@ pub fn read_text(path: &Path) -> Result<String> {
 }
 
 /// Joins the first of `items` for a message.
-fn list_examples(mut items: impl Iterator<Item = String>) -> String {
+pub(crate) fn list_examples(mut items: impl Iterator<Item = String>) -> String {
     let examples = Vec::from_iter(items.by_ref().take(12)).join(", ");
     if items.next().is_some() { examples + ", ..." } else { examples }
 }

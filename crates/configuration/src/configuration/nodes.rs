@@ -1,6 +1,7 @@
 //! The nodes of a configuration, and the checks on them that their types do not express.
 
 use super::file::{NodeTable, RootTable};
+use super::plan::Plan;
 use crate::Address;
 use crate::keys::OPERATOR_NAME;
 use anyhow::{Context, Result, bail, ensure};
@@ -59,15 +60,9 @@ impl fmt::Display for NodeKind {
     }
 }
 
-/// Numbers the nodes. The first site comes before the replicas, so that one site has the ids of a scenario.
+/// Returns all nodes of the file, with the ids of generation 0.
 pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
-    let mut tables: Vec<(NodeKind, &NodeTable)> = Vec::new();
-    for site in &table.site {
-        check_range(&format!("the number of sensors of site {}", site.name), site.sensor.len(), 1..=4)?;
-        let mut sensors = site.sensor.iter().map(|sensor| (NodeKind::Sensor, sensor));
-        tables.extend(sensors.next().into_iter().chain([(NodeKind::Actuator, &site.actuator)]).chain(sensors));
-    }
-    tables.splice(2..2, table.replica.iter().map(|replica| (NodeKind::Replica, replica)));
+    table.check_table_counts()?;
     let convert_node = |(id, (kind, table)): (NodeId, (NodeKind, &NodeTable))| {
         check_node(kind, table).with_context(|| format!("{kind} {:?}", table.name))?;
         let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
@@ -85,7 +80,20 @@ pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
             device,
         })
     };
-    (0..).zip(tables).map(convert_node).collect()
+    let nodes = (0..).zip(table.list_node_tables()).map(convert_node).collect::<Result<Vec<_>>>()?;
+    check_identities(&nodes, &table.operator_public_key).map(|()| nodes)
+}
+
+/// Returns those of `nodes` that `plan` has, with their ids in it, in the order of those.
+pub fn list_planned_nodes(plan: &Plan, nodes: Vec<NodeConfiguration>) -> Result<Vec<NodeConfiguration>> {
+    let mut nodes: HashMap<_, _> = nodes.into_iter().map(|node| (node.name.clone(), node)).collect();
+    let take_node = |(name, &id): (&String, _)| {
+        let node = nodes.remove(name).with_context(|| format!("the file lacks node {name}"))?;
+        Ok(NodeConfiguration { id, ..node })
+    };
+    let mut nodes = plan.node_ids.iter().map(take_node).collect::<Result<Vec<_>>>()?;
+    nodes.sort_by_key(|node| node.id);
+    Ok(nodes)
 }
 
 /// The name of a node or a loop becomes a file name, a systemd instance name, a metric label and an argument.
@@ -114,7 +122,7 @@ fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
 }
 
 /// A key that two nodes share would let one host vote twice.
-pub fn check_identities(nodes: &[NodeConfiguration], operator_public_key: &PublicKey) -> Result<()> {
+fn check_identities(nodes: &[NodeConfiguration], operator_public_key: &PublicKey) -> Result<()> {
     let (mut names, mut owners) = (HashSet::new(), HashMap::from([(operator_public_key.signing, OPERATOR_NAME)]));
     for NodeConfiguration { name, public_key, .. } in nodes {
         ensure!(names.insert(name), "the node name {name:?} is used twice");

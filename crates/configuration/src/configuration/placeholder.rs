@@ -79,7 +79,7 @@ impl Configuration {
     /// Like [`parse`](Self::parse), with only the names of `controller`. No node can run with the result.
     pub fn parse_with_placeholder(text: &str, path: &Path, controller: RunningController) -> Result<Self> {
         let table = RootTable::parse_text(text)?;
-        super::placement::check_site_names(&table)?;
+        super::check_site_names(&table)?;
         let description = Description {
             name: controller.name,
             version: controller.version,

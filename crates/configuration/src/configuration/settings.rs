@@ -2,6 +2,7 @@
 //!
 //! It works on the TOML tables, so a key that is added to the file format needs a restart unless it is listed here.
 
+use super::plan::AppliedTable;
 use super::{DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
 use crate::{NodeConfiguration, NodeKind};
 use anyhow::Result;
@@ -23,9 +24,9 @@ fn list_reloadable_keys(kind: NodeKind) -> &'static [&'static str] {
     match kind {
         NodeKind::Replica => &["operator_public_key", "ride_through"],
         NodeKind::Sensor => {
-            &["operator_public_key", "ride_through", "candidate_limit", "early_votes", "step_timeout_us", "carry_over"]
+            &["operator_public_key", "ride_through", "candidate_limit", "early_votes", "step_timeout_us"]
         }
-        NodeKind::Actuator => &["operator_public_key", "candidate_limit", "step_timeout_us", "carry_over"],
+        NodeKind::Actuator => &["operator_public_key", "candidate_limit", "step_timeout_us"],
     }
 }
 
@@ -122,8 +123,12 @@ impl SettingsFile {
         let root: Table = text.parse()?;
         let (mut remainder, mut node_tables) = (root.clone(), BTreeMap::new());
         move_sunspec_tables(&mut remainder);
-        // It has no effect, so removing it from a file needs no restart.
-        remainder.remove("short_votes");
+        // They have no effect, so removing them from a file needs no restart.
+        remainder.retain(|key, _| !["short_votes", "carry_over"].contains(&key));
+        let plan =
+            remainder.remove("applied").map(|table| table.try_into::<AppliedTable>()?.parse_plan()).transpose()?;
+        let generation = plan.map_or(0, |plan| plan.get_shard_generation());
+        remainder.insert("generation of the descriptors".into(), generation.into());
         for table in list_node_tables(&mut remainder) {
             node_tables.insert(get_name(table), table.clone());
             table.retain(|key, _| !PEER_KEYS.contains(&key) && key != "sunspec");

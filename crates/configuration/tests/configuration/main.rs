@@ -1,6 +1,8 @@
 //! Tests of the configuration, the stored state and the management channel.
 
+mod apply;
 mod configuration;
+mod deployment;
 mod fixture;
 mod management;
 mod stored_state;

@@ -52,9 +52,6 @@ pub fn classify_startup_error(error: StartupError) -> anyhow::Error {
         {
             TransientError(error.into()).into()
         }
-        StartupError::Storage { cause: StorageError::Import { cause, .. }, .. } if matches!(&**cause, StorageError::Read(cause) if is_transient_read_error(cause)) => {
-            TransientError(error.into()).into()
-        }
         _ => error.into(),
     }
 }

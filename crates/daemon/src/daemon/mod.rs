@@ -9,11 +9,9 @@ mod clock_monitor;
 mod device_health;
 mod directory_lock;
 mod failure;
-mod loop_numbers;
 mod orderly_stop;
 mod peers;
 mod reload;
-mod reported_changes;
 mod scheduling;
 mod state_claims;
 mod stop_marker;
@@ -24,7 +22,6 @@ mod write_monitor;
 
 pub use device_health::{DeviceHealth, DeviceReporter};
 pub use failure::{DeviceSettingsError, StartCancelled, TransientError};
-pub use loop_numbers::RenumberedLoops;
 pub(crate) use scheduling::plan_workers;
 
 use crate::metrics::{format_metrics, serve_metrics};
@@ -34,7 +31,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clock_monitor::ClockMonitor;
 use directory_lock::DirectoryLock;
 use failure::{classify_read_error, classify_startup_error, classify_system_error};
-use loop_numbers::LoopNumbers;
 use peers::Peers;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::dispatch::list_commands_in_force;
@@ -49,6 +45,7 @@ use quorumloop_engine::{
     ActuatorDevice, DeviceKind, Host, LoopName, Node, SensorDevice, Worker, create_actuator_workers,
     create_replica_workers, create_sensor_workers,
 };
+use quorumloop_migration::ReleaseContext;
 use quorumloop_node::{
     AppliedPeriods, NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores,
     count_cores, lock_memory, read_system_clock, reserve_descriptors,
@@ -98,7 +95,6 @@ pub struct Daemon {
     signals: Signals,
     created_at: Time,
     is_simulated: bool,
-    uses_loop_names: bool,
     actuator_devices: Option<ActuatorDevices>,
     applied_periods: Option<(AppliedPeriods, Node)>,
 }
@@ -108,8 +104,15 @@ impl Daemon {
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         reserve_descriptors();
         let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
-        let configuration =
-            Arc::new(Configuration::read_file(&options.configuration_path, registry).map_err(classify_read_error)?);
+        let configuration = Arc::new(
+            Configuration::read_file_for_node(
+                &options.configuration_path,
+                registry,
+                &options.name,
+                options.data_directory.as_deref(),
+            )
+            .map_err(classify_read_error)?,
+        );
         configuration.check_shard_sizes()?;
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
@@ -147,7 +150,7 @@ impl Daemon {
             worker_count,
             addresses,
             data_directory,
-            list_recorded_layouts,
+            release_context: ReleaseContext { carry_over: &configuration.carry_over, list_recorded_layouts },
         };
         let rings = RecordRings::create(cluster, node_id).map_err(classify_system_error)?;
         let open_node = OpenNode::open(settings, rings).map_err(classify_startup_error)?;
@@ -155,8 +158,10 @@ impl Daemon {
             Ok(()) => tracing::info!("memory is locked"),
             Err(error) => tracing::info!("memory is not locked: {error}"),
         }
+        let reloader = Reloader::new(&configuration, &node, secret_key, registry, data_directory);
+        reloader.store_configuration(&configuration);
         Ok(Self {
-            reloader: Reloader::new(&configuration, &node, secret_key, registry),
+            reloader,
             device_health: DeviceHealth::new(configuration.cluster.clone()),
             configuration,
             node,
@@ -171,7 +176,6 @@ impl Daemon {
             signals,
             created_at,
             is_simulated: false,
-            uses_loop_names: false,
             actuator_devices: None,
             applied_periods: None,
         })
@@ -235,15 +239,14 @@ impl Daemon {
 
     /// `create_device` is called once for each of the node's loops, with a name that no change of other sites moves.
     pub fn run_named_sensor(
-        mut self,
+        self,
         mut create_device: impl FnMut(LoopName) -> Result<Box<dyn SensorDevice>>,
     ) -> Result<()> {
-        self.uses_loop_names = true;
         let configuration = self.configuration.clone();
         self.run_sensor(|loop_id| create_device(configuration.cluster.get_loop_name(loop_id)))
     }
 
-    /// As [`Self::run_named_sensor`], with each loop's number. It fails with [`RenumberedLoops`] if those have moved.
+    /// As [`Self::run_named_sensor`], with each loop's id, which no change of the configuration moves.
     pub fn run_sensor(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn SensorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Sensor)?;
         let take_device = self.create_devices(create_device)?;
@@ -255,15 +258,14 @@ impl Daemon {
     /// `create_device` is called once for each of the node's loops, with a name that no change of other sites moves.
     /// When the node stops, each device gets a last miss signal with the safe setpoints.
     pub fn run_named_actuator(
-        mut self,
+        self,
         mut create_device: impl FnMut(LoopName) -> Result<Box<dyn ActuatorDevice>>,
     ) -> Result<()> {
-        self.uses_loop_names = true;
         let configuration = self.configuration.clone();
         self.run_actuator(|loop_id| create_device(configuration.cluster.get_loop_name(loop_id)))
     }
 
-    /// As [`Self::run_named_actuator`], with each loop's number. It fails with [`RenumberedLoops`] if those have moved.
+    /// As [`Self::run_named_actuator`], with each loop's id, which no change of the configuration moves.
     pub fn run_actuator(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn ActuatorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Actuator)?;
         let mut take_device = self.create_devices(create_device)?;
@@ -303,15 +305,9 @@ impl Daemon {
 
     /// Creates every device first, because that can fail, and returns a function that hands them out.
     fn create_devices<Device, Create: FnMut(LoopId) -> Result<Device>>(
-        &mut self,
+        &self,
         mut create_device: Create,
     ) -> Result<impl FnMut(LoopId) -> Device + use<Device, Create>> {
-        let first_loop = self.get_loops().min().context("the node has no loop")?;
-        let uses_numbers = !self.is_simulated && !self.uses_loop_names;
-        let numbers = LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory);
-        if let Some(check) = numbers.accept_numbers(self.create_configuration_reader(), &self.node, uses_numbers)? {
-            self.peers.disconnect_until(check, &self.open_node.host).map_err(classify_system_error)?;
-        }
         let create_entry = |id| Ok((id, create_device(id).with_context(|| format!("the device of loop {id}"))?));
         let mut devices = self.get_loops().map(create_entry).collect::<Result<std::collections::HashMap<_, _>>>()?;
         Ok(move |loop_id| devices.remove(&loop_id).expect("the engine asks once for each of the node's loops"))
@@ -338,9 +334,7 @@ impl Daemon {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
         };
         if is_replica {
-            let (file, configuration) = (&open_node.stored.file, &self.reloader.current_configuration);
-            loop_numbers::start_exchange(&mut handlers, &host, file, configuration)?;
-            reported_changes::start_exchange(&mut handlers, host.get_node(), file, configuration, &telemetry.observer)?;
+            let configuration = &self.reloader.current_configuration;
             state_claims::start_exchange(&mut handlers, host.get_node(), &open_node.stored, configuration)?;
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);
@@ -354,6 +348,7 @@ impl Daemon {
             Ok(NodeReport { commands: list_commands_in_force(&engine_node), ..observer.create_report() })
         });
         telemetry.notices.add_handlers(&mut handlers);
+        self.reloader.store.clone().add_handlers(&mut handlers, host.get_node(), self.reloader.operator_key.clone());
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
@@ -363,7 +358,7 @@ impl Daemon {
             tracing::info!("{name} runs the simulated plant, not real devices");
         }
 
-        let result = supervise_node(
+        supervise_node(
             &host,
             self.peers,
             &self.reloader,
@@ -378,7 +373,6 @@ impl Daemon {
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
         let last_write = runtime.stop_threads();
         drop((actuator_devices, telemetry, period_saving));
-        result?;
         last_write.with_context(|| format!("{name} has stopped, but cannot save checkpoints"))?;
         tracing::info!("{name} has stopped");
         Ok(())

@@ -2,7 +2,6 @@
 
 use super::address_file::AddressFile;
 use super::failure::{StartCancelled, TransientError};
-use super::loop_numbers::{PendingCheck, RenumberedLoops};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
 use quorumloop_configuration::lookup::{
@@ -38,8 +37,6 @@ pub struct Peers {
     address_file: AddressFile,
     /// The peers, and the node itself.
     links: BTreeMap<NodeId, LinkState>,
-    /// No link is connected until this has succeeded.
-    pending_check: Option<PendingCheck>,
 }
 
 fn check_compatibility(
@@ -87,7 +84,6 @@ impl Peers {
             addresses: Arc::default(),
             address_file: AddressFile::load_addresses(data_directory),
             links: node_ids.map(|node_id| (node_id, LinkState::default())).collect(),
-            pending_check: None,
         };
         let link_addresses = peers.links.keys().map(|&node_id| &configuration.get_node(node_id).address);
         link_addresses.chain(&node.metrics_address).for_each(|address| _ = poll_lookup(&address.host));
@@ -153,27 +149,8 @@ impl Peers {
         move |ip| addresses.lock().iter().any(|address| address.ip() == ip)
     }
 
-    /// Keeps all peers disconnected until `check` has succeeded. Call it before the workers start.
-    pub fn disconnect_until(&mut self, check: PendingCheck, host: &SystemHost) -> std::io::Result<()> {
-        self.pending_check = Some(check);
-        self.links.keys().try_for_each(|&node_id| host.get_network().disconnect_peer(node_id))
-    }
-
-    /// Returns the failure of the check of [`Self::disconnect_until`]. After its success, the next refresh connects the peers.
-    pub fn poll_pending_check(&mut self) -> Result<(), RenumberedLoops> {
-        if let Some(result) = self.pending_check.as_ref().and_then(|check| check.try_recv().ok()) {
-            result?;
-            self.pending_check = None;
-            tracing::info!("the replicas have confirmed the loop numbers");
-        }
-        Ok(())
-    }
-
     /// Connects each peer that has a new address, or that had no route. It does not block.
     pub fn refresh_addresses(&mut self, host: &SystemHost) {
-        if self.pending_check.is_some() {
-            return;
-        }
         let mut links = std::mem::take(&mut self.links);
         for (&node_id, link) in &mut links {
             let peer = self.configuration.get_node(node_id);

@@ -5,15 +5,18 @@ use super::telemetry::Telemetry;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_alarm::AlarmKind;
+use quorumloop_configuration::apply::ConfigurationStore;
 use quorumloop_configuration::keys::OperatorKey;
-use quorumloop_configuration::read_text;
 use quorumloop_configuration::settings::{Difference, SettingsFile};
+use quorumloop_configuration::stored::select_node_text;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
-use quorumloop_node::SystemHost;
+use quorumloop_node::{SAVE_DURATION_MAX, SystemHost, write_with_timeout};
 use quorumloop_wire::{Keyring, SecretKey};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub struct Reloader {
     node: NodeConfiguration,
@@ -23,6 +26,8 @@ pub struct Reloader {
     pub current_configuration: Arc<Mutex<Arc<Configuration>>>,
     /// Of the file at the path of `controller_library` when the node started.
     library_hash: Option<u64>,
+    data_directory: PathBuf,
+    pub store: Arc<ConfigurationStore>,
 }
 
 fn hash_library(configuration: &Configuration) -> Option<u64> {
@@ -35,6 +40,7 @@ impl Reloader {
         node: &NodeConfiguration,
         secret_key: &SecretKey,
         registry: &Registry,
+        data_directory: &Path,
     ) -> Self {
         Self {
             node: node.clone(),
@@ -43,7 +49,22 @@ impl Reloader {
             operator_key: OperatorKey::new(configuration.operator_public_key.into()),
             current_configuration: Arc::new(Mutex::new(configuration.clone())),
             library_hash: hash_library(configuration),
+            data_directory: data_directory.into(),
+            store: ConfigurationStore::new(configuration, node, data_directory).into(),
         }
+    }
+
+    /// Keeps the node from returning to an earlier generation. A failing disk does not stop the node.
+    pub fn store_configuration(&self, configuration: &Arc<Configuration>) {
+        // No generation precedes 0, so no rejoin waits for it.
+        let timeout = if configuration.plan.generation == 0 { Duration::ZERO } else { SAVE_DURATION_MAX };
+        let (store, configuration) = (self.store.clone(), configuration.clone());
+        _ = write_with_timeout(timeout, move || {
+            if let Err(error) = configuration.create_applied_file().and_then(|file| store.store_file(file)) {
+                tracing::warn!("cannot store the configuration: {error:#}");
+            }
+            Ok(())
+        });
     }
 
     pub fn reload_configuration(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) {
@@ -69,7 +90,8 @@ impl Reloader {
     /// Returns the changes that need a restart. They do not hold back the others: a replaced key must stop being valid.
     fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
         let old = peers.configuration.clone();
-        let (old_file, text) = (SettingsFile::parse_text(&old.text)?, read_text(&old.path)?);
+        let old_file = SettingsFile::parse_text(&old.text)?;
+        let text = select_node_text(&old.path, &self.node.name, Some(&self.data_directory))?;
         let [new_id, old_id] = [old.validate_revision(&text, &self.registry)?, old.cluster.id].map(hex::encode);
         ensure!(
             new_id == old_id,
@@ -106,7 +128,7 @@ impl Reloader {
             tracing::info!("{} has a new key", peer.name);
         }
         if self.node.kind == NodeKind::Replica && new.cluster.public_keys != old.cluster.public_keys {
-            updates.layouts.push(new.cluster.get_layout());
+            updates.signing_keys.push(new.cluster.list_signing_keys(self.node.id));
             host.get_store().request_save();
         }
         drop(updates);
@@ -114,6 +136,9 @@ impl Reloader {
         peers.replace_configuration(new.clone());
         peers.refresh_addresses(host);
         telemetry.note_configuration(&new, running);
+        if unapplied.is_empty() {
+            self.store_configuration(&new);
+        }
         Ok(unapplied)
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps a loop from starting with less than another replica has stored: from its initial state, or from a single import.
+//! Keeps a loop from starting with its initial state while another replica has stored one.
 //!
 //! A claim is not verified, because its evidence can be signed with revoked keys. So it never gives a loop a state, and
 //! only delays the loop's first epoch.
@@ -6,9 +6,9 @@
 use parking_lot::Mutex;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::{Handlers, Request, send_request};
-use quorumloop_engine::Node;
-use quorumloop_node::{StoredState, UnconfirmedImport};
-use quorumloop_wire::{LoopId, NodeId, Period, Time, WEAK_QUORUM_SIZE};
+use quorumloop_engine::{Node, Shard};
+use quorumloop_node::StoredState;
+use quorumloop_wire::{LoopId, NodeId, Period};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,93 +30,27 @@ impl Request for ClaimRequest {
     type Response = Claim;
 }
 
-/// By loop name.
-#[derive(Default, Serialize, Deserialize)]
-struct Claim {
-    /// Those of which the replica has loaded a state, or has commands now.
-    stored_loops: BTreeSet<String>,
-    /// See [`quorumloop_node::CheckpointFile::former_command_times`].
-    former_command_times: BTreeMap<String, Time>,
-}
+/// The loops of which the replica has loaded or saved a state.
+type Claim = BTreeSet<LoopId>;
 
-/// What is in doubt about the state with which a loop would start.
-enum Doubt {
-    MissingState,
-    SingleImport(UnconfirmedImport),
-}
-
+/// A loop of which this replica has no state.
 struct AwaitedLoop {
     loop_id: LoopId,
-    name: String,
-    /// The replicas whose claims count.
+    /// The loop's other replicas.
     peers: Vec<NodeId>,
-    doubt: Doubt,
 }
 
 impl AwaitedLoop {
-    /// Returns the lowest period of a checkpoint from which the loop may start, and the peer whose claim requires it.
-    /// `claims` has an entry for each peer that has answered or failed to.
-    fn find_required_period(&self, claims: &BTreeMap<NodeId, Claim>, node: &Node) -> (Period, Option<NodeId>) {
-        let mut peers = self.peers.iter().copied();
-        match self.doubt {
-            // The initial state has period 0.
-            Doubt::MissingState => {
-                let holder = peers
-                    .clone()
-                    .find(|id| claims.get(id).is_some_and(|claim| claim.stored_loops.contains(&self.name)));
-                (Period::from(holder.is_some() || !peers.all(|id| claims.contains_key(&id))), holder)
-            }
-            // A confirmed command is on 3 of 4 disks, so if the import lacks it, at most the faulty witness does too.
-            Doubt::SingleImport(_) => {
-                let find_period = |id| {
-                    let time = *claims.get(&id)?.former_command_times.get(&self.name)?;
-                    Some((node.cluster.settings.timing.get_period(time), Some(id)))
-                };
-                let periods = BTreeSet::from_iter(peers.filter_map(find_period));
-                periods.into_iter().nth(WEAK_QUORUM_SIZE - 1).unwrap_or((Period::MAX, None))
-            }
-        }
-    }
-
-    fn describe_remedy(&self, peer_name: Option<&str>) -> Option<String> {
-        const DESTINATION: &str = "into import/ on each replica of the loop";
-        match (&self.doubt, peer_name) {
-            (Doubt::MissingState, None) => None,
-            (Doubt::MissingState, Some(peer)) => Some(format!(
-                "{peer} has a state that this replica cannot verify. Stop all replicas, and copy its `checkpoints` \
-                 {DESTINATION}. To discard that state, stop {peer} and \
-                 restart the other replicas"
-            )),
-            (Doubt::SingleImport(_), Some(peer)) => Some(format!(
-                "{peer} has stored a command that the imported file lacks. Stop all replicas, and copy \
-                 the former replicas' files from before the move, now `checkpoints.HASH.backup`, {DESTINATION}"
-            )),
-            (Doubt::SingleImport(import), None) => Some(format!(
-                "no 2 other former replicas have confirmed the imported file. Start them, or import a second file. If \
-                 none is left, put this line at the top of the configuration on every host, and restart: carry_over.{} = \
-                 \"everything\"",
-                import.decision_id
-            )),
-        }
+    fn find_holder(&self, claims: &BTreeMap<NodeId, Claim>) -> Option<NodeId> {
+        self.peers.iter().copied().find(|id| claims.get(id).is_some_and(|claim| claim.contains(&self.loop_id)))
     }
 }
 
 fn list_awaited_loops(node: &Node, StoredState { file, added_loops, .. }: &StoredState) -> Vec<AwaitedLoop> {
     let loops = node.get_shards().flat_map(|shard| shard.loops.clone().map(move |loop_id| (shard, loop_id)));
-    let awaited = loops.filter_map(|(shard, loop_id)| {
-        let name = node.cluster.get_loop_name(loop_id).to_string();
-        let (mut peers, doubt) = match file.unconfirmed_imports.get(&loop_id) {
-            Some(import) => (import.list_witnesses(&node.cluster), Doubt::SingleImport(import.clone())),
-            None if file.certificates.contains_key(&loop_id) || file.discarded_times.contains_key(&name) => {
-                return None;
-            }
-            None if added_loops.contains(&loop_id) => return None,
-            None => (shard.replicas.to_vec(), Doubt::MissingState),
-        };
-        peers.retain(|&peer| peer != node.get_id());
-        Some(AwaitedLoop { loop_id, name, peers, doubt })
-    });
-    awaited.collect()
+    let loops = loops.filter(|(_, loop_id)| !file.certificates.contains_key(loop_id) && !added_loops.contains(loop_id));
+    let list_peers = |shard: &Shard| shard.replicas.iter().copied().filter(|&peer| peer != node.get_id()).collect();
+    loops.map(|(shard, loop_id)| AwaitedLoop { loop_id, peers: list_peers(shard) }).collect()
 }
 
 struct Exchange {
@@ -128,22 +62,36 @@ struct Exchange {
 }
 
 impl Exchange {
-    fn update_required_periods(&self, claims: &BTreeMap<NodeId, Claim>) {
+    /// `claims` has an entry for each peer that has answered or failed to.
+    fn update_start_conditions(&self, claims: &BTreeMap<NodeId, Claim>) {
         for awaited in &self.loops {
-            let (period, _) = awaited.find_required_period(claims, &self.node);
-            self.node.start_conditions.set_required_period(awaited.loop_id, period);
+            let has_all_claims = awaited.peers.iter().all(|peer| claims.contains_key(peer));
+            let needs_stored_state = !has_all_claims || awaited.find_holder(claims).is_some();
+            self.node.start_conditions.require_stored_state(awaited.loop_id, needs_stored_state);
         }
     }
 
     fn log_blocked_loops(&self, configuration: &Configuration) {
         let (claims, mut loops_by_remedy) = (self.claims.lock(), BTreeMap::<_, Vec<_>>::new());
-        let is_blocked =
-            |awaited: &&AwaitedLoop| awaited.peers.is_empty() || self.node.start_conditions.is_blocked(awaited.loop_id);
+        let is_blocked = |awaited: &&AwaitedLoop| self.node.start_conditions.is_blocked(awaited.loop_id);
         for awaited in self.loops.iter().filter(is_blocked) {
-            let peer_name =
-                awaited.find_required_period(&claims, &self.node).1.map(|id| &*configuration.get_node(id).name);
-            if let Some(remedy) = awaited.describe_remedy(peer_name) {
-                loops_by_remedy.entry(remedy).or_default().push(awaited.loop_id);
+            let Some(peer) = awaited.find_holder(&claims).map(|id| &configuration.get_node(id).name) else { continue };
+            let remedy = format!(
+                "{peer} has a state that this replica cannot verify. Stop all replicas, and copy its `checkpoints` to \
+                 those that have none. To discard that state, stop {peer} and restart the other replicas"
+            );
+            loops_by_remedy.entry(remedy).or_default().push(awaited.loop_id);
+        }
+        for shard in self.node.get_shards() {
+            let is_awaited =
+                |&(replica, _): &(usize, _)| self.node.challenges[usize::from(shard.id)].is_awaited(replica);
+            if let Some((_, &peer)) = shard.replicas.iter().enumerate().find(is_awaited) {
+                let remedy = format!(
+                    "this replica replaces another, and waits until {} runs generation {} of the configuration",
+                    configuration.get_node(peer).name,
+                    configuration.cluster.generation
+                );
+                loops_by_remedy.entry(remedy).or_default().extend(shard.loops.clone());
             }
         }
         for (remedy, loops) in loops_by_remedy {
@@ -167,7 +115,7 @@ impl Exchange {
             let (is_answered, mut claims) = (response.is_ok(), self.claims.lock());
             let claim = claims.entry(peer).or_default();
             response.into_iter().for_each(|response| *claim = response);
-            self.update_required_periods(&claims);
+            self.update_start_conditions(&claims);
             drop(claims);
             if self.loops.iter().all(|awaited| self.node.start_conditions.has_started(awaited.loop_id)) {
                 return;
@@ -188,17 +136,11 @@ pub fn start_exchange(
     stored: &StoredState,
     configuration: &Arc<Mutex<Arc<Configuration>>>,
 ) -> std::io::Result<()> {
-    let file = &stored.file;
-    let (loaded_loops, former_command_times, own_node) =
-        (BTreeSet::from_iter(file.certificates.keys().copied()), file.former_command_times.clone(), node.clone());
+    let (loaded_loops, own_node) = (Claim::from_iter(stored.file.certificates.keys().copied()), node.clone());
     handlers.add_handler(move |ClaimRequest| {
-        let has_state = |loop_id: &LoopId| {
-            let status = own_node.command_mailbox.read_status(*loop_id);
-            loaded_loops.contains(loop_id) || status.is_some_and(|status| status.certified.find_newest().is_some())
-        };
-        let loops = own_node.get_shards().flat_map(|shard| shard.loops.clone()).filter(has_state);
-        let stored_loops = loops.map(|loop_id| own_node.cluster.get_loop_name(loop_id).to_string()).collect();
-        Ok(Claim { stored_loops, former_command_times: former_command_times.clone() })
+        let has_state =
+            |loop_id: &LoopId| loaded_loops.contains(loop_id) || own_node.start_conditions.is_settled(*loop_id);
+        Ok(own_node.get_shards().flat_map(|shard| shard.loops.clone()).filter(has_state).collect())
     });
     let exchange = Arc::new(Exchange {
         node: node.clone(),
@@ -207,9 +149,7 @@ pub fn start_exchange(
         logged_remedies: Mutex::default(),
         configuration: configuration.clone(),
     });
-    exchange.update_required_periods(&BTreeMap::new());
-    // No thread would log a loop whose witnesses have all left the configuration.
-    exchange.log_blocked_loops(&configuration.lock().clone());
+    exchange.update_start_conditions(&BTreeMap::new());
     for &peer in BTreeSet::from_iter(exchange.loops.iter().flat_map(|awaited| &awaited.peers)) {
         let exchange = exchange.clone();
         std::thread::Builder::new().name("state-claims".into()).spawn(move || exchange.poll_peer(peer))?;

@@ -4,7 +4,6 @@ use super::actuator_devices::ActuatorDevices;
 use super::alarms::AlarmLog;
 use super::clock_monitor::ClockMonitor;
 use super::device_health::DeviceHealth;
-use super::loop_numbers::RenumberedLoops;
 use super::peers::Peers;
 use super::reload::Reloader;
 use super::telemetry::Telemetry;
@@ -54,7 +53,7 @@ fn save_initial_starts(host: &SystemHost, Observer { lost_state, alarms, .. }: &
     }
 }
 
-/// Returns on SIGTERM or SIGINT, or once the replicas have reported that the node's loop numbers have moved.
+/// Returns on SIGTERM or SIGINT.
 pub fn supervise_node(
     host: &SystemHost,
     mut peers: Peers,
@@ -63,7 +62,7 @@ pub fn supervise_node(
     clock_monitor: &ClockMonitor,
     DeviceReports { health, actuator_devices }: DeviceReports,
     signals: &Signals,
-) -> Result<(), RenumberedLoops> {
+) {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
     let (started_at, mut probed_at, mut is_starting) = (Instant::now(), Instant::now(), true);
     let timing = host.get_node().cluster.settings.timing;
@@ -95,9 +94,7 @@ pub fn supervise_node(
             logged_at = Instant::now();
         }
         save_initial_starts(host, &mut telemetry.observer.lock_observer());
-        peers.poll_pending_check()?;
         peers.refresh_addresses(host);
         std::thread::sleep(POLL_INTERVAL);
     }
-    Ok(())
 }

@@ -1,0 +1,290 @@
+//! `quorumloop apply`: plans the change that an edit of the file asks for, checks it, signs it and sends it to the nodes.
+//!
+//! The nodes keep running with their former descriptors, so commands and trips up to their stop are in their stored state.
+
+mod messages;
+mod summary;
+mod survey;
+
+pub use crate::configuration::revision::RevisionOptions;
+pub use messages::ConfigurationStore;
+
+use crate::configuration::file::RootTable;
+use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_source_hash};
+use crate::configuration::revision::Planner;
+use crate::configuration::stored::AppliedFile;
+use crate::configuration::{list_examples, list_nodes, list_site_requests, load_registration, read_text};
+use crate::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+use crate::management::CLIENT_THREAD_COUNT;
+use crate::parallel::map_in_parallel;
+use crate::{Configuration, NodeKind};
+use anyhow::{Context, Result, bail, ensure};
+use messages::{Bytes, Order, UPLOAD_CHUNK_SIZE, hash_file};
+use quorumloop_controller::Registry;
+use quorumloop_engine::hash_state;
+use quorumloop_node::{describe_conversion_failure, replace_contents};
+use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use survey::{NodeView, Survey};
+
+#[derive(Clone, Debug, Default)]
+pub struct ApplyOptions {
+    pub revision: RevisionOptions,
+    pub is_dry_run: bool,
+    pub allows_removal: bool,
+    /// Plans from the nodes' generation even if the file is based on another.
+    pub supersedes: bool,
+    /// A file with the configuration that the nodes have.
+    pub base_path: Option<PathBuf>,
+    /// By default `keys/operator.key` beside the configuration file.
+    pub key_path: Option<PathBuf>,
+}
+
+/// Returns the plan that the change starts from.
+fn select_base(
+    file: Option<&AppliedFile>,
+    table: &RootTable,
+    survey: &Survey,
+    options: &ApplyOptions,
+    registry: &Registry,
+) -> Result<Plan> {
+    let named_file = options.base_path.as_ref().map(|path| {
+        let applied = AppliedFile::parse_text(&read_text(path)?).with_context(|| path.display().to_string())?;
+        let file = applied.map_or_else(|| Configuration::read_file(path, registry)?.create_applied_file(), Ok)?;
+        ensure!(file.cluster_id == table.cluster_id, "{} has another cluster_id", path.display());
+        Ok(file)
+    });
+    let named_file = named_file.transpose()?;
+    let file = named_file.as_ref().or(file);
+    match (survey.find_rival(file, &table.operator_public_key), file) {
+        (Some((_, rival)), _) if options.supersedes => Ok(rival),
+        (Some((name, rival)), _) => bail!(
+            "{name} has generation {} from another `apply`, and this file is based on generation {}. Make your edit in the \
+             file of that `apply`, or pass --supersede to replace its changes",
+            rival.generation,
+            file.map_or(0, |file| file.plan.generation)
+        ),
+        (None, Some(file)) => Ok(file.plan.clone()),
+        (None, None) => survey.find_initial_plan(),
+    }
+}
+
+/// Converts each saved state as the replicas will. Returns the number of loops of which no replica has shown one.
+fn check_conversions(configuration: &Configuration, survey: &Survey, operator_key: &SecretKey) -> Result<usize> {
+    let (cluster, layout) = (&configuration.cluster, configuration.cluster.get_layout());
+    let predecessors = Vec::from_iter(cluster.predecessors.iter().filter(|it| !it.layout.has_same_program(&layout)));
+    let mut predecessors_by_loop = BTreeMap::<_, Vec<_>>::new();
+    for predecessor in predecessors {
+        let loops = predecessor.layout.sites.get_names();
+        loops.for_each(|(loop_id, _)| predecessors_by_loop.entry(loop_id).or_default().push(predecessor));
+    }
+    let replicas =
+        survey.views.iter().filter(|view| view.node.kind == NodeKind::Replica && !predecessors_by_loop.is_empty());
+    // By loop: the number of its states, and why those that fail do.
+    let (mut results, state) = (BTreeMap::<_, (usize, Vec<_>)>::new(), &mut vec![0; layout.state_size]);
+    for certificates in
+        replicas.filter_map(|view| view.fetch_certificates(cluster.get_loop_id_end(), operator_key).ok())
+    {
+        for (loop_id, bytes) in certificates {
+            let (Some(predecessors), Ok(certificate)) =
+                (predecessors_by_loop.get(&loop_id), Certificate::parse(&bytes))
+            else {
+                continue;
+            };
+            let (state_count, failures) = results.entry(loop_id).or_default();
+            *state_count += 1;
+            if let Some(former) = predecessors.iter().find(|it| it.layout.is_certificate_of(loop_id, &certificate)) {
+                let (conversion, version) =
+                    (&former.create_conversion(loop_id, layout.period_ns), former.layout.version);
+                let result =
+                    quorumloop_migration::convert_state(&cluster.program, conversion, version, &certificate, state);
+                failures.extend(
+                    result.err().map(|error| describe_conversion_failure(&former.layout, cluster, loop_id, &error)),
+                );
+            }
+        }
+    }
+    // One faulty replica can make up a state.
+    let is_failed = |(state_count, failures): &&(usize, Vec<_>)| failures.len() >= WEAK_QUORUM_SIZE.min(*state_count);
+    if let Some((_, failures)) = results.values().find(is_failed) {
+        bail!("the stored state cannot be converted: {}", failures[0]);
+    }
+    Ok(predecessors_by_loop.len() - results.len())
+}
+
+fn check_libraries(table: &RootTable, path: &Path, survey: &Survey, operator_key: &SecretKey) -> Result<()> {
+    let Some(library) = &table.controller_library else { return Ok(()) };
+    let order =
+        &Order::CheckLibrary { path: library.clone(), file_hash: hash_file(&path.with_file_name("").join(library))? };
+    let views = Vec::from_iter(survey.views.iter().filter(|view| view.is_running));
+    let check_node = |view: &&NodeView| {
+        let result = view.send_order(order, operator_key);
+        result.map(drop).with_context(|| format!("install the controller_library on the host of {}", view.node.name))
+    };
+    map_in_parallel(&views, CLIENT_THREAD_COUNT, check_node).into_iter().collect()
+}
+
+fn upload_file(view: &NodeView, text: &str, operator_key: &SecretKey) -> Result<()> {
+    ensure!(view.is_running, "it does not answer");
+    let (file_hash, size) = (hash_state(text.as_bytes()), text.len());
+    for (offset, chunk) in (0..).step_by(UPLOAD_CHUNK_SIZE).zip(text.as_bytes().chunks(UPLOAD_CHUNK_SIZE)) {
+        view.send_order(&Order::Upload { file_hash, size, offset, bytes: Bytes(chunk.into()) }, operator_key)?;
+    }
+    Ok(())
+}
+
+/// Returns the result for each of `views`, or `None` if another plan has reached a node before any had `file`. Every
+/// `apply` starts with the same node, which so decides between two of them.
+fn distribute_file(file: &AppliedFile, views: &[&NodeView], operator_key: &SecretKey) -> Option<Vec<Result<()>>> {
+    let mut results = Vec::new();
+    while let Some(view) = views.get(results.len()).filter(|_| !results.last().is_some_and(Result::is_ok)) {
+        let result = upload_file(view, &file.text, operator_key);
+        let is_rival = |other: AppliedFile| {
+            file.check_succession(&other).is_err()
+                && other.table.verify_signature(&file.cluster_id, &file.operator_public_key).is_ok()
+        };
+        if result.is_err() && view.download_file().is_ok_and(is_rival) {
+            return None;
+        }
+        results.push(result);
+    }
+    let upload = |view: &&NodeView| upload_file(view, &file.text, operator_key);
+    let other_results = map_in_parallel(&views[results.len()..], CLIENT_THREAD_COUNT, upload);
+    Some(results.into_iter().chain(other_results).collect())
+}
+
+/// Returns false if only some of the nodes that were running the deployment have the file.
+fn report_distribution(
+    configuration: &Configuration,
+    base: &Plan,
+    views: &[&NodeView],
+    results: &[Result<()>],
+    output: &mut dyn Write,
+) -> Result<bool> {
+    let (generation, path) = (configuration.plan.generation, configuration.path.display());
+    if !views.iter().any(|view| view.is_running) {
+        writeln!(output, "No node is running. Copy {path} to every host, and start the nodes.")?;
+        return Ok(true);
+    }
+    let mut is_complete = true;
+    for (view, error) in views.iter().zip(results).filter_map(|(view, result)| Some((view, result.as_ref().err()?))) {
+        let name = &view.node.name;
+        if base.node_ids.contains_key(name) {
+            let reason = format!("{error:#}");
+            writeln!(
+                output,
+                "{name} lacks it: {}. Run `apply` again, or copy {path} to its host.",
+                reason.escape_debug()
+            )?;
+            is_complete = false;
+        } else {
+            writeln!(output, "{name} is new. Install its host with {path}.")?;
+        }
+    }
+    let stored_count = results.iter().filter(|result| result.is_ok()).count();
+    writeln!(output, "{stored_count} of {} nodes have stored generation {generation}.", views.len())?;
+    writeln!(output, "It takes effect when they restart: stop all nodes, and start them again.")?;
+    Ok(is_complete)
+}
+
+/// Writes the plan and its cost.
+fn report_plan(base: &Plan, plan: &Plan, table: &RootTable, output: &mut dyn Write) -> Result<()> {
+    if plan.generation == base.generation {
+        return Ok(writeln!(output, "The file has not changed since generation {}.", plan.generation)?);
+    }
+    let changes = summary::describe_changes(base, plan);
+    writeln!(output, "Generation {} follows generation {}.", plan.generation, base.generation)?;
+    changes.iter().try_for_each(|change| writeln!(output, "  {change}"))?;
+    let idle_names =
+        table.replica.iter().map(|node| node.name.clone()).filter(|name| !plan.node_ids.contains_key(name));
+    let idle_names = list_examples(idle_names);
+    if !idle_names.is_empty() {
+        writeln!(
+            output,
+            "Without a shard, and not to be started: {idle_names}. A shard changes one member per `apply`."
+        )?;
+    }
+    let changed_shards = plan.descriptors.iter().filter(|descriptor| descriptor.shard.generation == plan.generation);
+    writeln!(
+        output,
+        "It changes {} of {} shards. A restart of all nodes holds the safe setpoints until about 70 periods after the start.",
+        changed_shards.count(),
+        plan.descriptors.len()
+    )?;
+    Ok(())
+}
+
+/// Applies the configuration file `path`, and describes each step to `output`. It changes nothing before all checks have
+/// passed. Returns false if a node has yet to get the change; another call then sends it again.
+pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, output: &mut dyn Write) -> Result<bool> {
+    let text = read_text(path)?;
+    let parse_file = || {
+        let table = RootTable::parse_text(&text)?;
+        let registration = load_registration(&table, path, registry)?;
+        let nodes = list_nodes(&table)?;
+        anyhow::Ok((table, registration, nodes, AppliedFile::parse_text(&text)?))
+    };
+    let (table, registration, nodes, file) = &parse_file().with_context(|| path.display().to_string())?;
+    let requests = &list_site_requests(table, registration.program.get_description())?;
+    let program = ShardProgram::new(&registration.program, table.convert_timing()?);
+    let key_path = options.key_path.clone().unwrap_or(get_key_path(&path.with_file_name(""), OPERATOR_NAME));
+    let operator_key = &read_key_file(&key_path, OPERATOR_NAME, &table.operator_public_key)?;
+
+    let survey = &Survey::new(nodes, &table.cluster_id, &table.get_data_directory(path));
+    let base = &select_base(file.as_ref(), table, survey, options, registry)?;
+    let settled_shards = &survey.list_settled_shards(base);
+    let planner = Planner { base, settled_shards, table, requests, program, options: &options.revision };
+    let mut plan = planner.plan_revision(compute_source_hash(&text)?)?;
+    let is_repetition = base.generation > 0
+        && (plan.source_hash, plan.get_shard_generation()) == (base.source_hash, base.get_shard_generation());
+    if is_repetition {
+        plan = base.clone();
+    }
+    let new_text = AppliedTable::new(&plan, &table.cluster_id, Some(operator_key))?.insert_into(&text)?;
+    let configuration = &Configuration::parse_with_registration(&new_text, path, registration)?;
+    configuration.check_shard_sizes()?;
+    configuration.check_trips()?;
+    report_plan(base, &plan, table, output)?;
+
+    let removed_loops = list_examples(summary::list_missing_loops(base, &plan).into_iter());
+    ensure!(
+        removed_loops.is_empty() || options.allows_removal || options.is_dry_run,
+        "the change removes {removed_loops}: pass --allow-removal. To keep a renamed loop pass --rename, and give a \
+         renamed site its former name as `id`"
+    );
+    let has_conversion = |it: &_| !configuration.cluster.get_layout().has_same_program(it);
+    ensure!(
+        options.revision.retention.is_none()
+            || configuration.cluster.predecessors.iter().any(|it| has_conversion(&it.layout)),
+        "--keep needs another controller or period than that of the stored state"
+    );
+    let unchecked_count = check_conversions(configuration, survey, operator_key)?;
+    if unchecked_count > 0 {
+        writeln!(
+            output,
+            "No replica has shown the state of {unchecked_count} loops, so their conversion is unchecked."
+        )?;
+    }
+    if base.get_program().controller != plan.get_program().controller {
+        check_libraries(table, path, survey, operator_key)?;
+    }
+    if options.is_dry_run {
+        writeln!(output, "This was a dry run, and nothing has changed.")?;
+        return Ok(true);
+    }
+
+    let write_file = |text: &str| {
+        replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+    };
+    ensure!(read_text(path)? == text, "{} has been edited meanwhile: run `apply` again", path.display());
+    // The file is first, so that a run after a crash sends the same generation.
+    write_file(&new_text)?;
+    let views = Vec::from_iter(survey.views.iter().filter(|view| plan.node_ids.contains_key(&view.node.name)));
+    let Some(results) = distribute_file(&configuration.create_applied_file()?, &views, operator_key) else {
+        write_file(&text)?;
+        bail!("another `apply` has reached the nodes first, so this one has changed nothing");
+    };
+    report_distribution(configuration, base, &views, &results, output)
+}

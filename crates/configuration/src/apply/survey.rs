@@ -1,0 +1,159 @@
+//! Finds out which generation the nodes have, and what their replicas have saved.
+
+use super::messages::{
+    Bytes, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest, Order, SignedOrder, read_certificates,
+};
+use crate::configuration::plan::{Descriptor, Plan};
+use crate::configuration::stored::AppliedFile;
+use crate::management::{CLIENT_THREAD_COUNT, Request, repeat_call_while_busy, send_cluster_request};
+use crate::parallel::map_in_parallel;
+use crate::{NodeConfiguration, NodeKind};
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_wire::{ClusterId, LoopId, PublicKey, QUORUM_SIZE, SecretKey, ShardId, WEAK_QUORUM_SIZE};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// A node synchronizes its disk before it confirms an upload.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One node of the file, as far as the operator's host can see it.
+pub struct NodeView<'a> {
+    pub node: &'a NodeConfiguration,
+    cluster_id: &'a ClusterId,
+    /// The node has answered. Otherwise `report` is from its data directory, if that is on this host.
+    pub is_running: bool,
+    report: Option<GenerationReport>,
+    data_directory: PathBuf,
+}
+
+impl<'a> NodeView<'a> {
+    fn new(node: &'a NodeConfiguration, cluster_id: &'a ClusterId, data_directory: PathBuf) -> Self {
+        let mut view = Self { node, cluster_id, is_running: false, report: None, data_directory };
+        view.report = view.send_request(&GenerationRequest).ok();
+        view.is_running = view.report.is_some();
+        view.report = view.report.take().or_else(|| {
+            let AppliedFile { plan, table, .. } = view.download_file().ok()?;
+            Some(GenerationReport { generation: plan.generation, digest: table.compute_digest(), ..Default::default() })
+        });
+        view
+    }
+
+    fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {
+        repeat_call_while_busy(REQUEST_TIMEOUT, || {
+            send_cluster_request(self.cluster_id, self.node, request, REQUEST_TIMEOUT)
+        })
+    }
+
+    pub fn send_order(&self, order: &Order, operator_key: &SecretKey) -> Result<BTreeMap<LoopId, Bytes>> {
+        self.send_request(&SignedOrder::new(order, self.cluster_id, operator_key)?)
+    }
+
+    pub fn download_file(&self) -> Result<AppliedFile> {
+        if !self.is_running {
+            return AppliedFile::read_from_directory(&self.data_directory, self.cluster_id).context("it has no file");
+        }
+        let mut bytes = Vec::new();
+        // Only the last chunk is short, so a faulty node cannot prolong this.
+        for _ in 0..FILE_SIZE_MAX >> 20 {
+            let Bytes(chunk) = self.send_request(&DownloadRequest { offset: bytes.len() })?;
+            if chunk.is_empty() {
+                break;
+            }
+            bytes.extend(chunk);
+        }
+        AppliedFile::parse_text(str::from_utf8(&bytes)?)?.context("its file has no table `applied`")
+    }
+
+    /// Returns the replica's saved certificates of loops below `loop_id_end`, unverified.
+    pub fn fetch_certificates(
+        &self,
+        loop_id_end: LoopId,
+        operator_key: &SecretKey,
+    ) -> Result<BTreeMap<LoopId, Vec<u8>>> {
+        if !self.is_running {
+            return read_certificates(&self.data_directory, self.cluster_id);
+        }
+        let (mut certificates, mut first_loop) = (BTreeMap::new(), 0);
+        loop {
+            let mut chunk = self.send_order(&Order::ReadCertificates { first_loop }, operator_key)?;
+            chunk.retain(|loop_id, _| (first_loop..loop_id_end).contains(loop_id));
+            let Some((&last_loop, _)) = chunk.last_key_value() else { return Ok(certificates) };
+            first_loop = last_loop + 1;
+            certificates.extend(chunk.into_iter().map(|(loop_id, Bytes(bytes))| (loop_id, bytes)));
+        }
+    }
+}
+
+pub struct Survey<'a> {
+    /// The replicas first.
+    pub views: Vec<NodeView<'a>>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(nodes: &'a [NodeConfiguration], cluster_id: &'a ClusterId, data_directory: &Path) -> Self {
+        let mut nodes = Vec::from_iter(nodes);
+        nodes.sort_by_key(|node| (node.kind != NodeKind::Replica, &node.name));
+        let create_view =
+            |&node: &&'a NodeConfiguration| NodeView::new(node, cluster_id, data_directory.join(&node.name));
+        Self { views: map_in_parallel(&nodes, CLIENT_THREAD_COUNT, create_view) }
+    }
+
+    /// Returns the nodes that report each plan, by its generation and digest.
+    fn group_views(&self) -> BTreeMap<(u32, &str), Vec<&NodeView<'a>>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for view in &self.views {
+            view.report.iter().for_each(|it| groups.entry((it.generation, &*it.digest)).or_default().push(view));
+        }
+        groups
+    }
+
+    /// Returns the newest plan that a node has, if that is signed and neither `base` nor older. A signature is proof enough,
+    /// so one node suffices. Of two plans of one generation, it is the one that more nodes have.
+    pub fn find_rival(&self, base: Option<&AppliedFile>, operator_key: &PublicKey) -> Option<(&str, Plan)> {
+        let (generation, digest) =
+            base.map_or((1, String::new()), |it| (it.plan.generation.max(1), it.table.compute_digest()));
+        let mut groups = Vec::from_iter(self.group_views());
+        groups
+            .retain(|&((other_generation, other_digest), _)| other_generation >= generation && other_digest != digest);
+        groups.sort_by_key(|((generation, _), views)| std::cmp::Reverse((*generation, views.len())));
+        groups.iter().flat_map(|(key, views)| views.iter().map(move |view| (key, view))).find_map(|(key, view)| {
+            let file =
+                view.download_file().ok().filter(|it| (it.plan.generation, &*it.table.compute_digest()) == *key)?;
+            file.table.verify_signature(view.cluster_id, operator_key).ok()?;
+            Some((&*view.node.name, file.plan))
+        })
+    }
+
+    /// Returns the plan of generation 0 that most replicas have. Nobody has signed it, so at least 2 must agree.
+    pub fn find_initial_plan(&self) -> Result<Plan> {
+        let mut groups = Vec::from_iter(self.group_views());
+        groups.iter_mut().for_each(|(_, views)| views.retain(|view| view.node.kind == NodeKind::Replica));
+        groups.sort_by_key(|(_, views)| std::cmp::Reverse(views.len()));
+        let remedy = "Start the replicas with the former file, or pass that with --from";
+        let Some(((generation, digest), views)) = groups.first().filter(|(_, views)| views.len() >= WEAK_QUORUM_SIZE)
+        else {
+            bail!(
+                "the file has no table `applied`, and no 2 replicas report the configuration that they have. {remedy}. A \
+                 deployment that has never run needs no `apply`"
+            );
+        };
+        ensure!(*generation == 0, "the replicas have generation {generation}, which this operator key has not signed");
+        ensure!(groups.get(1).is_none_or(|(_, others)| others.len() < views.len()), "the replicas differ. {remedy}");
+        let mut files = views.iter().filter_map(|view| view.download_file().ok());
+        let file = files.find(|file| file.table.compute_digest() == *digest);
+        file.map(|file| file.plan).with_context(|| format!("no replica has sent its configuration. {remedy}"))
+    }
+
+    /// Returns the shards of `plan` of which 3 members have saved a new certificate for every loop.
+    pub fn list_settled_shards(&self, plan: &Plan) -> BTreeSet<ShardId> {
+        let reports: BTreeMap<_, _> =
+            self.views.iter().filter_map(|view| plan.node_ids.get(&view.node.name).zip(view.report.as_ref())).collect();
+        let is_settled = |Descriptor { shard, .. }: &&Descriptor| {
+            let reports = shard.replicas.iter().filter_map(|id| reports.get(id));
+            reports.filter(|report| report.settled_shards.get(&shard.id) == Some(&shard.generation)).count()
+                >= QUORUM_SIZE
+        };
+        plan.descriptors.iter().filter(is_settled).map(|descriptor| descriptor.shard.id).collect()
+    }
+}

@@ -1,0 +1,337 @@
+//! Plans the generation that follows another. Ids, members and ports stay wherever the file allows it.
+
+use super::file::RootTable;
+use super::plan::{Descriptor, NextIds, Plan, ShardProgram};
+use super::sites::SiteRequest;
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_controller::Retention;
+use quorumloop_engine::{
+    DEVICE_NODE_COUNT_MAX, Device, LOOP_ID_END_MAX, LoopName, Predecessor, Shard, Sites, assign_ports, split_evenly,
+};
+use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, REPLICA_COUNT, ShardId};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+/// What the operator decides about a change, besides the contents of the file.
+#[derive(Clone, Debug, Default)]
+pub struct RevisionOptions {
+    /// What to keep of the states of another controller or period.
+    pub retention: Option<Retention>,
+    /// The new name within its site, by a loop's former `SITE/NAME`.
+    pub renames: BTreeMap<String, String>,
+    pub merges_shards: bool,
+    /// A replica that holds no shard implies it.
+    pub rebalances: bool,
+}
+
+/// Consecutive loops of one site, which are in one shard of the base or all new.
+struct Part<'a> {
+    loops: Range<LoopId>,
+    site: &'a SiteRequest<'a>,
+    origin: Option<&'a Descriptor>,
+}
+
+/// A shard of the new plan.
+struct Draft<'a> {
+    parts: Vec<Part<'a>>,
+    /// The layouts under which the newest certificates of its loops may have been signed.
+    predecessors: Vec<Predecessor>,
+    replicas: Vec<NodeId>,
+    has_new_member: bool,
+}
+
+impl Draft<'_> {
+    fn get_loops(&self) -> Range<LoopId> {
+        self.parts[0].loops.start..self.parts[self.parts.len() - 1].loops.end
+    }
+
+    /// True if `replicas` has 3 members of each predecessor. A confirmed command is then on at least 2 of their disks.
+    fn is_safe_membership(&self, replicas: &[NodeId]) -> bool {
+        let mut memberships = self.predecessors.iter().flat_map(|predecessor| &predecessor.layout.shards);
+        memberships.all(|(_, former)| former.iter().filter(|id| replicas.contains(id)).count() >= QUORUM_SIZE)
+    }
+
+    /// Returns false, and changes nothing, if the shard cannot take that step now.
+    fn replace_member(&mut self, outgoing: NodeId, incoming: NodeId) -> bool {
+        let replicas = Vec::from_iter(self.replicas.iter().map(|&id| if id == outgoing { incoming } else { id }));
+        let is_possible = !self.has_new_member
+            && self.replicas.contains(&outgoing)
+            && !self.replicas.contains(&incoming)
+            && self.is_safe_membership(&replicas);
+        if is_possible {
+            (self.replicas, self.has_new_member) = (replicas, true);
+        }
+        is_possible
+    }
+}
+
+/// Takes the next of `next_id`.
+fn take_id(next_id: &mut u16, kind: &str) -> Result<u16> {
+    let id = *next_id;
+    *next_id = id.checked_add(1).with_context(|| format!("all {} {kind} ids have been used", u16::MAX))?;
+    Ok(id)
+}
+
+/// The most loops that a shard of `site` may have.
+fn get_size_max(site: &SiteRequest) -> usize {
+    let share = site.shard_count.filter(|&count| count > 1).map(|count| site.loop_names.len().div_ceil(count));
+    share.unwrap_or(usize::MAX).min(site.shard_size)
+}
+
+/// Of two decisions about successive changes of a state, returns the one that assumes and keeps less.
+fn combine_retentions(earlier: Option<Retention>, later: Option<Retention>) -> Option<Retention> {
+    let order = [Some(Retention::Everything), None, Some(Retention::Commands), Some(Retention::Nothing)];
+    std::cmp::max_by_key(earlier, later, |retention| order.iter().position(|other| other == retention))
+}
+
+pub struct Planner<'a> {
+    pub base: &'a Plan,
+    /// The shards of `base` whose predecessors no certificate needs any more.
+    pub settled_shards: &'a BTreeSet<ShardId>,
+    pub table: &'a RootTable,
+    pub requests: &'a [SiteRequest<'a>],
+    pub program: ShardProgram,
+    pub options: &'a RevisionOptions,
+}
+
+impl<'a> Planner<'a> {
+    /// Returns the name of each loop, and the parts that the loops form.
+    fn assign_loop_ids(&self, next_id: &mut LoopId) -> Result<(Sites, Vec<Part<'a>>)> {
+        let list_names = |site: &'a SiteRequest| site.loop_names.iter().map(move |name| ((site.id, &**name), site));
+        let mut unassigned: HashMap<_, _> = self.requests.iter().flat_map(list_names).collect();
+        let (mut names, mut parts, mut renames) = (Vec::new(), Vec::<Part>::new(), self.options.renames.clone());
+        let mut add_loop = |loop_id, name, site: &'a SiteRequest, origin: Option<&'a Descriptor>| {
+            names.push((loop_id, LoopName::new(site.id, name)));
+            let get_id = |origin: Option<&Descriptor>| origin.map(|descriptor| descriptor.shard.id);
+            let is_continued = |part: &&mut Part| {
+                (part.loops.end, part.site.id, get_id(part.origin)) == (loop_id, site.id, get_id(origin))
+            };
+            match parts.last_mut().filter(is_continued) {
+                Some(part) => part.loops.end += 1,
+                None => parts.push(Part { loops: loop_id..loop_id + 1, site, origin }),
+            }
+        };
+        let base_sites = self.base.list_sites();
+        for descriptor in &self.base.descriptors {
+            for (loop_id, former) in descriptor.sites.get_names() {
+                let new_name =
+                    self.options.renames.get(&former.to_string()).inspect(|_| _ = renames.remove(&former.to_string()));
+                let entry = unassigned.remove_entry(&(former.site_id, new_name.map_or(former.name, String::as_str)));
+                if let Some(name) = new_name.map(|name| LoopName::new(former.site_id, name)) {
+                    let is_free = entry.is_some() && base_sites.find_loop(name).is_none();
+                    ensure!(
+                        is_free,
+                        "cannot rename {former}: the file must have {name}, and no loop may have that name yet"
+                    );
+                }
+                entry.into_iter().for_each(|((_, name), site)| add_loop(loop_id, name, site, Some(descriptor)));
+            }
+        }
+        if let Some(name) = renames.keys().next() {
+            bail!("cannot rename {name}: generation {} has no such loop", self.base.generation);
+        }
+        for ((_, name), site) in
+            self.requests.iter().flat_map(list_names).filter(|(key, _)| unassigned.contains_key(key))
+        {
+            ensure!(*next_id < LOOP_ID_END_MAX, "all {LOOP_ID_END_MAX} loop ids have been used");
+            add_loop(*next_id, name, site, None);
+            *next_id += 1;
+        }
+        Ok((names.into_iter().collect(), parts))
+    }
+
+    fn may_join(&self, parts: &[Part], part: &Part, node_ids: &BTreeMap<String, NodeId>) -> bool {
+        let (first, last) = (&parts[0], &parts[parts.len() - 1]);
+        let get_members = |origin: &Descriptor| BTreeSet::from_iter(origin.shard.replicas.clone());
+        let has_same_origin = match (first.origin, part.origin) {
+            (Some(left), Some(right)) if self.options.merges_shards => get_members(left) == get_members(right),
+            (Some(left), Some(right)) => left.shard.id == right.shard.id,
+            (Some(_), None) => self.options.merges_shards,
+            (None, _) => true,
+        };
+        let mut sites = Vec::from_iter(parts.iter().chain([part]).map(|part| part.site));
+        sites.dedup_by_key(|site| site.id);
+        let node_count: usize = sites.iter().map(|site| site.create_device(0..0, node_ids).get_nodes().count()).sum();
+        has_same_origin
+            && last.loops.end == part.loops.start
+            && sites.iter().all(|site| (first.loops.start..part.loops.end).len() <= get_size_max(site))
+            && sites.len() <= self.table.sites_per_shard.unwrap_or(1)
+            && BTreeSet::from_iter(sites.iter().map(|site| site.id)).len() == sites.len()
+            && node_count <= DEVICE_NODE_COUNT_MAX
+    }
+
+    /// Splits the parts that are too large, and puts those together that may share a shard.
+    fn form_shards(&self, parts: Vec<Part<'a>>, node_ids: &BTreeMap<String, NodeId>) -> Vec<Draft<'a>> {
+        let mut drafts = Vec::<Draft>::new();
+        for Part { loops, site, origin } in parts {
+            for range in split_evenly(loops.len(), loops.len().div_ceil(get_size_max(site))) {
+                let loops = loops.start + range.start as LoopId..loops.start + range.end as LoopId;
+                let part = Part { loops, site, origin };
+                match drafts.last_mut().filter(|draft| self.may_join(&draft.parts, &part, node_ids)) {
+                    Some(draft) => draft.parts.push(part),
+                    None => {
+                        let replicas = origin.map_or(Vec::new(), |origin| origin.shard.replicas.clone());
+                        drafts.push(Draft {
+                            parts: vec![part],
+                            predecessors: Vec::new(),
+                            replicas,
+                            has_new_member: false,
+                        });
+                    }
+                }
+            }
+        }
+        drafts.iter_mut().for_each(|draft| draft.predecessors = self.list_predecessors(draft));
+        drafts
+    }
+
+    fn list_predecessors(&self, draft: &Draft) -> Vec<Predecessor> {
+        let (base_program, retention) = (self.base.get_program(), self.options.retention);
+        let has_new_program =
+            (&base_program.controller, base_program.period_ns) != (&self.program.controller, self.program.period_ns);
+        let mut origins = Vec::from_iter(draft.parts.iter().filter_map(|part| part.origin));
+        origins.dedup_by_key(|origin| origin.shard.id);
+        let mut predecessors = Vec::new();
+        for origin in origins {
+            predecessors.push(Predecessor { layout: origin.get_layout(), retention });
+            for earlier in origin.predecessors.iter().filter(|_| !self.settled_shards.contains(&origin.shard.id)) {
+                let retention = match earlier.layout.has_same_program(&origin.get_layout()) {
+                    true => retention,
+                    false if has_new_program => combine_retentions(earlier.retention, retention),
+                    false => retention.or(earlier.retention),
+                };
+                predecessors.push(Predecessor { layout: earlier.layout.clone(), retention });
+            }
+        }
+        predecessors.iter().filter_map(|predecessor| predecessor.select_loops(&draft.get_loops())).collect()
+    }
+
+    /// Gives each shard 4 of `replicas`, of which at most one is new to it.
+    fn assign_members(&self, drafts: &mut [Draft], replicas: &[NodeId]) -> Result<()> {
+        let mut loads: BTreeMap<_, usize> = replicas.iter().map(|&id| (id, 0)).collect();
+        for id in drafts.iter().flat_map(|draft| &draft.replicas) {
+            loads.entry(*id).and_modify(|load| *load += 1);
+        }
+        let sort_by_load = |loads: &BTreeMap<NodeId, usize>| {
+            let mut ids = replicas.to_vec();
+            ids.sort_by_key(|id| loads[id]);
+            ids
+        };
+        let rebalances = self.options.rebalances || loads.values().any(|&load| load == 0);
+        for draft in &mut *drafts {
+            let get_name = |&id: &NodeId| self.base.find_node_name(id).unwrap_or_default();
+            let removed = Vec::from_iter(draft.replicas.iter().copied().filter(|id| !loads.contains_key(id)));
+            let incoming = match removed[..] {
+                [] if draft.replicas.is_empty() => {
+                    draft.replicas = sort_by_load(&loads)[..REPLICA_COUNT].to_vec();
+                    draft.has_new_member = true;
+                    draft.replicas.clone()
+                }
+                [] => continue,
+                [outgoing] => {
+                    let incoming = sort_by_load(&loads).into_iter().find(|&id| draft.replace_member(outgoing, id));
+                    vec![incoming.with_context(|| {
+                        format!(
+                            "cannot remove {} yet: one of its shards has got another member, and has not saved its \
+                             state since. Restart all nodes with generation {} first",
+                            get_name(&outgoing),
+                            self.base.generation
+                        )
+                    })?]
+                }
+                _ => bail!(
+                    "{} hold the same shard, which can change only one member at a time. Remove one of them, apply that \
+                     and restart, before you remove the next",
+                    Vec::from_iter(removed.iter().map(get_name)).join(" and ")
+                ),
+            };
+            incoming.into_iter().for_each(|id| *loads.entry(id).or_default() += 1);
+        }
+        for draft in drafts.iter_mut().filter(|_| rebalances) {
+            let ids = sort_by_load(&loads);
+            let members = Vec::from_iter(ids.iter().rev().copied().filter(|id| draft.replicas.contains(id)));
+            let mut pairs = ids.iter().flat_map(|&incoming| members.iter().map(move |&outgoing| (outgoing, incoming)));
+            let is_moved = |&(outgoing, incoming): &(NodeId, NodeId)| {
+                loads[&outgoing] > loads[&incoming] + 1 && draft.replace_member(outgoing, incoming)
+            };
+            if let Some((outgoing, incoming)) = pairs.find(is_moved) {
+                loads.entry(outgoing).and_modify(|load| *load -= 1);
+                loads.entry(incoming).and_modify(|load| *load += 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// A shard keeps its id and its ports for the first of the shards that it becomes.
+    fn create_shards(
+        &self,
+        drafts: &[Draft],
+        node_ids: &BTreeMap<String, NodeId>,
+        next_id: &mut ShardId,
+    ) -> Result<Vec<Shard>> {
+        let (mut shards, mut used_ids) = (Vec::new(), BTreeSet::new());
+        for Draft { parts, replicas, .. } in drafts {
+            let create_device = |parts: &[Part]| -> Device {
+                parts[0].site.create_device(parts[0].loops.start..parts[parts.len() - 1].loops.end, node_ids)
+            };
+            let devices = parts.chunk_by(|left, right| left.site.id == right.site.id).map(create_device).collect();
+            let shard = Shard::new(0, replicas.clone(), devices);
+            shards.push(
+                match parts[0].origin.map(|origin| &origin.shard).filter(|former| used_ids.insert(former.id)) {
+                    Some(Shard { id, generation, port_offsets, .. }) => {
+                        Shard { id: *id, generation: *generation, port_offsets: port_offsets.clone(), ..shard }
+                    }
+                    None => Shard { id: take_id(next_id, "shard")?, ..shard },
+                },
+            );
+        }
+        assign_ports(&mut shards);
+        Ok(shards)
+    }
+
+    /// Returns the plan of the next generation. A shard that is as in the base keeps its own generation.
+    pub fn plan_revision(&self, source_hash: u64) -> Result<Plan> {
+        let generation = self.base.generation.checked_add(1).context("all generations have been used")?;
+        let (mut next_ids, mut node_ids) = (self.base.next_ids, BTreeMap::new());
+        let NextIds { node: next_node_id, shard: next_shard_id, r#loop: next_loop_id } = &mut next_ids;
+        for (_, node) in self.table.list_node_tables() {
+            let id = self.base.node_ids.get(&node.name).map_or_else(|| take_id(next_node_id, "node"), |&id| Ok(id))?;
+            node_ids.insert(node.name.clone(), id);
+        }
+        let (sites, parts) = self.assign_loop_ids(next_loop_id)?;
+        let mut drafts = self.form_shards(parts, &node_ids);
+        self.assign_members(&mut drafts, &Vec::from_iter(self.table.replica.iter().map(|node| node_ids[&node.name])))?;
+        let shards = self.create_shards(&drafts, &node_ids, next_shard_id)?;
+        let used_ids = BTreeSet::from_iter(shards.iter().flat_map(Shard::get_nodes));
+        node_ids.retain(|_, id| used_ids.contains(id));
+
+        let create_descriptor = |(shard, draft): (Shard, Draft)| {
+            let (sites, program) = (sites.select_loops(shard.loops.clone()), self.program.clone());
+            let mut descriptor = Descriptor { shard, sites, program, predecessors: Vec::new() };
+            let is_unchanged = |origin: &Descriptor| {
+                (&origin.shard, &origin.sites, &origin.program)
+                    == (&descriptor.shard, &descriptor.sites, &descriptor.program)
+            };
+            let is_unchanged = draft.parts[0].origin.is_some_and(is_unchanged);
+            let layout = descriptor.get_layout();
+            for mut predecessor in draft.predecessors {
+                predecessor.retention.take_if(|_| predecessor.layout.has_same_program(&layout));
+                let loops = predecessor.layout.shards[0].0.clone();
+                let is_present = layout.select_loops(&loops).is_some_and(|present| present == predecessor.layout);
+                if !is_present && !descriptor.predecessors.iter().any(|other| other.layout == predecessor.layout) {
+                    descriptor.predecessors.push(predecessor);
+                }
+            }
+            // Replicas that convert a state differently must not work together.
+            let has_same_retentions = draft.parts[0].origin.is_some_and(|origin| {
+                descriptor.predecessors.iter().all(|predecessor| origin.predecessors.contains(predecessor))
+            });
+            if !(is_unchanged && has_same_retentions) {
+                descriptor.shard.generation = generation;
+            }
+            descriptor
+        };
+        let descriptors = shards.into_iter().zip(drafts).map(create_descriptor).collect();
+        Ok(Plan { generation, source_hash, node_ids, next_ids, descriptors })
+    }
+}

@@ -1,0 +1,109 @@
+//! The file `applied.toml` in a node's data directory: the newest configuration that the node has run or received.
+
+use super::file::RootTable;
+use super::plan::{AppliedTable, Plan, has_initial_table};
+use super::{Configuration, read_text};
+use anyhow::{Context, Result, ensure};
+use quorumloop_node::{create_directory_durably, write_atomically};
+use quorumloop_wire::{ClusterId, PublicKey};
+use std::path::{Path, PathBuf};
+
+/// A configuration file that has the table `applied`.
+#[derive(Clone)]
+pub struct AppliedFile {
+    pub text: String,
+    pub plan: Plan,
+    pub table: AppliedTable,
+    pub cluster_id: ClusterId,
+    pub operator_public_key: PublicKey,
+}
+
+impl AppliedFile {
+    pub fn get_path(data_directory: &Path) -> PathBuf {
+        data_directory.join("applied.toml")
+    }
+
+    /// Returns `None` if `text` has no table `applied`.
+    pub fn parse_text(text: &str) -> Result<Option<Self>> {
+        let RootTable { applied, cluster_id, operator_public_key, .. } = RootTable::parse_text(text)?;
+        let create_file = |table: AppliedTable| {
+            Ok(Self { text: text.into(), plan: table.parse_plan()?, table, cluster_id, operator_public_key })
+        };
+        applied.map(create_file).transpose()
+    }
+
+    /// A damaged copy counts as none. The checkpoint file has the generation too.
+    pub fn read_from_directory(data_directory: &Path, cluster_id: &ClusterId) -> Option<Self> {
+        let file = Self::parse_text(&read_text(&Self::get_path(data_directory)).ok()?).ok()??;
+        (file.cluster_id == *cluster_id).then_some(file)
+    }
+
+    pub fn write_to_directory(&self, data_directory: &Path) -> Result<()> {
+        let path = Self::get_path(data_directory);
+        let result =
+            create_directory_durably(data_directory).and_then(|()| write_atomically(&path, self.text.as_bytes()));
+        result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Refuses `self` unless it is the plan of `stored` or a later one.
+    pub fn check_succession(&self, stored: &Self) -> Result<()> {
+        let (generation, stored_generation) = (self.plan.generation, stored.plan.generation);
+        ensure!(
+            generation >= stored_generation,
+            "it is of generation {generation}, and this node has {stored_generation}"
+        );
+        ensure!(
+            generation > stored_generation || generation == 0 || self.plan == stored.plan,
+            "this node has other descriptors of generation {generation}: run `quorumloop apply --supersede`"
+        );
+        Ok(())
+    }
+}
+
+/// Returns the text with which the node `name` runs: that of the file `path`, unless the node has stored a later generation.
+pub fn select_node_text(path: &Path, name: &str, data_directory: Option<&Path>) -> Result<String> {
+    let text = read_text(path)?;
+    let select_text = || {
+        let table = RootTable::parse_text(&text)?;
+        let data_directory = data_directory.map_or_else(|| table.get_data_directory(path).join(name), Into::into);
+        // A rejoin waits for this, so the usual cases parse no more.
+        let stored_text = read_text(&AppliedFile::get_path(&data_directory)).unwrap_or_default();
+        if stored_text == text || table.applied.is_none() && has_initial_table(&stored_text) {
+            return Ok(text.clone());
+        }
+        let stored = AppliedFile::read_from_directory(&data_directory, &table.cluster_id);
+        let file = table.applied.as_ref().map(|_| AppliedFile::parse_text(&text)).transpose()?.flatten();
+        let generation = file.as_ref().map_or(0, |file| file.plan.generation);
+        match (file, stored) {
+            (_, Some(stored)) if stored.plan.generation > generation => {
+                tracing::warn!(
+                    "ignoring {}, which is of generation {generation}: {} has generation {}",
+                    path.display(),
+                    AppliedFile::get_path(&data_directory).display(),
+                    stored.plan.generation
+                );
+                return Ok(stored.text);
+            }
+            // The operator's key may have been replaced since.
+            (Some(file), Some(stored)) if stored.plan.generation == generation => file.check_succession(&stored)?,
+            (Some(file), _) if generation > 0 => {
+                file.table.verify_signature(&file.cluster_id, &file.operator_public_key)?
+            }
+            _ => {}
+        }
+        anyhow::Ok(text.clone())
+    };
+    select_text().with_context(|| path.display().to_string())
+}
+
+impl Configuration {
+    /// Returns the file with its descriptors, which for generation 0 are unsigned.
+    #[doc(hidden)]
+    pub fn create_applied_file(&self) -> Result<AppliedFile> {
+        let text = match self.plan.generation {
+            0 => &AppliedTable::new(&self.plan, &self.cluster.id, None)?.insert_into(&self.text)?,
+            _ => &self.text,
+        };
+        AppliedFile::parse_text(text)?.context("the file has no table `applied`")
+    }
+}

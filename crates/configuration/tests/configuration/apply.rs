@@ -1,0 +1,221 @@
+//! The plans of `apply`, and which file a node runs with.
+
+use crate::deployment::Deployment;
+use crate::fixture::create_registry;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions};
+use quorumloop_configuration::keys::{draw_secret_key, format_public_key};
+use quorumloop_engine::Shard;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+fn create_options(revision: RevisionOptions) -> ApplyOptions {
+    ApplyOptions { revision, allows_removal: true, ..Default::default() }
+}
+
+fn format_node(header: &str, name: &str, deployment: &Deployment, port: usize) -> String {
+    let (host, key) = (&deployment.configuration.nodes[0].address.host, draw_secret_key().unwrap().derive_public_key());
+    format!("\n{header}\nname = \"{name}\"\naddress = '{host}:{port}'\npublic_key = '{}'\n", format_public_key(&key))
+}
+
+fn read_for_node(deployment: &Deployment, name: &str) -> Result<Configuration, String> {
+    let result = Configuration::read_file_for_node(&deployment.configuration.path, &create_registry(), name, None);
+    result.map_err(|error| format!("{error:#}"))
+}
+
+fn store_file(deployment: &Deployment, name: &str) {
+    let file = deployment.configuration.create_applied_file().unwrap();
+    file.write_to_directory(&deployment.get_data_directory(name)).unwrap();
+}
+
+#[test]
+fn a_change_of_one_site_leaves_the_shards_ports_and_links_of_the_others_as_they_are() {
+    let mut deployment = Deployment::new(4, 3, 3);
+    let former = deployment.configuration.clone();
+    deployment.edit_configuration("loop_count = 3", "loops = ['0', '2', '3']");
+    let node_tables = format_node("[[site.sensor]]", "s", &deployment, 9000)
+        + &format_node("[site.actuator]", "t", &deployment, 9100);
+    deployment
+        .edit_configuration("[[site]]", &format!("[[site]]\nname = 'first'\nloop_count = 1{node_tables}[[site]]"));
+    let plan = deployment.apply_file(&ApplyOptions { is_dry_run: true, ..Default::default() }).unwrap();
+    for expected in
+        ["add loops, without a command: first/0, site0/3", "trips: site0/1", "changes 4 of 6 shards", "dry run"]
+    {
+        assert!(plan.contains(expected), "{plan}");
+    }
+    deployment.apply_file(&create_options(Default::default())).unwrap();
+    let cluster = &deployment.configuration.cluster;
+    let shards = Vec::from_iter(cluster.shards.iter().map(|shard| (shard.id, shard.loops.clone(), shard.generation)));
+    assert_eq!(shards, [(0, 0..1, 1), (3, 2..3, 1), (1, 3..6, 0), (2, 6..9, 0), (4, 9..10, 1), (5, 10..11, 1)]);
+    for shard in &former.cluster.shards[1..] {
+        assert_eq!(
+            (cluster.get_shard(shard.id), cluster.get_fingerprint(shard.id)),
+            (shard, former.cluster.get_fingerprint(shard.id))
+        );
+        let link = [shard.replicas[0], shard.devices[0].actuator];
+        assert_eq!(cluster.find_interface_hash(shard, link), former.cluster.find_interface_hash(shard, link));
+    }
+    assert_ne!(cluster.get_fingerprint(0), former.cluster.get_fingerprint(0));
+    assert_eq!(deployment.configuration.nodes[..former.nodes.len()], former.nodes);
+}
+
+#[test]
+fn a_repeated_apply_plans_nothing_and_keeps_the_operators_text() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2 # two");
+    let source = deployment.read_text();
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    let text = deployment.read_text();
+    assert!(deployment.apply_file(&ApplyOptions::default()).unwrap().contains("has not changed since generation 1"));
+    assert!(deployment.read_text() == text && text.starts_with(&source));
+
+    deployment.write_text(&format!("{text}\n[ride_through] # last\n"));
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    let text = deployment.read_text();
+    assert!(text.contains("[ride_through] # last") && text.matches("Never edit it").count() == 1, "{text}");
+    assert_eq!(deployment.configuration.cluster.generation, 2);
+}
+
+#[test]
+fn a_node_runs_only_signed_descriptors_that_fit_the_file_and_no_older_ones() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    let initial_text = deployment.read_text();
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    let text = deployment.read_text();
+    let operator_key = format_public_key(&deployment.configuration.operator_public_key);
+    let other_key = format_public_key(&draw_secret_key().unwrap().derive_public_key());
+    for (old, new, expected) in [
+        ("loop_count = 2", "loop_count = 3", "differs from generation 1 in the loops or nodes of site site0"),
+        ("period_us = 2000", "period_us = 4000", "differs from generation 1 in period_us"),
+        ("controller = \"droop\"", "controller = 'inverter'", "differs from generation 1 in the controller"),
+        ("name = \"replica3\"", "name = 'other'", "the file lacks node replica3"),
+        ("\"generation\":1,\"source", "\"generation\":2,\"source", "is not signed"),
+        ("\"replicas\":[2,3,4,5]", "\"replicas\":[3,2,4,5]", "is damaged"),
+        (&operator_key, &other_key, "is not signed"),
+    ] {
+        assert!(text.contains(old), "{old}: {text}");
+        deployment.write_text(&text.replacen(old, new, 1));
+        let error = read_for_node(&deployment, "replica0").unwrap_err();
+        assert!(error.contains(expected) && !error.contains('\n'), "{error}");
+    }
+    // An operator can command the applied loops while editing.
+    deployment.write_text(&text.replacen("loop_count = 2", "loop_count = 1", 1));
+    assert_eq!(deployment.configuration.find_loop("site0/1").unwrap(), 1);
+
+    deployment.write_text(&text);
+    store_file(&deployment, "replica0");
+    deployment.write_text(&text.replacen(&operator_key, &other_key, 1));
+    assert_eq!(read_for_node(&deployment, "replica0").unwrap().cluster.generation, 1);
+    deployment.write_text(&initial_text);
+    assert_eq!(read_for_node(&deployment, "replica0").unwrap().text, text);
+}
+
+#[test]
+fn of_two_changes_to_one_generation_the_second_is_refused() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    let base_text = deployment.read_text();
+    deployment.edit_configuration("loop_count = 1", "loops = ['0', 'a']");
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    store_file(&deployment, "replica2");
+    deployment.write_text(&base_text.replacen("loop_count = 1", "loops = ['0', 'b']", 1));
+    let error = deployment.apply_file(&ApplyOptions::default()).unwrap_err();
+    assert!(error.contains("replica2 has generation 2 from another `apply`"), "{error}");
+    deployment.apply_file(&ApplyOptions { supersedes: true, ..create_options(Default::default()) }).unwrap();
+    assert_eq!(
+        (deployment.configuration.cluster.generation, deployment.configuration.find_loop("site0/b").unwrap()),
+        (3, 2)
+    );
+}
+
+#[test]
+fn a_first_apply_needs_two_replicas_that_agree_or_the_former_file() {
+    let mut deployment = Deployment::new(4, 2, 1);
+    let base_path = deployment.configuration.path.with_file_name("former.toml");
+    fs::write(&base_path, deployment.read_text()).unwrap();
+    (1..4).for_each(|index| fs::remove_dir_all(deployment.get_data_directory(&format!("replica{index}"))).unwrap());
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    assert!(deployment.apply_file(&ApplyOptions::default()).unwrap_err().contains("no 2 replicas report"));
+    deployment.apply_file(&ApplyOptions { base_path: Some(base_path), ..Default::default() }).unwrap();
+    assert_eq!(deployment.list_markers("replica0"), ["site0/0 1", "site1/0 2"]);
+}
+
+#[test]
+fn a_shard_changes_no_second_member_before_it_has_saved_its_state() {
+    let mut deployment = Deployment::new(8, 1, 2);
+    let first_table = deployment.remove_replica("replica0");
+    let second_table = deployment.remove_replica("replica1");
+    assert!(deployment.apply_file(&ApplyOptions::default()).unwrap_err().contains("only one member at a time"));
+    deployment.write_text(&(deployment.read_text() + &second_table));
+    assert!(
+        deployment.apply_file(&ApplyOptions::default()).unwrap().contains("replace replica0 with replica4 in shard 0")
+    );
+    let text = deployment.read_text();
+    deployment.remove_replica("replica1");
+    assert!(deployment.apply_file(&ApplyOptions::default()).unwrap_err().contains("cannot remove replica1 yet"));
+
+    deployment.write_text(&(text + &first_table));
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    assert_eq!(deployment.configuration.get_node_by_name("replica0").unwrap().id, 10);
+}
+
+/// Without a run between them, so every shard must stay within one member of each membership that it has had.
+#[test]
+fn random_changes_keep_every_id_and_state_and_reuse_no_id() {
+    for seed in 0..8 {
+        let (random, mut deployment) = (&mut fastrand::Rng::with_seed(seed), Deployment::new(5, 3, 6));
+        let mut loops: [_; 3] = std::array::from_fn(|_| BTreeSet::from_iter(0..6));
+        let initial = deployment.configuration.clone();
+        let (mut used_loop_ids, mut used_shard_ids) = (BTreeSet::new(), BTreeSet::new());
+        for step in 0..12 {
+            let former = deployment.configuration.clone();
+            used_loop_ids.extend(former.get_loops());
+            used_shard_ids.extend(former.cluster.shards.iter().map(|shard| shard.id));
+            let (mut root, site_index): (toml::Table, _) = (deployment.read_text().parse().unwrap(), random.usize(..3));
+            let number = random.u32(1..10);
+            _ = loops[site_index].remove(&number) || loops[site_index].insert(number);
+            root.insert("sites_per_shard".into(), random.i64(1..4).into());
+            let site = root["site"][site_index].as_table_mut().unwrap();
+            site.remove("loop_count");
+            site.insert("loops".into(), Vec::from_iter(loops[site_index].iter().map(u32::to_string)).into());
+            site.insert("shard_size".into(), random.i64(1..12).into());
+            let is_replica_added = random.u8(..4) == 0;
+            let replica = format_node("[[replica]]", &format!("added{step}"), &deployment, 20_000 + 100 * step);
+            deployment.write_text(&(root.to_string() + if is_replica_added { &replica } else { "" }));
+            let revision =
+                RevisionOptions { merges_shards: random.bool(), rebalances: random.bool(), ..Default::default() };
+            deployment.apply_file(&create_options(revision)).unwrap();
+
+            let configuration = &read_for_node(&deployment, "actuator0").unwrap();
+            let former_ids =
+                BTreeMap::from_iter(former.get_loops().map(|id| (former.get_loop_name(id).to_string(), id)));
+            for loop_id in configuration.get_loops() {
+                let former_id = former_ids.get(&configuration.get_loop_name(loop_id).to_string());
+                assert!(former_id.map_or(!used_loop_ids.contains(&loop_id), |&id| id == loop_id), "seed={seed}");
+                let replicas = &configuration.cluster.find_shard(loop_id).unwrap().replicas;
+                let count_common = |shard: &Shard| shard.replicas.iter().filter(|id| replicas.contains(id)).count();
+                assert!(
+                    [&initial, &former]
+                        .iter()
+                        .filter_map(|it| it.cluster.find_shard(loop_id))
+                        .all(|it| count_common(it) >= 3)
+                );
+            }
+            let mut ports = BTreeSet::new();
+            for shard in &configuration.cluster.shards {
+                assert!(former.cluster.find_shard_index(shard.id).is_some() || !used_shard_ids.contains(&shard.id));
+                assert!(shard.get_nodes().all(|id| ports.insert((id, shard.port_offsets[&id]))), "seed={seed}");
+            }
+        }
+        let mut holder_counts = BTreeMap::<_, usize>::new();
+        for index in 0..5 {
+            let markers = deployment.list_markers(&format!("replica{index}"));
+            markers.into_iter().for_each(|marker| *holder_counts.entry(marker).or_default() += 1);
+        }
+        for loop_id in deployment.configuration.get_loops().filter(|&id| initial.cluster.find_shard(id).is_some()) {
+            let marker = format!("{} {}", initial.get_loop_name(loop_id), loop_id + 1);
+            assert!(holder_counts.get(&marker) >= Some(&3), "seed={seed}: {marker} in {holder_counts:?}");
+        }
+    }
+}

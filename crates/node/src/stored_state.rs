@@ -1,0 +1,296 @@
+//! Takes over the certificates in a data directory for the present configuration, or refuses to.
+//! `docs/stored-state.md` has the rules.
+
+use crate::checkpoint_writer::{Preparation, read_saved_generation};
+use crate::saved_periods::TimelineCollector;
+use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError, read_system_clock};
+use quorumloop_controller::ConversionError;
+use quorumloop_engine::{
+    CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, SigningKeys,
+};
+use quorumloop_migration::{ReleaseContext, check_data_directory, convert_state, read_checkpoints};
+use quorumloop_wire::LoopId;
+use rustix::io::Errno;
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+
+const READ_ATTEMPT_COUNT: usize = 3;
+
+/// What a replica starts with.
+#[derive(Default)]
+pub struct StoredState {
+    pub file: CheckpointFile,
+    /// Why the file gave no state for some loops.
+    pub loss: Option<StateLoss>,
+    /// The loops that the file shows to have had a state to lose: not the initial one, nor one that the operator discards.
+    pub started_loops: BTreeSet<LoopId>,
+    /// The loops that the configuration has gained since the file was written.
+    pub added_loops: BTreeSet<LoopId>,
+    /// The file `periods` shows that the replica has run before.
+    pub has_saved_periods: bool,
+    /// The loops that it has run according to that file, or all of its loops without the file. Empty unless there is a `loss`.
+    pub former_loops: BTreeSet<LoopId>,
+    pub writer: CheckpointWriter,
+    pub(crate) needs_write: bool,
+    pub(crate) timelines: TimelineCollector,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateLoss {
+    #[error("the checkpoint file is missing")]
+    Missing,
+    #[error("the checkpoint file is corrupt")]
+    Corrupt,
+    #[error("the disk fails to read the checkpoint file")]
+    Unreadable,
+    #[error("{0} stored certificates are invalid")]
+    Invalid(usize),
+}
+
+/// True for the errors of a bad sector, and of a file system's checksums and consistency checks.
+fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+}
+
+fn read_with_retries(path: &Path) -> io::Result<Vec<u8>> {
+    (1..READ_ATTEMPT_COUNT).fold(std::fs::read(path), |result, _| result.or_else(|_| std::fs::read(path)))
+}
+
+/// `bytes` are the contents of `path`, of any version. The result has a layout.
+fn decode_file(
+    bytes: &[u8],
+    path: &Path,
+    node: &Node,
+    context: ReleaseContext,
+) -> Result<CheckpointFile, StorageError> {
+    let (version, body) = CheckpointFile::open_envelope(bytes, &node.cluster.id)?;
+    if version == CHECKPOINT_VERSION {
+        let file = CheckpointFile::decode(bytes, &node.cluster.id)?;
+        return file.layout.is_some().then_some(file).ok_or(StorageError::Corrupt);
+    }
+    let file = read_checkpoints(version, body, path.metadata()?.modified()?, node, context)?;
+    let convert_start = |(loop_id, (time, is_state_lost))| (loop_id, InitialStart { time, is_state_lost });
+    Ok(CheckpointFile {
+        generation: 0,
+        layout: Some(file.layout),
+        signing_keys: file.signing_keys,
+        predecessors: file.predecessors,
+        former_keys: file.former_keys,
+        lost_loops: file.lost_loops,
+        initial_starts: file.initial_starts.into_iter().map(convert_start).collect(),
+        certificates: file.certificates,
+    })
+}
+
+/// Without descriptors, ids are positions in the file. Names the first of them that an edit has moved.
+fn find_moved_id(layout: &Layout, signing_keys: &SigningKeys, cluster: &Cluster) -> Option<String> {
+    let sites = cluster.get_sites();
+    let describe_loop = |(loop_id, name)| {
+        let replicas = cluster.find_shard(loop_id).map(|shard| &shard.replicas[..]);
+        if sites.find_name(loop_id) == Some(name) {
+            return (replicas != Some(layout.get_replicas(loop_id)))
+                .then(|| format!("moves loop {name} to other replicas"));
+        }
+        Some(match sites.find_loop(name) {
+            Some(new_id) => format!("would change the id of loop {name} from {loop_id} to {new_id}"),
+            None => format!("no longer has loop {name} (a renamed site needs its former name as `id`)"),
+        })
+    };
+    let has_other_owner = |&(node_id, key): &(_, [u8; 32])| {
+        (0..).zip(&cluster.public_keys).any(|(owner, other)| other.signing == key && owner != node_id)
+    };
+    let has_moved_replica = || signing_keys.iter().any(has_other_owner);
+    let loop_change = layout.sites.get_names().find_map(describe_loop);
+    loop_change.or_else(|| has_moved_replica().then(|| "lists the replicas in another order".into()))
+}
+
+/// Refuses a file that the configuration does not succeed.
+fn check_succession(file: &CheckpointFile, saved_generation: u32, cluster: &Cluster) -> Result<(), StorageError> {
+    let (stored_generation, generation) = (file.generation, cluster.generation);
+    if stored_generation.max(saved_generation) > generation {
+        return Err(StorageError::Refused(format!(
+            "this replica has run generation {} of the configuration, and the file is of generation {generation}. Copy \
+             the newest file to this host. To undo a change, edit that file and run `quorumloop apply`",
+            stored_generation.max(saved_generation)
+        )));
+    }
+    if stored_generation < saved_generation {
+        return Err(StorageError::Refused(format!(
+            "it is a copy from generation {stored_generation} of the configuration, and this replica has since saved \
+             generation {saved_generation}. The copy lacks the later commands and trips, so delete it"
+        )));
+    }
+    let layout = file.layout.as_ref().filter(|_| generation == 0 && !file.certificates.is_empty());
+    let Some(change) = layout.and_then(|layout| find_moved_id(layout, &file.signing_keys, cluster)) else {
+        return Ok(());
+    };
+    let remedy = match file.layout.as_ref().is_some_and(|layout| layout.version < CHECKPOINT_VERSION) {
+        true => {
+            "An earlier release wrote this file, so start all nodes with the former settings first. Then edit the file again and"
+        }
+        false => "Restore the former settings, or",
+    };
+    Err(StorageError::Refused(format!("the configuration {change}. {remedy} run `quorumloop apply`")))
+}
+
+/// Says which settings keep the state of `loop_id` from being converted, and how an operator goes on.
+pub fn describe_conversion_failure(
+    layout: &Layout,
+    cluster: &Cluster,
+    loop_id: LoopId,
+    error: &ConversionError,
+) -> String {
+    let (controller, period_ns, mut causes) =
+        (cluster.program.get_identity(), cluster.settings.timing.period_ns, Vec::new());
+    if layout.period_ns != period_ns {
+        causes.push(format!("period_us was {} and is {}", layout.period_ns as f64 / 1e3, period_ns as f64 / 1e3));
+    }
+    if layout.controller != controller {
+        causes.push(format!("the controller was {} and is {controller}", layout.controller));
+    }
+    causes.push(format!("{error} (in {})", cluster.get_loop_name(loop_id)));
+    let remedy = match error {
+        _ if layout.version < CHECKPOINT_VERSION => {
+            "An earlier release stored that state, so start all nodes with its controller and period first"
+        }
+        ConversionError::NotConverted => {
+            "Restore those settings, or run `quorumloop apply --keep commands`, which gives the controller its initial \
+             state. `--keep everything` also keeps the controller's state, which is right only if that has kept its meaning"
+        }
+        ConversionError::StateSize { .. } => {
+            "Restore those settings, or run `quorumloop apply --keep commands`, which gives the controller its initial state"
+        }
+        _ => "Restore those settings, or run `quorumloop apply --keep nothing`, which keeps only the operator's trips",
+    };
+    format!("{}. {remedy}", causes.join("; "))
+}
+
+/// Returns the layouts of `file` that its certificates may need, for the loops whose names are still the same.
+fn list_stored_predecessors(file: &CheckpointFile, node: &Node, present: &Layout) -> Vec<Predecessor> {
+    let writer = file.layout.clone().filter(|layout| layout != present && !file.certificates.is_empty());
+    let writer = writer.map(|layout| Predecessor { layout, retention: None });
+    let mut predecessors = Vec::new();
+    for shard in node.get_shards() {
+        for mut predecessor in file.predecessors.iter().chain(&writer).filter_map(|it| it.select_loops(&shard.loops)) {
+            let names = predecessor.layout.sites.get_names();
+            predecessor.layout.sites = names.filter(|&(id, name)| present.sites.find_name(id) == Some(name)).collect();
+            if !predecessors.contains(&predecessor) {
+                predecessors.push(predecessor);
+            }
+        }
+    }
+    predecessors
+}
+
+/// Gives `node` what it needs to open the certificates of `file`, and returns those that it can open.
+fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState, StorageError> {
+    let (cluster, signing_keys) = (node.cluster.clone(), node.list_signing_keys());
+    let present = cluster.get_layout();
+    let (predecessors, stored_keys) =
+        (list_stored_predecessors(file, node, &present), &file.signing_keys | &file.former_keys);
+    let all_predecessors = [&cluster.predecessors[..], &predecessors].concat();
+    let handover = Handover::new(node, &all_predecessors, &stored_keys, convert_state);
+    node.handover = Some(handover.into());
+
+    let mut stored = StoredState::default();
+    stored.file = CheckpointFile {
+        generation: cluster.generation,
+        layout: Some(present),
+        former_keys: &stored_keys - &signing_keys,
+        signing_keys,
+        predecessors,
+        ..CheckpointFile::default()
+    };
+    let (mut opener, mut invalid_count) = (CertificateOpener::default(), 0);
+    let [state, initial_state] = &mut [(); 2].map(|()| vec![0; cluster.settings.state_size]);
+    for (shard, loop_id) in node.get_shards().flat_map(|shard| shard.loops.clone().map(move |id| (shard, id))) {
+        stored.file.initial_starts.extend(file.initial_starts.get(&loop_id).map(|&start| (loop_id, start)));
+        stored.file.lost_loops.extend(file.lost_loops.get(&loop_id));
+        if file.layout.as_ref().is_some_and(|layout| layout.sites.find_name(loop_id).is_none()) {
+            stored.added_loops.insert(loop_id);
+        }
+        let Some(bytes) = file.find_certificate(loop_id) else { continue };
+        let result = opener.open_certificate(node, loop_id, bytes, state, &mut || true);
+        if let (Err(OpenError::NotConverted(index, error)), Some(handover)) = (&result, &node.handover) {
+            let Predecessor { layout, .. } = &handover.get_predecessors(shard.id)[*index];
+            // The peers have the state of a replica that has missed a whole generation.
+            let is_declared = |declared: &Predecessor| declared.layout.has_same_program(layout);
+            if file.generation == cluster.generation || cluster.predecessors.iter().any(is_declared) {
+                return Err(StorageError::Refused(describe_conversion_failure(layout, &cluster, loop_id, error)));
+            }
+        }
+        if result.is_err() {
+            stored.file.lost_loops.insert(loop_id);
+            invalid_count += 1;
+            continue;
+        }
+        cluster.program.write_initial_state(loop_id, initial_state);
+        stored.started_loops.extend((state != initial_state).then_some(loop_id));
+        stored.file.certificates.insert(loop_id, bytes.into());
+    }
+    stored.started_loops.extend(&stored.file.lost_loops);
+    stored.loss = (invalid_count > 0).then_some(StateLoss::Invalid(invalid_count));
+    Ok(stored)
+}
+
+/// A replica that replaces a member takes no part in the shard until the 3 others have left the former member. A faulty one
+/// could otherwise be in a quorum of the former members and in one of the present members.
+fn await_remaining_members(node: &Node, file: &CheckpointFile) {
+    for shard in node.get_shards() {
+        let predecessors = node.handover.iter().flat_map(|handover| handover.get_predecessors(shard.id));
+        let mut former_shards = predecessors.flat_map(|predecessor| &predecessor.layout.shards);
+        let has_joined = file.generation >= shard.generation && file.certificates.contains_key(&shard.loops.start);
+        if !has_joined && former_shards.any(|(_, replicas)| !replicas.contains(&node.get_id())) {
+            let peers = shard.replicas.iter().enumerate().filter(|&(_, &peer)| peer != node.get_id());
+            peers.for_each(|(replica, _)| node.challenges[usize::from(shard.id)].await_peer(replica));
+        }
+    }
+}
+
+/// Reads the data directory of a replica node, and gives `node` its saved timelines and what its certificates need.
+///
+/// A missing, corrupt or unreadable file counts as empty, because the peers hold the same data. No file changes before
+/// [`StoredState::writer`] is used.
+pub fn load_stored_state(
+    node: &mut Node,
+    data_directory: &Path,
+    context: ReleaseContext,
+) -> Result<StoredState, StorageError> {
+    let (path, cluster) = (CheckpointFile::get_path(data_directory), node.cluster.clone());
+    check_data_directory(data_directory)?;
+    let (result, previous_bytes) = match read_with_retries(&path) {
+        Ok(bytes) => match decode_file(&bytes, &path, node, context) {
+            Err(StorageError::Corrupt) => (Err(StateLoss::Corrupt), bytes),
+            result => (Ok(result?), bytes),
+        },
+        Err(error) if error.kind() == io::ErrorKind::NotFound => (Err(StateLoss::Missing), Vec::new()),
+        Err(error) if is_media_error(&error) => (Err(StateLoss::Unreadable), Vec::new()),
+        Err(error) => return Err(error.into()),
+    };
+    let (loss, saved_generation) = (result.as_ref().err().copied(), read_saved_generation(&path));
+    let file = &result.unwrap_or(CheckpointFile { generation: saved_generation, ..CheckpointFile::default() });
+    check_succession(file, saved_generation, &cluster)?;
+    let mut stored = take_over_file(node, file)?;
+    await_remaining_members(node, file);
+
+    let predecessors = file.predecessors.iter().map(|predecessor| &predecessor.layout);
+    let layouts = Vec::from_iter(file.layout.iter().chain(predecessors).chain(&stored.file.layout));
+    let periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);
+    stored.has_saved_periods = !periods.is_empty();
+    let loops = node.get_shards().filter(|_| loss.is_some()).flat_map(|shard| shard.loops.clone());
+    stored.former_loops = loops.filter(|&id| periods.is_empty() || periods.has_loop(cluster.get_sites(), id)).collect();
+    stored.timelines = TimelineCollector::restore_timelines(node, periods, read_system_clock());
+
+    stored.loss = loss.or(stored.loss);
+    let preparation = stored.loss.map(|loss| match loss {
+        StateLoss::Missing => Preparation::CreateDirectory,
+        StateLoss::Unreadable => Preparation::RenameUnreadableFile,
+        StateLoss::Corrupt | StateLoss::Invalid(_) => Preparation::WriteBackup(previous_bytes),
+    });
+    let new_generation = Some(cluster.generation).filter(|&generation| generation != saved_generation);
+    stored.writer = CheckpointWriter::new(path, preparation, new_generation);
+    // An unreadable file stays in place until there is a state to replace it.
+    stored.needs_write = stored.file != *file && loss != Some(StateLoss::Unreadable);
+    Ok(stored)
+}

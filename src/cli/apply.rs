@@ -1,0 +1,80 @@
+//! The command `apply`.
+
+use super::deployment::ConfigurationArguments;
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions, apply_file};
+use quorumloop_controller::{Registry, Retention};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum KeptState {
+    /// The commands, and the controller's state, whose size and meaning must be the same
+    Everything,
+    /// The commands, whose fields must be the same; the controller gets its initial state
+    Commands,
+    /// Only the operator's trips
+    Nothing,
+}
+
+#[derive(Args)]
+pub struct ApplyArguments {
+    /// Print and check the plan, but change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Remove the loops that the file no longer has, with their commands and trips
+    #[arg(long)]
+    allow_removal: bool,
+    /// Keep the state of a loop that has another name in the file; repeat for more loops
+    #[arg(long, value_name = "SITE/OLD=NEW", value_parser = parse_rename)]
+    rename: Vec<(String, String)>,
+    /// What to keep if the controller does not convert the state of another controller or period
+    #[arg(long, value_enum)]
+    keep: Option<KeptState>,
+    /// Move one member of each shard to a replica with fewer shards
+    #[arg(long)]
+    rebalance: bool,
+    /// Merge shards that have consecutive loops and the same replicas, as far as shard_size and sites_per_shard allow
+    #[arg(long)]
+    merge_shards: bool,
+    /// Replace the changes of an `apply` that this file does not include
+    #[arg(long)]
+    supersede: bool,
+    /// The former file or a node's applied.toml, for a first change while no replica is running
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    /// The operator's secret key [default: keys/operator.key beside the configuration file]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+}
+
+fn parse_rename(text: &str) -> Result<(String, String)> {
+    let (former_name, name) = text.rsplit_once('=').context("expected SITE/OLD=NEW")?;
+    Ok((former_name.into(), name.into()))
+}
+
+pub fn apply_configuration(arguments: ApplyArguments, registry: &Registry) -> Result<ExitCode> {
+    let retention = arguments.keep.map(|kept_state| match kept_state {
+        KeptState::Everything => Retention::Everything,
+        KeptState::Commands => Retention::Commands,
+        KeptState::Nothing => Retention::Nothing,
+    });
+    let options = ApplyOptions {
+        revision: RevisionOptions {
+            retention,
+            renames: arguments.rename.into_iter().collect(),
+            merges_shards: arguments.merge_shards,
+            rebalances: arguments.rebalance,
+        },
+        is_dry_run: arguments.dry_run,
+        allows_removal: arguments.allow_removal,
+        supersedes: arguments.supersede,
+        base_path: arguments.from,
+        key_path: arguments.key_file,
+    };
+    let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut std::io::stdout())?;
+    Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
