@@ -47,7 +47,7 @@ pub use placement::{
     DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, assign_ports, place_devices,
     place_loops, split_evenly,
 };
-pub use published_timeline::PublishedTimeline;
+pub use published_timeline::{PublishedTimeline, TimelineEntry};
 pub use quorumloop_protocol::{
     CHECKPOINT_PERIODS, Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, START_TIME_MAX,
     SavedTimeline, Settings, StepFailure, Timing, allocate_vector,

@@ -1,8 +1,21 @@
 //! What a lane publishes of its timeline.
 
 use quorumloop_protocol::{Clock, SavedTimeline, Timeline};
-use quorumloop_wire::{Fingerprint, Period, Time};
+use quorumloop_wire::{Fingerprint, LoopId, Period, Time};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
+
+/// The timeline of some loops as a node stores it, in nanoseconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TimelineEntry {
+    pub loops: Range<LoopId>,
+    /// The timeline's time when the entry was made.
+    pub time: Time,
+    /// The timeline minus the wall clock.
+    pub shift: Time,
+    /// The timeline minus the monotonic clock, unless the host has booted since.
+    pub offset: Option<Time>,
+}
 
 /// One shard's timeline on this node as of the lane's last visit, for threads that do not hold the lane's lock.
 #[derive(Default)]

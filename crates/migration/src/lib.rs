@@ -4,10 +4,12 @@
 //! as a predecessor, and every replica converts its state in the same way. The loop's next epoch certifies the result.
 
 mod checkpoints;
+mod periods;
 mod state;
 mod version_1;
 
 pub use checkpoints::{
     CarryOverLines, MigrationError, ReleaseContext, ReleaseFile, ReleaseLayout, check_data_directory, read_checkpoints,
 };
+pub use periods::{PeriodsContext, PeriodsCopy, read_periods};
 pub use state::convert_state;

@@ -1,8 +1,7 @@
 //! The loop of the thread that writes a node's certificates and their periods.
 
 use crate::durable_files::create_write_timeout;
-use crate::saved_periods::TimelineCollector;
-use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_clock_error_bound, read_system_clock};
+use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_system_clock};
 use quorumloop_engine::{CertificateOpener, Node, Shard};
 use quorumloop_wire::{Certificate, Checkpoint, LoopId, Period, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +22,6 @@ const WRITE_OVERHEAD_SIZE: usize = 32 << 10;
 const DEFAULT_INTERVAL_MAX: Duration = Duration::from_secs(60);
 /// How long a node that stops waits for its disk.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-/// A wall clock counts as right once the time service has reported it as synchronized for this long.
-const SYNCHRONIZED_DURATION_MIN: Duration = Duration::from_secs(60);
 
 /// Returns the time between periodic writes of a file of `file_size` bytes.
 fn get_default_save_interval(file_size: usize) -> Duration {
@@ -131,7 +128,7 @@ pub(crate) struct SavedData {
     pub file: CheckpointFile,
     /// `file` differs from what the disk holds.
     pub needs_write: bool,
-    pub timelines: TimelineCollector,
+    pub timelines: SavedPeriods,
 }
 
 /// Writes periodically, when a worker requests it, and once more after `is_stopping` is set. Returns the result of that.
@@ -146,20 +143,15 @@ pub(crate) fn save_certificates(
     let mut handover = HandoverTracker::new(node, &file);
     let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, needs_write, false);
     let started_at = Instant::now();
-    let [mut due_at, mut periods_due_at, mut collected_at, mut unsynchronized_at] = [started_at; _];
+    let [mut due_at, mut periods_due_at, mut collected_at] = [started_at; _];
     let mut saved_periods = SavedPeriods::default();
     while !is_last {
         if !is_stopping.load(Relaxed) {
             store.wait_for_request(SAVE_INTERVAL.saturating_sub(collected_at.elapsed()));
         }
         (is_last, collected_at) = (is_stopping.load(Relaxed), Instant::now());
-        if !matches!(read_clock_error_bound(), Ok(Some(_))) {
-            unsynchronized_at = collected_at;
-        } else if collected_at >= unsynchronized_at + SYNCHRONIZED_DURATION_MIN {
-            timelines.accept_wall_clock();
-        }
         let collection = store.collect_certificates(&mut file);
-        let periods = timelines.collect_periods(node, read_system_clock().monotonic);
+        timelines.update_timelines(node, read_system_clock().monotonic);
         let has_new_header = handover.apply_updates(host, &mut file);
         has_unsaved_changes |= collection.has_changes || has_new_header;
         let is_urgent = has_alarm || is_last || collection.is_requested || has_new_header;
@@ -172,12 +164,12 @@ pub(crate) fn save_certificates(
             (has_unsaved_changes, request.checkpoints) = (false, Some(bytes));
         }
         if has_alarm
-            || (periods != saved_periods
+            || (timelines != saved_periods
                 && (is_urgent || request.checkpoints.is_some() || collected_at >= periods_due_at))
         {
             periods_due_at = collected_at + PERIOD_SAVE_INTERVAL - SAVE_INTERVAL / 8;
-            saved_periods.clone_from(&periods);
-            request.periods = Some(periods);
+            saved_periods.clone_from(&timelines);
+            request.periods = Some(timelines.clone());
         }
         if request.periods.is_some() || request.checkpoints.is_some() {
             _ = disk.requests.send(request);

@@ -2,8 +2,7 @@
 //! `docs/stored-state.md` has the rules.
 
 use crate::checkpoint_writer::{Preparation, read_saved_generation};
-use crate::saved_periods::TimelineCollector;
-use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError, read_system_clock};
+use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError};
 use quorumloop_controller::ConversionError;
 use quorumloop_engine::{
     CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, SigningKeys,
@@ -33,7 +32,7 @@ pub struct StoredState {
     pub former_loops: BTreeSet<LoopId>,
     pub writer: CheckpointWriter,
     pub(crate) needs_write: bool,
-    pub(crate) timelines: TimelineCollector,
+    pub(crate) timelines: SavedPeriods,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -276,11 +275,12 @@ pub fn load_stored_state(
 
     let predecessors = file.predecessors.iter().map(|predecessor| &predecessor.layout);
     let layouts = Vec::from_iter(file.layout.iter().chain(predecessors).chain(&stored.file.layout));
-    let periods = SavedPeriods::read_file(&SavedPeriods::get_path(data_directory), &cluster.id, &layouts);
+    let periods = SavedPeriods::read_from_directory(data_directory, &cluster, &layouts);
     stored.has_saved_periods = !periods.is_empty();
     let loops = node.get_shards().filter(|_| loss.is_some()).flat_map(|shard| shard.loops.clone());
-    stored.former_loops = loops.filter(|&id| periods.is_empty() || periods.has_loop(cluster.get_sites(), id)).collect();
-    stored.timelines = TimelineCollector::restore_timelines(node, periods, read_system_clock());
+    stored.former_loops = loops.filter(|&id| periods.is_empty() || periods.has_loop(id)).collect();
+    periods.restore_timelines(node);
+    stored.timelines = periods;
 
     stored.loss = loss.or(stored.loss);
     let preparation = stored.loss.map(|loss| match loss {
