@@ -53,6 +53,18 @@ impl<C: Controller> Controller for LongHorizon<C> {
         self.0.uses_loop_id()
     }
 
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<std::ops::RangeInclusive<f32>> {
+        self.0.get_trip_range(setpoint_index)
+    }
+
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
+        self.0.get_trip_setpoints()
+    }
+
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
+        self.0.get_unknown_state_setpoints()
+    }
+
     fn get_initial_state(&self, loop_id: u32) -> C::State {
         self.0.get_initial_state(loop_id)
     }

@@ -64,6 +64,8 @@ describes the code at the time of writing, and later entries replace some of the
 - [mpc-step](mpc-step.md): the inverter solves its optimization exactly instead of iterating.
 - [inverter-feedback](inverter-feedback.md): after misses, the inverter resumes from the actuator's feedback.
 - [inverter-transitions](inverter-transitions.md): the inverter stands by without a command, and distrusts implausible readings.
+- [trip-rule](trip-rule.md): only an actuator process that has kept running proves that there was no trip.
+- [parameters](parameters.md): a step reads its loop's parameters from an immutable set beside the state.
 - [forgotten-trips](forgotten-trips.md): after lost state the inverter assumes a trip, and a controller can report conditions.
 - [sunspec](sunspec.md): a gateway on its own thread connects Modbus equipment by configuration.
 - [sunspec-field-equipment](sunspec-field-equipment.md): the gateway never undoes a local action, and rides through short errors.

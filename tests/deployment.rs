@@ -157,6 +157,21 @@ impl Site {
         quorumloop::operations::Configuration::read_file(&self.get_path("quorumloop.toml"), &registry).unwrap()
     }
 
+    /// Gives every site the table `parameters`, whose contents are `values`.
+    fn set_parameters(&self, values: &str) {
+        self.edit_configuration("[[site]]\n", &format!("[[site]]\nparameters = {{ {values} }}\n"));
+    }
+
+    /// Lets these loops of every site return at once, and not after 300 s, from the trip that a restart of all nodes causes.
+    fn remove_enter_service_delay(&self, loop_names: &[&str]) {
+        let format_line =
+            |name| format!("loop_parameters.{name} = {{ enter_service_delay_s = 0, enter_service_ramp_s = 1 }}\n");
+        self.edit_configuration(
+            "[[site]]\n",
+            &format!("[[site]]\n{}", String::from_iter(loop_names.iter().map(format_line))),
+        );
+    }
+
     /// Writes `NAME.c`, and compiles it to `libNAME.so`.
     fn compile_library(&self, name: &str, source: &str) {
         fs::write(self.get_path(&format!("{name}.c")), source).unwrap();

@@ -112,7 +112,7 @@ groups:
         expr: >
           count by (job, deployment, site, exported_site, alarm, severity) (
             group by (job, deployment, site, exported_site, alarm, severity, instance)
-            (quorumloop_alarmed_loops{alarm!~"controller_.*|device_failed|latched|periods_reused|stale_input"} > 0)
+            (quorumloop_alarmed_loops{alarm!~"controller_.*|device_failed|late_output|latched|periods_reused|stale_input"} > 0)
           ) >= 2
         annotations:
           summary: "Loops of {{ $labels.site }} have the alarm {{ $labels.alarm }}. `quorumloop status` lists them."

@@ -72,6 +72,9 @@ pub struct InitArguments {
     /// The addresses of a site's sensor node and actuator node; repeat for more sites
     #[arg(long = "site", value_name = "SENSOR,ACTUATOR", default_value = "127.0.0.1,127.0.0.1", value_parser = parse_site)]
     sites: Vec<[String; 2]>,
+    /// A parameter of the controller, for every site; repeat for more
+    #[arg(long = "parameter", value_name = "NAME=VALUE", value_parser = parse_parameter)]
+    controller_parameters: Vec<(String, f64)>,
     /// Loops per site
     #[arg(long, default_value_t = 1)]
     loop_count: usize,
@@ -105,16 +108,39 @@ pub fn get_default_controller(registry: &Registry) -> Result<&str> {
     registry.get_names().min_by_key(|&name| name != DEFAULT_CONTROLLER).context("no controller is registered")
 }
 
+fn parse_parameter(text: &str) -> Result<(String, f64), &'static str> {
+    let parameter = text.split_once('=').and_then(|(name, value)| Some((name.into(), value.parse().ok()?)));
+    parameter.ok_or("expected a name and a number, such as rated_power_kw=4200")
+}
+
 fn parse_site(text: &str) -> Result<[String; 2]> {
     let (sensor, actuator) = text.split_once(',').context("expected two addresses, separated by a comma")?;
     Ok([sensor.into(), actuator.into()])
 }
 
 pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Result<ExitCode> {
-    let InitArguments { directory, replicas, sites, loop_count, controller, period_us, delay_bound_us } = arguments;
+    let InitArguments {
+        controller_parameters,
+        directory,
+        replicas,
+        sites,
+        loop_count,
+        controller,
+        period_us,
+        delay_bound_us,
+    } = arguments;
     let controller = controller.map_or_else(|| get_default_controller(registry).map(String::from), Ok)?;
     let delay_bound_us = delay_bound_us.unwrap_or(period_us / 10.0);
-    let parameters = DeploymentParameters { controller, period_us, delay_bound_us, loop_count, replicas, sites };
+    let controller_parameters = controller_parameters.into_iter().collect();
+    let parameters = DeploymentParameters {
+        controller,
+        controller_parameters,
+        period_us,
+        delay_bound_us,
+        loop_count,
+        replicas,
+        sites,
+    };
     let configuration = init::create_deployment(&directory, &parameters, registry)?;
     let path = configuration.path.display();
     println!("Wrote {path} and the secret keys in {}.", directory.join("keys").display());

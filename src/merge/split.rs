@@ -32,7 +32,7 @@ fn read_settings<'a>(
             registry = Registry::default();
             registry.insert(registration)?;
         }
-        cache.insert(key.clone(), Configuration::parse(&key.0, &path, &registry)?);
+        cache.insert(key.clone(), Configuration::parse_recorded(&key.0, &path, &registry)?);
     }
     Ok((&cache[&key], controller, records_version))
 }

@@ -97,7 +97,8 @@ fn check_controller_fails_what_differs_in_a_new_process_or_fails_outside_the_ste
         let functions = format!(
             "#include <math.h>\n#include <stdlib.h>\n#include <unistd.h>\nstatic volatile float global;
             static void initialize(void *state, unsigned loop_id) {{ {initialization} }}
-            static void hold(float *held) {{ {hold} }}\n"
+            static void hold(float *held) {{ {hold} }}
+            void quorumloop_get_trip_range(unsigned index, float *minimum, float *maximum) {{}}\n"
         );
         let source = EXAMPLE
             .replace(

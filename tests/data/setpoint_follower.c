@@ -17,6 +17,8 @@ static void write_safe_setpoints(float *held) {
 void quorumloop_get_trip_range(uint32_t setpoint_index, float *minimum, float *maximum) {
     if (setpoint_index == MODE) *minimum = 1, *maximum = 2;
 }
+
+void quorumloop_write_unknown_state_setpoints(float *setpoints) { setpoints[MODE] = 1.5f; }
 #endif
 
 static const quorumloop_controller CONTROLLER = {

@@ -1,14 +1,15 @@
-//! What an actuator node holds under the latch, and what it remembers after a crash, a restore or a boot.
+//! What an actuator node holds under the latch, and after a crash or a boot.
 
 use super::virtual_hosts::HostFault;
 use super::{NODE_NAMES, Site, wait_until};
 use rustix::io::Errno;
 use rustix::process::Signal;
 use std::fs;
+use std::time::{Duration, Instant};
 
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
-const MARKER_FILE: &str = "data/actuator0/stopped_loops";
 const LATCH_KEYS: &str = "hold_until_miss = 1, ramp_until_miss = 2, latch_at_miss = 100";
+const UNKNOWN_STATE_MODE: f64 = 1.5;
 const PERIOD_NS: i64 = 20_000_000;
 
 /// The site has the controller of `setpoint_follower.c`.
@@ -22,8 +23,8 @@ fn create_stopped_site(declares_trips: bool) -> Site {
 }
 
 /// All nodes but the actuator node run.
-fn create_site(declares_trips: bool) -> Site {
-    let mut site = create_stopped_site(declares_trips);
+fn create_site() -> Site {
+    let mut site = create_stopped_site(true);
     NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
     site
 }
@@ -92,61 +93,70 @@ fn delay_syncs(site: &mut Site) {
 }
 
 #[test]
-fn a_declared_or_inferred_trip_that_is_not_on_disk_outlasts_two_crashes() {
-    for declares_trips in [true, false] {
-        let mut site = create_site(declares_trips);
-        site.start_with_trip(delay_syncs);
-        assert_eq!([false; 2].map(|is_power_loss| site.read_mode_after_crash(is_power_loss)), [2.0; 2]);
+fn a_trip_that_has_reached_no_disk_outlasts_a_crash_and_a_power_loss() {
+    let mut site = create_site();
+    site.start_with_trip(delay_syncs);
+    assert_eq!([false, true].map(|is_power_loss| site.read_mode_after_crash(is_power_loss)), [UNKNOWN_STATE_MODE; 2]);
+}
+
+#[test]
+fn a_trip_that_has_ended_beside_a_full_disk_does_not_return_after_a_boot() {
+    let mut site = create_site();
+    site.start_with_trip(|_| {});
+    site.set_host_fault(HostFault::WriteErrno, Errno::NOSPC.raw_os_error());
+    site.dispatch_setpoints([0.0, 3.0, 0.0], [0.0, 3.0, 0.0]);
+    site.stop_node("actuator0", Signal::KILL);
+    site.set_host_fault(HostFault::WriteErrno, 0);
+    site.change_boot_id();
+    site.start_actuator();
+    wait_until("the safe mode", || {
+        let mode = site.read_held_setpoints()[1];
+        assert_ne!(mode, 2.0, "the ended trip has returned");
+        mode == 3.0
+    });
+}
+
+#[test]
+fn the_periods_between_two_processes_count_as_misses() {
+    let mut site = create_site();
+    site.start_actuator();
+    site.wait_for_recovery();
+    for (signal, is_boot) in [(Signal::KILL, false), (Signal::TERM, false), (Signal::KILL, true)] {
+        let stopped_at = Instant::now();
+        site.stop_node("actuator0", signal);
+        std::thread::sleep(Duration::from_secs(2));
+        if is_boot {
+            site.change_boot_id();
+            site.set_host_fault(
+                HostFault::BoottimeOffsetNs,
+                500_000_000 - quorumloop_node::read_system_clock().monotonic,
+            );
+        }
+        site.start_actuator();
+        let missed_count = site.read_actuator_samples("missed_periods_total")[0];
+        // The last update of the file can precede the stop.
+        let period_count_max = (stopped_at.elapsed() + Duration::from_secs(1)).as_nanos() as i64 / PERIOD_NS;
+        assert!((100.0..=period_count_max as f64).contains(&missed_count), "{signal:?}: missed_count={missed_count}");
     }
 }
 
 #[test]
-fn a_trip_that_only_the_previous_process_had_reaches_the_disk() {
-    let mut site = create_site(true);
-    site.start_with_trip(delay_syncs);
-    site.read_mode_after_crash(false);
-    wait_until("the saved trip", || site.get_path(MARKER_FILE).exists());
-    assert_eq!(site.read_mode_after_crash(true), 2.0);
+fn a_controller_that_keeps_undeclared_values_is_refused() {
+    let site = create_stopped_site(false);
+    for (command, exit_status) in [("actuator actuator0", 2), ("check-controller libfollower.so", 1)] {
+        let refusal = site.run_command(command, exit_status);
+        assert!(
+            refusal.contains(r#"keeps values of setpoint "mode""#) && refusal.contains("get_trip_range"),
+            "{refusal}"
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "the power loss has ended the trip")]
-fn known_issue_a_trip_that_is_not_on_disk_outlasts_a_power_loss() {
-    let mut site = create_site(true);
-    site.start_with_trip(delay_syncs);
-    assert_eq!(site.read_mode_after_crash(true), 2.0, "the power loss has ended the trip");
-}
-
-#[test]
-#[should_panic(expected = "the power loss has ended the trip")]
-fn known_issue_an_inferred_trip_outlasts_a_power_loss() {
-    let mut site = create_site(false);
-    site.start_with_trip(|_| {});
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    assert_eq!(site.read_mode_after_crash(true), 2.0, "the power loss has ended the trip");
-}
-
-#[test]
-fn a_stop_gives_the_safe_mode_that_follows_a_long_ramp() {
-    let mut site = create_site(true);
-    site.start_actuator();
-    site.wait_for_recovery();
-    site.dispatch_setpoints([100_000.0, 4.0, 1.0], [100_000.0, 4.0, 1.0]);
-    site.stop_node("actuator0", Signal::TERM);
-    let text = fs::read_to_string(site.get_path(MARKER_FILE)).unwrap();
-    assert!(text.contains(r#""site0/0":[0.0,3.0,1.0]"#), "{text}");
-}
-
-#[test]
-fn the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess() {
-    let mut site = create_stopped_site(false);
-    site.edit_configuration(
-        "\noperator_public_key",
-        &format!("\nride_through = {{ {LATCH_KEYS} }}\noperator_public_key"),
-    );
-    let refusal = site.run_command("actuator actuator0", 2);
-    assert!(refusal.contains(r#"keeps values of ["contactor"]"#) && refusal.contains("trip_setpoints = "), "{refusal}");
-    site.edit_configuration(LATCH_KEYS, &format!("{LATCH_KEYS}, trip_setpoints = ['mode']"));
+fn the_latch_passes_a_higher_trip_but_no_contactor() {
+    let mut site = create_stopped_site(true);
+    let policy = format!("ride_through = {{ {LATCH_KEYS}, trip_setpoints = ['mode'] }}");
+    site.edit_configuration("\noperator_public_key", &format!("\n{policy}\noperator_public_key"));
     NODE_NAMES[1..].iter().for_each(|name| site.start_node(name));
     site.start_actuator();
     site.set_latch();
@@ -155,44 +165,18 @@ fn the_latch_passes_a_higher_trip_but_no_contactor_and_does_not_guess() {
     }
 }
 
-/// The actuator node's disk fails for 5 s before all nodes crash. The replicas then start with empty disks, and with clocks
-/// that are 4 s behind.
-#[test]
-fn periods_that_were_applied_beside_a_failed_disk_are_refused_after_a_crash() {
-    let mut site = create_site(true);
-    site.start_actuator();
-    site.wait_for_recovery();
-    wait_until("the applied periods are saved", || site.get_path("data/actuator0/periods").exists());
-    site.set_host_fault(HostFault::WriteErrno, Errno::IO.raw_os_error());
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    let last_period = quorumloop_node::read_system_clock().now / PERIOD_NS;
-    let count = site.read_actuator_samples("applied_periods_total")[0];
-    wait_until("a later application", || site.read_actuator_samples("applied_periods_total")[0] > count + 50.0);
-    site.stop_all_nodes(Signal::KILL);
-    REPLICA_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
-    fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
-    site.set_host_fault(HostFault::WriteErrno, 0);
-    let offset_ns = last_period * PERIOD_NS - 4_000_000_000 - quorumloop_node::read_system_clock().now;
-    site.set_host_fault(HostFault::WallOffsetNs, offset_ns);
-    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
-    let list_applications = || site.list_applications("data/actuator0 --controller-library libfollower.so");
-    wait_until("an application", || !list_applications().is_empty());
-    let first_period = list_applications()[0]["absolute_period"].as_i64().unwrap();
-    assert!(first_period > last_period, "period {first_period} was applied after period {last_period}");
-}
-
 /// The host loses power at the first application after an outage, so `periods` keeps its contents from just before that.
 #[test]
 #[should_panic(expected = "the node would apply periods again")]
 fn known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_power_loss() {
     // After a boot, a node refuses the periods up to 2 s after the saved one.
     const REFUSED_PERIOD_COUNT: i64 = 2_000_000_000 / PERIOD_NS;
-    let mut site = create_site(true);
+    let mut site = create_site();
     site.start_actuator();
     site.wait_for_recovery();
     wait_until("the applied periods are saved", || site.get_path("data/actuator0/periods").exists());
     site.signal_nodes(REPLICA_NAMES, Signal::STOP);
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    std::thread::sleep(Duration::from_secs(5));
     // A write that precedes the application then lasts for several polls.
     site.set_host_fault(HostFault::SyncDelayMs, 500);
     let read_applied_count = || site.read_actuator_samples("applied_periods_total")[0];
@@ -213,7 +197,7 @@ fn known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_p
 
 #[test]
 fn an_actuator_node_that_keeps_crashing_degrades_its_site() {
-    let mut site = create_site(true);
+    let mut site = create_site();
     for _ in 0..3 {
         site.start_actuator();
         assert_eq!(site.read_actuator_samples("restart_loop"), [0.0]);
@@ -249,18 +233,18 @@ fn restarts_that_are_an_hour_apart_are_no_restart_loop_after_the_wall_clock_was_
 
 #[test]
 fn a_stop_saves_the_last_applied_period() {
-    let mut site = create_site(true);
+    let mut site = create_site();
     for _ in 0..3 {
         site.start_actuator();
         wait_until("an application", || {
             site.read_actuator_samples("applied_periods_total").iter().any(|&count| count > 9.0)
         });
         // The node stops after some more applications, and well before its next periodic write.
-        let (period, started_at) = (super::disk_faults::read_saved_period(&site), std::time::Instant::now());
+        let (period, started_at) = (super::disk_faults::read_saved_period(&site), Instant::now());
         while super::disk_faults::read_saved_period(&site) == period && started_at.elapsed().as_secs() < 2 {
-            std::thread::sleep(std::time::Duration::from_millis(2));
+            std::thread::sleep(Duration::from_millis(2));
         }
-        std::thread::sleep(std::time::Duration::from_millis(60));
+        std::thread::sleep(Duration::from_millis(60));
         site.stop_node("actuator0", Signal::TERM);
         let applications = site.list_applications("data/actuator0 --controller-library libfollower.so");
         let applied_period = applications.last().unwrap()["absolute_period"].as_i64().unwrap();
@@ -271,7 +255,7 @@ fn a_stop_saves_the_last_applied_period() {
 
 #[test]
 fn a_failed_or_slow_disk_raises_the_disk_alarm_of_an_actuator_node() {
-    let mut site = create_site(true);
+    let mut site = create_site();
     site.start_actuator();
     site.wait_for_recovery();
     for (fault, value, expected) in [
@@ -285,37 +269,4 @@ fn a_failed_or_slow_disk_raises_the_disk_alarm_of_an_actuator_node() {
         site.set_host_fault(HostFault::SyncDelayMs, 0);
         site.wait_for_recovery();
     }
-}
-
-/// The trip ends while the actuator node's disk is full. Returns the mode that the node holds after a crash.
-fn read_mode_after_unsaved_end_of_trip(is_power_loss: bool) -> f64 {
-    let mut site = create_site(true);
-    site.start_with_trip(|_| {});
-    wait_until("the saved trip", || site.get_path(MARKER_FILE).exists());
-    site.set_host_fault(HostFault::WriteErrno, Errno::NOSPC.raw_os_error());
-    site.dispatch_setpoints([0.0, 3.0, 0.0], [0.0, 3.0, 0.0]);
-    site.stop_all_nodes(Signal::KILL);
-    site.set_host_fault(HostFault::WriteErrno, 0);
-    site.read_mode_after_crash(is_power_loss)
-}
-
-#[test]
-fn a_trip_that_ended_beside_a_failed_disk_does_not_return_after_a_crash() {
-    assert_eq!(read_mode_after_unsaved_end_of_trip(false), 3.0);
-}
-
-#[test]
-#[should_panic(expected = "the ended trip has returned")]
-fn known_issue_a_trip_that_ended_beside_a_failed_disk_does_not_return_after_a_boot() {
-    assert_eq!(read_mode_after_unsaved_end_of_trip(true), 3.0, "the ended trip has returned");
-}
-
-#[test]
-fn a_replaced_node_ignores_the_trip_that_its_host_held_earlier() {
-    let mut site = create_site(true);
-    site.start_with_trip(|_| {});
-    site.stop_all_nodes(Signal::KILL);
-    fs::remove_dir_all(site.get_path("data/actuator0")).unwrap();
-    site.run_command("replace actuator0", 0);
-    assert_eq!(site.read_mode_after_crash(false), 3.0);
 }

@@ -144,7 +144,8 @@ fn a_loop_stands_by_before_its_first_command_and_after_its_expiry() {
             assert!(get_period(&line) >= effect_period && (power_min_kw..10.0).contains(&power_kw), "{line}");
             running_count += 1;
         } else {
-            assert!(line["setpoints"][2] == 0.0 && power_kw == 0.0, "{line}");
+            let is_starting = running_count == 0 && line["setpoints"] == serde_json::json!([0.0, 0.0, 4.0, 99.0]);
+            assert!((is_starting || line["setpoints"][2] == 0.0) && power_kw == 0.0, "{line}");
         }
     }
     NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));

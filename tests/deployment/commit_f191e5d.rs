@@ -4,29 +4,17 @@ use super::release_0_2_0::get_setpoints;
 use super::{Site, list_commands, wait_until};
 use crate::NODE_NAMES;
 use crate::virtual_hosts::HostFault;
-use serde_json::{Value, json};
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use serde_json::Value;
 
 /// The Unix time at which the nodes stopped.
 const STOP_TIME_S: i64 = 1_799_520_379;
 /// Of the command of loop 3, about an hour later.
 const EXPIRY_PERIOD: i64 = 44_988_099_343;
 
-/// `stopped_loops` names its own inode, and a copy rules out no trip. An upgrade leaves the file in place.
-fn make_marker_original(site: &Site) {
-    let path = site.get_path("data/actuator0/stopped_loops");
-    let (text, metadata) = (fs::read_to_string(&path).unwrap(), fs::metadata(&path).unwrap());
-    let (header, json) = text.split_once('\n').unwrap();
-    let mut content: Value = serde_json::from_str(json).unwrap();
-    content["file"] = json!({ "inode": metadata.ino(), "created_at": metadata.created().ok() });
-    fs::write(path, format!("{header}\n{content}\n")).unwrap();
-}
-
 /// Starts all nodes with clocks that are `outage_s` past the stop, and returns the status once all 4 commands are in force.
 fn start_site(outage_s: i64) -> (Site, Value) {
     let mut site = Site::copy_fixture("commit-f191e5d/inverter");
-    make_marker_original(&site);
+    site.remove_enter_service_delay(&["0", "3"]);
     site.prepare_virtual_hosts();
     let offset_ns = (STOP_TIME_S + outage_s) * 1_000_000_000 - quorumloop_node::read_system_clock().now;
     site.set_host_fault(HostFault::WallOffsetNs, offset_ns);

@@ -351,7 +351,7 @@ fn a_site_without_a_quorum_does_not_delay_the_repetition_of_a_trip_on_another() 
     let [replicas, first_site, second_site] = [&[1, 2, 3, 4, 21, 22, 23, 24][..], &[5, 6], &[7, 8]].map(format_hosts);
     // At this period, `dispatch` waits longer for the effect on site1 than the test waits for the log.
     site.run_command(
-        &format!("init --replicas {replicas} --site {first_site} --site {second_site} --period-us 250000"),
+        &format!("init --replicas {replicas} --site {first_site} --site {second_site} --period-us 250000 --parameter reading_age_max_ms=500"),
         0,
     );
     site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");

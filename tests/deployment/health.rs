@@ -77,9 +77,10 @@ fn real_devices_refuse_simulated_ones_report_their_faults_and_stop_safely() {
     let status = site.wait_for_status("it is real and refuses the simulated sensor0");
     assert!(status.contains("Degraded") && status.contains("Simulated: sensor0."), "{status}");
     assert!(site.scrape_metrics(5).contains("quorumloop_simulated{node=\"sensor0\",site=\"site0\"} 1\n"));
+    wait_until("6 outputs", || site.read_outputs().len() > 5);
     let outputs = site.read_outputs();
     assert!(
-        outputs.len() > 5 && outputs.iter().all(|output| output.0 == "missed" && output.2 == SAFE_SETPOINTS),
+        outputs.iter().all(|output| output.0 == "missed" && output.2 == crate::trips::UNKNOWN_STATE_OUTPUT),
         "{outputs:?}"
     );
 

@@ -326,6 +326,7 @@ fn the_alarms_of_a_start_at_a_long_period_are_no_incident() {
     let mut site = Site::new(1);
     site.edit_configuration("continuous = true", "");
     site.edit_configuration("period_us = 20000", "period_us = 200000");
+    site.set_parameters("reading_age_max_ms = 400");
     site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 25000");
     site.start_nodes();
     wait_one_second();

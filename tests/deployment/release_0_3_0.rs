@@ -17,6 +17,7 @@ fn an_incident_opens_with_its_cause_and_every_record() {
 fn commands_trips_and_an_expiry_survive_an_upgrade() {
     let mut site = Site::copy_fixture("release-0.3.0/inverter");
     fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
+    site.remove_enter_service_delay(&["0", "3"]);
     let expected = [("[0]", -2000.0), ("[1]", 0.0), ("[2]", 700.0), ("[3]", 100.0)];
     assert_eq!(list_commands(&site.start_sites(1)), expected.map(|(loops, power_kw)| (loops.into(), power_kw)));
     site.run_command("dispatch --loop 0 --sequence 9 active_power_kw=5 reactive_power_kvar=0 mode=1", 1);

@@ -114,6 +114,7 @@ fn the_recordings_of_version_0_1_0_open() {
 #[test]
 fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed_settings() {
     let mut site = Site::copy_fixture("version-1/inverter");
+    site.remove_enter_service_delay(&["0"]);
     let status = site.start_sites(2);
     assert_eq!(
         (list_commands(&status), status["initial_state_loops"].to_string()),
@@ -121,8 +122,6 @@ fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed
     );
     let output = site.run_command("sensor sensor0 --data-directory data/replica0", 75);
     assert!(output.contains("data/replica0 is in use by another process"), "{output}");
-    // After a crash of its actuator node and all replicas, the inverter would assume a trip.
-    site.stop_node("actuator1", Signal::TERM);
     site.stop_sites();
     let setpoints = site.read_last_setpoints("");
     assert!(setpoints[&0][0] == 0.0 && setpoints[&1][0] < 0.0, "{setpoints:?}");

@@ -14,8 +14,6 @@ pub enum HostFault {
     SyncErrno = 3,
     CheckpointReadErrno = 5,
     WriteErrno = 6,
-    /// Of `pthread_create`.
-    ThreadErrno = 7,
 }
 
 impl Site {

@@ -52,6 +52,7 @@ define_alarm_kinds! {
     StateLost = "state_lost", Loops, "critical", "state lost";
     PeriodsReused = "periods_reused", Loops, "critical", "period numbers reused";
     Latched = "latched", Loops, "critical", "latched";
+    LateOutput = "late_output", Loops, "warning", "late output";
     StepFailed = "step_failed", Loops, "critical", "step failed";
     ControllerFault = "controller_fault", Loops, "critical", "controller fault";
     ControllerWarning = "controller_warning", Loops, "warning", "controller warning";

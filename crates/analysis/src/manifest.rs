@@ -2,8 +2,8 @@
 
 use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::{Description, Registration, Registry};
-use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, Shard, Sites, place_devices};
+use quorumloop_controller::{Description, ParameterValues, ProfileBuilder, Registration, Registry};
+use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, LOOP_ID_END_MAX, Shard, Sites, place_devices};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_files::recording;
 use quorumloop_scenario::{Scenario, get_replica_node};
@@ -81,6 +81,9 @@ pub struct Deployment {
     pub shards: Vec<Shard>,
     /// Version 1 has none.
     pub sites: Option<Sites>,
+    /// The values that differ from the defaults, and the loops that have them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parameters: Vec<(ParameterValues, Vec<LoopId>)>,
     /// Keys that a node had before or after its host was replaced.
     pub alternative_keys: Vec<(NodeId, NodeKeys)>,
     /// When and why the flight recorders saved it.
@@ -265,6 +268,15 @@ impl Setup {
 
     fn from_scenario(manifest: Manifest, mut scenario: Scenario, controller_match: ControllerMatch) -> Result<Self> {
         scenario.timing.sensor_delay_ns = manifest.sensor_delay_ns;
+        if let (Some(deployment), ControllerMatch::Same) = (&manifest.deployment, controller_match) {
+            let mut builder = ProfileBuilder::new(&scenario.registration.program, scenario.timing.period_ns);
+            for (values, loop_ids) in &deployment.parameters {
+                let is_known = |loop_id| loop_id < &LOOP_ID_END_MAX;
+                ensure!(loop_ids.iter().all(is_known), "{FILE_NAME}: the parameters name an invalid loop");
+                builder.add_loops(&[values], loop_ids).context(FILE_NAME)?;
+            }
+            scenario.registration.program = builder.build_program();
+        }
         let registration = scenario.registration.clone();
         ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
         ensure!(manifest.shard_size > 0, "{FILE_NAME}: shard_size is 0, expected at least 1");

@@ -65,7 +65,7 @@ impl ControllerMatch {
 /// Gives names and sizes to the records of a controller whose code is not available.
 struct DescribedController {
     description: Description,
-    provisional_setpoints: Option<Vec<f32>>,
+    unknown_state_setpoints: Option<Vec<f32>>,
 }
 
 impl Controller for DescribedController {
@@ -75,8 +75,8 @@ impl Controller for DescribedController {
         self.description.clone()
     }
 
-    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
-        self.provisional_setpoints.clone()
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
+        self.unknown_state_setpoints.clone()
     }
 
     fn get_initial_state(&self, _loop_id: u32) {}
@@ -111,8 +111,8 @@ pub fn select_recorded_controller(
     {
         return Ok((registration, ControllerMatch::Earlier(description.version)));
     }
-    let provisional_setpoints = registration.program.get_provisional_setpoints().map(Vec::from);
+    let unknown_state_setpoints = registration.program.get_unknown_state_setpoints().map(Vec::from);
     registration.program =
-        Program::new(DescribedController { description: description.clone(), provisional_setpoints })?;
+        Program::new(DescribedController { description: description.clone(), unknown_state_setpoints })?;
     Ok((registration, if is_current { ControllerMatch::Changed } else { ControllerMatch::FormerRelease }))
 }

@@ -72,9 +72,12 @@ fn run_trials(registration: &Registration, settings: &CheckSettings, command: Op
     let replay = Replay { program, steps: &steps, timeout: settings.get_timeout() };
     let safe_setpoint_failure = replay.find_safe_setpoint_failure();
     let global_variables = replay.compare_global_variables(safe_setpoint_failure.is_none());
+    let trip_error = safe_setpoint_failure.is_none().then(|| program.check_trips().err()).flatten();
+    let undeclared_trips = trip_error.map(|error| Finding::UndeclaredTrips(error.reason));
     let mut findings: Vec<_> = [
         failure,
         constant_setpoints,
+        undeclared_trips,
         safe_setpoint_failure,
         replay.find_stored_nan(),
         global_variables,

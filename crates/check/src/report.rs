@@ -72,6 +72,8 @@ pub enum Finding {
     },
     /// A function of a C library changed the library's writable memory.
     GlobalVariableWritten,
+    /// An actuator node would refuse the controller, for this reason.
+    UndeclaredTrips(String),
     /// No valid reading or command changed a setpoint, so equal results show nothing.
     ConstantSetpoints,
     /// The slowest step exceeded the budget.
@@ -134,6 +136,7 @@ impl fmt::Display for Finding {
                     "write_safe_setpoints fails on the setpoints of loop {loop_id}, period {period}: {error}"
                 )
             }
+            Self::UndeclaredTrips(reason) => write!(formatter, "undeclared trips: {reason}"),
             Self::StoredNan { loop_id, period, offset } => write!(
                 formatter,
                 "the state holds NaN, whose bits differ between processors: loop {loop_id}, period {period}: state byte {offset}"

@@ -258,7 +258,7 @@ impl Refusal {
     pub fn get_description(self) -> &'static str {
         match self {
             Self::Key => "its key or cluster_id differs",
-            Self::Controller => "its controller differs",
+            Self::Controller => "its controller differs, or its parameters",
             Self::Timing => "its period_us or delay_bound_us differs, or its sensor_delay_us",
             Self::Placement => "its placement of loops differs",
             Self::Devices => "one of the two nodes is simulated and the other is real",

@@ -5,7 +5,7 @@ use crate::configuration::{DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB}
 use crate::keys::{OPERATOR_NAME, draw_secret_key, format_public_key, get_key_path, write_key_file};
 use crate::{Address, Configuration};
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::Registry;
+use quorumloop_controller::{ParameterValues, Registry};
 use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::SecretKey;
 use std::collections::HashMap;
@@ -23,6 +23,8 @@ const SITES_PER_SHARD_MAX: usize = 16;
 /// Addresses are `HOST` or `HOST:PORT`.
 pub struct DeploymentParameters {
     pub controller: String,
+    /// The table `parameters` of each site.
+    pub controller_parameters: ParameterValues,
     pub period_us: f64,
     pub delay_bound_us: f64,
     /// Per site.
@@ -80,6 +82,9 @@ impl DeploymentBuilder {
         text += "\n# A site's loops share its sensor and actuator nodes. To name them, replace loop_count with loops = [\"a\", \"b\"].";
         for (index, [sensor, actuator]) in parameters.sites.iter().enumerate() {
             text += &format!("\n[[site]]\nname = \"site{index}\"\nloop_count = {loop_count}\n");
+            if !parameters.controller_parameters.is_empty() {
+                text += &format!("\n[site.parameters]\n{}", toml::to_string(&parameters.controller_parameters)?);
+            }
             text += &self.add_node("[[site.sensor]]", &format!("sensor{index}"), sensor)?;
             text += &self.add_node("[site.actuator]", &format!("actuator{index}"), actuator)?;
         }

@@ -15,7 +15,8 @@ pub const CONDITION_COUNT_MAX: usize = u64::BITS as usize;
 pub struct Condition {
     /// What has happened, such as `tripped`. Several conditions can share a name.
     pub name: String,
-    /// Why it has happened, such as `battery alarm`.
+    /// Why it has happened, such as `battery alarm`. `{NAME}` stands for the value of that parameter, or for its name where
+    /// the loops differ in it.
     pub cause: String,
     /// Selects the severity of the alert: `critical`, or else `warning`.
     pub is_critical: bool,
@@ -53,10 +54,12 @@ impl Conditions {
         Ok(Self { declared, controller_offset })
     }
 
-    /// True if the controller declares a critical condition. After a crash, its actuator node then sends no feedback for
-    /// a loop until it has applied setpoints, because those that it held before may have shown a trip.
-    pub fn has_critical_condition(&self) -> bool {
-        self.declared.iter().any(|condition| condition.is_critical)
+    /// Returns the same conditions with the texts of `declared`.
+    #[doc(hidden)]
+    pub fn with_texts(&self, declared: Vec<Condition>) -> Self {
+        let replace_cause =
+            |(condition, Condition { cause, .. }): (&Condition, _)| Condition { cause, ..condition.clone() };
+        Self { declared: self.declared.iter().zip(declared).map(replace_cause).collect(), ..*self }
     }
 
     /// Returns a mask with bit `i` set if condition `i` holds in a loop's `state`.

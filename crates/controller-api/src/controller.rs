@@ -93,9 +93,9 @@ pub trait Controller: Send + Sync + 'static {
         held.copy_from_slice(declared);
     }
 
-    /// Returns the values of a setpoint that are trips, or [`EMPTY_RANGE`](crate::EMPTY_RANGE). A trip that
-    /// `write_safe_setpoints` keeps passes the ride-through latch, and outlasts a power loss of the actuator node. With `None`,
-    /// trips are inferred from `write_safe_setpoints`, and reach the disk only on SIGTERM.
+    /// Returns the values of a setpoint that are trips, or [`EMPTY_RANGE`](crate::EMPTY_RANGE). An actuator node keeps a trip
+    /// through misses, and lets it pass the ride-through latch. It refuses a controller whose `write_safe_setpoints` keeps a
+    /// value of a setpoint with `None`, and one that has trips but no [unknown-state setpoints](Self::get_unknown_state_setpoints).
     fn get_trip_range(&self, _setpoint_index: usize) -> Option<RangeInclusive<f32>> {
         None
     }
@@ -105,19 +105,14 @@ pub trait Controller: Send + Sync + 'static {
         None
     }
 
-    /// Returns the setpoints that mean "a trip cannot be ruled out". They must be safe whether or not there was a trip.
+    /// Returns the setpoints that mean "a trip cannot be ruled out". They must differ from the safe values and from the trip
+    /// setpoints, and be safe whether or not there was a trip.
     ///
     /// After lost state, `step` gives them until it has feedback, and at no other time. An actuator node holds them from
     /// its start until it applies others, and afterwards signals a miss in their place. So `step` must trip if that
-    /// feedback shows them or a trip.
+    /// feedback shows them or a trip. The feedback channels have an unknown age until they can show no earlier period than
+    /// that of the lost state.
     fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
-        None
-    }
-
-    /// Returns the setpoints that `step` gives after lost state until it has feedback, and at no other time. They must be
-    /// safe, and differ from the declared safe values. An actuator node that holds a trip refuses them. One that holds none
-    /// applies them but reports the declared safe values, so the feedback shows them only if the node does not know.
-    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
         None
     }
 

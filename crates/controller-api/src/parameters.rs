@@ -27,6 +27,27 @@ impl Parameter {
     }
 }
 
+/// Returns the first defect of a controller's declared `parameters`.
+#[doc(hidden)]
+pub fn validate_parameters(parameters: &[Parameter]) -> Result<(), String> {
+    if parameters.len() > PARAMETER_COUNT_MAX {
+        return Err(format!("parameter count is {}, expected at most {PARAMETER_COUNT_MAX}", parameters.len()));
+    }
+    parameters.iter().enumerate().try_for_each(|(index, Parameter { name, range, default, .. })| {
+        if name.is_empty() || !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
+            Err(format!("parameter {index} has the name {name:?}, expected ASCII letters, digits and _"))
+        } else if parameters[..index].iter().any(|other| other.name == *name) {
+            Err(format!("parameter name {name:?} is used twice"))
+        } else if !(range.start().is_finite() && range.end().is_finite() && range.contains(default)) {
+            Err(format!(
+                "parameter {name:?} has the default {default}, expected one within a finite range; that is {range:?}"
+            ))
+        } else {
+            Ok(())
+        }
+    })
+}
+
 /// The declarations that may follow a loop's parameters. See
 /// [`Controller::apply_parameters`](crate::Controller::apply_parameters).
 #[derive(Debug)]

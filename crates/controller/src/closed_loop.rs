@@ -45,14 +45,30 @@ impl ClosedLoop {
     /// Runs one period whose setpoints are applied in time.
     pub fn run_period(&mut self) -> Result<(), StepError> {
         self.sample_plant();
-        self.applied = self.execute_step()?;
+        let setpoints = self.execute_step()?;
+        self.apply_setpoints(setpoints);
         self.finish_period();
         Ok(())
     }
 
+    /// Puts `setpoints` in force as an actuator node does: once it has held others, unknown-state setpoints are a miss.
+    pub fn apply_setpoints(&mut self, setpoints: Vec<f32>) {
+        if self.program.get_unknown_state_setpoints() == Some(&setpoints) {
+            self.hold_setpoints();
+        } else {
+            self.applied = setpoints;
+        }
+    }
+
+    fn hold_setpoints(&mut self) {
+        if self.program.get_unknown_state_setpoints() != Some(&self.applied) {
+            self.program.write_safe_setpoints(&mut self.applied);
+        }
+    }
+
     /// Passes one period without a step, in which the actuator holds the safe setpoints.
     pub fn skip_period(&mut self) {
-        self.program.write_safe_setpoints(&mut self.applied);
+        self.hold_setpoints();
         self.finish_period();
     }
 

@@ -1,40 +1,46 @@
 //! A validated controller and the layout of its loops' states. It executes on the calling thread.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
-use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
-use crate::command::validate_values;
+use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, clear_zero_sign};
 use crate::command_state::{self, accept_command, find_values_in_force};
 use crate::erased_controller::ErasedController;
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
 use crate::panics::{catch_panic, silence_panics};
+use crate::parameters::{LoopProfiles, insert_parameters};
 use crate::{
     AGE_UNKNOWN, COMMAND_SOURCE, CommandRules, CommandValues, Conditions, Description, DescriptionError, Input,
-    StepContext, StepError,
+    LoopProfile, Parameter, StepContext, StepError, validate_parameters,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
 pub const BINDING_SIZE: usize = size_of::<u64>();
 
+/// The most periods by which the feedback in a step's input can be older than that step.
+pub const FEEDBACK_AGE_MAX: i64 = 8;
+
 /// What a [`Program`](crate::Program) and its step processes share. Its methods are documented there.
+#[derive(Clone)]
 pub struct ControlLaw {
-    pub controller: Box<dyn ErasedController>,
+    pub controller: Arc<dyn ErasedController>,
     pub description: Description,
     pub plausible_ranges: Vec<RangeInclusive<f32>>,
     pub conditions: Conditions,
-    merge_plan: MergePlan,
+    pub parameters: Vec<Parameter>,
+    pub(crate) profiles: LoopProfiles,
     pub safe_values: Vec<f32>,
     pub trip_setpoints: Vec<f32>,
     pub unknown_state_setpoints: Option<Vec<f32>>,
-    pub default_parameters: Vec<f64>,
-    pub provisional_setpoints: Option<Vec<f32>>,
+    /// The channels whose first readings in an epoch do not count, because they could hide a trip.
+    pub dated_channels: Vec<usize>,
     /// By setpoint.
     pub trip_ranges: Vec<Option<RangeInclusive<f32>>>,
     pub integer_field_indexes: Vec<usize>,
-    /// By channel: whether it is used, and its age limit. A running node so calls no controller code for them.
-    pub channel_uses: Vec<(bool, u32)>,
+    /// By channel: whether it is used. A running node so calls no controller code for that.
+    pub channel_uses: Vec<bool>,
     /// Where the command's part of the state starts.
-    command_offset: usize,
+    pub command_offset: usize,
     pub state_size: usize,
 }
 
@@ -50,27 +56,33 @@ impl ControlLaw {
         let safe_values =
             Vec::from_iter(description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)));
         let validate_setpoints = |kind, values| description.validate_setpoints(kind, values);
+        let parameters = controller.get_parameters();
+        validate_parameters(&parameters)
+            .map_err(|reason| DescriptionError { controller_name: description.name.clone(), reason })?;
+        let age_limits_ms = (0..description.channels.len()).map(|index| controller.get_age_limit_ms(index)).collect();
+        let profile = LoopProfile::new_declared(&description, &parameters, plausible_ranges.clone(), age_limits_ms);
         Ok(Self {
             trip_setpoints: validate_setpoints("trip", controller.get_trip_setpoints())?.unwrap_or(safe_values.clone()),
             unknown_state_setpoints: validate_setpoints("unknown-state", controller.get_unknown_state_setpoints())?,
-            default_parameters: controller.get_parameters().iter().map(|parameter| parameter.default).collect(),
             conditions: Conditions::new(
-                controller.get_conditions(),
+                insert_parameters(controller.get_conditions(), &parameters, &[]),
                 &description,
                 description.channels.len() * CHANNEL_STATE_SIZE,
                 controller.get_state_size(),
             )?,
-            merge_plan: MergePlan::new(&description, &plausible_ranges),
+            profiles: LoopProfiles::new(profile),
             safe_values,
-            provisional_setpoints: controller.get_provisional_setpoints(),
+            dated_channels: (0..description.channels.len())
+                .filter(|&index| description.channels[index].feedback_setpoint.is_some())
+                .filter(|_| controller.get_unknown_state_setpoints().is_some())
+                .collect(),
             trip_ranges: (0..description.setpoints.len()).map(|index| controller.get_trip_range(index)).collect(),
             integer_field_indexes: (0..description.command_fields.len())
                 .filter(|&index| controller.is_integer_field(index))
                 .collect(),
-            channel_uses: (0..description.channels.len())
-                .map(|index| (controller.is_channel_used(index), controller.get_age_limit_ms(index)))
-                .collect(),
-            controller,
+            channel_uses: (0..description.channels.len()).map(|index| controller.is_channel_used(index)).collect(),
+            controller: controller.into(),
+            parameters,
             description,
             plausible_ranges,
             command_offset,
@@ -103,7 +115,13 @@ impl ControlLaw {
                 silence_panics(|| catch_panic(|| self.controller.is_latching_command(values))) == Ok(true)
             };
             let rules = CommandRules { period_ns: context.period_ns, is_latching };
-            accept_command(frame, context.period, &self.description.command_fields, &rules, command_state);
+            accept_command(
+                frame,
+                context.period,
+                &self.profiles.get_profile(context.loop_id).command_fields,
+                &rules,
+                command_state,
+            );
         }
         find_values_in_force(command_state, context.period)
     }
@@ -138,10 +156,21 @@ impl ControlLaw {
         let has_records = command_state::has_records(&state[self.get_command_range()]);
         let (mut held, controller_state, failed_steps) = self.split_state(state);
         held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
-        self.merge_plan.merge_frames(frames, &mut held);
+        let waiting_count = self.dated_channels.first().map_or(0.0, |&index| match is_state_lost {
+            true => FEEDBACK_AGE_MAX as f32,
+            false if held.ages[index] == AGE_UNKNOWN => held.values[index].get() - elapsed_periods as f32,
+            false => 0.0,
+        });
+        let profile = self.profiles.get_profile(loop_id);
+        profile.merge_plan.merge_frames(frames, &mut held);
+        if waiting_count > 0.0 && waiting_count <= FEEDBACK_AGE_MAX as f32 {
+            self.dated_channels.iter().for_each(|&index| held.ages[index].set(AGE_UNKNOWN));
+            held.values[self.dated_channels[0]].set(waiting_count);
+        }
 
         let (values, ages) = (&*held.values, &*held.ages);
-        let command = command.filter(|command| validate_values(command, &self.description.command_fields).is_ok());
+        let command = command.and_then(|command| profile.clamp_command(command));
+        let command = command.as_deref();
         let interval = StepInterval { elapsed_periods, is_state_lost }.include_failed_steps(*failed_steps);
         let StepInterval { elapsed_periods, is_state_lost } = interval;
         let has_had_command = has_records || command.is_some();
@@ -153,7 +182,7 @@ impl ControlLaw {
             is_state_lost,
             is_gap_unknown: is_state_lost,
             is_operator_tripped: false,
-            parameters: &self.default_parameters,
+            parameters: profile.parameter_set.get_values(),
             command,
             has_had_command,
             values,

@@ -41,9 +41,6 @@ pub(crate) trait ErasedController: Send + Sync {
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
-    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
-        None
-    }
     /// `None` unless the controller is a library of its own.
     fn hash_global_variables(&self) -> Option<u64> {
         None
@@ -138,10 +135,6 @@ impl<C: Controller> ErasedController for NativeController<C> {
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
         self.0.write_safe_setpoints(declared, held);
-    }
-
-    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
-        self.0.get_provisional_setpoints()
     }
 
     fn get_typical_readings(&self) -> Vec<f32> {

@@ -20,6 +20,7 @@ mod failed_steps;
 mod isolation;
 mod loop_time;
 mod panics;
+mod parameters;
 mod program;
 mod registry;
 mod ride_through;
@@ -31,11 +32,13 @@ pub use c_library::LibraryError;
 pub use closed_loop::ClosedLoop;
 pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandIssue, CommandOrder, CommandValues};
 pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory, CommandRules, OrderError};
+pub use control_law::FEEDBACK_AGE_MAX;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention};
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
 pub use loop_time::{
     CLOCK_TOLERANCE, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX, UtcInterval,
 };
+pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues, ProfileBuilder};
 pub use program::Program;
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};

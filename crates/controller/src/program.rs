@@ -20,7 +20,7 @@ use crate::isolation::{Function, Isolation, Isolations};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{
     AGE_UNKNOWN, AcceptedCommand, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandField, CommandHistory, Conditions,
-    Controller, ControllerRevision, Description, DescriptionError, Step, StepContext, StepError,
+    Controller, ControllerRevision, Description, DescriptionError, SETPOINT_COUNT_MAX, Step, StepContext, StepError,
 };
 
 /// The period of a program until [`Program::with_period`] sets one.
@@ -78,6 +78,13 @@ impl Program {
         })
     }
 
+    /// Step processes keep the law from which they were forked, so the result has its own.
+    pub(crate) fn with_law(&self, law: ControlLaw) -> Self {
+        let (law, isolations) = (Arc::new(law), Arc::new(Isolations::default()));
+        let isolation = isolations.get_isolation(&law, self.isolation.factory.period_ns);
+        Self { law, isolation, isolations, ..self.clone() }
+    }
+
     /// Returns the program that a node executes in step processes if `is_isolated`, and otherwise on its workers.
     ///
     /// A new program is isolated. Turning that off saves a hand-over per batch, but a crash or a hang in the controller
@@ -125,12 +132,12 @@ impl Program {
 
     /// See [`Controller::is_channel_used`].
     pub fn is_channel_used(&self, channel_index: usize) -> bool {
-        self.law.channel_uses[channel_index].0
+        self.law.channel_uses[channel_index]
     }
 
     /// See [`Controller::get_age_limit_ms`].
     pub fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
-        self.law.channel_uses[channel_index].1
+        self.law.profiles.declared.age_limits_ms[channel_index]
     }
 
     /// Returns where the controller's own state starts within a loop's state.
@@ -199,14 +206,8 @@ impl Program {
     }
 
     /// Returns the command fields, with the ranges that follow from the parameters of `loop_id`.
-    pub fn get_command_fields(&self, _loop_id: u32) -> &[CommandField] {
-        &self.law.description.command_fields
-    }
-
-    /// See [`Controller::get_provisional_setpoints`].
-    #[inline]
-    pub fn get_provisional_setpoints(&self) -> Option<&[f32]> {
-        self.law.provisional_setpoints.as_deref()
+    pub fn get_command_fields(&self, loop_id: u32) -> &[CommandField] {
+        &self.get_profile(loop_id).command_fields
     }
 
     /// Overwrites `state` with the state of loop `loop_id` before its first step.
@@ -238,7 +239,7 @@ impl Program {
     }
 
     /// Like [`execute_step`](Self::execute_step), with `command` in place of the one in `state`. A command that does
-    /// not have one value within range per declared field is ignored.
+    /// not have one number per declared field is ignored, and any other is clamped to the loop's ranges.
     pub fn execute_step_with_command(
         &self,
         context: &StepContext,
@@ -259,11 +260,13 @@ impl Program {
     }
 
     /// Replaces `held`, the setpoints last applied or held, with those to hold in a missed period. If the controller
-    /// fails or gives a non-finite value, they are the declared safe values.
+    /// fails or gives a non-finite value, they are the declared safe values. A trip stays in either case.
     pub fn write_safe_setpoints(&self, held: &mut [f32]) {
+        let previous = ArrayVec::<f32, SETPOINT_COUNT_MAX>::from_iter(held.iter().copied());
         if !self.call_query(Function::SafeSetpoints, held) {
             held.copy_from_slice(&self.law.safe_values);
         }
+        self.restore_trips(&previous, held);
     }
 
     /// Replaces `held` with the values at which repeated misses end, for a device that gets no further call. A setpoint that
@@ -284,6 +287,7 @@ impl Program {
             }
             replaced_indexes.extend((0..held.len()).filter(|&index| held[index] != previous[index]));
             replaced_indexes.iter().for_each(|&index| held[index] = self.law.safe_values[index]);
+            self.restore_trips(&previous, held);
         }
     }
 

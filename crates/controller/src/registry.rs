@@ -27,9 +27,11 @@ impl Registration {
         Self { program, event_kinds, plant_factory: Arc::new(move |settings| Box::new(create_plant(settings))) }
     }
 
-    /// Creates the plant of one loop.
+    /// Creates the plant of one loop, with that loop's parameters.
     pub fn create_plant(&self, settings: &PlantSettings) -> Box<dyn Plant> {
-        (self.plant_factory)(settings)
+        let mut plant = (self.plant_factory)(settings);
+        plant.set_parameters(self.program.get_profile(settings.loop_id).parameter_set.get_values());
+        plant
     }
 }
 

@@ -21,8 +21,9 @@ pub struct RideThroughSettings {
     pub latch_at_miss: u32,
     /// By default, those with a unit. A value between two modes or bit fields has no meaning.
     pub ramped_setpoints: Option<Vec<String>>,
-    /// Among the setpoints without a declared trip range, those whose kept values are trips. By default they are inferred.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// A key of earlier configurations and recordings. The controller declares its trips.
+    #[doc(hidden)]
+    #[serde(skip_serializing)]
     pub trip_setpoints: Option<Vec<String>>,
 }
 
@@ -51,7 +52,6 @@ pub struct RideThrough {
     latch_at_miss: u32,
     /// Bit `i` represents setpoint `i`.
     ramped_setpoints: u32,
-    trip_setpoints: Option<u32>,
 }
 
 impl RideThrough {
@@ -67,42 +67,20 @@ impl RideThrough {
             }
         }
         let known_names: Vec<_> = description.setpoints.iter().map(|setpoint| setpoint.name.clone()).collect();
-        let parse_names = |key: &str, names: &Option<Vec<String>>| {
-            let add_name = |mask: u32, name| match known_names.iter().position(|known_name| known_name == name) {
-                Some(index) => Ok(mask | 1 << index),
-                None => Err(RideThroughError(format!("{key} lists {name:?}, expected one of {known_names:?}"))),
-            };
-            names.as_ref().map(|names| names.iter().try_fold(0, add_name)).transpose()
+        let add_name = |mask: u32, name| match known_names.iter().position(|known_name| known_name == name) {
+            Some(index) => Ok(mask | 1 << index),
+            None => Err(RideThroughError(format!("ramped_setpoints lists {name:?}, expected one of {known_names:?}"))),
         };
         let unit_bits = description
             .setpoints
             .iter()
             .enumerate()
             .map(|(index, setpoint)| u32::from(!setpoint.unit.is_empty()) << index);
-        let ramped_setpoints = parse_names("ramped_setpoints", &settings.ramped_setpoints)?.unwrap_or(unit_bits.sum());
-        let trip_setpoints = parse_names("trip_setpoints", &settings.trip_setpoints)?;
-        Ok(Self { hold_until_miss, ramp_until_miss, latch_at_miss, ramped_setpoints, trip_setpoints })
-    }
-
-    /// Fails if the latch would have to guess whether the values of one of the setpoints of `program` are trips.
-    pub fn check_trips(&self, program: &Program) -> Result<(), RideThroughError> {
-        let setpoints = program.get_description().setpoints.iter().enumerate();
-        let ambiguous =
-            setpoints.filter(|&(index, _)| self.trip_setpoints.is_none() && program.has_ambiguous_trips(index));
-        let names = Vec::from_iter(ambiguous.map(|(_, setpoint)| &setpoint.name));
-        if names.is_empty() {
-            return Ok(());
-        }
-        Err(RideThroughError(format!(
-            "the controller keeps values of {names:?} through a miss, and does not declare whether those are trips, \
-             which must pass the latch. Add the line `trip_setpoints = [...]` with the name of each setpoint whose kept \
-             values are trips, such as a trip flag or a limit but no contactor, or implement get_trip_range"
-        )))
-    }
-
-    /// Returns whether `trip_setpoints` lists the setpoint, or `None` without that key.
-    pub(crate) fn is_trip_setpoint(&self, setpoint_index: usize) -> Option<bool> {
-        self.trip_setpoints.map(|mask| mask >> setpoint_index & 1 == 1)
+        let ramped_setpoints = match &settings.ramped_setpoints {
+            Some(names) => names.iter().try_fold(0, add_name)?,
+            None => unit_bits.sum(),
+        };
+        Ok(Self { hold_until_miss, ramp_until_miss, latch_at_miss, ramped_setpoints })
     }
 
     /// Returns whether the setpoint ramps to its safe value.
@@ -112,8 +90,10 @@ impl RideThrough {
 }
 
 /// The setpoints in force at one loop's actuator. A pure state machine: its only clock is the count of misses.
-#[derive(Debug, educe::Educe)]
-#[educe(Clone)]
+///
+/// It is the only proof that a loop has no trip, so it is never stored. A new one holds the controller's unknown-state
+/// setpoints until it applies others, and never returns to them.
+#[derive(Clone, Debug)]
 pub struct HeldSetpoints {
     program: Program,
     policy: Option<RideThrough>,
@@ -124,14 +104,28 @@ pub struct HeldSetpoints {
     /// `None` from the start or a reset until the next application, when there is nothing to ride through.
     miss_count: Option<u32>,
     is_latched: bool,
+    /// The last agreed setpoints were those of the unknown state, and were refused. The next miss is not for lack of replicas.
+    is_refusing: bool,
+    is_state_unknown: bool,
 }
 
 impl HeldSetpoints {
-    /// Starts with the safe setpoints of `program`.
+    /// Starts with the unknown-state setpoints of `program`, or else with its safe ones.
     pub fn new(program: &Program, policy: Option<RideThrough>) -> Self {
-        let values = program.get_default_setpoints();
-        let (agreed, safe) = (values.clone(), values.clone());
-        Self { program: program.clone(), policy, values, agreed, safe, miss_count: None, is_latched: false }
+        let values = program.get_unknown_state_setpoints().map_or_else(|| program.get_default_setpoints(), Vec::from);
+        let (program, agreed, safe) = (program.clone(), values.clone(), values.clone());
+        let is_state_unknown = program.get_unknown_state_setpoints().is_some();
+        Self {
+            program,
+            policy,
+            values,
+            agreed,
+            safe,
+            miss_count: None,
+            is_latched: false,
+            is_refusing: false,
+            is_state_unknown,
+        }
     }
 
     /// Returns the setpoints that the actuator outputs.
@@ -146,72 +140,56 @@ impl HeldSetpoints {
         self.is_latched
     }
 
-    /// Starts with the `setpoints` that an earlier process held, as far as the controller keeps them through a miss.
-    pub fn restore_setpoints(&mut self, setpoints: &[f32]) {
-        if self.values != setpoints {
-            self.values.copy_from_slice(setpoints);
-            self.program.write_safe_setpoints(&mut self.values);
-        }
-    }
-
-    /// Returns whether the controller's provisional setpoints are in force.
+    /// Returns whether the actuator cannot rule out that it held a trip before its start.
     #[inline]
-    pub fn is_provisional(&self) -> bool {
-        self.program.get_provisional_setpoints() == Some(&self.values)
-    }
-
-    /// Returns what an actuator reports that knows what it has held. Provisional setpoints have replaced no trip, so it
-    /// reports the declared safe values for them.
-    #[inline]
-    pub fn get_feedback(&self) -> &[f32] {
-        if self.is_provisional() { &self.program.law.safe_values } else { &self.values }
+    pub fn is_state_unknown(&self) -> bool {
+        self.is_state_unknown
     }
 
     /// If this is false, [`Self::apply_setpoints`] accepts `setpoints`.
     #[inline]
     pub fn may_refuse_setpoints(&self, setpoints: impl Iterator<Item = f32>) -> bool {
         self.is_latched
-            || self.program.get_provisional_setpoints().is_some_and(|values| setpoints.eq(values.iter().copied()))
+            || self.program.get_unknown_state_setpoints().is_some_and(|values| setpoints.eq(values.iter().copied()))
     }
 
-    /// Puts agreed `setpoints` in force. Returns false if the latch refuses them, or if they are provisional and would
-    /// replace a trip. The period is then a miss, whose held values include any trip among `setpoints`.
+    /// Puts agreed `setpoints` in force. Returns false if the latch refuses them, or if they are those of the unknown state
+    /// and this actuator knows better. The period is then a miss, whose held values include any trip among other `setpoints`.
     #[inline]
-    pub fn apply_setpoints(&mut self, setpoints: impl Iterator<Item = f32>) -> bool {
+    pub fn apply_setpoints(&mut self, setpoints: impl Iterator<Item = f32> + Clone) -> bool {
+        let unknown = self.program.get_unknown_state_setpoints();
+        if unknown.is_some_and(|values| setpoints.clone().eq(values.iter().copied())) {
+            self.is_refusing = !self.is_state_unknown;
+            return !self.is_refusing;
+        }
         self.agreed.iter_mut().zip(setpoints).for_each(|(agreed, value)| *agreed = value);
         if self.is_latched {
             self.hold_agreed_trips();
             return self.values == self.agreed && self.values != self.program.law.safe_values;
         }
-        if self.program.get_provisional_setpoints() == Some(&self.agreed) && self.is_holding_trip() {
-            // The replicas are not absent, so these misses must not set the latch.
-            self.miss_count = None;
-            return false;
-        }
         std::mem::swap(&mut self.values, &mut self.agreed);
-        self.miss_count = Some(0);
+        (self.miss_count, self.is_refusing, self.is_state_unknown) = (Some(0), false, false);
         true
     }
 
-    #[cold]
-    fn is_holding_trip(&mut self) -> bool {
-        self.safe.copy_from_slice(&self.values);
-        self.program.write_safe_setpoints(&mut self.safe);
-        self.safe != self.program.law.safe_values
-    }
-
-    /// The latch must not block a trip, nor raise a limit that a trip has lowered. Modes have no order.
+    /// The latch must not block a trip. It must not weaken one either: by raising a limit, or by the value for the unknown
+    /// state, which is safe with or without a trip. Other modes have no order.
     #[cold]
     fn hold_agreed_trips(&mut self) {
-        let Self { program, policy, values, agreed, safe, .. } = self;
-        for (index, held) in values.iter_mut().enumerate() {
-            let (value, is_ramped) = (agreed[index], policy.is_some_and(|policy| policy.is_ramped(index)));
-            let is_mode = !is_ramped
+        let Self { program, policy, values, agreed, .. } = self;
+        for (index, (held, &value)) in values.iter_mut().zip(&*agreed).enumerate() {
+            let is_mode = !policy.is_some_and(|policy| policy.is_ramped(index))
                 && program.get_description().setpoints[index].unit.is_empty()
                 && [value, *held].iter().all(|value| value.fract() == 0.0);
-            let is_raised_limit =
-                !is_mode && held.abs() < value.abs() && value.abs() < program.law.safe_values[index].abs();
-            if value != *held && !is_raised_limit && program.is_trip(agreed, index, *policy, is_ramped, safe) {
+            let is_weaker = match is_mode {
+                true => {
+                    program.is_trip(index, *held)
+                        && program.get_unknown_state_setpoints().is_some_and(|unknown| unknown[index] == value)
+                        && program.get_trip_setpoints()[index] != value
+                }
+                false => held.abs() < value.abs() && value.abs() < program.law.safe_values[index].abs(),
+            };
+            if program.is_trip(index, value) && !is_weaker {
                 *held = value;
             }
         }
@@ -219,6 +197,10 @@ impl HeldSetpoints {
 
     /// Advances by `period_count` missed periods, at least 1.
     pub fn note_misses(&mut self, period_count: i64) {
+        let is_refusing = std::mem::take(&mut self.is_refusing);
+        if self.is_state_unknown {
+            return;
+        }
         let (Some(policy), Some(previous_count), false) = (self.policy, self.miss_count, self.is_latched) else {
             return self.program.write_safe_setpoints(&mut self.values);
         };
@@ -229,7 +211,8 @@ impl HeldSetpoints {
         // As without a policy, the controller may take several misses to reach its safe values.
         self.program.write_safe_setpoints(&mut self.safe);
         let miss_count = previous_count.saturating_add(period_count.try_into().unwrap_or(u32::MAX));
-        (self.miss_count, self.is_latched) = (Some(miss_count), miss_count >= policy.latch_at_miss);
+        let miss_count = if is_refusing { miss_count.min(policy.ramp_until_miss) } else { miss_count };
+        (self.miss_count, self.is_latched) = (Some(miss_count), miss_count >= policy.latch_at_miss && !is_refusing);
         if miss_count >= policy.ramp_until_miss {
             return self.values.copy_from_slice(&self.safe);
         }

@@ -1,71 +1,70 @@
-//! Decides which setpoint values are trips. Those pass the ride-through latch and outlast a restart of the actuator node.
+//! The setpoint values that a controller declares as trips. They outlast misses and pass the ride-through latch.
 
-use crate::{Program, RideThrough, Setpoint};
+use crate::{DescriptionError, Program};
 
-/// A value at this fraction of the distance from the safe value shows whether the kept values extend to the safe one.
-const PROBE_FRACTION: f32 = 1.0 / 1024.0;
+/// Values with which [`Program::check_trips`] calls `write_safe_setpoints`: modes, flags and quantities.
+const PROBE_VALUES: [f32; 12] = [-1.0, 0.0, 0.5, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 20.0, 1000.0];
 
 impl Program {
-    /// Returns whether `value` is within the [trip range](crate::Controller::get_trip_range) of setpoint `index`, or `None`
-    /// if the controller declares none. It calls no controller code.
-    pub fn is_declared_trip(&self, index: usize, value: f32) -> Option<bool> {
-        let range = self.law.trip_ranges[index].as_ref()?;
-        Some(value != self.law.safe_values[index] && range.contains(&value))
+    /// Returns whether `value` is within the [trip range](crate::Controller::get_trip_range) of setpoint `index`.
+    #[inline]
+    pub fn is_trip(&self, index: usize, value: f32) -> bool {
+        self.law.trip_ranges[index].as_ref().is_some_and(|range| range.contains(&value))
+            && value != self.law.safe_values[index]
     }
 
-    /// Returns whether `write_safe_setpoints` keeps `value` in place of `setpoints[index]`.
-    fn is_value_kept(&self, setpoints: &[f32], index: usize, value: f32, scratch: &mut [f32]) -> bool {
-        scratch.copy_from_slice(setpoints);
-        scratch[index] = value;
-        self.write_safe_setpoints(scratch);
-        scratch[index] == value
-    }
-
-    /// Returns whether setpoint `index` has no trip range, and may be a trip flag or a contactor because it has no unit and
-    /// 0 and 1 are kept, or a limit or a cooling because all values below the safe one are.
-    pub(crate) fn has_ambiguous_trips(&self, index: usize) -> bool {
-        let (Setpoint { unit, safe_value, .. }, declared) =
-            (&self.get_description().setpoints[index], &self.law.safe_values);
-        let is_kept = |&value: &f32| self.is_value_kept(declared, index, value, &mut declared.to_vec());
-        let may_be_flag = || unit.is_empty() && [0.0, 1.0].iter().all(is_kept);
-        let may_be_limit =
-            || *safe_value != 0.0 && [safe_value / 2.0, safe_value * (1.0 - PROBE_FRACTION)].iter().all(is_kept);
-        self.law.trip_ranges[index].is_none() && (may_be_flag() || may_be_limit())
-    }
-
-    /// Returns whether `setpoints[index]` is a trip. `scratch` has the length of `setpoints`.
-    ///
-    /// `write_safe_setpoints` must keep it. Unless the controller or `policy` declares the trips, it must also not be a held
-    /// quantity, of which the controller keeps the neighbouring values too. `is_ramped` marks a setpoint as a quantity even
-    /// if it has no unit.
-    pub(crate) fn is_trip(
-        &self,
-        setpoints: &[f32],
-        index: usize,
-        policy: Option<RideThrough>,
-        is_ramped: bool,
-        scratch: &mut [f32],
-    ) -> bool {
-        let (Setpoint { unit, safe_value, .. }, value) = (&self.get_description().setpoints[index], setpoints[index]);
-        let mut is_kept = |value| self.is_value_kept(setpoints, index, value, scratch);
-        let declaration =
-            self.is_declared_trip(index, value).or(policy.and_then(|policy| policy.is_trip_setpoint(index)));
-        if value == *safe_value || declaration == Some(false) || !is_kept(value) {
-            return false;
+    /// Puts each trip among `previous` back into `held`, unless that has a trip for the same setpoint.
+    #[inline]
+    pub(crate) fn restore_trips(&self, previous: &[f32], held: &mut [f32]) {
+        for (index, (&previous, held)) in previous.iter().zip(held).enumerate() {
+            if self.is_trip(index, previous) && !self.is_trip(index, *held) {
+                *held = previous;
+            }
         }
-        let is_enumeration = unit.is_empty() && !is_ramped && value.fract() == 0.0;
-        let is_lowered_limit = value.abs() < safe_value.abs()
-            && (value == 0.0 || !is_ramped || !is_kept(safe_value + (value - safe_value) * PROBE_FRACTION));
-        declaration.is_some() || is_enumeration || is_lowered_limit || !is_kept(value.midpoint(*safe_value))
     }
 
-    /// Returns the trips among `setpoints`, and the declared safe value of every other setpoint. An undeclared setpoint
-    /// that is kept at any value has none, because it may be a closed contactor.
-    pub fn extract_trips(&self, setpoints: &[f32], policy: Option<RideThrough>) -> Vec<f32> {
-        let (mut trips, mut scratch) = (self.get_default_setpoints(), setpoints.to_vec());
-        for index in (0..trips.len()).filter(|&index| self.is_trip(setpoints, index, policy, true, &mut scratch)) {
-            trips[index] = setpoints[index];
+    /// Fails unless the controller declares what an actuator node needs in order to lose no trip.
+    pub fn check_trips(&self) -> Result<(), DescriptionError> {
+        let (law, description) = (&self.law, self.get_description());
+        let create_error = |reason| Err(DescriptionError { controller_name: description.name.clone(), reason });
+        for (index, setpoint) in description.setpoints.iter().enumerate() {
+            let name = &setpoint.name;
+            match &law.trip_ranges[index] {
+                None if self.is_setpoint_kept(index) => {
+                    return create_error(format!(
+                        "write_safe_setpoints keeps values of setpoint {name:?}, which has no trip range. Implement \
+                         get_trip_range (in C, quorumloop_get_trip_range), with an empty range if they are no trips"
+                    ));
+                }
+                Some(range) if !range.is_empty() && law.unknown_state_setpoints.is_none() => {
+                    return create_error(format!(
+                        "setpoint {name:?} has trips, so a restarted actuator node needs the setpoints for the unknown \
+                         state. Implement get_unknown_state_setpoints (in C, quorumloop_write_unknown_state_setpoints)"
+                    ));
+                }
+                _ => {}
+            }
         }
-        trips
+        match &law.unknown_state_setpoints {
+            Some(values) if [&law.safe_values, &law.trip_setpoints].contains(&values) => create_error(format!(
+                "the unknown-state setpoints {values:?} equal the safe values or the trip setpoints, so feedback could \
+                 not tell them apart"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether misses leave setpoint `index` constant at another value than the safe one, for any probe.
+    fn is_setpoint_kept(&self, index: usize) -> bool {
+        let safe_value = self.law.safe_values[index];
+        PROBE_VALUES.into_iter().chain([safe_value / 2.0]).any(|value| {
+            let mut held = self.get_default_setpoints();
+            held[index] = value;
+            let [first, second] = [(); 2].map(|()| {
+                self.write_safe_setpoints(&mut held);
+                held[index]
+            });
+            first == second && first != safe_value
+        })
     }
 }

@@ -154,7 +154,7 @@ impl<'a> SyntheticLoop<'a> {
             is_state_lost,
             is_gap_unknown: is_state_lost,
             is_operator_tripped: false,
-            parameters: &self.law.default_parameters,
+            parameters: self.law.profiles.declared.parameter_set.get_values(),
             command,
             has_had_command: command.is_some(),
             values,

@@ -1,6 +1,6 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
-use crate::constants::WITNESS_PERIODS;
+use crate::constants::{SILENT_START_NS, WITNESS_PERIODS};
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
 use crate::schedule::{Service, WorkerContext, create_workers};
@@ -23,10 +23,18 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 ///
 /// It gets one call in every period of elapsed time, whatever the wall clocks do. The numbers of applied periods increase
 /// strictly. Those of misses can jump either way while the node learns the time from the replicas.
+///
+/// If the controller has trips, a new process signals no miss until its first application, for at most 1 s: it does not know
+/// what the equipment holds.
 pub trait ActuatorDevice: Send {
     /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum
     /// signed.
     fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]);
+    /// What the node calls. Implement it if the hardware can discard an output that reaches it after `deadline`, which is in
+    /// nanoseconds of `CLOCK_BOOTTIME`. A call that returns after the deadline raises the alarm `late_output`.
+    fn apply_setpoints_before(&mut self, period: Period, _deadline: Time, setpoints: &[f32]) {
+        self.apply_setpoints(period, setpoints);
+    }
     /// `period` has ended without setpoints. The device must hold `held_setpoints`: the safe ones, or those of the
     /// ride-through policy. After a stall of the node, one call stands for all the periods since the previous call.
     fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]);
@@ -44,16 +52,6 @@ pub trait ActuatorDevice: Send {
     fn get_clamped_setpoints(&self) -> Option<&[f32]> {
         None
     }
-    /// For the node's own wrapper of a device: what the node's previous process held when it stopped in order.
-    #[doc(hidden)]
-    fn get_restored_setpoints(&self) -> Option<&[f32]> {
-        None
-    }
-    /// For the node's own wrapper of a device: true while the node cannot rule out that its previous process held a trip.
-    #[doc(hidden)]
-    fn may_have_forgotten_trip(&self) -> bool {
-        false
-    }
 }
 
 struct Loop {
@@ -61,6 +59,8 @@ struct Loop {
     device: Box<dyn ActuatorDevice>,
     /// What the device last applied or was told to hold.
     held: HeldSetpoints,
+    /// Monotonic. Until then a miss is not signalled, so that a restart of this node alone trips nothing.
+    silent_until: Time,
 }
 
 struct ActuatorShard {
@@ -81,8 +81,6 @@ struct ActuatorService {
     feedback_kind: Kind,
     clock_outbox: ClockOutbox,
     setpoint_bytes: Vec<u8>,
-    /// A loop's state before [`Self::accept_refusable_setpoints`].
-    previous_held: HeldSetpoints,
 }
 
 pub fn create_actuator_workers(
@@ -96,11 +94,15 @@ pub fn create_actuator_workers(
         let timeline = LaneTimeline::new(&node, shard, clock);
         let clock = timeline.timeline.convert_clock(clock);
         let loops = shard.loops.clone().map(|loop_id| {
-            let (device, mut held) =
-                (create_device(loop_id), HeldSetpoints::new(&cluster.program, cluster.ride_through));
-            device.get_restored_setpoints().into_iter().for_each(|setpoints| held.restore_setpoints(setpoints));
+            let (device, held) = (create_device(loop_id), HeldSetpoints::new(&cluster.program, cluster.ride_through));
+            let silent_until = if held.is_state_unknown() { clock.monotonic + SILENT_START_NS } else { Time::MIN };
             let saved_period = node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period);
-            Loop { actuator: Actuator::new(&cluster.settings, clock).with_saved_period(saved_period), device, held }
+            Loop {
+                actuator: Actuator::new(&cluster.settings, clock).with_saved_period(saved_period),
+                device,
+                held,
+                silent_until,
+            }
         });
         let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
         Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset, unused_votes })
@@ -116,7 +118,6 @@ pub fn create_actuator_workers(
         feedback_kind: node.device_kind.get_feedback_kind(),
         clock_outbox: ClockOutbox::new(),
         setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
-        previous_held: HeldSetpoints::new(&node.cluster.program, node.cluster.ride_through),
     })
 }
 
@@ -185,7 +186,8 @@ impl ActuatorService {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         });
-        let visit = &mut Visit { lane, timing, is_refusing, clock, latest_clock: clock, block, host };
+        let visit =
+            &mut Visit { lane, timing, is_refusing, clock, latest_clock: clock, is_clock_fresh: false, block, host };
         if is_due {
             let missing_loops = loops.iter().filter(|state| state.actuator.get_applied_period() < period - 1);
             node.cluster.program.prepare_safe_setpoints(missing_loops.map(|state| state.held.get_values()));
@@ -258,25 +260,32 @@ impl ActuatorService {
         }
     }
 
-    /// Applies or signals whatever is due for one loop. Each application is checked against a clock reading of its
-    /// own, because the previous device call may have blocked. An old reading can only postpone the signal of a miss.
+    /// Applies or signals whatever is due for one loop. Each application is checked against a clock reading that
+    /// follows the previous device call, because that may have blocked. An old reading can only postpone the signal of a miss.
     #[inline]
     fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) {
         loop {
-            if state.actuator.has_quorum() {
+            if !std::mem::take(&mut visit.is_clock_fresh) && state.actuator.has_quorum() {
                 visit.update_latest_clock();
             }
             match state.actuator.poll_action(visit.latest_clock) {
                 None => return,
                 Some(Action::Apply { epoch, period, setpoints, voters }) => {
-                    if visit.is_refusing || !self.accept_setpoints(&mut state.held, period, setpoints, visit) {
+                    if visit.is_refusing || !state.held.apply_setpoints(decode_floats(setpoints)) {
                         self.signal_miss(loop_id, state, period, 1, visit);
                         continue;
                     }
-                    state.device.apply_setpoints(period, state.held.get_values());
+                    let deadline = visit.timing.get_tick(period + 1) - visit.clock.get_offset();
+                    state.device.apply_setpoints_before(period, deadline, state.held.get_values());
+                    state.silent_until = Time::MIN;
                     let delay = visit.latest_clock.monotonic - visit.clock.monotonic;
                     visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
                     self.finish_period(loop_id, period, state);
+                    visit.update_latest_clock();
+                    visit.is_clock_fresh = true;
+                    if let lateness @ 0.. = visit.latest_clock.monotonic - deadline {
+                        visit.block.push_record(&Record::LateOutput { loop_id, period, lateness });
+                    }
                     if !state.actuator.has_quorum() {
                         return;
                     }
@@ -286,44 +295,6 @@ impl ActuatorService {
                 }
             }
         }
-    }
-
-    /// Puts `setpoints` in force in `held`. Returns false if `period` must be signalled as a miss instead.
-    #[inline]
-    fn accept_setpoints(
-        &mut self,
-        held: &mut HeldSetpoints,
-        period: Period,
-        setpoints: &[u8],
-        visit: &mut Visit,
-    ) -> bool {
-        if held.may_refuse_setpoints(decode_floats(setpoints)) {
-            self.accept_refusable_setpoints(held, period, setpoints, visit)
-        } else {
-            held.apply_setpoints(decode_floats(setpoints))
-        }
-    }
-
-    /// `held` queries the controller, which can take until after the deadline. A latch then holds any trip among
-    /// `setpoints` in the miss, as after a refusal. Other setpoints have no effect.
-    #[cold]
-    fn accept_refusable_setpoints(
-        &mut self,
-        held: &mut HeldSetpoints,
-        period: Period,
-        setpoints: &[u8],
-        visit: &mut Visit,
-    ) -> bool {
-        self.previous_held.clone_from(held);
-        if !held.apply_setpoints(decode_floats(setpoints)) {
-            return false;
-        }
-        visit.update_latest_clock();
-        let is_late = visit.timing.get_period(visit.latest_clock.now) > period;
-        if is_late && !held.is_latched() {
-            held.clone_from(&self.previous_held);
-        }
-        !is_late
     }
 
     fn signal_miss(
@@ -337,8 +308,12 @@ impl ActuatorService {
         let last_period = first_period + period_count - 1;
         let was_latched = state.held.is_latched();
         state.held.note_misses(period_count);
-        state.device.signal_miss(last_period, state.held.get_values());
-        self.finish_period(loop_id, last_period, state);
+        if visit.latest_clock.monotonic >= state.silent_until {
+            state.device.signal_miss(last_period, state.held.get_values());
+            self.finish_period(loop_id, last_period, state);
+        } else {
+            self.push_empty_feedback();
+        }
         self.setpoint_bytes.clear();
         encode_floats(state.held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
@@ -355,25 +330,22 @@ impl ActuatorService {
         if held.is_latched() && device.is_reset_requested(period) {
             held.reset_latch();
         }
-        let is_unknown = held.is_provisional() && device.may_have_forgotten_trip();
-        self.push_feedback(
-            loop_id,
-            period,
-            &**device,
-            if is_unknown { held.get_values() } else { held.get_feedback() },
-        );
+        if device.is_output_confirmed() {
+            self.push_feedback(loop_id, period, device.get_clamped_setpoints().unwrap_or(held.get_values()));
+        } else {
+            self.push_empty_feedback();
+        }
+    }
+
+    /// The kind of an empty datagram still tells a sensor node whether this node is simulated.
+    fn push_empty_feedback(&mut self) {
+        if self.feedback.is_empty() {
+            self.feedback.push_datagram(self.feedback_kind, &[]);
+        }
     }
 
     #[inline]
-    fn push_feedback(&mut self, loop_id: LoopId, period: Period, device: &dyn ActuatorDevice, setpoints: &[f32]) {
-        if !device.is_output_confirmed() {
-            if self.feedback.is_empty() {
-                // The kind of an empty datagram still tells a sensor node whether this node is simulated.
-                self.feedback.push_datagram(self.feedback_kind, &[]);
-            }
-            return;
-        }
-        let setpoints = device.get_clamped_setpoints().unwrap_or(setpoints);
+    fn push_feedback(&mut self, loop_id: LoopId, period: Period, setpoints: &[f32]) {
         Sample::encode_in_buffer(
             &mut self.feedback,
             self.feedback_kind,
@@ -400,6 +372,8 @@ struct Visit<'a> {
     is_refusing: bool,
     clock: Clock,
     latest_clock: Clock,
+    /// Nothing that can block has been called since `latest_clock` was read.
+    is_clock_fresh: bool,
     block: &'a mut BlockWriter,
     host: &'a mut dyn Host,
 }

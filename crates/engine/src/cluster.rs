@@ -7,7 +7,7 @@ use crate::reply_pacer::ReplyPacer;
 use crate::simulation_guard::DeviceKind;
 use crate::{CommandMailbox, DEVICE_COUNT_MAX, Handover, Predecessor, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
 use crate::{LOOP_ID_END_MAX, assign_ports};
-use quorumloop_controller::{Program, RideThrough};
+use quorumloop_controller::{ParameterValues, Program, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
 use quorumloop_wire::{
     ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT, SecretKey, ShardId, Time,
@@ -15,7 +15,7 @@ use quorumloop_wire::{
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClusterError {
@@ -166,8 +166,10 @@ impl Cluster {
         });
         let names = shard.loops.clone().map(|loop_id| self.get_loop_name(loop_id).compute_binding(0, 0) as i64);
         let placement = shard.replicas.iter().map(|&id| i64::from(id)).chain(devices).chain(names);
+        let parameter_hashes =
+            shard.loops.clone().flat_map(|loop_id| self.program.get_profile(loop_id).parameter_set.get_hash());
         Fingerprint {
-            controller: self.program.get_code_hash() as u32,
+            controller: xxh3_64_with_seed(&Vec::from_iter(parameter_hashes), self.program.get_code_hash()) as u32,
             timing: hash_numbers([timing.period_ns, timing.delay_bound_ns, timing.sensor_delay_ns]) as u16,
             placement: hash_numbers(placement.chain([shard.generation.into()])) as u16,
         }
@@ -187,6 +189,11 @@ impl Cluster {
     #[must_use]
     pub fn with_generation(self, generation: u32, predecessors: Vec<Predecessor>) -> Self {
         Self { generation, predecessors, ..self }
+    }
+
+    /// See [`Program::list_parameter_values`].
+    pub fn list_parameter_values(&self) -> Vec<(ParameterValues, Vec<LoopId>)> {
+        self.program.list_parameter_values(self.get_loops())
     }
 
     pub fn get_sites(&self) -> &Sites {

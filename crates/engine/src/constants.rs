@@ -92,9 +92,16 @@ pub const DIGEST_CACHE_ENTRY_COUNT: usize = 32;
 
 /// How long an announcement is in force. It names its period, so a delayed or repeated one changes nothing.
 pub const REFUSAL_PERIODS: Period = 32;
-/// Periods for which a new real actuator node waits for an announcement: twice the time for which a simulated sensor node
-/// goes on without feedback.
+/// Periods for which a new actuator node waits for an announcement: twice the time for which a simulated sensor node goes on
+/// without feedback. A simulated one waits too, so that it predicts the misses of a real one.
 pub const REFUSAL_STARTUP_PERIODS: Period = 2 * FRAME_PERIODS;
+
+// Trips
+
+/// For how long a new actuator node that applies nothing leaves the equipment alone, before it holds the unknown-state setpoints.
+pub const SILENT_START_NS: i64 = 1_000_000_000;
+// A sensor node forwards feedback of the last `FRAME_PERIODS`, and a frame with an unconfirmed time can be taken as that much newer.
+const _: () = assert!(quorumloop_controller::FEEDBACK_AGE_MAX >= 2 * FRAME_PERIODS);
 
 // Commands and records
 

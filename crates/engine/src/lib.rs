@@ -38,7 +38,7 @@ pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use certificates::{CertificateOpener, Handover, OpenError, SigningKeys, StateConverter};
 pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
-pub use constants::WITNESS_PERIODS;
+pub use constants::{REFUSAL_STARTUP_PERIODS, WITNESS_PERIODS};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use interface::compute_interface_hash;
 pub use layout::{CHECKPOINT_VERSION, Layout, Predecessor};

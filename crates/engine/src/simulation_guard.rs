@@ -41,8 +41,7 @@ pub struct SimulationGuard {
 
 impl SimulationGuard {
     pub fn new(node: &Node, started_at: Clock) -> Self {
-        let period_count = if node.device_kind == DeviceKind::Real { REFUSAL_STARTUP_PERIODS } else { 0 };
-        let startup_ends_at = started_at.monotonic + node.cluster.settings.timing.get_tick(period_count);
+        let startup_ends_at = started_at.monotonic + node.cluster.settings.timing.get_tick(REFUSAL_STARTUP_PERIODS);
         Self { startup_ends_at, ..Self::default() }
     }
 

@@ -21,6 +21,7 @@ impl Cause {
     /// The trip has cleared and is no longer reported, but the site is not connected yet.
     pub const RECONNECTION: Self = Self(10);
     pub const EQUIPMENT_LIMIT: Self = Self(11);
+    pub const REVERSE_POWER: Self = Self(12);
 
     /// `index` is that of the limit in [`Settings::trip_limits`](crate::Settings::trip_limits).
     pub fn from_trip_limit(index: usize) -> Self {
@@ -31,8 +32,13 @@ impl Cause {
         !matches!(self, Self::NONE | Self::DROOP | Self::RECONNECTION | Self::EQUIPMENT_LIMIT)
     }
 
+    /// Returns whether the trip is one of mode 3. The equipment's own protection disconnects it from a faulty grid.
+    pub fn opens_switches(self) -> bool {
+        matches!(self, Self::OPERATOR | Self::BATTERY_ALARM | Self::INSULATION | Self::HYDROGEN | Self::EMERGENCY_STOP)
+    }
+
     /// Other settings have other trip limits, so a converted state does not name one.
     pub fn forget_trip_limit(self) -> Self {
-        if self.0 > Self::EQUIPMENT_LIMIT.0 { Self::UNRECORDED } else { self }
+        if self.0 >= Self::from_trip_limit(0).0 { Self::UNRECORDED } else { self }
     }
 }

@@ -2,21 +2,23 @@
 
 use std::mem::offset_of;
 
-use quorumloop_controller_api::Condition;
+use quorumloop_controller_api::{Condition, Parameter};
 
 use crate::cause::Cause;
+use crate::cutoffs::Cutoffs;
+use crate::parameters::list_trip_parameters;
 use crate::protection::Protection;
-use crate::settings::{Settings, TripCondition, TripLimit};
+use crate::settings::{Settings, TripCondition};
 use crate::state::InverterState;
 
-fn describe_trip_limit(TripLimit { condition, duration_ms }: TripLimit) -> String {
-    let duration_s = f64::from(duration_ms) / 1e3;
-    match condition {
-        TripCondition::VoltageAbovePu(limit) => format!("voltage above {limit} pu for {duration_s} s"),
-        TripCondition::VoltageBelowPu(limit) => format!("voltage below {limit} pu for {duration_s} s"),
-        TripCondition::FrequencyAboveHz(limit) => format!("frequency above {limit} Hz for {duration_s} s"),
-        TripCondition::FrequencyBelowHz(limit) => format!("frequency below {limit} Hz for {duration_s} s"),
-    }
+fn describe_trip_limit(condition: TripCondition, [limit, duration]: [Parameter; 2]) -> String {
+    let subject = match condition {
+        TripCondition::VoltageAbovePu(_) => "voltage above",
+        TripCondition::VoltageBelowPu(_) => "voltage below",
+        TripCondition::FrequencyAboveHz(_) => "frequency above",
+        TripCondition::FrequencyBelowHz(_) => "frequency below",
+    };
+    format!("{subject} {{{}}} {} for {{{}}} s", limit.name, limit.unit, duration.name)
 }
 
 pub(crate) fn list_conditions(settings: &Settings) -> Vec<Condition> {
@@ -32,10 +34,15 @@ pub(crate) fn list_conditions(settings: &Settings) -> Vec<Condition> {
         (Cause::UNRECORDED, "the stored state does not have the cause"),
         (Cause::RECONNECTION, "the site waits for a normal grid, and for the breaker and the contactor to close"),
         (Cause::EQUIPMENT_LIMIT, "the command is beyond the limit to which the actuator clamps the power"),
+        (
+            Cause::REVERSE_POWER,
+            "the measured power had the opposite sign of its setpoint; correct that, then command standby",
+        ),
     ];
-    let limits = settings.trip_limits.iter().enumerate();
-    let limits =
-        limits.filter_map(|(index, &limit)| Some((Cause::from_trip_limit(index), describe_trip_limit(limit?))));
+    let limits = settings.trip_limits.iter().enumerate().filter_map(|(index, &limit)| Some((index, limit?.condition)));
+    let limits = limits.zip(list_trip_parameters(settings)).map(|((index, condition), parameters)| {
+        (Cause::from_trip_limit(index), describe_trip_limit(condition, parameters))
+    });
     let create_condition = |(cause, text): (Cause, String)| Condition {
         name: if cause.is_trip() { "tripped" } else { "command deferred" }.into(),
         cause: text,
@@ -50,6 +57,13 @@ pub(crate) fn list_conditions(settings: &Settings) -> Vec<Condition> {
         state_offset: offset_of!(InverterState, protection) + offset_of!(Protection, has_delay_restarted),
         value: 1,
     };
+    let ceiling = Condition {
+        name: "power limited".into(),
+        cause: "a battery limit has cut the power repeatedly, so the site approaches that power slowly".into(),
+        is_critical: false,
+        state_offset: offset_of!(InverterState, cutoffs) + offset_of!(Cutoffs, has_ceiling),
+        value: 1,
+    };
     let causes = fixed.into_iter().map(|(cause, text)| (cause, text.into())).chain(limits);
-    causes.map(create_condition).chain([restarted_delay]).collect()
+    causes.map(create_condition).chain([restarted_delay, ceiling]).collect()
 }

@@ -2,31 +2,42 @@
 
 use std::ops::RangeInclusive;
 
-use quorumloop_controller_api::{Condition, Controller, Description, EMPTY_RANGE, Input, StoredState, math};
+use quorumloop_controller_api::{
+    Condition, Controller, Description, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, math,
+};
 
 use crate::conditions::list_conditions;
 use crate::conversion;
 use crate::mpc::SolverCache;
 use crate::observation::{Interval, are_inputs_recent};
+use crate::parameters::{LoopSettings, has_standard_droop, list_parameters};
+use crate::power::Ratings;
 use crate::protection::Permission;
 use crate::settings::Settings;
-use crate::site::{self, Mode, PROVISIONAL_SETPOINTS, channel, setpoint};
+use crate::site::{self, Mode, UNKNOWN_STATE_SETPOINTS, channel, setpoint};
 use crate::state::InverterState;
 
 /// The site controller.
 pub struct InverterController {
     name: String,
     settings: Settings,
+    parameters: Vec<Parameter>,
+    default_values: Vec<f64>,
     solvers: SolverCache,
 }
 
 impl InverterController {
-    pub fn new(name: impl Into<String>, settings: Settings) -> Self {
-        Self { name: name.into(), settings, solvers: SolverCache::default() }
+    pub fn new(name: impl Into<String>, mut settings: Settings) -> Self {
+        let parameters = list_parameters(&settings);
+        if has_standard_droop(&settings) {
+            settings.frequency_response.curve.clear();
+        }
+        let default_values = parameters.iter().map(|parameter| parameter.default).collect();
+        Self { name: name.into(), settings, parameters, default_values, solvers: SolverCache::default() }
     }
 }
 
-/// Returns the active power that loop `loop_id` of a scenario delivers until its first operator command: 250 to
+/// Returns the active power that loop `loop_id` of a scenario delivers at the default rating until its first command: 250 to
 /// 1250 kW, discharging for even ids and charging for odd ids. It differs between any 1000 consecutive loops.
 pub fn get_demonstration_dispatch_kw(loop_id: u32) -> f32 {
     let magnitude_kw = (250 + (u64::from(loop_id) * 387 + 500) % 1000) as f32;
@@ -63,11 +74,28 @@ impl Controller for InverterController {
 
     fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
         let Settings { slow_age_max_ms, fast_age_max_ms, .. } = self.settings;
-        if channel::USED_SLOW.iter().chain([&channel::SLOW]).any(|range| range.contains(&channel_index)) {
-            slow_age_max_ms
-        } else {
-            fast_age_max_ms
+        if channel::is_slow(channel_index) { slow_age_max_ms } else { fast_age_max_ms }
+    }
+
+    fn get_parameters(&self) -> Vec<Parameter> {
+        self.parameters.clone()
+    }
+
+    fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String> {
+        let settings = LoopSettings::new(&self.settings, parameters);
+        settings.check_consistency(period_ns)?;
+        let Ratings { active_kw, apparent_kva, reactive_max_pu } = settings.ratings;
+        for (range, maximum) in limits.command_ranges.iter_mut().zip([active_kw, apparent_kva * reactive_max_pu]) {
+            *range = -maximum as f32..=maximum as f32;
         }
+        let scales = site::compute_channel_scales(&settings);
+        for (index, (range, age_limit_ms)) in limits.plausible_ranges.iter_mut().zip(limits.age_limits_ms).enumerate() {
+            *range = range.start() * scales[index]..=range.end() * scales[index];
+            let limit_ms =
+                if channel::is_slow(index) { settings.battery_reading_age_max_ms } else { settings.reading_age_max_ms };
+            *age_limit_ms = limit_ms as u32;
+        }
+        Ok(())
     }
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
@@ -83,14 +111,29 @@ impl Controller for InverterController {
     }
 
     fn step(&self, state: &mut InverterState, input: &Input, setpoints: &mut [f32]) {
-        let settings = &self.settings;
-        let (command, requested_mode) = state.take_command(input);
+        // A controller that wraps this one need not declare its parameters.
+        let values =
+            if input.parameters.len() == self.default_values.len() { input.parameters } else { &self.default_values };
+        let settings = &LoopSettings::new(&self.settings, values);
+        let (command, requested_mode) = state.take_command(input, settings.ratings);
         let interval = Interval::new(settings, input, state.last_step_ns);
         state.last_step_ns = interval.end_ns;
         let are_inputs_recent = are_inputs_recent(settings, input);
-        let (mode, permission) =
-            state.protection.update_mode(settings, input, interval, are_inputs_recent, requested_mode);
-        let delivery = state.tracker.observe_delivery(input, interval);
+        let was_awaiting_feedback = state.protection.is_awaiting_feedback();
+        let (mode, permission) = state.protection.update_mode(
+            settings,
+            input,
+            interval,
+            are_inputs_recent,
+            requested_mode,
+            &mut state.reverse_power,
+        );
+        if state.protection.is_awaiting_feedback() {
+            return setpoints.copy_from_slice(&UNKNOWN_STATE_SETPOINTS);
+        }
+        // The power functions have not run since the state was lost, so they resume from what the actuator still holds.
+        let interval = if was_awaiting_feedback { interval.with_unknown_gap(input) } else { interval };
+        let delivery = state.tracker.observe_delivery(settings, input, interval);
         state.grid_support.follow_delivery(settings, interval, permission, delivery, command);
         let mut power = [0.0; 2];
         if are_inputs_recent {
@@ -101,19 +144,18 @@ impl Controller for InverterController {
                 command,
                 interval.observed_s,
                 is_granted.then_some(delivery),
+                &mut state.cutoffs,
             );
             if is_granted {
                 state.protection.reported_cause = reference.deferral_cause;
                 power = state.tracker.compute_setpoints(settings, &self.solvers, input, delivery.setpoints, &reference);
             }
-            setpoints[setpoint::COOLING] = settings.battery.compute_cooling_percent(input) as f32;
+            setpoints[setpoint::COOLING] = settings.compute_cooling_percent(input) as f32;
         }
         state.tracker.record_setpoints(power);
         [setpoints[setpoint::ACTIVE_POWER], setpoints[setpoint::REACTIVE_POWER]] = power;
         setpoints[setpoint::MODE] = mode.to_value();
-        if state.protection.is_awaiting_feedback() {
-            setpoints.copy_from_slice(&PROVISIONAL_SETPOINTS);
-        } else if *setpoints == PROVISIONAL_SETPOINTS {
+        if setpoints[setpoint::COOLING] == UNKNOWN_STATE_SETPOINTS[setpoint::COOLING] {
             setpoints[setpoint::COOLING] = setpoints[setpoint::COOLING].next_up();
         }
     }
@@ -122,21 +164,16 @@ impl Controller for InverterController {
         Some(site::TRIP_SETPOINTS.into())
     }
 
-    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
-        Some(PROVISIONAL_SETPOINTS.into())
-    }
-
-    /// Keeps a trip latched, so that the feedback still shows it if the replicas lose their state.
-    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
-        let is_tripped = Mode::from_value(held[setpoint::MODE]) == Mode::Trip;
-        held.copy_from_slice(declared);
-        if is_tripped {
-            held[setpoint::MODE] = Mode::Trip.to_value();
-        }
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
+        Some(UNKNOWN_STATE_SETPOINTS.into())
     }
 
     fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
-        Some(if setpoint_index == setpoint::MODE { Mode::Trip.to_value()..=Mode::Trip.to_value() } else { EMPTY_RANGE })
+        Some(if setpoint_index == setpoint::MODE {
+            Mode::Trip.to_value()..=Mode::GridTrip.to_value()
+        } else {
+            EMPTY_RANGE
+        })
     }
 
     fn get_parameter_hash(&self) -> u64 {

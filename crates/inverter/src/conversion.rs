@@ -1,5 +1,7 @@
 //! Converts a stored state to the current version and period.
 
+use std::mem::offset_of;
+
 use quorumloop_controller_api::StoredState;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -27,7 +29,7 @@ struct Version4State {
     demonstration_pu: f64,
 }
 
-/// Version 5 has appended fields to each part of the state. Their initial value is 0.
+/// Version 5 has appended fields to each part of the state, and version 6 to the whole. Their initial value is 0.
 fn extend_with_zeros<Part: FromBytes + IntoBytes>(bytes: &[u8]) -> Part {
     let mut part = Part::new_zeroed();
     part.as_mut_bytes()[..bytes.len()].copy_from_slice(bytes);
@@ -37,6 +39,7 @@ fn extend_with_zeros<Part: FromBytes + IntoBytes>(bytes: &[u8]) -> Part {
 pub(crate) fn convert_state(stored: &StoredState) -> Option<InverterState> {
     let mut state = match stored.version {
         Some(VERSION) => InverterState::read_from_bytes(stored.bytes).ok()?,
+        Some(5) if stored.bytes.len() == offset_of!(InverterState, reverse_power) => extend_with_zeros(stored.bytes),
         Some(3 | 4) => {
             let old = Version4State::read_from_bytes(stored.bytes).ok()?;
             InverterState {
@@ -45,6 +48,7 @@ pub(crate) fn convert_state(stored: &StoredState) -> Option<InverterState> {
                 tracker: extend_with_zeros(&old.tracker),
                 last_step_ns: old.last_step_ns,
                 demonstration_pu: old.demonstration_pu,
+                ..InverterState::new(0.0)
             }
         }
         None => {
@@ -57,5 +61,6 @@ pub(crate) fn convert_state(stored: &StoredState) -> Option<InverterState> {
         Some(_) => return None,
     };
     state.protection = state.protection.convert_period(stored.stored_period_ns, stored.period_ns)?;
+    state.reverse_power = Default::default();
     (0.0..=1.0).contains(&state.grid_support.dispatch.enter_service_limit_pu).then_some(state)
 }

@@ -4,10 +4,10 @@ use quorumloop_controller_api::math;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::observation::Interval;
+use crate::parameters::LoopSettings;
 use crate::power::Power;
 use crate::protection::Permission;
-use crate::settings::Settings;
-use crate::signal::{Limits, apply_ramp};
+use crate::signal::{Limits, apply_ramp, convert_to_nanoseconds};
 
 /// The value of `last_delivery_ns` with which no interruption times out.
 const BEFORE_FIRST_DELIVERY: i64 = i64::MAX;
@@ -34,19 +34,23 @@ impl Dispatch {
     }
 
     pub fn get_time_since_delivery_ns(&self, interval: Interval) -> u64 {
-        if self.has_delivered() { interval.end_ns.abs_diff(self.last_delivery_ns) } else { 0 }
+        match self.has_delivered() {
+            true if interval.is_gap_unknown() => u64::MAX,
+            true => interval.end_ns.abs_diff(self.last_delivery_ns),
+            false => 0,
+        }
     }
 
     /// Returns whether the site has to start anew instead of returning to its previous power.
     pub fn track_interruption(
         &mut self,
-        settings: &Settings,
+        settings: &LoopSettings,
         interval: Interval,
         permission: Permission,
         is_delivering: bool,
     ) -> bool {
         let has_timed_out = self.get_time_since_delivery_ns(interval)
-            > u64::from(settings.resume_timeout_ms) * 1_000_000
+            > convert_to_nanoseconds(settings.resume_timeout_s) as u64
             && (!is_delivering || interval.period_count > 1);
         if is_delivering || permission == Permission::Ceased {
             self.last_delivery_ns = interval.end_ns;
@@ -75,10 +79,10 @@ impl Dispatch {
     }
 
     /// Advances the ramps by `elapsed_s` of delivery. `is_frozen` holds the active power.
-    pub fn advance_ramps(&mut self, settings: &Settings, command: Power, elapsed_s: f64, is_frozen: bool) {
+    pub fn advance_ramps(&mut self, settings: &LoopSettings, command: Power, elapsed_s: f64, is_frozen: bool) {
         if self.enter_service_limit_pu < 1.0 {
-            self.enter_service_limit_pu =
-                math::min(self.enter_service_limit_pu + elapsed_s / settings.enter_service.ramp_time_s, 1.0);
+            let ramp_s = math::max(settings.enter_service_ramp_s, f64::MIN_POSITIVE);
+            self.enter_service_limit_pu = math::min(self.enter_service_limit_pu + elapsed_s / ramp_s, 1.0);
         }
         let step_pu = settings.dispatch_ramp_pu_per_s * elapsed_s;
         if !is_frozen {

@@ -4,9 +4,10 @@ use quorumloop_controller_api::Input;
 
 use crate::cause::Cause;
 use crate::observation::{Interval, is_age_recent};
-use crate::settings::{Settings, TRIP_LIMIT_COUNT, TripCondition};
+use crate::parameters::LoopSettings;
+use crate::settings::{TRIP_LIMIT_COUNT, TripCondition};
 use crate::signal::{Timer, read_channel};
-use crate::site::{NOMINAL_PHASE_VOLTAGE_V, channel};
+use crate::site::channel;
 
 pub(crate) const GRID_CHANNEL_COUNT: usize = 4;
 /// The three phases, then the frequency.
@@ -24,17 +25,17 @@ const GRID_CHANNELS: [usize; GRID_CHANNEL_COUNT] = {
 pub(crate) fn advance_trip_timers(
     trip_timers: &mut [Timer; TRIP_LIMIT_COUNT],
     reading_timers: &mut [Timer; GRID_CHANNEL_COUNT],
-    settings: &Settings,
+    settings: &LoopSettings,
     input: &Input,
     interval: Interval,
 ) -> Option<Cause> {
     let [voltages_v @ .., frequency_hz] = GRID_CHANNELS.map(|channel_index| read_channel(input, channel_index));
-    let [first_pu, second_pu, third_pu] = voltages_v.map(|voltage_v| voltage_v / NOMINAL_PHASE_VOLTAGE_V);
+    let [first_pu, second_pu, third_pu] = voltages_v.map(|voltage_v| voltage_v / settings.nominal_phase_voltage_v);
     let ages = GRID_CHANNELS.map(|channel_index| input.get_age(channel_index));
     let mut expired_limit = None;
-    for (limit_index, (timer, limit)) in trip_timers.iter_mut().zip(&settings.trip_limits).enumerate() {
-        let Some(limit) = limit else { continue };
-        let are_met = match limit.condition {
+    for (limit_index, condition, duration_s) in settings.list_trip_limits() {
+        let timer = &mut trip_timers[limit_index];
+        let are_met = match condition {
             TripCondition::VoltageAbovePu(limit) => [first_pu > limit, second_pu > limit, third_pu > limit, false],
             TripCondition::VoltageBelowPu(limit) => [first_pu < limit, second_pu < limit, third_pu < limit, false],
             TripCondition::FrequencyAboveHz(limit) => [false, false, false, frequency_hz > limit],
@@ -47,7 +48,7 @@ pub(crate) fn advance_trip_timers(
         let (mut counted_periods, mut has_recent_reading) = (None, false);
         for index in (0..GRID_CHANNEL_COUNT).filter(|&index| are_met[index]) {
             let (age, reading_count) = (ages[index], reading_timers[index].period_count);
-            if is_age_recent(age, input, settings.fast_age_max_ms) {
+            if is_age_recent(age, input, settings.reading_age_max_ms) {
                 let unobserved_count = reading_count.checked_sub(1).filter(|_| age == 0);
                 let count = unobserved_count.map_or(1, |count| count.saturating_add(interval.period_count));
                 (counted_periods, has_recent_reading) = (counted_periods.max(Some(count)), true);
@@ -59,7 +60,7 @@ pub(crate) fn advance_trip_timers(
         let continued_count =
             if previous_count == 0 { 0 } else { previous_count.saturating_add(interval.period_count) };
         timer.period_count = count.max(continued_count);
-        if has_recent_reading && timer.has_lasted(input.period_ns, limit.duration_ms) {
+        if has_recent_reading && timer.has_lasted(input.period_ns, duration_s) {
             expired_limit = Some(Cause::from_trip_limit(limit_index));
         }
     }

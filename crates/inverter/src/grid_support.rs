@@ -4,13 +4,15 @@ use quorumloop_controller_api::{Input, math};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::cause::Cause;
+use crate::cutoffs::Cutoffs;
 use crate::dispatch::Dispatch;
 use crate::observation::Interval;
+use crate::parameters::LoopSettings;
 use crate::power::{Delivery, Power};
 use crate::protection::Permission;
-use crate::settings::{Settings, VoltageResponse};
+use crate::settings::VoltageResponse;
 use crate::signal::{Limits, apply_ramp, apply_response_time, interpolate_curve, read_channel};
-use crate::site::{RATED_APPARENT_POWER_KVA, RATED_POWER_KW, channel};
+use crate::site::channel;
 
 /// Above what the MPC's lead and a correction can put between a ramping reference and its setpoint.
 const TRACKING_ERROR_MAX_PU: f64 = 0.01;
@@ -58,7 +60,7 @@ impl GridSupport {
     /// Aligns the state with what the site delivers, so that no function winds up during an interruption.
     pub fn follow_delivery(
         &mut self,
-        settings: &Settings,
+        settings: &LoopSettings,
         interval: Interval,
         permission: Permission,
         delivery: Delivery,
@@ -67,7 +69,8 @@ impl GridSupport {
         let is_granted = permission == Permission::Granted;
         let is_running = is_granted && delivery.is_running;
         let actual = if is_granted { delivery.setpoints } else { Power::default() };
-        let has_same_command = std::mem::replace(&mut self.last_command, command.to_kilo_units()) == self.last_command;
+        let has_same_command =
+            std::mem::replace(&mut self.last_command, command.to_kilo_units(settings.ratings)) == self.last_command;
         let was_returning = std::mem::take(&mut self.is_returning) != 0;
         // A clamp is no part of the interruption that follows it.
         if std::mem::take(&mut self.is_clamped) != 0 && !is_running {
@@ -121,16 +124,17 @@ impl GridSupport {
     /// priority over voltage support, that over frequency response, and that over dispatch.
     pub fn update_reference(
         &mut self,
-        settings: &Settings,
+        settings: &LoopSettings,
         input: &Input,
         command: Power,
         elapsed_s: f64,
         delivery: Option<Delivery>,
+        cutoffs: &mut Cutoffs,
     ) -> Reference {
         let voltage_pu = read_channel(input, channel::GRID_VOLTAGE);
-        let deviation_hz = read_channel(input, channel::FREQUENCY) - settings.nominal_frequency_hz;
-        let response = &settings.frequency_response;
-        let response_target_pu = interpolate_curve(&response.curve, deviation_hz);
+        let deviation_hz = read_channel(input, channel::FREQUENCY) - settings.profile.nominal_frequency_hz;
+        let response = &settings.profile.frequency_response;
+        let response_target_pu = compute_frequency_response_pu(settings, deviation_hz);
         let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0;
         let previous = self.dispatch.power;
         if let Some(Delivery { is_running: true, setpoints, latest_output, .. }) = delivery {
@@ -144,25 +148,27 @@ impl GridSupport {
             };
         }
 
-        let (battery_limits, reactive_limits) = settings.battery.compute_power_limits(input);
+        let (battery_limits, reactive_limits) = settings.compute_power_limits(input);
         let actual = delivery.map_or(Power::default(), |delivery| delivery.setpoints);
+        let battery_limits = cutoffs.apply_ceiling(settings, battery_limits, actual.active_pu, elapsed_s);
         let step_pu = settings.output_ramp_pu_per_s * input.get_period_s();
         let next = Power {
             active_pu: apply_ramp(actual.active_pu, battery_limits.clamp(actual.active_pu), step_pu),
             reactive_pu: apply_ramp(actual.reactive_pu, reactive_limits.clamp(actual.reactive_pu), step_pu),
         };
         self.limit_state(battery_limits, reactive_limits, next);
-        let reactive_pu = reactive_limits.clamp(match &settings.volt_var {
+        let reactive_pu = reactive_limits.clamp(match &settings.profile.volt_var {
             Some(volt_var) => volt_var.advance_filter(&mut self.volt_var_pu, voltage_pu, elapsed_s),
             None => self.dispatch.power.reactive_pu,
         });
-        let mut active_limits = battery_limits.intersect_limits(compute_current_limits(voltage_pu, reactive_pu));
-        if let Some(volt_watt) = &settings.volt_watt {
+        let mut active_limits =
+            battery_limits.intersect_limits(compute_current_limits(settings, voltage_pu, reactive_pu));
+        if let Some(volt_watt) = &settings.profile.volt_watt {
             let limit_pu = volt_watt.advance_filter(&mut self.volt_watt_limit_pu, voltage_pu, elapsed_s);
             active_limits.upper = active_limits.clamp(limit_pu);
         }
         // IEEE 1547 gives droop priority over the enter-service ramp. A response that adds to the command has none.
-        if !response.is_dispatch_frozen {
+        if settings.droop_during_ramp == 0.0 {
             active_limits = active_limits.intersect_limits(Limits::new_symmetric(self.dispatch.enter_service_limit_pu));
         }
         // After a voltage excursion the site returns to its previous power, so these limits only stop the ramp.
@@ -173,7 +179,7 @@ impl GridSupport {
         let base_pu = active_limits.clamp(self.dispatch.power.active_pu);
         let target_pu = Power::ACTIVE_RATING.clamp(base_pu + response_target_pu) - base_pu;
         self.frequency_response_pu =
-            apply_response_time(self.frequency_response_pu, target_pu, elapsed_s, response.response_time_s);
+            apply_response_time(self.frequency_response_pu, target_pu, elapsed_s, settings.frequency_response_time_s);
         let active_pu = active_limits.clamp(base_pu + self.frequency_response_pu);
         let allowed_pu = battery_limits.clamp(command.active_pu);
         let tolerance_pu = if allowed_pu == command.active_pu { 0.0 } else { TRACKING_ERROR_MAX_PU };
@@ -208,9 +214,24 @@ impl VoltageResponse {
     }
 }
 
+/// Returns the active power that the droop, or else the profile's curve, adds at `deviation_hz` from the nominal frequency.
+#[inline]
+fn compute_frequency_response_pu(settings: &LoopSettings, deviation_hz: f64) -> f64 {
+    if settings.droop_percent == 0.0 {
+        return interpolate_curve(&settings.profile.frequency_response.curve, deviation_hz);
+    }
+    let excess_hz = deviation_hz - Limits::new_symmetric(settings.droop_deadband_hz).clamp(deviation_hz);
+    if excess_hz == 0.0 {
+        return 0.0;
+    }
+    // A battery has a range of 2 pu.
+    Limits::new_symmetric(2.0)
+        .clamp(-100.0 * excess_hz / (settings.droop_percent * settings.profile.nominal_frequency_hz))
+}
+
 /// Returns the active power that the current rating leaves after reactive power.
-fn compute_current_limits(voltage_pu: f64, reactive_pu: f64) -> Limits {
+fn compute_current_limits(settings: &LoopSettings, voltage_pu: f64, reactive_pu: f64) -> Limits {
     let apparent_pu = math::clamp(voltage_pu, 0.0, 1.0);
     let remainder_pu = math::max(apparent_pu * apparent_pu - reactive_pu * reactive_pu, 0.0).sqrt();
-    Limits::new_symmetric(remainder_pu * (RATED_APPARENT_POWER_KVA / RATED_POWER_KW))
+    Limits::new_symmetric(remainder_pu * 0.01 * settings.rated_apparent_power_percent)
 }

@@ -1,21 +1,24 @@
-//! The reference controller of a 2.5 MW, 5 MWh battery storage site, and a plant model to run it against.
+//! The reference controller of a battery storage site, and a plant model to run it against.
 //!
-//! `docs/inverter.md` describes the control functions. Active power is in per unit of 2500 kW and positive when
-//! discharging; reactive power is in per unit of 2750 kVA and positive when injecting.
+//! `docs/inverter.md` describes the control functions. Active power is in per unit of the rated power and positive when
+//! discharging; reactive power is in per unit of the rated apparent power and positive when injecting.
 
 mod battery_limits;
 mod cause;
 mod conditions;
 mod controller;
 mod conversion;
+mod cutoffs;
 mod dispatch;
 mod excursions;
 mod grid_support;
 pub mod mpc;
 mod observation;
+mod parameters;
 mod plant;
 mod power;
 mod protection;
+mod reverse_power;
 pub mod settings;
 mod signal;
 pub mod site;

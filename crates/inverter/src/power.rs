@@ -13,15 +13,32 @@ pub(crate) struct Power {
     pub reactive_pu: f64,
 }
 
+/// The bases of [`Power`].
+#[derive(Clone, Copy)]
+pub(crate) struct Ratings {
+    pub active_kw: f64,
+    pub apparent_kva: f64,
+    pub reactive_max_pu: f64,
+}
+
+impl Ratings {
+    /// Those of the default parameters.
+    pub const REFERENCE: Self = Self {
+        active_kw: RATED_POWER_KW,
+        apparent_kva: RATED_APPARENT_POWER_KVA,
+        reactive_max_pu: REACTIVE_POWER_MAX_KVAR / RATED_APPARENT_POWER_KVA,
+    };
+}
+
 impl Power {
     pub const ACTIVE_RATING: Limits = Limits::new_symmetric(1.0);
-    pub const REACTIVE_RATING: Limits = Limits::new_symmetric(REACTIVE_POWER_MAX_KVAR / RATED_APPARENT_POWER_KVA);
 
     /// Converts from kW and kvar, limited to the ratings.
-    pub fn from_kilo_units([active_kw, reactive_kvar]: [f32; 2]) -> Self {
+    pub fn from_kilo_units([active_kw, reactive_kvar]: [f32; 2], ratings: Ratings) -> Self {
         Self {
-            active_pu: Self::ACTIVE_RATING.clamp(f64::from(active_kw) / RATED_POWER_KW),
-            reactive_pu: Self::REACTIVE_RATING.clamp(f64::from(reactive_kvar) / RATED_APPARENT_POWER_KVA),
+            active_pu: Self::ACTIVE_RATING.clamp(f64::from(active_kw) / ratings.active_kw),
+            reactive_pu: Limits::new_symmetric(ratings.reactive_max_pu)
+                .clamp(f64::from(reactive_kvar) / ratings.apparent_kva),
         }
     }
 
@@ -34,8 +51,8 @@ impl Power {
     }
 
     /// Converts to kW and kvar.
-    pub fn to_kilo_units(self) -> [f32; 2] {
-        [(self.active_pu * RATED_POWER_KW) as f32, (self.reactive_pu * RATED_APPARENT_POWER_KVA) as f32]
+    pub fn to_kilo_units(self, ratings: Ratings) -> [f32; 2] {
+        [(self.active_pu * ratings.active_kw) as f32, (self.reactive_pu * ratings.apparent_kva) as f32]
     }
 }
 

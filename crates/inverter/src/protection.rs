@@ -1,17 +1,19 @@
 //! Selects the operating mode: trips, momentary cessation, stale inputs and the return to service.
 
-use quorumloop_controller_api::Input;
+use quorumloop_controller_api::{Input, math};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::cause::Cause;
 use crate::excursions::{GRID_CHANNEL_COUNT, advance_trip_timers};
 use crate::observation::{Interval, find_reading};
-use crate::settings::{Settings, TRIP_LIMIT_COUNT};
+use crate::parameters::LoopSettings;
+use crate::reverse_power::ReversePower;
+use crate::settings::TRIP_LIMIT_COUNT;
 use crate::signal::{Limits, Timer, read_extremes};
-use crate::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, PROVISIONAL_SETPOINTS, channel, round_to_integer, setpoint, switch};
+use crate::site::{Mode, UNKNOWN_STATE_SETPOINTS, channel, round_to_integer, setpoint, switch};
 
 /// For how long steps can have run after a state was saved: more than the largest default of `checkpoint_interval_ms`.
-const LOST_STEPS_DURATION_MAX_MS: u32 = 90_000;
+const LOST_STEPS_DURATION_MAX_S: f64 = 90.0;
 
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
@@ -33,7 +35,7 @@ struct FeedbackWait(u8);
 
 impl FeedbackWait {
     const NONE: Self = Self(0);
-    /// No lost step has run the site, so it trips only if the actuator reports a trip.
+    /// The site has had no command, so it has never run. It trips only if the actuator reports a trip.
     const WITHOUT_LOST_STEPS: Self = Self(1);
     /// The site trips unless the actuator rules out a trip.
     const WITH_LOST_STEPS: Self = Self(2);
@@ -42,10 +44,10 @@ impl FeedbackWait {
 /// What the first feedback after lost state says.
 #[derive(Clone, Copy)]
 enum TripEvidence {
-    Held,
+    Held(Mode),
     RuledOut,
-    /// The actuator reports the provisional setpoints, so it does not know what it held before them.
-    Forgotten,
+    /// The actuator node has restarted, so it does not know what it held.
+    Unknown,
 }
 
 /// Whether the site may deliver power in this period, or why not.
@@ -78,11 +80,15 @@ pub(crate) struct Protection {
     /// See [`advance_trip_timers`]. Version 5 has added this field and the following ones.
     reading_timers: [Timer; GRID_CHANNEL_COUNT],
     feedback_wait: FeedbackWait,
-    /// 1 once the feedback has shown the present trip.
+    /// 1 once the feedback has shown the present trip. After lost state, 1 only if a lost step may have cleared it.
     is_trip_applied: u8,
     /// 1 if missing readings or steps have restarted the enter-service delay since the last trip condition.
     pub has_delay_restarted: u8,
-    _padding: [u8; 5],
+    /// 1 if the present trip is one of mode 4. Before version 6, every trip had mode 3.
+    is_grid_trip: u8,
+    /// 1 from a trip for reverse power until the operator requests another mode than run.
+    is_reversal_pending: u8,
+    _padding: [u8; 3],
 }
 
 impl Protection {
@@ -104,13 +110,14 @@ impl Protection {
     /// Advances the timers and the phase. `requested_mode` is that of the operator's command, if one is in force.
     pub fn update_mode(
         &mut self,
-        settings: &Settings,
+        settings: &LoopSettings,
         input: &Input,
         interval: Interval,
         are_inputs_recent: bool,
         requested_mode: Option<Mode>,
+        reverse_power: &mut ReversePower,
     ) -> (Mode, Permission) {
-        let readings = Readings::new(input, are_inputs_recent);
+        let readings = Readings::new(settings, input, are_inputs_recent);
         if input.is_state_lost {
             self.note_lost_state(settings, input, interval, requested_mode);
         }
@@ -122,14 +129,21 @@ impl Protection {
             self.infer_phase(input, &readings, requested_mode);
         }
         let is_trip_requested = requested_mode == Some(Mode::Trip);
-        let new_cause = self.find_trip_cause(settings, input, interval, &readings);
+        let is_in_service = self.phase == Phase::IN_SERVICE && are_inputs_recent;
+        // A delay cannot repair the sign, so that trip lasts until the operator has stopped the site.
+        let is_reversed = reverse_power.advance_time(settings, input, interval, is_in_service)
+            || (self.is_reversal_pending != 0 && requested_mode.is_none_or(|mode| mode == Mode::Run));
+        self.is_reversal_pending = is_reversed.into();
+        let new_cause =
+            self.find_trip_cause(settings, input, interval, &readings).or(is_reversed.then_some(Cause::REVERSE_POWER));
         if new_cause.is_some() || is_trip_requested {
             let is_tripped = self.phase == Phase::TRIPPED && self.trip_cause.is_trip();
-            self.start_trip(new_cause.unwrap_or(if is_tripped { self.trip_cause } else { Cause::OPERATOR }));
+            let cause = new_cause.unwrap_or(if is_tripped { self.trip_cause } else { Cause::OPERATOR });
+            self.start_trip(cause, is_trip_requested || new_cause.is_some_and(Cause::opens_switches));
         } else if matches!(self.phase, Phase::TRIPPED | Phase::RECONNECTING) {
-            let (is_grid_normal, delay_ms) = (readings.is_grid_normal(settings), settings.enter_service.delay_ms);
+            let (is_grid_normal, delay_s) = (readings.is_grid_normal(settings), settings.enter_service_delay_s);
             let has_delay_passed =
-                self.enter_service_timer.advance_time(is_grid_normal, interval.period_count, input.period_ns, delay_ms);
+                self.enter_service_timer.advance_time(is_grid_normal, interval.period_count, input.period_ns, delay_s);
             // Without a command the cause of a trip is unknown: it may be an operator's command that was lost.
             if has_delay_passed && requested_mode.is_some() {
                 self.phase = Phase::RECONNECTING;
@@ -139,7 +153,8 @@ impl Protection {
             }
         }
         self.is_trip_applied = u8::from(
-            self.phase == Phase::TRIPPED && (self.is_trip_applied != 0 || find_applied_mode(input) == Some(Mode::Trip)),
+            self.phase == Phase::TRIPPED
+                && (self.is_trip_applied != 0 || find_applied_mode(input).is_some_and(Mode::is_trip)),
         );
         self.has_delay_restarted &= u8::from(self.phase == Phase::TRIPPED);
         self.has_history |= u8::from(requested_mode.is_some());
@@ -147,13 +162,18 @@ impl Protection {
         self.select_mode(settings, &readings, requested_mode.unwrap_or(Mode::Standby))
     }
 
-    /// While this is true, the step must give the provisional setpoints, which replace no trip at the actuator.
+    /// While this is true, the step must give the unknown-state setpoints, which replace no trip at the actuator.
     pub fn is_awaiting_feedback(&self) -> bool {
         self.feedback_wait != FeedbackWait::NONE
     }
 
-    fn start_trip(&mut self, cause: Cause) {
-        (self.phase, self.trip_cause, self.feedback_wait) = (Phase::TRIPPED, cause, FeedbackWait::NONE);
+    /// Mode 4 never replaces mode 3, so it also waits for the feedback, which may show that.
+    fn start_trip(&mut self, cause: Cause, opens_switches: bool) {
+        self.is_grid_trip = u8::from(!opens_switches && (self.phase != Phase::TRIPPED || self.is_grid_trip != 0));
+        if opens_switches {
+            self.feedback_wait = FeedbackWait::NONE;
+        }
+        (self.phase, self.trip_cause, self.is_trip_applied) = (Phase::TRIPPED, cause, 0);
         (self.enter_service_timer, self.has_delay_restarted) = (Timer::default(), 0);
     }
 
@@ -161,7 +181,7 @@ impl Protection {
     #[cold]
     fn note_lost_state(
         &mut self,
-        settings: &Settings,
+        settings: &LoopSettings,
         input: &Input,
         interval: Interval,
         requested_mode: Option<Mode>,
@@ -176,12 +196,13 @@ impl Protection {
             if has_lost_steps { FeedbackWait::WITH_LOST_STEPS } else { FeedbackWait::WITHOUT_LOST_STEPS };
         match self.phase {
             Phase::TRIPPED => {
-                let (mut timer, delay_ms) = (self.enter_service_timer, settings.enter_service.delay_ms);
-                let may_have_cleared = has_lost_steps
-                    && self.is_trip_applied != 0
-                    && timer.has_lasted(input.period_ns, delay_ms.saturating_sub(LOST_STEPS_DURATION_MAX_MS))
-                    && timer.advance_time(true, interval.period_count, input.period_ns, delay_ms);
-                if !may_have_cleared {
+                // If the timeline has moved, this estimate at worst keeps a trip that has cleared.
+                let lost_s = interval.end_ns.saturating_sub(interval.start_ns) as f64 / 1e9;
+                let duration_s = settings.enter_service_delay_s - math::clamp(lost_s, 0.0, LOST_STEPS_DURATION_MAX_S);
+                let may_have_cleared =
+                    has_lost_steps && self.enter_service_timer.has_lasted(input.period_ns, duration_s);
+                self.is_trip_applied &= u8::from(may_have_cleared);
+                if self.is_trip_applied == 0 && self.is_grid_trip == 0 {
                     self.feedback_wait = FeedbackWait::NONE;
                 }
             }
@@ -199,20 +220,23 @@ impl Protection {
     fn infer_phase(&mut self, input: &Input, readings: &Readings, requested_mode: Option<Mode>) {
         // Under such a command, a trip clears without closing the breaker.
         let is_stopped = matches!(requested_mode, Some(Mode::Standby | Mode::Cease));
-        if let Some(evidence) = find_trip_evidence(input) {
+        if let Some(evidence) = find_trip_evidence(input).filter(|_| self.is_awaiting_feedback()) {
+            let is_tripped = self.phase == Phase::TRIPPED;
             match (evidence, std::mem::replace(&mut self.feedback_wait, FeedbackWait::NONE)) {
-                (TripEvidence::RuledOut, _) if self.phase == Phase::TRIPPED => {
+                (TripEvidence::RuledOut, _) if is_tripped && self.is_trip_applied != 0 => {
                     self.phase = if is_stopped { Phase::RECONNECTING } else { Phase::SYNCHRONIZING };
                 }
-                _ if self.phase == Phase::TRIPPED => {}
-                (TripEvidence::Held, _) => self.start_trip(Cause::UNRECORDED),
-                (TripEvidence::Forgotten, FeedbackWait::WITH_LOST_STEPS) => self.start_trip(Cause::LOST_STATE),
+                (TripEvidence::Held(Mode::Trip), _) if !is_tripped || self.is_grid_trip != 0 => {
+                    self.start_trip(Cause::UNRECORDED, true)
+                }
+                _ if is_tripped => {}
+                (TripEvidence::Held(_), _) => self.start_trip(Cause::UNRECORDED, false),
+                (TripEvidence::Unknown, FeedbackWait::WITH_LOST_STEPS) => self.start_trip(Cause::LOST_STATE, false),
                 _ => {}
             }
         }
         match (self.phase, readings.is_connected()) {
-            (Phase::TRIPPED, Some(false)) if !is_stopped => self.feedback_wait = FeedbackWait::NONE,
-            (Phase::SYNCHRONIZING, Some(false)) => self.start_trip(Cause::OPEN_SWITCH),
+            (Phase::SYNCHRONIZING, Some(false)) => self.start_trip(Cause::OPEN_SWITCH, false),
             (Phase::SYNCHRONIZING, _) if readings.are_recent => self.phase = Phase::IN_SERVICE,
             _ => {}
         }
@@ -235,7 +259,7 @@ impl Protection {
 
     fn find_trip_cause(
         &mut self,
-        settings: &Settings,
+        settings: &LoopSettings,
         input: &Input,
         interval: Interval,
         readings: &Readings,
@@ -245,23 +269,24 @@ impl Protection {
         let is_stopped = readings.find_switch_bit(switch::EMERGENCY_STOP) == Some(true);
         let has_opened = self.phase == Phase::IN_SERVICE && readings.is_connected() == Some(false);
         (is_stopped.then_some(Cause::EMERGENCY_STOP))
-            .or(settings.battery.find_alarm(input))
+            .or(settings.find_battery_alarm(input))
             .or(expired_limit)
             .or(has_opened.then_some(Cause::OPEN_SWITCH))
     }
 
-    fn select_mode(&self, settings: &Settings, readings: &Readings, requested_mode: Mode) -> (Mode, Permission) {
+    fn select_mode(&self, settings: &LoopSettings, readings: &Readings, requested_mode: Mode) -> (Mode, Permission) {
         match self.phase {
             Phase::SYNCHRONIZING | Phase::IN_SERVICE if requested_mode != Mode::Run => {
                 (if readings.are_recent { requested_mode } else { Mode::Standby }, Permission::Stopped)
             }
             Phase::SYNCHRONIZING | Phase::IN_SERVICE if !readings.are_recent => (Mode::Standby, Permission::Suspended),
-            Phase::IN_SERVICE if !readings.is_voltage_within(settings.cessation_voltage_pu) => {
+            Phase::IN_SERVICE if !readings.is_voltage_within(settings.get_cessation_voltage_pu()) => {
                 (Mode::Cease, Permission::Ceased)
             }
             Phase::IN_SERVICE => (Mode::Run, Permission::Granted),
             Phase::RECONNECTING if readings.is_grid_normal(settings) => (requested_mode, Permission::Disconnected),
             Phase::RECONNECTING => (Mode::Standby, Permission::Disconnected),
+            _ if self.is_grid_trip != 0 => (Mode::GridTrip, Permission::Disconnected),
             _ => (Mode::Trip, Permission::Disconnected),
         }
     }
@@ -271,14 +296,12 @@ fn find_applied_mode(input: &Input) -> Option<Mode> {
     find_reading(input, channel::FEEDBACK.start + setpoint::MODE).map(Mode::from_value)
 }
 
-/// Returns `None` if there has been no feedback since the state was lost.
+/// Returns `None` if there has been no feedback for a period since the state was lost.
 fn find_trip_evidence(input: &Input) -> Option<TripEvidence> {
-    // In the first step, no provisional setpoints of this epoch can be in the feedback.
-    let may_be_provisional = find_reading(input, channel::FEEDBACK.start + setpoint::COOLING)
-        .map_or(!input.is_state_lost, |cooling| cooling == PROVISIONAL_SETPOINTS[setpoint::COOLING]);
+    let cooling = find_reading(input, channel::FEEDBACK.start + setpoint::COOLING);
     Some(match find_applied_mode(input)? {
-        Mode::Trip => TripEvidence::Held,
-        Mode::Standby if may_be_provisional => TripEvidence::Forgotten,
+        Mode::GridTrip if cooling == Some(UNKNOWN_STATE_SETPOINTS[setpoint::COOLING]) => TripEvidence::Unknown,
+        mode @ (Mode::Trip | Mode::GridTrip) => TripEvidence::Held(mode),
         _ => TripEvidence::RuledOut,
     })
 }
@@ -295,10 +318,11 @@ struct Readings {
 }
 
 impl Readings {
-    fn new(input: &Input, are_recent: bool) -> Self {
+    fn new(settings: &LoopSettings, input: &Input, are_recent: bool) -> Self {
         let Limits { lower, upper } = read_extremes(input, channel::PHASE_VOLTAGES);
+        let nominal_v = settings.nominal_phase_voltage_v;
         Self {
-            voltage_pu: Limits { lower: lower / NOMINAL_PHASE_VOLTAGE_V, upper: upper / NOMINAL_PHASE_VOLTAGE_V },
+            voltage_pu: Limits { lower: lower / nominal_v, upper: upper / nominal_v },
             frequency_hz: input.get_value(channel::FREQUENCY).into(),
             switch_status: find_reading(input, channel::SWITCH_STATUS).map(round_to_integer),
             are_recent,
@@ -306,11 +330,10 @@ impl Readings {
     }
 
     /// Whether the site may enter service at these readings.
-    fn is_grid_normal(&self, settings: &Settings) -> bool {
-        let criteria = &settings.enter_service;
+    fn is_grid_normal(&self, settings: &LoopSettings) -> bool {
         self.are_recent
-            && self.is_voltage_within(criteria.voltage_pu)
-            && criteria.frequency_hz.contains(self.frequency_hz)
+            && self.is_voltage_within(settings.get_enter_service_voltage_pu())
+            && settings.get_enter_service_frequency_hz().contains(self.frequency_hz)
     }
 
     fn is_voltage_within(&self, limits: Limits) -> bool {

@@ -1,4 +1,4 @@
-//! The parameters of the controller, and the two grid-code profiles.
+//! The two grid-code profiles: the controller's structure, and the defaults of its parameters.
 
 use crate::signal::Limits;
 
@@ -8,7 +8,7 @@ pub(crate) const TRIP_LIMIT_COUNT: usize = 8;
 /// The points `(x, y)` of a piecewise linear curve, in increasing order of x. The curve is flat beyond its ends.
 pub type Curve = Vec<(f64, f64)>;
 
-/// Everything that a site can configure. Start from a profile and change fields.
+/// Start from a profile and change fields. A configuration can override most numbers as parameters.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
     pub nominal_frequency_hz: f64,
@@ -46,7 +46,7 @@ pub enum Tracking {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct FrequencyResponse {
-    /// Added active power in pu against the deviation from the nominal frequency in Hz.
+    /// Added active power in pu against the deviation from the nominal frequency in Hz. A `droop_percent` above 0 replaces it.
     pub curve: Curve,
     /// The time to 90 % of a step.
     pub response_time_s: f64,
@@ -154,14 +154,11 @@ impl Settings {
     /// they are by default in that standard.
     pub fn new_ieee_1547() -> Self {
         use TripCondition::{FrequencyAboveHz, FrequencyBelowHz, VoltageAbovePu, VoltageBelowPu};
-        const DEADBAND_HZ: f64 = 0.036;
-        // A droop of 5 % is 3 Hz per pu, and a battery has a range of 2 pu.
-        const SATURATION_HZ: f64 = DEADBAND_HZ + 2.0 * 3.0;
         Self {
             nominal_frequency_hz: 60.0,
             tracking: Tracking::Predictive,
             frequency_response: FrequencyResponse {
-                curve: vec![(-SATURATION_HZ, 2.0), (-DEADBAND_HZ, 0.0), (DEADBAND_HZ, 0.0), (SATURATION_HZ, -2.0)],
+                curve: create_standard_droop_curve(),
                 response_time_s: 5.0,
                 is_dispatch_frozen: true,
             },
@@ -212,6 +209,13 @@ impl Settings {
         settings.enter_service.frequency_hz = Limits { lower: 49.5, upper: 50.1 };
         settings
     }
+}
+
+pub(crate) fn create_standard_droop_curve() -> Curve {
+    const DEADBAND_HZ: f64 = 0.036;
+    // A droop of 5 % is 3 Hz per pu, and a battery has a range of 2 pu.
+    const SATURATION_HZ: f64 = DEADBAND_HZ + 2.0 * 3.0;
+    vec![(-SATURATION_HZ, 2.0), (-DEADBAND_HZ, 0.0), (DEADBAND_HZ, 0.0), (SATURATION_HZ, -2.0)]
 }
 
 fn create_trip_limit(condition: TripCondition, duration_ms: u32) -> Option<TripLimit> {

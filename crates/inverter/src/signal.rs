@@ -90,6 +90,11 @@ pub(crate) fn apply_response_time(value: f64, target: f64, elapsed_s: f64, respo
     if response_time_s > 0.0 { apply_lag(value, target, LN_10 * elapsed_s / response_time_s) } else { target }
 }
 
+/// Rounds to the nearest, so that a duration such as 0.16 s is a whole number of periods.
+pub(crate) fn convert_to_nanoseconds(duration_s: f64) -> i64 {
+    (duration_s * 1e9 + 0.5) as i64
+}
+
 /// Measures for how many periods a condition has held, skipped periods included.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
@@ -98,14 +103,14 @@ pub(crate) struct Timer {
 }
 
 impl Timer {
-    /// Returns whether the condition has now held for `duration_ms`. Periods that were skipped before the condition was
+    /// Returns whether the condition has now held for `duration_s`. Periods that were skipped before the condition was
     /// first seen do not count.
     pub fn advance_time(
         &mut self,
         is_condition_met: bool,
         elapsed_periods: u32,
         period_ns: i64,
-        duration_ms: u32,
+        duration_s: f64,
     ) -> bool {
         if !is_condition_met {
             self.period_count = 0;
@@ -115,11 +120,11 @@ impl Timer {
             0 => 1,
             count => count.saturating_add(elapsed_periods),
         };
-        self.has_lasted(period_ns, duration_ms)
+        self.has_lasted(period_ns, duration_s)
     }
 
-    pub fn has_lasted(self, period_ns: i64, duration_ms: u32) -> bool {
-        i64::from(self.period_count).saturating_mul(period_ns) >= i64::from(duration_ms) * 1_000_000
+    pub fn has_lasted(self, period_ns: i64, duration_s: f64) -> bool {
+        i64::from(self.period_count).saturating_mul(period_ns) >= convert_to_nanoseconds(duration_s)
     }
 
     /// Makes the next step count all its elapsed periods, as if the condition had been seen before them.

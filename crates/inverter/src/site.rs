@@ -5,19 +5,23 @@ use std::ops::{Range, RangeInclusive};
 
 use quorumloop_controller_api::{Channel, CommandField, Description, Setpoint, Source, UNLIMITED_RANGE};
 
+use crate::parameters::Parameters;
+
+/// The default. This and the next 3 constants describe the reference site, which parameters scale.
 pub const RATED_POWER_KW: f64 = 2500.0;
 pub const RATED_APPARENT_POWER_KVA: f64 = 2750.0;
 pub const REACTIVE_POWER_MAX_KVAR: f64 = 1210.0;
 /// Phase to neutral, for 690 V between phases.
 pub const NOMINAL_PHASE_VOLTAGE_V: f64 = 398.4;
+pub(crate) const SERIES_CELL_COUNT: f64 = 416.0;
 /// The lag with which the delivered power follows the applied setpoint.
 pub const INVERTER_TIME_CONSTANT_S: f64 = 0.02;
 
 /// Increased whenever a change alters any output or state bit.
-pub(crate) const VERSION: u32 = 5;
+pub(crate) const VERSION: u32 = 6;
 
-/// The setpoints after lost state, until the feedback arrives: standby, with a cooling that no other standby has.
-pub const PROVISIONAL_SETPOINTS: [f32; setpoint::COUNT] = [0.0, 0.0, Mode::Standby as u8 as f32, 99.0];
+/// The setpoints while a trip cannot be ruled out. No other setpoints have this cooling.
+pub const UNKNOWN_STATE_SETPOINTS: [f32; setpoint::COUNT] = [0.0, 0.0, Mode::GridTrip as u8 as f32, 99.0];
 
 /// The setpoints under an operator's trip.
 pub const TRIP_SETPOINTS: [f32; setpoint::COUNT] = [0.0, 0.0, Mode::Trip as u8 as f32, 100.0];
@@ -79,6 +83,10 @@ pub mod channel {
         INSULATION_RESISTANCE..SWITCH_STATUS,
         BATTERY_ALARMS..FEEDBACK.start,
     ];
+
+    pub(crate) fn is_slow(channel_index: usize) -> bool {
+        SLOW.contains(&channel_index) || channel_index == BATTERY_ALARMS
+    }
 }
 
 /// Setpoint indexes. The first three are also the indexes of the operator command's fields.
@@ -122,6 +130,10 @@ impl Mode {
             4 => Self::GridTrip,
             _ => Self::Trip,
         }
+    }
+
+    pub fn is_trip(self) -> bool {
+        matches!(self, Self::Trip | Self::GridTrip)
     }
 
     pub fn to_value(self) -> f32 {
@@ -169,6 +181,22 @@ const MEASUREMENTS: [(&str, &str, usize, RangeInclusive<f32>, f32); 24] = [
 pub(crate) fn get_plausible_range(channel_index: usize) -> RangeInclusive<f32> {
     let mut ranges = MEASUREMENTS.into_iter().flat_map(|(_, _, count, range, _)| repeat_n(range, count));
     ranges.nth(channel_index).unwrap_or(UNLIMITED_RANGE)
+}
+
+/// Returns each channel's reading at a site with `parameters`, over that at the reference site in the same state per unit.
+pub(crate) fn compute_channel_scales(parameters: &Parameters) -> [f32; channel::COUNT] {
+    let active = parameters.rated_power_kw / RATED_POWER_KW;
+    let apparent = parameters.compute_ratings().apparent_kva / RATED_APPARENT_POWER_KVA;
+    let ac_voltage = parameters.nominal_phase_voltage_v / NOMINAL_PHASE_VOLTAGE_V;
+    let dc_voltage = parameters.series_cell_count / SERIES_CELL_COUNT;
+    let mut scales = [1.0; channel::COUNT];
+    scales[channel::PHASE_VOLTAGES].fill(ac_voltage);
+    scales[channel::PHASE_CURRENTS].fill(apparent / ac_voltage);
+    (scales[channel::ACTIVE_POWER], scales[channel::REACTIVE_POWER]) = (active, apparent);
+    scales[channel::DC_VOLTAGE] = dc_voltage;
+    scales[channel::DC_CURRENT..channel::RACK_CURRENTS.end].fill(active / dc_voltage);
+    scales[channel::CHARGE_CURRENT_LIMIT..=channel::DISCHARGE_CURRENT_LIMIT].fill(active / dc_voltage);
+    scales.map(|scale| scale as f32)
 }
 
 /// Returns the readings of a 60 Hz site that discharges at 750 kW.

@@ -6,21 +6,22 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::grid_support::Reference;
 use crate::mpc::{Problem, SolverCache};
 use crate::observation::Interval;
+use crate::parameters::LoopSettings;
 use crate::power::{Delivery, Power};
-use crate::settings::{Settings, Tracking};
+use crate::settings::Tracking;
 use crate::signal::{Limits, apply_lag, apply_ramp, read_channel};
-use crate::site::{INVERTER_TIME_CONSTANT_S, Mode, RATED_APPARENT_POWER_KVA, RATED_POWER_KW, channel, setpoint};
+use crate::site::{INVERTER_TIME_CONSTANT_S, Mode, channel, setpoint};
 
 /// Feedback may lag by this many periods and still be recognised as the controller's own output.
 const HISTORY_LENGTH: usize = 4;
-/// 2.5 kW. Below it, the output restarts from 0.
+/// Below it, the output restarts from 0.
 const NEGLIGIBLE_POWER_PU: f64 = 0.001;
 /// The share of the measured error that proportional tracking adds to the reference.
 const PROPORTIONAL_GAIN: f64 = 0.1;
-/// The most that a power reading, however wrong, moves the MPC's estimate or a proportional setpoint: 10 kW, 11 kvar.
+/// The most that a power reading, however wrong, moves the MPC's estimate or a proportional setpoint.
 const CORRECTION_LIMITS: Limits = Limits::new_symmetric(0.004);
 
-/// The most that a setpoint may be beyond its reference to make up for the inverter's lag: 20 kW. An inverter that is
+/// The most that a setpoint may be beyond its reference to make up for the inverter's lag. An inverter that is
 /// faster than the model delivers all of it.
 const LEAD_LIMITS: Limits = Limits::new_symmetric(0.008);
 
@@ -43,10 +44,10 @@ impl Tracker {
     /// ramp independently. So the feedback is used only when it shows that the actuator holds something else. An
     /// actuator only holds an output or ramps it to 0, so wrong feedback can neither raise nor reverse the power.
     /// Outside run mode the inverter's power decays with its lag, so the output continues from the model.
-    pub fn observe_delivery(&mut self, input: &Input, interval: Interval) -> Delivery {
+    pub fn observe_delivery(&mut self, settings: &LoopSettings, input: &Input, interval: Interval) -> Delivery {
         let read_feedback = |setpoint_index| input.get_value(channel::FEEDBACK.start + setpoint_index);
         let applied = [read_feedback(setpoint::ACTIVE_POWER), read_feedback(setpoint::REACTIVE_POWER)];
-        let has_gap = input.is_state_lost || input.elapsed_periods > 1;
+        let has_gap = interval.period_count > 1;
         let is_current = input.get_age_max(channel::USED_FEEDBACK) == 0;
         let is_running = Mode::from_value(read_feedback(setpoint::MODE)) == Mode::Run && (is_current || !has_gap);
         let is_new = is_current || has_gap;
@@ -57,12 +58,12 @@ impl Tracker {
         }
         let is_following = is_running && self.has_diverged == 0;
 
-        let latest = Power::from_kilo_units(self.history[0]);
+        let latest = Power::from_kilo_units(self.history[0], settings.ratings);
         let modelled = Power { active_pu: self.modelled_power_pu, reactive_pu: self.modelled_reactive_pu.into() };
         let in_force = if is_following && !has_gap {
             latest
         } else if is_running {
-            Power::from_kilo_units(applied).clamp_towards_zero(latest)
+            Power::from_kilo_units(applied, settings.ratings).clamp_towards_zero(latest)
         } else if is_new {
             Power::default()
         } else {
@@ -92,20 +93,20 @@ impl Tracker {
     /// Returns the next power setpoints in kW and kvar, which are at most one step of the ramp from `previous`.
     pub fn compute_setpoints(
         &self,
-        settings: &Settings,
+        settings: &LoopSettings,
         solvers: &SolverCache,
         input: &Input,
         previous: Power,
         reference: &Reference,
     ) -> [f32; 2] {
         let measured = Power {
-            active_pu: read_channel(input, channel::ACTIVE_POWER) * (1.0 / RATED_POWER_KW),
-            reactive_pu: read_channel(input, channel::REACTIVE_POWER) * (1.0 / RATED_APPARENT_POWER_KVA),
+            active_pu: read_channel(input, channel::ACTIVE_POWER) / settings.ratings.active_kw,
+            reactive_pu: read_channel(input, channel::REACTIVE_POWER) / settings.ratings.apparent_kva,
         };
         let step_max = settings.output_ramp_pu_per_s * input.get_period_s();
         let Reference { power: target, active_limits, reactive_limits, .. } = *reference;
 
-        let active_pu = match settings.tracking {
+        let active_pu = match settings.profile.tracking {
             Tracking::Predictive => solvers.solve_first_input(
                 input.period_ns,
                 &Problem {
@@ -125,7 +126,7 @@ impl Tracker {
             active_pu: apply_ramp(previous.active_pu, active_limits.clamp(active_pu), step_max),
             reactive_pu: apply_ramp(previous.reactive_pu, reactive_limits.clamp(reactive_pu), step_max),
         };
-        distinguish_from_feedback(output.to_kilo_units(), input)
+        distinguish_from_feedback(output.to_kilo_units(settings.ratings), input)
     }
 
     pub fn record_setpoints(&mut self, setpoints: [f32; 2]) {

@@ -72,6 +72,7 @@ pub fn run_scenario(
     is_interrupted: &AtomicBool,
     show_status: impl FnMut(Status) + Send,
 ) -> Result<RunResult> {
+    scenario.registration.program.check_trips()?;
     raise_descriptor_limit();
     let process_plans = hosting::plan_processes(scenario, &plan);
     let reservation = reservation::CoreReservation::reserve_cores(&process_plans, plan.shares_cores);

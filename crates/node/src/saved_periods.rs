@@ -185,11 +185,6 @@ impl AppliedPeriods {
         Self { saved, writer: PeriodWriter::new(SavedPeriods::get_path(data_directory), node.cluster.id) }
     }
 
-    /// Returns whether the file had any period at the start, or has been written since.
-    pub fn has_periods(&self) -> bool {
-        !self.saved.is_empty()
-    }
-
     /// Writes the file if `applied_periods`, which are in the order of the node's shards, have advanced.
     pub fn save_periods(&mut self, node: &Node, applied_periods: &[Period]) -> io::Result<()> {
         let (mut periods, mut applied_periods) = (self.saved.clone(), applied_periods.iter());

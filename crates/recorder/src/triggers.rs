@@ -114,9 +114,13 @@ impl TriggerDetector {
         let Some(TripCondition { setpoint_index, values }) = &self.trip_condition else { return };
         let Some(value) = decode_floats(setpoints).nth(*setpoint_index) else { return };
         let is_tripped = values.contains(&value);
-        let is_operator_tripped = self.loops[loop_id as usize].is_tripped.replace(is_tripped);
-        self.has_new_trip |= is_tripped != is_operator_tripped.unwrap_or(false);
-        if is_operator_tripped == Some(false) && is_tripped {
+        let unknown_setpoints = self.cluster.program.get_unknown_state_setpoints();
+        if is_tripped && unknown_setpoints.is_some_and(|unknown| decode_floats(setpoints).eq(unknown.iter().copied())) {
+            return;
+        }
+        let was_tripped = self.loops[loop_id as usize].is_tripped.replace(is_tripped);
+        self.has_new_trip |= is_tripped != was_tripped.unwrap_or(false);
+        if was_tripped == Some(false) && is_tripped {
             self.note_event(Severity::Trip, loop_id, "tripped");
         }
     }

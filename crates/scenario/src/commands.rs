@@ -23,7 +23,7 @@ pub struct CommandTable {
 }
 
 impl Scenario {
-    /// A scenario that `is_recorded` may have a fraction in an integer field, which version 0.3.0 accepted.
+    /// A scenario that `is_recorded` was validated by the version and the controller that ran it.
     pub(crate) fn convert_command(&self, table: CommandTable, is_recorded: bool) -> Checked<ScheduledCommand> {
         let fields = &self.registration.program.get_description().command_fields;
         if fields.is_empty() {
@@ -47,12 +47,11 @@ impl Scenario {
             fallback: table.fallback.map(|values| convert_values("fallback", values)).transpose()?,
             issue: Some(CommandIssue { has_explicit_sequence: table.sequence.is_some(), ..CommandIssue::default() }),
         };
-        let validation = if is_recorded {
-            command.validate(fields)
-        } else {
-            command.validate_submission(&self.registration.program)
-        };
-        validation.map_err(|error| error.to_string())?;
+        let (program, loops) = (&self.registration.program, self.convert_loops(table.loops.clone())?);
+        let mut loop_ids = (0..self.loop_count as LoopId).filter(|&loop_id| !is_recorded && loops.contains(loop_id));
+        loop_ids
+            .try_for_each(|loop_id| command.validate_submission(program, loop_id))
+            .map_err(|error| error.to_string())?;
         command.remove_latch_expiry(&self.registration.program);
         if command.sequence == 0 {
             return Err("sequence = 0 is out of range: expected at least 1".into());

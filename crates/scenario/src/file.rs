@@ -6,10 +6,11 @@ use crate::faults::{FaultTable, end_faults_at_restarts};
 use crate::random_faults::RandomFaultsTable;
 use crate::ranges::{Checked, DURATION_MS_MAX, check_optional, check_range, convert_duration, convert_time};
 use crate::*;
-use quorumloop_controller::{Registry, RideThroughSettings};
+use quorumloop_controller::{ParameterValues, ProfileBuilder, Registry, RideThroughSettings};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
 use quorumloop_files::cluster_keys::{DEFAULT_CONTROLLER, check_period, convert_candidate_limit, convert_step_timeout};
 use quorumloop_files::toml_file::{parse_toml, read_text};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 const LOOP_COUNT_MAX: usize = 100_000;
@@ -42,6 +43,8 @@ struct ScenarioTable {
     sensor_delay_us: Option<f64>,
     controller: Option<String>,
     controller_library: Option<PathBuf>,
+    parameters: ParameterValues,
+    loop_parameters: BTreeMap<String, ParameterValues>,
     execution: Execution,
     candidate_limit: Option<usize>,
     early_votes: bool,
@@ -82,6 +85,8 @@ impl Default for ScenarioTable {
             sensor_delay_us: None,
             controller: None,
             controller_library: None,
+            parameters: ParameterValues::new(),
+            loop_parameters: BTreeMap::new(),
             execution: Execution::Eager,
             candidate_limit: None,
             early_votes: false,
@@ -234,6 +239,18 @@ impl Scenario {
         scenario.events = convert_tables("event", table.event, |event| scenario.convert_event(event, reads_traces))?;
         if let (Access::Files(registry), None) = (access, &table.controller_library) {
             scenario.select_grid_profile(registry)?;
+        }
+        let mut builder = ProfileBuilder::new(&scenario.registration.program, timing.period_ns);
+        let loop_names = Vec::from_iter((0..scenario.loop_count).map(|index| index.to_string()));
+        match builder.add_site(
+            &table.parameters,
+            &table.loop_parameters,
+            loop_names.iter().map(String::as_str).zip((0..).map(Some)),
+        ) {
+            Ok(()) => scenario.registration.program = builder.build_program(),
+            // Only a controller that has changed since the recording refuses them, and that one executes no step.
+            Err(_) if matches!(access, Access::Recorded(_)) => {}
+            Err(error) => return Err(error.to_string()),
         }
         let description = scenario.registration.program.get_description();
         let ride_through = table.ride_through.map(|settings| RideThrough::new(&settings, description));

@@ -29,6 +29,7 @@ pub fn create_groups(tables: &str) -> (Configuration, Vec<EquipmentGroup>) {
     quorumloop_inverter::register_controllers(&mut registry);
     let parameters = DeploymentParameters {
         controller: "droop".into(),
+        controller_parameters: Default::default(),
         period_us: 20_000.0,
         delay_bound_us: 2000.0,
         loop_count: 1,

@@ -28,6 +28,7 @@ fn create_configuration() -> Configuration {
     quorumloop_inverter::register_controllers(&mut registry);
     let parameters = DeploymentParameters {
         controller: "inverter".into(),
+        controller_parameters: Default::default(),
         period_us: 2000.0,
         delay_bound_us: 200.0,
         loop_count: 2,

@@ -83,10 +83,7 @@ impl Actuation {
         let (quorum, all_replicas) = (context.cluster.settings.get_vote_quorum(), ReplicaSet::from_predicate(|_| true));
         for (vote, agreed) in self.refusable_votes.iter().filter(|(vote, _)| vote.period == period) {
             let (support, mut held) = (self.votes.find_support(*vote, all_replicas, quorum), self.held.clone());
-            // A trip that passes the latch only after the deadline is held in the miss too.
-            if support.signers.len() >= support.get_quorum(quorum)
-                && (!held.apply_setpoints(agreed.iter().copied()) || held.is_latched())
-            {
+            if support.signers.len() >= support.get_quorum(quorum) && !held.apply_setpoints(agreed.iter().copied()) {
                 // The votes may have come too late to be read.
                 if !held.is_latched() || decode_floats(setpoints).eq(held.get_values().iter().copied()) {
                     self.held = held;
@@ -95,14 +92,6 @@ impl Actuation {
             }
         }
         self.held.is_latched()
-    }
-
-    /// Returns what the feedback may show instead of the last application.
-    #[inline]
-    pub fn find_substitute_feedback(&self) -> Option<Vec<u8>> {
-        self.held
-            .is_provisional()
-            .then(|| self.held.get_feedback().iter().flat_map(|value| value.to_le_bytes()).collect())
     }
 
     #[inline]
@@ -157,7 +146,9 @@ impl Actuation {
         if !self.held.apply_setpoints(decode_floats(setpoints)) {
             if !(self.held.is_latched() && may_be_earlier_trip(setpoints, context)) {
                 // The record of the miss that came with the reset may be lost.
-                let detail = format_args!("applied while the actuator was latched, or in place of a held trip");
+                let detail = format_args!(
+                    "applied while the actuator was latched, or in the unknown state after it had left that"
+                );
                 context.report_absence(Check::SafeDefault, period, detail);
                 self.held.reset_latch();
                 self.held.apply_setpoints(decode_floats(setpoints));

@@ -250,9 +250,9 @@ impl EpochLog {
             }
         }
         if reexecution == Reexecution::Skipped {
-            // An earlier version gave its safe setpoints in place of provisional ones, so later steps can match again.
-            let provisional = context.cluster.program.get_provisional_setpoints();
-            if !provisional
+            // An earlier version gave its safe setpoints in place of the unknown-state ones, so later steps can match again.
+            let unknown = context.cluster.program.get_unknown_state_setpoints();
+            if !unknown
                 .is_some_and(|values| values.iter().map(|value| value.to_le_bytes()).eq(setpoints.iter().copied()))
             {
                 self.executed.state = None;

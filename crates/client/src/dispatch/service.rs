@@ -286,7 +286,7 @@ impl Service {
     /// Makes the checks whose result depends only on what is signed.
     fn validate_command(&self, signed: &SignedCommand) -> Result<Command> {
         let command = Command::decode(&signed.frame).context("the frame does not have the size of a command")?;
-        command.validate_submission(&self.node.cluster.program)?;
+        command.validate_submission(&self.node.cluster.program, signed.loop_id)?;
         let Command { sequence, activation_period, expiry_period, issue, .. } = command;
         ensure!(issue.is_some(), "the command has no time of issue");
         self.check_lead_time(&command, self.node.cluster.settings.timing.get_period(signed.signing_time))?;

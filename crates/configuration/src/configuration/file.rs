@@ -6,7 +6,7 @@ use crate::Address;
 use crate::FlightRecorderSettings;
 use crate::keys::parse_public_key;
 use anyhow::{Result, ensure};
-use quorumloop_controller::RideThroughSettings;
+use quorumloop_controller::{ParameterValues, RideThroughSettings};
 use quorumloop_engine::{DEVICE_COUNT_MAX, Timing};
 use quorumloop_files::cluster_keys::check_period;
 use quorumloop_files::toml_file::{check_range, parse_toml};
@@ -14,6 +14,7 @@ use quorumloop_migration::CarryOverLines;
 use quorumloop_node::Polling;
 use quorumloop_wire::{ClusterId, PublicKey, REPLICA_COUNT, Time};
 use serde::{Deserialize, Deserializer, de};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 #[derive(Deserialize)]
@@ -37,7 +38,7 @@ pub struct RootTable {
     pub early_votes: bool,
     /// Has no effect. Stored configurations contain it.
     #[serde(default, rename = "short_votes")]
-    _short_votes: bool,
+    pub(super) _short_votes: bool,
     #[serde(deserialize_with = "deserialize_public_key")]
     pub operator_public_key: PublicKey,
     pub data_directory: Option<PathBuf>,
@@ -56,6 +57,9 @@ pub struct RootTable {
     #[serde(default)]
     pub site: Vec<SiteTable>,
     pub applied: Option<AppliedTable>,
+    /// The controller that could validate the parameters is not available.
+    #[serde(skip)]
+    pub ignores_parameters: bool,
 }
 
 #[derive(Deserialize)]
@@ -67,6 +71,11 @@ pub struct SiteTable {
     pub loops: Option<Vec<String>>,
     pub shard_count: Option<usize>,
     pub shard_size: Option<usize>,
+    #[serde(default)]
+    pub parameters: ParameterValues,
+    /// By loop name.
+    #[serde(default)]
+    pub loop_parameters: BTreeMap<String, ParameterValues>,
     pub sensor: Vec<NodeTable>,
     pub actuator: NodeTable,
     /// The crate `quorumloop-sunspec` reads these tables, on the site's sensor and actuator nodes.

@@ -6,8 +6,8 @@ use quorumloop_files::toml_file::check_range;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-/// The reference inverter trips with this value of this setpoint.
-const DEFAULT_TRIP: (&str, f32) = ("mode", 3.0);
+/// The reference inverter trips with these values of this setpoint.
+const DEFAULT_TRIP: (&str, [f32; 2]) = ("mode", [3.0, 4.0]);
 
 /// The table `flight_recorder`.
 #[derive(Clone, Debug, Deserialize)]
@@ -64,6 +64,6 @@ impl FlightRecorderSettings {
     pub fn find_trip_condition(&self, description: &Description) -> Option<TripCondition> {
         let name = self.trip_setpoint.as_deref().unwrap_or(DEFAULT_TRIP.0);
         let setpoint_index = description.setpoints.iter().position(|setpoint| setpoint.name == name)?;
-        Some(TripCondition { setpoint_index, values: self.trip_values.clone().unwrap_or(vec![DEFAULT_TRIP.1]) })
+        Some(TripCondition { setpoint_index, values: self.trip_values.clone().unwrap_or(DEFAULT_TRIP.1.into()) })
     }
 }

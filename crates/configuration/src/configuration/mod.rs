@@ -91,6 +91,17 @@ impl Configuration {
         RootTable::parse_text(text).and_then(convert_table).with_context(|| path.display().to_string())
     }
 
+    /// Like [`parse`](Self::parse), but ignores parameters that the controller refuses, because it has changed since the recording.
+    pub fn parse_recorded(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
+        Self::parse(text, path, registry).or_else(|error| {
+            let convert_table = |table: RootTable| {
+                let registration = registry.get(&table.controller)?;
+                Self::convert_table(RootTable { ignores_parameters: true, ..table }, text, path, registration)
+            };
+            RootTable::parse_text(text).and_then(convert_table).map_err(|_| error)
+        })
+    }
+
     pub(crate) fn parse_with_registration(text: &str, path: &Path, registration: &Registration) -> Result<Self> {
         let convert_table = |table| Self::convert_table(table, text, path, registration);
         RootTable::parse_text(text).and_then(convert_table).with_context(|| path.display().to_string())
@@ -141,11 +152,10 @@ impl Configuration {
         placement::check_shard_sizes(&self.cluster).with_context(|| self.path.display().to_string())
     }
 
-    /// Refuses a latch that cannot tell the controller's trips. Only an actuator node's start and `preflight` do, so that
+    /// Refuses a controller that does not declare its trips. Only an actuator node's start and `preflight` do, so that
     /// the other commands work with the nodes and recordings of an earlier version.
     pub fn check_trips(&self) -> Result<()> {
-        let result = self.cluster.ride_through.map_or(Ok(()), |policy| policy.check_trips(&self.cluster.program));
-        result.with_context(|| self.path.display().to_string())
+        self.cluster.program.check_trips().with_context(|| self.path.display().to_string())
     }
 
     /// Names the first setting that keeps nodes with `other` from working with these. Keys and addresses may differ.
@@ -163,6 +173,7 @@ impl Configuration {
             ),
             ("the placement of loops", left.shards != right.shards),
             ("the list of sites", left.get_sites() != right.get_sites()),
+            ("the parameters", left.list_parameter_values() != right.list_parameter_values()),
         ];
         differences.into_iter().find_map(|(name, differs)| differs.then_some(name))
     }
@@ -193,6 +204,13 @@ impl Configuration {
         let remedy = "the file does not fit its descriptors, so restore it or run `quorumloop apply`";
         let nodes = nodes::list_planned_nodes(&plan, nodes).context(remedy)?;
         let sites = sites::list_planned_sites(&plan, requests).context(remedy)?;
+        let program = if table.ignores_parameters {
+            program
+        } else {
+            sites::assign_parameters(&program, &table, requests, &sites)?
+        };
+        let mut registration = registration.clone();
+        registration.program = program.clone();
         let planned_timing = plan.get_program().get_timing();
         let unapplied_change = sites::find_changed_site(&plan, requests, &sites)
             .or_else(|| (timing != planned_timing).then(|| "period_us, delay_bound_us or sensor_delay_us".into()));
@@ -216,7 +234,7 @@ impl Configuration {
             data_directory: table.get_data_directory(path),
             cluster: Arc::new(cluster),
             text: text.into(),
-            registration: registration.clone(),
+            registration,
             controller_library: table.controller_library.map(|library| path.with_file_name("").join(library)),
             nodes,
             site_indexes: sites.iter().map(|site| site.id.clone()).zip(0..).collect(),

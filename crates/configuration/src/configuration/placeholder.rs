@@ -103,6 +103,7 @@ impl Configuration {
         registration: &Registration,
     ) -> Result<Self> {
         (table.ride_through, table.flight_recorder) = Default::default();
+        table.ignores_parameters = true;
         Ok(Self { has_placeholder: true, ..Self::convert_table(table, text, path, registration)? })
     }
 }

@@ -4,7 +4,7 @@ use super::file::{RootTable, SiteTable};
 use super::nodes::is_valid_name;
 use super::plan::Plan;
 use anyhow::{Context, Result, bail, ensure};
-use quorumloop_controller::Description;
+use quorumloop_controller::{Description, ProfileBuilder, Program};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, Device, SHARD_SIZE_MAX};
 use quorumloop_files::toml_file::check_range;
 use quorumloop_wire::{LoopId, NodeId, ShardId};
@@ -136,6 +136,25 @@ pub fn list_planned_sites(plan: &Plan, requests: &[SiteRequest]) -> Result<Vec<S
         }
     }
     Ok(sites.into_values().collect())
+}
+
+/// Returns `program` with the parameters of each loop of `sites`. Those of loops that await `apply` are only validated.
+pub fn assign_parameters(
+    program: &Program,
+    root: &RootTable,
+    requests: &[SiteRequest],
+    sites: &[Site],
+) -> Result<Program> {
+    let mut builder = ProfileBuilder::new(program, root.convert_timing()?.period_ns);
+    let sites: HashMap<_, _> = sites.iter().map(|site| (&*site.id, site)).collect();
+    for (table, request) in root.site.iter().zip(requests) {
+        let mut loops: BTreeMap<_, _> = request.loop_names.iter().map(|name| (&**name, None)).collect();
+        let planned = sites.get(request.id).into_iter().flat_map(|site| site.loop_names.iter().zip(&site.loops));
+        loops.extend(planned.map(|(name, &loop_id)| (&**name, Some(loop_id))));
+        (builder.add_site(&table.parameters, &table.loop_parameters, loops.into_iter()))
+            .with_context(|| format!("site {}", request.name))?;
+    }
+    Ok(builder.build_program())
 }
 
 /// Names the first of `requests` that differs from its entry in `sites`, which [`list_planned_sites`] has returned.

@@ -13,6 +13,7 @@ pub fn create_registry() -> Registry {
 pub fn create_blueprint(replica_count: usize, site_count: usize, loop_count: usize) -> DeploymentParameters {
     DeploymentParameters {
         controller: "droop".into(),
+        controller_parameters: Default::default(),
         period_us: 2000.0,
         delay_bound_us: 200.0,
         loop_count,

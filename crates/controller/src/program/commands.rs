@@ -4,8 +4,8 @@ use crate::{Command, CommandError, CommandOrder, CommandRules, Program};
 
 impl Command {
     /// Validates a command that an operator submits. Stored commands of release 0.3.0 can have a fraction in any field.
-    pub fn validate_submission(&self, program: &Program) -> Result<(), CommandError> {
-        let fields = &program.get_description().command_fields;
+    pub fn validate_submission(&self, program: &Program, loop_id: u32) -> Result<(), CommandError> {
+        let fields = program.get_command_fields(loop_id);
         self.validate(fields)?;
         for values in [&self.values].into_iter().chain(&self.fallback) {
             if let Some(&index) = program.law.integer_field_indexes.iter().find(|&&index| values[index].fract() != 0.0)

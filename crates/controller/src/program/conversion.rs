@@ -73,7 +73,7 @@ impl Program {
             None => import_version_1_state(parts.commands, commands),
         }
         convert_periods(commands, conversion);
-        Ok(validate_state(commands, &self.law.description.command_fields)?)
+        Ok(validate_state(commands, self.get_command_fields(conversion.loop_id))?)
     }
 
     /// Applies [`CommandHistory::end_replaced_latches`](crate::CommandHistory::end_replaced_latches) to `state`, which is

@@ -13,6 +13,7 @@ mod optional_items;
 mod preemption;
 mod program;
 mod ride_through;
+mod trips;
 
 /// Fails without the panic hook. A process that another test forks while the hook prints a backtrace inherits its locks.
 fn assert_promise(holds: bool, message: &str) {

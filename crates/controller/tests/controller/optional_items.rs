@@ -111,7 +111,7 @@ fn a_c_library_may_define_the_optional_functions() {
         bool quorumloop_is_latching_command(const float *values) { return values[0] == 0; }";
     let program = load_source(&format!("{EXAMPLE}{functions}")).unwrap().program;
     assert_eq!(program.get_plausible_ranges(), [-1.0..=16.0, UNLIMITED_RANGE]);
-    assert_eq!([7.0, 8.0].map(|value| program.is_declared_trip(0, value)), [Some(true), Some(false)]);
+    assert_eq!([7.0, 8.0].map(|value| program.is_trip(0, value)), [true, false]);
     assert_eq!([0, 1].map(|index| program.is_channel_used(index)), [true, false]);
     assert_eq!([&[0.0][..], &[1.0], &[]].map(|values| program.is_latching_command(values)), [true, false, false]);
 }

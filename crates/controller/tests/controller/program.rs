@@ -170,10 +170,10 @@ fn panics_and_non_finite_setpoints_are_errors() {
 }
 
 #[test]
-fn only_a_valid_command_reaches_the_controller() {
+fn a_command_reaches_the_controller_within_its_range_or_not_at_all() {
     let TestLoop { program, mut buffer, context } =
         TestLoop::new(|_, input, setpoints| setpoints[0] = input.command.map_or(-1.0, |command| command[0]));
-    for (command, expected) in [(&[0.5][..], 0.5), (&[1.5], -1.0), (&[f32::NAN], -1.0), (&[], -1.0)] {
+    for (command, expected) in [(&[0.5][..], 0.5), (&[1.5], 1.0), (&[f32::NAN], -1.0), (&[], -1.0)] {
         let mut setpoints = [0.0; 4];
         program.execute_step_with_command(&context, &[], Some(command), &mut buffer[1..], &mut setpoints).unwrap();
         assert_eq!(setpoints[0], expected);

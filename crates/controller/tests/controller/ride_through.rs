@@ -1,8 +1,32 @@
 //! What an actuator holds in missed periods.
 
-use crate::command::Follower;
 use quorumloop_controller::*;
 use std::ops::RangeInclusive;
+
+/// Has a power and a mode, of which 2 is a trip.
+struct Follower;
+
+impl Controller for Follower {
+    type State = ();
+
+    fn get_description(&self) -> Description {
+        Description {
+            name: "follower".into(),
+            channels: vec![Channel::new("unused", "")],
+            sources: vec![Source::new("meter", [0])],
+            setpoints: vec![Setpoint::new("power", "kW", 0.0), Setpoint::new("mode", "", 0.0)],
+            ..Description::default()
+        }
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) {}
+
+    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        (setpoint_index == 1).then_some(2.0..=2.0)
+    }
+}
 
 fn create_policy(settings: RideThroughSettings) -> Result<RideThrough, RideThroughError> {
     RideThrough::new(&settings, &Follower.get_description())
@@ -69,9 +93,8 @@ fn the_latch_admits_only_a_trip_and_keeps_it_until_a_reset() {
     assert!(held.apply_setpoints([10.0, 1.0].into_iter()));
 }
 
-/// Keeps the mode through a miss, and lowers the power by at most the first field's value. The second field says whether it
-/// declares mode 2 as a trip.
-struct Keeper(f32, bool);
+/// Keeps the mode through a miss, and lowers the power by at most its field's value.
+struct Keeper(f32);
 
 impl Controller for Keeper {
     type State = ();
@@ -85,7 +108,7 @@ impl Controller for Keeper {
     fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
 
     fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
-        (self.1 && setpoint_index == 1).then_some(2.0..=2.0)
+        Follower.get_trip_range(setpoint_index)
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
@@ -95,8 +118,7 @@ impl Controller for Keeper {
 
 #[test]
 fn safe_setpoints_that_fall_in_steps_reach_their_end_under_a_policy() {
-    let mut held =
-        HeldSetpoints::new(&Program::new(Keeper(2.0, false)).unwrap(), create_policy(Default::default()).ok());
+    let mut held = HeldSetpoints::new(&Program::new(Keeper(2.0)).unwrap(), create_policy(Default::default()).ok());
     assert!(held.apply_setpoints([100.0, 1.0].into_iter()));
     (0..75).for_each(|_| held.note_misses(1));
     assert_eq!(held.get_values(), [0.0, 1.0]);
@@ -106,7 +128,7 @@ fn safe_setpoints_that_fall_in_steps_reach_their_end_under_a_policy() {
 fn the_final_safe_setpoints_are_the_end_of_their_steps() {
     for (step, expected_power) in [(0.0, 100.0), (0.001, 0.0), (2.0, 0.0)] {
         let mut held = [100.0, 1.0];
-        Program::new(Keeper(step, false)).unwrap().write_final_safe_setpoints(&mut held);
+        Program::new(Keeper(step)).unwrap().write_final_safe_setpoints(&mut held);
         assert_eq!(held, [expected_power, 1.0], "step={step}");
     }
 }
@@ -144,8 +166,7 @@ fn the_final_safe_setpoints_include_the_steps_after_a_long_ramp() {
 #[test]
 fn a_trip_passes_the_latch_without_the_power_whatever_is_kept_or_ramped() {
     for names in [&[][..], &["power"], &["power", "mode"]] {
-        // A ramped setpoint that is kept at any value is a quantity, unless the controller declares its trips.
-        let create_keeper = |step| Program::new(Keeper(step, names.contains(&"mode")));
+        let create_keeper = |step| Program::new(Keeper(step));
         let programs = [(Program::new(Follower), 0.0), (create_keeper(100.0), 0.0), (create_keeper(0.0), 5.0)];
         for (program, expected_power) in programs.map(|(program, power)| (program.unwrap(), power)) {
             let ramped_setpoints = Some(names.iter().map(ToString::to_string).collect());
@@ -189,36 +210,6 @@ fn invalid_settings_are_named() {
     }
 }
 
-/// Its first setpoint is a limit with the safe value 100. It keeps one of up to 50 through a miss.
-struct Limiter;
-
-impl Controller for Limiter {
-    type State = ();
-
-    fn get_description(&self) -> Description {
-        let mut description = Follower.get_description();
-        (description.setpoints[0].unit, description.setpoints[0].safe_value) = ("%".into(), 100.0);
-        description
-    }
-
-    fn get_initial_state(&self, _loop_id: u32) {}
-
-    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
-
-    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
-        (held[0], held[1]) = (if held[0] <= 50.0 { held[0] } else { declared[0] }, declared[1]);
-    }
-}
-
-#[test]
-fn the_latch_admits_a_trip_to_a_limit_of_zero() {
-    let mut held = HeldSetpoints::new(&Program::new(Limiter).unwrap(), create_policy(Default::default()).ok());
-    assert!(held.apply_setpoints([100.0, 1.0].into_iter()));
-    held.note_misses(i64::MAX);
-    held.apply_setpoints([0.0, 1.0].into_iter());
-    assert_eq!((held.is_latched(), held.get_values()), (true, &[0.0, 0.0][..]));
-}
-
 /// Has one setpoint, whose values in `kept_range` it keeps through a miss.
 #[derive(Clone, Debug)]
 struct RangeKeeper {
@@ -235,10 +226,7 @@ impl RangeKeeper {
     /// Latches at the safe value, and returns what is held after each of `agreed_values`.
     fn list_latched_values(&self, is_ramped: bool, agreed_values: &[f32]) -> Vec<f32> {
         let ramped_setpoints = Some(Vec::from_iter(is_ramped.then(|| "value".into())));
-        self.list_values_under_settings(RideThroughSettings { ramped_setpoints, ..Default::default() }, agreed_values)
-    }
-
-    fn list_values_under_settings(&self, settings: RideThroughSettings, agreed_values: &[f32]) -> Vec<f32> {
+        let settings = RideThroughSettings { ramped_setpoints, ..Default::default() };
         let policy = RideThrough::new(&settings, &self.get_description()).unwrap();
         let mut held = HeldSetpoints::new(&Program::new(self.clone()).unwrap(), Some(policy));
         assert!(held.apply_setpoints([self.setpoint.safe_value].into_iter()));
@@ -275,8 +263,9 @@ impl Controller for RangeKeeper {
 #[test]
 fn the_latch_lowers_a_kept_limit_and_never_raises_it() {
     for (kept_max, is_ramped) in [(50.0, true), (90.0, true), (100.0, false)] {
-        let values = RangeKeeper::new("%", 100.0, 0.0..=kept_max).list_latched_values(is_ramped, &[40.0, 20.0, 40.0]);
-        assert_eq!(values, [40.0, 20.0, 20.0], "kept_max={kept_max}");
+        let limit = RangeKeeper { trip_range: Some(0.0..=kept_max), ..RangeKeeper::new("%", 100.0, 0.0..=kept_max) };
+        let values = limit.list_latched_values(is_ramped, &[40.0, 20.0, 40.0, 0.0]);
+        assert_eq!(values, [40.0, 20.0, 20.0, 0.0], "kept_max={kept_max}");
     }
 }
 
@@ -291,7 +280,7 @@ fn the_latch_refuses_a_kept_quantity_with_or_without_a_unit() {
 }
 
 #[test]
-fn a_declared_trip_range_replaces_the_inference() {
+fn only_a_value_within_the_trip_range_passes_the_latch() {
     let contactor = RangeKeeper { trip_range: Some(EMPTY_RANGE), ..RangeKeeper::new("", 0.0, UNLIMITED_RANGE) };
     assert_eq!(contactor.list_latched_values(false, &[1.0]), [0.0]);
     let limit = RangeKeeper { trip_range: Some(0.0..=30.0), ..RangeKeeper::new("%", 100.0, UNLIMITED_RANGE) };
@@ -312,68 +301,9 @@ fn a_declared_trip_replaces_a_lower_kept_mode_but_no_lower_limit() {
 }
 
 #[test]
-fn a_restart_restores_a_kept_limit_but_no_kept_power_or_contactor() {
-    for (controller, held, expected) in [
-        (RangeKeeper::new("%", 100.0, 0.0..=90.0), 20.0, 20.0),
-        (RangeKeeper::new("", 0.0, 3.0..=3.0), 3.0, 3.0),
-        (RangeKeeper::new("kW", 0.0, UNLIMITED_RANGE), 80.0, 0.0),
-        (RangeKeeper::new("", 0.0, UNLIMITED_RANGE), 1.0, 0.0),
-    ] {
-        assert_eq!(Program::new(controller).unwrap().extract_trips(&[held], None), [expected]);
-    }
-}
-
-#[test]
 fn a_trip_of_a_mode_replaces_a_lower_one_below_the_safe_value() {
     for (unit, is_ramped, expected) in [("", false, 2.0), ("", true, 1.0), ("%", false, 1.0)] {
         let controller = RangeKeeper { trip_range: Some(1.0..=2.0), ..RangeKeeper::new(unit, 3.0, UNLIMITED_RANGE) };
         assert_eq!(controller.list_latched_values(is_ramped, &[1.0, 2.0]), [1.0, expected], "unit={unit:?}");
-    }
-}
-
-#[test]
-fn a_latch_that_would_have_to_guess_the_trips_is_refused() {
-    let check_trips = |controller: &RangeKeeper, trip_setpoints| {
-        let settings = RideThroughSettings { trip_setpoints, ..Default::default() };
-        RideThrough::new(&settings, &controller.get_description())?
-            .check_trips(&Program::new(controller.clone()).unwrap())
-    };
-    for (unit, safe_value, kept_range, is_ambiguous) in [
-        ("", 0.0, UNLIMITED_RANGE, true),
-        ("", 1.0, 0.0..=1.0, true),
-        ("%", 100.0, 0.0..=100.0, true),
-        ("%", 100.0, 0.0..=90.0, false),
-        ("kW", 0.0, UNLIMITED_RANGE, false),
-        ("", 0.0, 1.0..=1.0, true),
-        ("", 0.0, 3.0..=3.0, false),
-    ] {
-        let controller = RangeKeeper::new(unit, safe_value, kept_range);
-        let message = check_trips(&controller, None).err().map(|error| error.to_string());
-        assert_eq!(
-            message.is_some_and(|text| text.contains(r#"keeps values of ["value"]"#)),
-            is_ambiguous,
-            "{controller:?}"
-        );
-        assert_eq!(check_trips(&controller, Some(Vec::new())), Ok(()));
-        assert!(check_trips(&controller, Some(vec!["other".into()])).is_err());
-        assert_eq!(check_trips(&RangeKeeper { trip_range: Some(EMPTY_RANGE), ..controller }, None), Ok(()));
-    }
-}
-
-#[test]
-fn trip_setpoints_decide_for_a_setpoint_that_is_kept_at_any_value() {
-    // A contactor or a trip flag, a ramped mode, and a cooling or a limit.
-    for (unit, safe_value, is_ramped, agreed) in
-        [("", 0.0, false, 1.0), ("", 0.0, true, 3.0), ("%", 100.0, true, 0.0), ("%", 100.0, true, 30.0)]
-    {
-        for (is_listed, expected) in [(false, safe_value), (true, agreed)] {
-            let [ramped_setpoints, trip_setpoints] =
-                [is_ramped, is_listed].map(|has_name| Some(Vec::from_iter(has_name.then(|| "value".into()))));
-            let settings = RideThroughSettings { ramped_setpoints, trip_setpoints, ..Default::default() };
-            let controller = RangeKeeper::new(unit, safe_value, UNLIMITED_RANGE);
-            let policy = RideThrough::new(&settings, &controller.get_description()).ok();
-            assert_eq!(controller.list_values_under_settings(settings, &[agreed]), [expected], "{controller:?}");
-            assert_eq!(Program::new(controller).unwrap().extract_trips(&[agreed], policy), [expected]);
-        }
     }
 }

@@ -59,7 +59,7 @@ pub fn start_saving(
 ) -> io::Result<SavingThread> {
     let ((stop, stop_receiver), (exit_sender, exit)) = (channel(), channel());
     let (mut saved_at, mut is_last) = (Instant::now(), false);
-    let (mirror, monitor) = (devices.mirror.clone(), devices.period_writes.clone());
+    let monitor = devices.period_writes.clone();
     let mut saved_periods = vec![0; node.get_shards().count()];
     std::thread::Builder::new().name("periods".into()).spawn(move || {
         while !is_last {
@@ -92,9 +92,6 @@ pub fn start_saving(
             }
             drop(observer);
             monitor.run_write(|| file.save_periods(&node, &applied_periods));
-            if file.has_periods() {
-                mirror.note_saved_periods();
-            }
             (saved_periods, saved_at) = (applied_periods, Instant::now());
         }
         if let Some(failure) = monitor.find_failure() {

@@ -9,12 +9,12 @@ mod clock_monitor;
 mod device_health;
 mod directory_lock;
 mod failure;
+mod last_run;
 mod orderly_stop;
 mod peers;
 mod reload;
 mod scheduling;
 mod state_claims;
-mod stop_marker;
 mod stored_state;
 mod supervisor;
 mod telemetry;
@@ -31,6 +31,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clock_monitor::ClockMonitor;
 use directory_lock::DirectoryLock;
 use failure::{classify_read_error, classify_startup_error, classify_system_error};
+use last_run::RunLog;
 use peers::Peers;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::dispatch::list_commands_in_force;
@@ -273,8 +274,7 @@ impl Daemon {
         let mut node = self.create_device_node();
         let first_period = node.cluster.settings.timing.get_period(clock.now);
         let file = AppliedPeriods::read_from_directory(&mut node, &self.data_directory, clock.monotonic);
-        let mut devices = ActuatorDevices::new(&mut node, &self.node.public_key, first_period, &self.data_directory)
-            .map_err(classify_system_error)?;
+        let mut devices = ActuatorDevices::new(node.cluster.clone(), first_period);
         self.applied_periods = Some((file, node.clone()));
         let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
         let workers = create_actuator_workers(node, clock, take_device);
@@ -319,10 +319,15 @@ impl Daemon {
         let stored_state = is_replica.then(|| {
             StoredStateSummary::log_stored_state(host.get_node(), &mut open_node.stored, &self.data_directory)
         });
+        let run_log = actuator_devices.as_ref().map(|_| RunLog::start_thread(&self.data_directory));
+        let run_log = run_log.transpose().map_err(classify_system_error)?;
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
-        if actuator_devices.as_ref().is_some_and(|devices| devices.is_restart_loop) {
+        if let Some(RunLog { downtime, .. }) = run_log {
+            telemetry.observer.lock_observer().count_downtime(downtime);
+        }
+        if run_log.as_ref().is_some_and(|run_log| run_log.is_restart_loop) {
             tracing::warn!("this node keeps restarting, and its loops miss their deadlines each time");
             telemetry.observer.lock_observer().note_restart_loop(open_node.host.read_clock().monotonic);
         }
@@ -372,7 +377,7 @@ impl Daemon {
         }
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
         let last_write = runtime.stop_threads();
-        drop((actuator_devices, telemetry, period_saving));
+        drop((run_log, actuator_devices, telemetry, period_saving));
         last_write.with_context(|| format!("{name} has stopped, but cannot save checkpoints"))?;
         tracing::info!("{name} has stopped");
         Ok(())

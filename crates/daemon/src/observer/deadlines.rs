@@ -56,6 +56,11 @@ impl DeadlineCounter {
         second.recurring_miss_count += if is_recurring { count } else { 0 };
     }
 
+    /// These misses precede the process, so they are in none of its seconds.
+    pub fn count_downtime(&mut self, miss_count: u64) {
+        self.totals.missed_count += miss_count;
+    }
+
     pub fn summarize_deadlines(&self, period_ns: Time, monotonic: Time) -> Deadlines {
         let recent =
             self.seconds.iter().filter(|second| monotonic / 1_000_000_000 - second.index < RECENT_DURATION_S as i64);

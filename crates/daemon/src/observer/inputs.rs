@@ -16,20 +16,14 @@ const LISTED_CHANNEL_COUNT_MAX: usize = 6;
 
 pub struct StaleInputs {
     program: Program,
-    /// By channel index, in periods; `None` for a channel that the controller does not use.
-    age_limits: Vec<Option<u16>>,
+    period_ns: Time,
     /// By loop and channel index: the monotonic time at which it was last stale.
     stale_channels: BTreeMap<LoopId, BTreeMap<usize, Time>>,
 }
 
 impl StaleInputs {
     pub fn new(program: &Program, period_ns: Time) -> Self {
-        let find_limit = |index| {
-            let period_count = Time::from(program.get_age_limit_ms(index)) * 1_000_000 / period_ns;
-            program.is_channel_used(index).then(|| period_count.clamp(AGE_LIMIT_MIN, (AGE_UNKNOWN - 1).into()) as u16)
-        };
-        let age_limits = (0..program.get_description().channels.len()).map(find_limit).collect();
-        Self { program: program.clone(), age_limits, stale_channels: BTreeMap::new() }
+        Self { program: program.clone(), period_ns, stale_channels: BTreeMap::new() }
     }
 
     /// `ages` has a little-endian `u16` per channel, or nothing if all are 0.
@@ -39,8 +33,11 @@ impl StaleInputs {
         }
         let mut channels = self.stale_channels.remove(&loop_id).unwrap_or_default();
         let previous_count = channels.len();
-        for (index, (&age, limit)) in ages.as_chunks().0.iter().zip(&self.age_limits).enumerate() {
-            if limit.is_some_and(|limit| u16::from_le_bytes(age) > limit) {
+        let age_limits_ms = &self.program.get_profile(loop_id).age_limits_ms;
+        for (index, (&age, &limit_ms)) in ages.as_chunks().0.iter().zip(age_limits_ms).enumerate() {
+            let limit =
+                (Time::from(limit_ms) * 1_000_000 / self.period_ns).clamp(AGE_LIMIT_MIN, (AGE_UNKNOWN - 1).into());
+            if self.program.is_channel_used(index) && Time::from(u16::from_le_bytes(age)) > limit {
                 channels.insert(index, monotonic);
             }
         }
@@ -60,7 +57,7 @@ impl StaleInputs {
         let (description, mut remainder) = (self.program.get_description(), channels.clone());
         let mut names = Vec::new();
         for source in &description.sources {
-            let used = source.channel_indexes.iter().filter(|&&index| self.age_limits[index].is_some());
+            let used = source.channel_indexes.iter().filter(|&&index| self.program.is_channel_used(index));
             if used.clone().count() > 1 && used.clone().all(|index| channels.contains_key(index)) {
                 names.push(format!("the source {}", source.name));
                 used.for_each(|index| _ = remainder.remove(index));

@@ -4,6 +4,7 @@ mod conditions;
 mod deadlines;
 mod failed_steps;
 mod inputs;
+mod late_outputs;
 mod loop_values;
 mod lost_state;
 mod peers;
@@ -13,6 +14,7 @@ mod votes;
 use deadlines::DeadlineCounter;
 use failed_steps::{FailedStep, FailedSteps};
 use inputs::StaleInputs;
+use late_outputs::LateOutputs;
 use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
@@ -58,6 +60,7 @@ pub struct Observer {
     deadlines: DeadlineCounter,
     stalled_loops: BTreeSet<LoopId>,
     failed_steps: FailedSteps,
+    late_outputs: LateOutputs,
     stale_inputs: StaleInputs,
     loop_values: LoopValues,
     tree: MerkleTree,
@@ -88,6 +91,7 @@ impl Observer {
             deadlines: DeadlineCounter::default(),
             stalled_loops: BTreeSet::new(),
             failed_steps: FailedSteps::default(),
+            late_outputs: LateOutputs::default(),
             stale_inputs: StaleInputs::new(&node.cluster.program, node.cluster.settings.timing.period_ns),
             loop_values: LoopValues::new(node.cluster.clone()),
             tree: MerkleTree::default(),
@@ -138,6 +142,13 @@ impl Observer {
     /// `started_at` is the monotonic time of this process's start.
     pub(crate) fn note_restart_loop(&mut self, started_at: Time) {
         self.deadlines.looping_start_time = Some(started_at);
+    }
+
+    /// Counts each period between the previous process of this actuator node and this one as a miss of every loop.
+    pub(crate) fn count_downtime(&mut self, downtime: Time) {
+        let loop_count: usize = self.shards.values().map(|state| state.loops.len()).sum();
+        let period_count = self.node.cluster.settings.timing.round_to_periods(downtime);
+        self.deadlines.count_downtime((period_count as u64).saturating_mul(loop_count as u64));
     }
 
     /// Returns the last period that this process has applied in each of its shards, or 0.
@@ -207,6 +218,9 @@ impl Observer {
                 self.loop_values.store_setpoints(loop_id, setpoints);
                 self.deadlines.count_misses(loop_id, period_count as u64, clock.monotonic)
             }
+            Record::LateOutput { loop_id, period, lateness } => {
+                self.late_outputs.note_output(loop_id, period, lateness, clock.monotonic)
+            }
             Record::Heard { peer } => state.links.entry(peer).or_default().heard_at = Some(clock.monotonic),
             Record::LateHop { peer, .. } => {
                 state.links.entry(peer).or_default().note_late_hop(clock.monotonic);
@@ -254,12 +268,13 @@ impl Observer {
                 votes: (!state.loops.is_empty()).then(|| std::array::from_fn(count_votes)),
             }
         };
+        let alarms = self.late_outputs.add_alarms(self.alarms.clone(), clock.monotonic);
         let is_actuator = self.shards.values().any(|state| !state.loops.is_empty());
         NodeReport {
             shards: self.shards.iter().map(|(&id, state)| (id, report_shard(state))).collect(),
             deadlines: is_actuator.then(|| self.deadlines.summarize_deadlines(timing.period_ns, clock.monotonic)),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
-            alarms: conditions::add_condition_alarms(&self.node, self.alarms.clone()).list_alarms(),
+            alarms: conditions::add_condition_alarms(&self.node, alarms).list_alarms(),
             condition_masks: self.node.command_mailbox.read_condition_masks().collect(),
             initial_state_loops: self.lost_state.list_loops(),
             setpoints: self.loop_values.list_setpoints(),

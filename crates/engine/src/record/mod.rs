@@ -52,6 +52,12 @@ pub enum Record<'a> {
         period_count: i64,
         setpoints: &'a [u8],
     },
+    /// The device call for the loop's last [`Record::Applied`] returned `lateness` after its deadline.
+    LateOutput {
+        loop_id: LoopId,
+        period: Period,
+        lateness: Time,
+    },
     /// The ride-through latch was already closed at the loop's next [`Record::Missed`].
     Latched {
         loop_id: LoopId,

@@ -113,6 +113,11 @@ impl<'a> Block<'a> {
                 period: reader.read_number("period")?,
                 duration: reader.read_number("duration")?,
             },
+            50 => Record::LateOutput {
+                loop_id: reader.read_u32()?,
+                period: reader.read_number("period")?,
+                lateness: reader.read_number("lateness")?,
+            },
             42 => Record::Latched { loop_id: reader.read_u32()? },
             19 => Record::CommandSaved {
                 loop_id: reader.read_u32()?,

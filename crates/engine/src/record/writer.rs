@@ -129,6 +129,9 @@ impl BlockWriter {
             Record::LateStep { loop_id, period, duration } => {
                 self.put([41]).put(loop_id.to_le_bytes()).put(period.to_le_bytes()).put(duration.to_le_bytes())
             }
+            Record::LateOutput { loop_id, period, lateness } => {
+                self.put([50]).put(loop_id.to_le_bytes()).put(period.to_le_bytes()).put(lateness.to_le_bytes())
+            }
             Record::Latched { loop_id } => self.put([42]).put(loop_id.to_le_bytes()),
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),

@@ -1,26 +1,16 @@
 //! What a node does with old or excessive input.
 
 use crate::cluster::{ACTUATOR, SENSORS, TIMING};
-use quorumloop_controller::{
-    Channel, Controller, Description, Input, Program, Registry, RideThrough, RideThroughSettings, Setpoint, Source,
-};
+use quorumloop_controller::{Program, Registry};
 use quorumloop_engine::*;
+use quorumloop_inverter::site::UNKNOWN_STATE_SETPOINTS;
 use quorumloop_wire::*;
-use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::mem::take;
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 const FIRST_PERIOD: Period = 1000;
 const TIMELINE_ID: u32 = 7;
-
-thread_local! {
-    /// The duration of the next query of [`SlowQueryController`].
-    static NEXT_QUERY_DURATION: Cell<Time> = const { Cell::new(0) };
-    /// The time that its queries have taken since the last clock reading.
-    static QUERY_TIME: Cell<Time> = const { Cell::new(0) };
-}
 
 fn create_cluster(loop_count: usize) -> Arc<Cluster> {
     let mut registry = Registry::default();
@@ -61,12 +51,15 @@ struct QueueHost {
     replicas: Vec<Node>,
     /// After this many clock readings a period passes at once, and the counter is reset.
     stall: Option<(usize, Arc<Mutex<usize>>)>,
+    /// The period and the lateness of each [`Record::LateOutput`].
+    late_outputs: Vec<(Period, Time)>,
 }
 
 impl QueueHost {
     fn new(cluster: &Cluster, node_id: NodeId) -> Self {
         let peers = cluster.shards[0].get_peers(node_id).to_vec();
-        Self { now: TIMING.get_tick(FIRST_PERIOD - 1), peers, ..Self::default() }
+        // An actuator node applies nothing in its first 8 periods.
+        Self { now: TIMING.get_tick(FIRST_PERIOD - if node_id == ACTUATOR { 8 } else { 1 }), peers, ..Self::default() }
     }
 
     fn push_datagrams(&mut self, sender: NodeId, datagrams: &[u8]) {
@@ -91,7 +84,6 @@ impl QueueHost {
 
 impl Host for QueueHost {
     fn read_clock(&mut self) -> Clock {
-        self.now += QUERY_TIME.take();
         let clock = Clock { now: self.now, monotonic: self.now };
         self.stall.iter_mut().for_each(|(reading_count, _)| *reading_count -= 1);
         if let Some((_, counter)) = self.stall.take_if(|(reading_count, _)| *reading_count == 0) {
@@ -122,7 +114,13 @@ impl Host for QueueHost {
         }
     }
 
-    fn record_block(&mut self, _: ShardId, _: &[u8]) {}
+    fn record_block(&mut self, _: ShardId, bytes: &[u8]) {
+        for record in Block::parse(bytes).unwrap() {
+            if let Record::LateOutput { period, lateness, .. } = record.unwrap() {
+                self.late_outputs.push((period, lateness));
+            }
+        }
+    }
 
     fn save_certificate(&mut self, _: LoopId, _: &[u8]) -> bool {
         true
@@ -203,8 +201,8 @@ impl ActuatorDevice for ApplicationCounter {
 
 /// No program can read a clock and call a device in one indivisible step.
 #[test]
-#[should_panic(expected = "applied after the deadline")]
-fn known_issue_a_stall_after_the_last_clock_reading_delays_an_application() {
+fn an_application_that_a_stall_has_delayed_beyond_its_deadline_is_reported() {
+    let mut late_count = 0;
     let cluster = create_cluster(1);
     let (replicas, setpoints) =
         ([0, 1, 2].map(|id| create_node(&cluster, id)), cluster.program.get_default_setpoints());
@@ -218,59 +216,30 @@ fn known_issue_a_stall_after_the_last_clock_reading_delays_an_application() {
         host.push_quorum(FIRST_PERIOD, &setpoints);
         host.stall = Some((reading_count, applied_count.clone()));
         host.poll_until_idle(&mut *worker, TIMING.get_tick(FIRST_PERIOD));
-        assert!(host.stall.is_some() || *applied_count.lock().unwrap() == 0, "applied after the deadline");
+        let is_late = host.stall.is_none() && *applied_count.lock().unwrap() > 0;
+        let is_reported = matches!(host.late_outputs[..], [(FIRST_PERIOD, 0..2_000_000)]);
+        assert_eq!(is_reported, is_late, "reading_count={reading_count}: {:?}", host.late_outputs);
+        late_count += usize::from(is_late);
     }
-}
-
-const RUNNING_SETPOINTS: [f32; 2] = [500.0, 1.0];
-const PROVISIONAL_SETPOINTS: [f32; 2] = [7.0, 0.0];
-const TRIP_SETPOINTS: [f32; 2] = [0.0, 2.0];
-
-struct SlowQueryController;
-
-impl Controller for SlowQueryController {
-    type State = ();
-
-    fn get_description(&self) -> Description {
-        Description {
-            name: "slow-query".into(),
-            version: 1,
-            channels: vec![Channel::new("voltage", "V")],
-            sources: vec![Source::new("meter", [0])],
-            setpoints: vec![Setpoint::new("power", "kW", 0.0), Setpoint::new("mode", "", 0.0)],
-            command_fields: vec![],
-        }
-    }
-
-    fn get_initial_state(&self, _: u32) {}
-
-    fn step(&self, _: &mut (), _: &Input, _: &mut [f32]) {}
-
-    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
-        QUERY_TIME.set(QUERY_TIME.get() + NEXT_QUERY_DURATION.take());
-        held.copy_from_slice(if held[1] == TRIP_SETPOINTS[1] { &TRIP_SETPOINTS } else { declared });
-    }
-
-    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
-        (setpoint_index == 1).then_some(TRIP_SETPOINTS[1]..=TRIP_SETPOINTS[1])
-    }
-
-    fn get_provisional_setpoints(&self) -> Option<Vec<f32>> {
-        Some(PROVISIONAL_SETPOINTS.into())
-    }
+    assert_eq!(late_count, 1);
 }
 
 #[derive(Debug, PartialEq)]
 enum DeviceCall {
-    Application(Period, Vec<f32>),
+    /// With the deadline.
+    Application(Period, Time, Vec<f32>),
     Miss(Period, Vec<f32>),
 }
 
 struct CallRecorder(Arc<Mutex<Vec<DeviceCall>>>);
 
 impl ActuatorDevice for CallRecorder {
-    fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]) {
-        self.0.lock().unwrap().push(DeviceCall::Application(period, setpoints.into()));
+    fn apply_setpoints(&mut self, _: Period, _: &[f32]) {
+        unreachable!("the node passes the deadline");
+    }
+
+    fn apply_setpoints_before(&mut self, period: Period, deadline: Time, setpoints: &[f32]) {
+        self.0.lock().unwrap().push(DeviceCall::Application(period, deadline, setpoints.into()));
     }
 
     fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]) {
@@ -278,46 +247,45 @@ impl ActuatorDevice for CallRecorder {
     }
 }
 
-/// After `RUNNING_SETPOINTS` in `FIRST_PERIOD` and misses up to `period`, the replicas vote for `setpoints` in 2 periods.
-/// The first query in `period` takes `query_duration`. Returns the device's calls for those 2 periods.
-fn run_slow_query(period: Period, setpoints: [f32; 2], query_duration: Time) -> Vec<DeviceCall> {
-    let program = Program::new(SlowQueryController).unwrap().with_isolation(false);
-    let settings =
-        RideThroughSettings { hold_until_miss: 4, ramp_until_miss: 5, latch_at_miss: 6, ..Default::default() };
-    let policy = RideThrough::new(&settings, program.get_description()).unwrap();
-    let cluster = Arc::new(create_program_cluster(program, 1).with_ride_through(Some(policy)));
+/// Runs an inverter's new actuator node up to `last_period`, and returns the calls of its device.
+fn list_device_calls(
+    device_kind: DeviceKind,
+    last_period: Period,
+    find_agreed_setpoints: impl Fn(Period) -> Option<[f32; 4]>,
+) -> Vec<DeviceCall> {
+    let cluster = create_cluster(1);
     let (host, calls) = (&mut QueueHost::new(&cluster, ACTUATOR), Arc::new(Mutex::new(Vec::new())));
     host.replicas = [0, 1, 2].map(|id| create_node(&cluster, id)).into();
-    let create_device = |_| Box::new(CallRecorder(calls.clone())) as _;
-    let worker =
-        &mut *create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device).remove(0);
-    host.poll_until_idle(worker, host.now);
-    host.push_quorum(FIRST_PERIOD, &RUNNING_SETPOINTS);
-    (FIRST_PERIOD..=period).for_each(|period| host.poll_until_idle(worker, TIMING.get_tick(period)));
-    calls.lock().unwrap().clear();
-    NEXT_QUERY_DURATION.set(query_duration);
-    for period in [period, period + 1] {
-        host.push_quorum(period, &setpoints);
-        host.poll_until_idle(worker, host.now.max(TIMING.get_tick(period)));
+    let (node, create_device) =
+        (Node { device_kind, ..create_node(&cluster, ACTUATOR) }, |_| Box::new(CallRecorder(calls.clone())) as _);
+    let worker = &mut *create_actuator_workers(node, host.read_clock(), create_device).remove(0);
+    for period in TIMING.get_period(host.now)..=last_period {
+        host.poll_until_idle(worker, TIMING.get_tick(period));
+        find_agreed_setpoints(period).into_iter().for_each(|setpoints| host.push_quorum(period, &setpoints));
+        host.poll_until_idle(worker, TIMING.get_tick(period) + TIMING.period_ns / 2);
     }
     take(&mut calls.lock().unwrap())
 }
 
-/// The node asks the controller whether provisional setpoints would replace a trip, and whether a trip passes the latch.
 #[test]
-fn a_query_of_the_controller_that_ends_after_the_deadline_turns_the_period_into_a_miss() {
-    for (miss_count, setpoints, held_setpoints) in [
-        (0, PROVISIONAL_SETPOINTS, RUNNING_SETPOINTS),
-        (2, PROVISIONAL_SETPOINTS, RUNNING_SETPOINTS),
-        (10, TRIP_SETPOINTS, TRIP_SETPOINTS),
-    ] {
-        let period = FIRST_PERIOD + miss_count + 1;
-        let create_application = |period| DeviceCall::Application(period, setpoints.into());
-        let expected_calls = [create_application(period), create_application(period + 1)];
-        assert_eq!(run_slow_query(period, setpoints, TIMING.period_ns / 2), expected_calls);
-        let expected_calls = [DeviceCall::Miss(period, held_setpoints.into()), create_application(period + 1)];
-        assert_eq!(run_slow_query(period, setpoints, TIMING.period_ns), expected_calls);
+fn every_kind_of_new_actuator_node_leaves_its_device_alone_until_the_same_first_application() {
+    let running = [500.0, 0.0, 1.0, 40.0];
+    for device_kind in [DeviceKind::Real, DeviceKind::Simulated, DeviceKind::Testbed] {
+        let calls =
+            list_device_calls(device_kind, FIRST_PERIOD + 2, |period| (period <= FIRST_PERIOD).then_some(running));
+        let expected_calls = [
+            DeviceCall::Application(FIRST_PERIOD, TIMING.get_tick(FIRST_PERIOD + 1), running.into()),
+            DeviceCall::Miss(FIRST_PERIOD + 1, vec![0.0, 0.0, 0.0, 100.0]),
+        ];
+        assert_eq!(calls, expected_calls, "{device_kind:?}");
     }
+}
+
+#[test]
+fn a_new_actuator_node_without_replicas_holds_the_unknown_state_setpoints_after_1_s() {
+    let period = FIRST_PERIOD - 8 + 1_000_000_000 / TIMING.period_ns;
+    let expected_calls = [period - 1, period].map(|period| DeviceCall::Miss(period, UNKNOWN_STATE_SETPOINTS.into()));
+    assert_eq!(list_device_calls(DeviceKind::Real, period + 1, |_| None), expected_calls);
 }
 
 #[test]

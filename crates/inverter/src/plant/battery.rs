@@ -3,8 +3,8 @@
 use quorumloop_controller_api::math;
 
 use crate::signal::apply_lag;
+use crate::site::SERIES_CELL_COUNT;
 
-pub(super) const SERIES_CELL_COUNT: f64 = 416.0;
 pub(super) const AMBIENT_CELSIUS: f64 = 25.0;
 const CAPACITY_A_S: f64 = 3750.0 * 3600.0;
 const RESISTANCE_OHM: f64 = 0.02;

@@ -7,7 +7,7 @@ mod noise;
 
 use std::sync::Arc;
 
-use battery::{AMBIENT_CELSIUS, Battery, SERIES_CELL_COUNT};
+use battery::{AMBIENT_CELSIUS, Battery};
 pub use events::EVENT_KINDS;
 use events::{Disturbance, Events};
 use grid::Grid;
@@ -16,9 +16,13 @@ use noise::Noise;
 use quorumloop_controller_api::{Plant, PlantSettings, Trace, math};
 
 use crate::get_demonstration_dispatch_kw;
-use crate::power::Power;
+use crate::parameters::Parameters;
+use crate::power::{Power, Ratings};
 use crate::signal::apply_lag;
-use crate::site::{INVERTER_TIME_CONSTANT_S, Mode, NOMINAL_PHASE_VOLTAGE_V, RATED_POWER_KW, channel, setpoint, switch};
+use crate::site::{
+    INVERTER_TIME_CONSTANT_S, Mode, NOMINAL_PHASE_VOLTAGE_V, RATED_POWER_KW, SERIES_CELL_COUNT, channel,
+    compute_channel_scales, setpoint, switch,
+};
 
 /// The rise of the connection voltage per unit of active and of reactive power.
 const GRID_RESISTANCE_PU: f64 = 0.02;
@@ -26,8 +30,10 @@ const GRID_REACTANCE_PU: f64 = 0.1;
 const SLOW_SAMPLE_INTERVAL_S: f64 = 0.1;
 const PHASE_CURRENT_MAX_A: f64 = 3500.0;
 
-/// The reference plant.
+/// The reference plant. It models the reference site, and scales its readings to the loop's ratings.
 pub struct InverterPlant {
+    ratings: Ratings,
+    channel_scales: [f32; channel::COUNT],
     model: GridModel,
     /// The site's power that the rest of the system is balanced against.
     scheduled_power_pu: f64,
@@ -52,6 +58,8 @@ pub struct InverterPlant {
 impl InverterPlant {
     pub fn new(settings: &PlantSettings, model: GridModel) -> Self {
         Self {
+            ratings: Ratings::REFERENCE,
+            channel_scales: [1.0; channel::COUNT],
             model,
             scheduled_power_pu: f64::from(get_demonstration_dispatch_kw(settings.loop_id)) / RATED_POWER_KW,
             time_s: 0.0,
@@ -75,7 +83,10 @@ impl InverterPlant {
         let mode = Mode::from_value(applied[setpoint::MODE]);
         self.is_breaker_closed = mode == Mode::Run || (self.is_breaker_closed && mode != Mode::Trip);
         let target = match mode {
-            Mode::Run => Power::from_kilo_units([applied[setpoint::ACTIVE_POWER], applied[setpoint::REACTIVE_POWER]]),
+            Mode::Run => Power::from_kilo_units(
+                [applied[setpoint::ACTIVE_POWER], applied[setpoint::REACTIVE_POWER]],
+                self.ratings,
+            ),
             Mode::Standby | Mode::Cease | Mode::Trip | Mode::GridTrip => Power::default(),
         };
         let time_constant_count = elapsed_s * (1.0 / INVERTER_TIME_CONSTANT_S);
@@ -84,7 +95,7 @@ impl InverterPlant {
     }
 
     fn advance_grid(&mut self, elapsed_s: f64) {
-        let site_surplus_mw = (self.power.active_pu - self.scheduled_power_pu) * (RATED_POWER_KW / 1000.0);
+        let site_surplus_mw = (self.power.active_pu - self.scheduled_power_pu) * (self.ratings.active_kw / 1000.0);
         let loss_mw = if self.disturbance.is_generation_lost { self.model.generation_loss_mw } else { 0.0 };
         self.grid.advance_time(elapsed_s, site_surplus_mw - loss_mw);
 
@@ -105,7 +116,7 @@ impl InverterPlant {
     }
 
     fn sample_fast_channels(&mut self) {
-        let [active_kw, reactive_kvar] = self.power.to_kilo_units();
+        let [active_kw, reactive_kvar] = self.power.to_kilo_units(Ratings::REFERENCE);
         let apparent_kva = (active_kw * active_kw + reactive_kvar * reactive_kvar).sqrt();
         let voltage_pu = self.phase_voltages_pu.iter().sum::<f64>() * (1.0 / 3.0);
         let phase_voltage_v = voltage_pu * NOMINAL_PHASE_VOLTAGE_V;
@@ -168,7 +179,15 @@ impl Plant for InverterPlant {
             self.next_slow_sample_s = self.time_s + SLOW_SAMPLE_INTERVAL_S;
             self.sample_slow_channels();
         }
-        channels[..self.readings.len()].copy_from_slice(&self.readings);
+        for ((channel, reading), scale) in channels.iter_mut().zip(self.readings).zip(self.channel_scales) {
+            *channel = reading * scale;
+        }
+    }
+
+    fn set_parameters(&mut self, parameters: &[f64]) {
+        if let Some((parameters, _)) = Parameters::split_values(parameters) {
+            (self.ratings, self.channel_scales) = (parameters.compute_ratings(), compute_channel_scales(parameters));
+        }
     }
 
     fn start_event(&mut self, kind: &str) {

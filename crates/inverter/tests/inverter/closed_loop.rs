@@ -11,6 +11,7 @@ fn loops_start_in_service_and_setpoints_vary_every_period() {
     for name in CONTROLLER_NAMES {
         for loop_id in [0, 1, 199] {
             let mut site = create_registered_loop(name, loop_id, 1.0);
+            wait_for_feedback(&mut site, |_| {});
             for _ in 0..2 * PERIODS_PER_S {
                 let previous = site.applied.clone();
                 site.run_period().unwrap();

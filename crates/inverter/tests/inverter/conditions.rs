@@ -23,7 +23,7 @@ fn a_trip_is_reported_with_its_cause_until_the_site_is_in_service() {
         assert_eq!(describe_conditions(&site), "");
         run_seconds(&mut site, 0.2, |readings| readings[channel_index] = reading);
         run_seconds(&mut site, 1.5, |_| {});
-        assert_eq!((get_mode(&site), describe_conditions(&site)), (Mode::Trip, format!("tripped: {cause}")));
+        assert_eq!((get_mode(&site).is_trip(), describe_conditions(&site)), (true, format!("tripped: {cause}")));
         run_seconds(&mut site, 1.0, |_| {});
         assert_eq!((get_mode(&site), describe_conditions(&site)), (Mode::Run, String::new()));
     }

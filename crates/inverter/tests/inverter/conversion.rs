@@ -27,6 +27,11 @@ fn restore_loop(version: Option<u32>, bytes: &[u8], period_ns: i64) -> Option<Cl
     Some(site)
 }
 
+/// After lost state, any excursion trips at once.
+fn continue_without_gap(site: &mut ClosedLoop) {
+    (site.context.previous_period, site.context.is_state_lost) = (site.context.period - 1, false);
+}
+
 #[test]
 fn a_running_state_of_version_2_follows_its_command_and_stands_by_without_one() {
     let mut site = restore_loop(None, &read_version_2_state("running"), PERIOD_NS).unwrap();
@@ -50,6 +55,7 @@ fn a_trip_and_the_enter_service_ramp_of_version_2_carry_over() {
 
     let mut site = restore_loop(None, &read_version_2_state("entering_service"), LONG_PERIOD_NS).unwrap();
     set_command(&mut site, 2500.0, Mode::Run);
+    wait_for_feedback(&mut site, |_| {});
     run_seconds(&mut site, 30.0, |_| {});
     assert_near(get_power_kw(&site), 500.0, 1.0);
 }
@@ -66,7 +72,7 @@ fn the_power_the_timers_and_the_trip_of_version_4_carry_over() {
         site
     };
     for (name, saved_at_s, duration_s, expected_kw) in
-        [("running", 10.5, 1.0, 2500.0), ("tripped", 20.5, 330.0, 250.0), ("entering_service", 350.5, 30.0, 500.0)]
+        [("running", 10.5, 11.0, 2500.0), ("tripped", 20.5, 330.0, 250.0), ("entering_service", 350.5, 30.0, 500.0)]
     {
         let mut site = restore(name, saved_at_s);
         site.run_period().unwrap();
@@ -78,7 +84,8 @@ fn the_power_the_timers_and_the_trip_of_version_4_carry_over() {
         assert_near(get_power_kw(&site), expected_kw, 1.0);
     }
     let mut site = restore("undervoltage", 20.5);
-    for (duration_s, expected_mode) in [(10.9, Mode::Run), (0.2, Mode::Trip)] {
+    continue_without_gap(&mut site);
+    for (duration_s, expected_mode) in [(10.9, Mode::Run), (0.2, Mode::GridTrip)] {
         run_seconds(&mut site, duration_s, impose_grid(0.8, 60.0));
         assert_eq!(get_mode(&site), expected_mode);
     }
@@ -91,18 +98,24 @@ fn a_trip_timer_keeps_its_time_under_another_period() {
     let version = original.program.get_description().version;
     let mut site = restore_loop(Some(version), &original.state[CONTROLLER_STATE_RANGE], LONG_PERIOD_NS).unwrap();
     site.context.period = original.context.period * PERIOD_NS / LONG_PERIOD_NS;
+    continue_without_gap(&mut site);
     run_seconds(&mut site, 10.9, impose_grid(0.8, 60.0));
     assert_eq!(get_mode(&site), Mode::Run);
     run_seconds(&mut site, 0.2, impose_grid(0.8, 60.0));
-    assert_eq!(get_mode(&site), Mode::Trip);
+    assert_eq!(get_mode(&site), Mode::GridTrip);
 }
 
 #[test]
 fn a_state_of_another_version_or_controller_is_not_converted() {
     let state = read_version_2_state("running");
-    for (version, bytes) in
-        [(Some(6), &state[..]), (Some(5), &state), (Some(3), &state), (None, &state[1..]), (None, &[0x7f; 120])]
-    {
+    for (version, bytes) in [
+        (Some(7), &state[..]),
+        (Some(6), &state),
+        (Some(5), &state),
+        (Some(3), &state),
+        (None, &state[1..]),
+        (None, &[0x7f; 120]),
+    ] {
         assert!(restore_loop(version, bytes, PERIOD_NS).is_none(), "{version:?}, {} bytes", bytes.len());
     }
 }

@@ -2,7 +2,7 @@
 //! in a running cluster.
 
 use quorumloop_controller::math;
-use quorumloop_inverter::site::{Mode, channel};
+use quorumloop_inverter::site::{Mode, UNKNOWN_STATE_SETPOINTS, channel};
 use zerocopy::IntoBytes;
 
 use crate::fixture::*;
@@ -36,13 +36,15 @@ fn compute_run_digest(name: &str) -> u64 {
             site.readings[period / 4 % channel::COUNT] = SPECIAL_READINGS[period / 4 % SPECIAL_READINGS.len()];
         }
         let setpoints = site.execute_step().unwrap();
-        digest = math::hash_bytes(&[&digest.to_le_bytes(), &site.state[..], setpoints.as_bytes()].concat());
+        digest = math::hash_bytes(
+            &[&digest.to_le_bytes(), &site.state[..CONTROLLER_STATE_RANGE.end], setpoints.as_bytes()].concat(),
+        );
         // Some replaced readings trip the site; restart it so that the rest of the run still covers the control law.
-        if Mode::from_value(setpoints[2]) == Mode::Trip {
+        if Mode::from_value(setpoints[2]).is_trip() && setpoints != UNKNOWN_STATE_SETPOINTS {
             site.state.clone_from(&initial_state);
             site.context.is_state_lost = true;
         } else {
-            site.applied = setpoints;
+            site.apply_setpoints(setpoints);
         }
         running_count += usize::from(get_mode(&site) == Mode::Run);
         site.finish_period();
@@ -55,7 +57,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["bfd17762a087c90c", "a33d8783d2bcfac0", "5044692c63bcf072"]);
+    assert_eq!(digests, ["53c3ff5a9ff41467", "286e83de1c3bbc58", "32449314b6f3e20d"]);
 }
 
 #[test]
@@ -72,7 +74,7 @@ fn setpoints_stay_within_the_ratings_for_arbitrary_readings() {
                 site.readings[generator.usize(..channel::COUNT)] = f32::from_bits(generator.u32(..));
             }
             let setpoints = site.execute_step().unwrap();
-            for (setpoint, magnitude_max) in setpoints.iter().zip([2500.0, 1210.0, 3.0, 100.0]) {
+            for (setpoint, magnitude_max) in setpoints.iter().zip([2500.0, 1210.0, 4.0, 100.0]) {
                 assert!(setpoint.abs() <= magnitude_max, "{setpoints:?} from {:?}", site.readings);
             }
         }

@@ -98,7 +98,7 @@ fn readings_far_beyond_a_trip_limit_still_trip() {
     ] {
         let mut site = create_commanded_loop("droop", 750.0, 0.0);
         run_seconds(&mut site, 0.16, |readings| readings[channel_index] = reading);
-        assert_eq!(get_mode(&site), Mode::Trip, "channel {channel_index}");
+        assert!(get_mode(&site).is_trip(), "channel {channel_index}");
     }
 }
 
@@ -120,6 +120,7 @@ fn unused_channels_never_affect_the_setpoints() {
         .collect();
     for name in TRACKING_NAMES {
         let [mut site, mut intact_site] = [(); 2].map(|()| create_registered_loop(name, 0, 1.0));
+        [&mut site, &mut intact_site].into_iter().for_each(|site| wait_for_feedback(site, |_| {}));
         assert!((0..channel::COUNT).all(|index| site.program.is_channel_used(index) != unused.contains(&index)));
         for _ in 0..5 * PERIODS_PER_S {
             run_periods(&mut site, 1, |readings| unused.iter().for_each(|&index| readings[index] = f32::NAN));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use quorumloop_controller::{
-    ClosedLoop, Controller, HeldSetpoints, PlantSettings, Program, Registry, RideThrough, math,
+    ClosedLoop, Controller, FEEDBACK_AGE_MAX, HeldSetpoints, PlantSettings, Program, Registry, RideThrough, math,
 };
 use quorumloop_inverter::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, setpoint, switch};
 use quorumloop_inverter::{GridModel, InverterController, InverterPlant, Settings, register_controllers};
@@ -60,9 +60,15 @@ pub fn run_periods(site: &mut ClosedLoop, period_count: usize, mut edit_readings
     for _ in 0..period_count {
         site.sample_plant();
         edit_readings(&mut site.readings);
-        site.applied = site.execute_step().unwrap();
+        let setpoints = site.execute_step().unwrap();
+        site.apply_setpoints(setpoints);
         site.finish_period();
     }
+}
+
+/// Runs the periods after lost state in which no feedback counts.
+pub fn wait_for_feedback(site: &mut ClosedLoop, edit_readings: impl FnMut(&mut [f32])) {
+    run_periods(site, FEEDBACK_AGE_MAX as usize, edit_readings);
 }
 
 /// Returns an actuator that has applied the loop's setpoints, with the default ride-through policy or with none.
@@ -81,7 +87,7 @@ pub fn run_actuator_period(
     edit_readings: impl FnOnce(&mut [f32]),
 ) {
     site.sample_plant();
-    site.readings[channel::FEEDBACK].copy_from_slice(actuator.get_feedback());
+    site.readings[channel::FEEDBACK].copy_from_slice(actuator.get_values());
     edit_readings(&mut site.readings);
     let setpoints = site.execute_step().unwrap();
     if is_missed || !actuator.apply_setpoints(setpoints.into_iter()) {

@@ -55,7 +55,7 @@ fn trip_times_and_cessation_match_opender() {
         assert_eq!(get_mode(&site) == Mode::Cease, has_ceased == 1.0, "{row:?}");
         let trip_period = (2..=155_000).find(|_| {
             run_periods(&mut site, 1, impose_grid(voltage_pu, frequency_hz));
-            get_mode(&site) == Mode::Trip
+            get_mode(&site) == Mode::GridTrip
         });
         assert_near(trip_period.unwrap_or(0), expected_trip_period, 1.0);
     }

@@ -2,14 +2,14 @@
 
 use quorumloop_controller::ClosedLoop;
 use quorumloop_inverter::Settings;
-use quorumloop_inverter::site::{Mode, PROVISIONAL_SETPOINTS, channel, setpoint, switch};
+use quorumloop_inverter::site::{Mode, channel, setpoint, switch};
 
 use crate::fixture::*;
 
 fn create_tripped_loop() -> ClosedLoop {
     let mut site = create_settled_loop(Settings::new_ieee_1547());
     run_periods(&mut site, 100, impose_grid(1.25, 60.0));
-    assert_eq!(get_mode(&site), Mode::Trip);
+    assert_eq!(get_mode(&site), Mode::GridTrip);
     site
 }
 
@@ -47,18 +47,31 @@ fn stale_channels_give_the_safe_setpoints_until_they_return() {
 #[test]
 fn alarms_and_switches_trip_at_once() {
     let closed = switch::BREAKER_CLOSED | switch::CONTACTOR_CLOSED;
-    for (channel_index, reading) in [
-        (channel::BATTERY_ALARMS, 8.0),
-        (channel::HYDROGEN, 1500.0),
-        (channel::INSULATION_RESISTANCE, 0.05),
-        (channel::SWITCH_STATUS, (closed | switch::EMERGENCY_STOP) as f32),
-        (channel::SWITCH_STATUS, switch::BREAKER_CLOSED as f32),
-        (channel::SWITCH_STATUS, switch::CONTACTOR_CLOSED as f32),
+    for (channel_index, reading, expected_mode) in [
+        (channel::BATTERY_ALARMS, 8.0, Mode::Trip),
+        (channel::HYDROGEN, 1500.0, Mode::Trip),
+        (channel::INSULATION_RESISTANCE, 0.05, Mode::Trip),
+        (channel::SWITCH_STATUS, (closed | switch::EMERGENCY_STOP) as f32, Mode::Trip),
+        (channel::SWITCH_STATUS, switch::BREAKER_CLOSED as f32, Mode::GridTrip),
+        (channel::SWITCH_STATUS, switch::CONTACTOR_CLOSED as f32, Mode::GridTrip),
     ] {
         let mut site = create_settled_loop(Settings::new_ieee_1547());
         run_periods(&mut site, 1, |readings| readings[channel_index] = reading);
-        assert_eq!((get_mode(&site), get_power_kw(&site)), (Mode::Trip, 0.0), "channel {channel_index}");
+        assert_eq!((get_mode(&site), get_power_kw(&site)), (expected_mode, 0.0), "channel {channel_index}");
     }
+}
+
+#[test]
+fn a_grid_trip_opens_nothing_and_never_replaces_a_trip_of_mode_3() {
+    let mut site = create_tripped_loop();
+    run_seconds(&mut site, 1.0, |readings| assert_eq!(readings[channel::SWITCH_STATUS], 3.0));
+    run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
+    for (voltage_pu, duration_s) in [(1.25, 1.0), (1.0, 299.9)] {
+        run_seconds(&mut site, duration_s, impose_grid(voltage_pu, 60.0));
+        assert_eq!(get_mode(&site), Mode::Trip);
+    }
+    run_seconds(&mut site, 0.2, |_| {});
+    assert_eq!(get_mode(&site), Mode::Run);
 }
 
 #[test]
@@ -70,7 +83,7 @@ fn trip_timers_count_the_skipped_periods_before_and_during_an_excursion() {
     run_periods(&mut site, 1, impose_grid(1.25, 60.0));
     assert_eq!(get_mode(&site), Mode::Cease);
     run_periods(&mut site, 1, impose_grid(1.25, 60.0));
-    assert_eq!(get_mode(&site), Mode::Trip);
+    assert_eq!(get_mode(&site), Mode::GridTrip);
 }
 
 #[test]
@@ -79,7 +92,7 @@ fn a_tripped_site_returns_after_300_s_and_ramps_for_300_s() {
     run_periods(&mut site, 10 * PERIODS_PER_S, |_| {});
     run_periods(&mut site, 1, impose_grid(1.0, 60.2));
     run_periods(&mut site, 300 * PERIODS_PER_S - 1, |_| {});
-    assert_eq!(get_mode(&site), Mode::Trip);
+    assert_eq!(get_mode(&site), Mode::GridTrip);
     site.run_period().unwrap();
     assert_eq!((get_mode(&site), get_power_kw(&site)), (Mode::Run, 0.0));
     run_periods(&mut site, 30 * PERIODS_PER_S, |_| {});
@@ -101,7 +114,7 @@ fn the_actuator_keeps_a_trip_latched_through_missed_periods() {
     let mut site = create_tripped_loop();
     site.skip_period();
     site.skip_period();
-    assert_eq!(site.applied, [0.0, 0.0, Mode::Trip.to_value(), 100.0]);
+    assert_eq!(site.applied, [0.0, 0.0, Mode::GridTrip.to_value(), 100.0]);
 }
 
 #[test]
@@ -112,9 +125,9 @@ fn a_trip_stays_latched_after_lost_state() {
             let mut site = create_tripped_loop();
             lose_state(&mut site, &replacement_state);
             run_periods(&mut site, 1, |readings| readings[invalid_channel] = f32::NAN);
-            assert_eq!(get_mode(&site), Mode::Trip);
+            assert_eq!(get_mode(&site), Mode::GridTrip);
             run_periods(&mut site, PERIODS_PER_S, |_| {});
-            assert_eq!(get_mode(&site), Mode::Trip);
+            assert_eq!(get_mode(&site), Mode::GridTrip);
         }
     }
 }
@@ -126,16 +139,16 @@ fn after_lost_state_the_controller_waits_for_the_feedback_and_the_breaker() {
         readings[channel::FEEDBACK].fill(f32::NAN);
     };
     for replacement_state in create_replacement_states() {
-        for (mut site, expected_mode) in
-            [(create_tripped_loop(), Mode::Trip), (create_settled_loop(Settings::new_ieee_1547()), Mode::Run)]
-        {
+        for (has_alarm, expected_mode) in [(true, Mode::GridTrip), (false, Mode::Run)] {
+            let mut site = create_settled_loop(Settings::new_ieee_1547());
+            run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = has_alarm.into());
             lose_state(&mut site, &replacement_state);
             // Only the breaker shows the trip.
             site.applied = site.program.get_default_setpoints();
             let actuator = &mut create_actuator(&site, false);
             for _ in 0..10 {
                 run_actuator_period(&mut site, actuator, false, hide_status);
-                assert_eq!(site.applied, PROVISIONAL_SETPOINTS);
+                assert_eq!(site.applied, site.program.get_default_setpoints());
             }
             for _ in 0..10 {
                 run_actuator_period(&mut site, actuator, false, |readings| readings[channel::SWITCH_STATUS] = f32::NAN);
@@ -152,7 +165,7 @@ fn a_phase_without_a_reading_neither_hides_nor_hastens_the_trip_of_another() {
     let mut site = create_settled_loop(Settings::new_ieee_1547());
     site.context.is_state_lost = true;
     for (voltage_pu, period_count, expected_mode) in
-        [(1.0, 500, Mode::Standby), (1.3, 79, Mode::Standby), (1.3, 1, Mode::Trip)]
+        [(1.0, 500, Mode::Standby), (1.3, 79, Mode::Standby), (1.3, 1, Mode::GridTrip)]
     {
         run_periods(&mut site, period_count, |readings| {
             impose_grid(voltage_pu, 60.0)(readings);
@@ -164,37 +177,13 @@ fn a_phase_without_a_reading_neither_hides_nor_hastens_the_trip_of_another() {
 
 #[test]
 fn a_sag_before_a_sensor_outage_trips_only_if_the_next_reading_still_shows_it() {
-    for (voltage_pu, expected_mode) in [(1.0, Mode::Run), (0.4, Mode::Trip)] {
+    for (voltage_pu, expected_mode) in [(1.0, Mode::Run), (0.4, Mode::GridTrip)] {
         let mut site = create_settled_loop(Settings::new_ieee_1547());
         run_seconds(&mut site, 0.1, impose_grid(0.4, 60.0));
         run_seconds(&mut site, 3.0, |readings| readings[channel::PHASE_VOLTAGES].fill(f32::NAN));
         assert_eq!(get_mode(&site), Mode::Standby);
         run_periods(&mut site, 1, impose_grid(voltage_pu, 60.0));
         assert_eq!(get_mode(&site), expected_mode);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the site runs on a reading that is 500 ms old")]
-fn known_issue_the_age_limit_holds_at_a_period_that_is_longer() {
-    let mut site = create_deployed_loop("inverter");
-    site.context.period_ns = 500_000_000;
-    set_command(&mut site, 250.0, Mode::Run);
-    run_periods(&mut site, 10, |_| {});
-    assert_eq!(get_mode(&site), Mode::Run);
-    run_periods(&mut site, 1, |readings| readings[channel::FREQUENCY] = f32::NAN);
-    assert_eq!(site.applied, site.program.get_default_setpoints(), "the site runs on a reading that is 500 ms old");
-}
-
-#[test]
-fn two_lost_readings_keep_the_power_at_a_period_above_the_age_limit() {
-    let mut site = create_deployed_loop("droop");
-    site.context.period_ns = 200_000_000;
-    set_command(&mut site, 250.0, Mode::Run);
-    run_periods(&mut site, 20, |_| {});
-    for expected in [Mode::Run, Mode::Run, Mode::Standby] {
-        run_periods(&mut site, 1, |readings| readings[channel::FREQUENCY] = f32::NAN);
-        assert_eq!(get_mode(&site), expected);
     }
 }
 

@@ -55,6 +55,7 @@ fn the_dispatch_stops_at_the_limit_to_which_the_actuator_clamps_it() {
         {
             let site = &mut create_registered_loop(name, 0, noise_scale);
             (site.context.period_ns, site.command) = (period_ns, Some(vec![2500.0, 600.0, Mode::Run.to_value()]));
+            wait_for_feedback(site, |_| {});
             run_clamped(site, 12.0, 60.0);
             site.command = Some(vec![2500.0, 0.0, Mode::Run.to_value()]);
             for _ in 0..100 {
@@ -80,6 +81,7 @@ fn a_command_that_equals_the_limit_of_the_actuator_is_not_deferred() {
     {
         let site = &mut create_deployed_loop("droop");
         (site.context.period_ns, site.command) = (period_ns, Some(vec![0.0, command_kvar, Mode::Run.to_value()]));
+        wait_for_feedback(site, |_| {});
         for _ in 0..count_periods(site, 8.0) {
             site.sample_plant();
             site.readings[channel::REACTIVE_POWER] *= 0.95;
@@ -141,6 +143,7 @@ fn dynamic_containment_keeps_the_enter_service_ramp() {
         let mut site = create_deployed_loop(name);
         site.context.period_ns = LONG_PERIOD_NS;
         set_command(&mut site, 250.0, Mode::Run);
+        wait_for_feedback(&mut site, |_| {});
         run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
         assert_near(measure_setpoint_range(&mut site, 360.0, impose_grid(1.0, 49.6))[1], 500.0, 1.0);
     }

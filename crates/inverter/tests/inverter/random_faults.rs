@@ -3,7 +3,7 @@
 
 use fastrand::Rng;
 use quorumloop_controller::{ClosedLoop, math};
-use quorumloop_inverter::site::{Mode, PROVISIONAL_SETPOINTS, channel, setpoint};
+use quorumloop_inverter::site::{Mode, UNKNOWN_STATE_SETPOINTS, channel, setpoint};
 use quorumloop_inverter::{GridModel, Settings, Tracking};
 
 use crate::fixture::*;
@@ -33,6 +33,7 @@ struct Checker {
     normal_grid_s: f64,
     gap_s: f64,
     is_tripped: bool,
+    mode: Option<Mode>,
     command: Option<Vec<f32>>,
     /// The time left for the output to return to its ramp after a brief miss.
     return_s: f64,
@@ -49,17 +50,19 @@ impl Checker {
             (true, false) => period_s,
             (true, true) => self.normal_grid_s + self.gap_s + period_s,
         };
-        if self.is_tripped && mode != Mode::Trip && self.normal_grid_s < RECONNECTION_DELAY_S - 1e-6 {
+        if self.is_tripped && !mode.is_trip() && self.normal_grid_s < RECONNECTION_DELAY_S - 1e-6 {
             return Err(format!("the trip ended after {} s of normal grid", self.normal_grid_s));
         }
+        let is_weaker_trip = mode == Mode::GridTrip && [requested_mode, self.mode].contains(&Some(Mode::Trip));
         let must_trip = requested_mode == Some(Mode::Trip) || (self.is_tripped && requested_mode.is_none());
-        if (must_trip && mode != Mode::Trip) || (mode == Mode::Run && requested_mode != Some(Mode::Run)) {
+        if (must_trip && !mode.is_trip()) || is_weaker_trip || (mode == Mode::Run && requested_mode != Some(Mode::Run))
+        {
             return Err(format!("mode {mode:?} for the request {requested_mode:?}"));
         }
         if mode != Mode::Run && setpoints[..2] != [0.0; 2] {
             return Err(format!("power in mode {mode:?}"));
         }
-        self.is_tripped = mode == Mode::Trip;
+        (self.is_tripped, self.mode) = (mode.is_trip(), Some(mode));
         if self.is_tripped || requested_mode != Some(Mode::Run) || self.interrupted_s > 1.2 + 3.0 * period_s {
             self.ramp_s = 0.0;
         }
@@ -175,9 +178,10 @@ fn run_episode(
             site.skip_period();
         } else {
             let mut setpoints = site.execute_step().map_err(|error| error.to_string())?;
-            // An actuator node keeps its trip in place of the provisional setpoints.
-            if setpoints == PROVISIONAL_SETPOINTS && get_mode(site) == Mode::Trip {
+            // An actuator node signals a miss in place of the unknown-state setpoints.
+            if setpoints == UNKNOWN_STATE_SETPOINTS {
                 setpoints.clone_from(&site.applied);
+                site.program.write_safe_setpoints(&mut setpoints);
             }
             checker.check_step(site, &setpoints, !matches!(disturbance, Disturbance::Voltage(_)))?;
             if matches!(disturbance, Disturbance::LostVotes) {

@@ -1,6 +1,7 @@
 //! Each trip condition against random failures of the other channels, and of its own before the condition is seen.
 
 use fastrand::Rng;
+use quorumloop_controller::FEEDBACK_AGE_MAX;
 use quorumloop_inverter::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel};
 
 use crate::fixture::*;
@@ -42,9 +43,16 @@ fn run_sequence(seed: u64) {
     // The condition starts in `start`, and its channel has no reading for the first `hidden_count` periods of it.
     let (start, limit_count) = (200, count_periods(&site, limit_s).max(1));
     let hidden_count = generator.usize(..limit_count).min(400) * usize::from(generator.bool());
-    let is_paused = generator.bool();
+    let (is_paused, mut has_unknown_gap) = (generator.bool(), false);
     for index in 0..start + limit_count {
-        assert_ne!(get_mode(&site), Mode::Trip, "seed {seed}: tripped {} periods early", start + limit_count - index);
+        if describe_conditions(&site).starts_with("tripped") {
+            assert!(
+                has_unknown_gap && index > start,
+                "seed {seed}: tripped {} periods early",
+                start + limit_count - index
+            );
+            break;
+        }
         if index == 0 || generator.usize(..150) == 0 {
             failed_channels =
                 (0..channel::COUNT).filter(|&index| index != channel_index && generator.f64() < failure_rate).collect();
@@ -53,6 +61,7 @@ fn run_sequence(seed: u64) {
                 failed_channels.extend(channel::FEEDBACK);
             }
             site.context.is_state_lost |= generator.bool();
+            has_unknown_gap |= site.context.is_state_lost && index >= start;
         }
         let is_hidden = (start..start + hidden_count).contains(&index);
         if is_hidden && is_paused {
@@ -67,7 +76,14 @@ fn run_sequence(seed: u64) {
             }
         });
     }
-    assert_eq!(get_mode(&site), Mode::Trip, "seed {seed}: channel {channel_index} read {reading} for {limit_s} s");
+    let case = format!("seed {seed}: channel {channel_index} read {reading} for {limit_s} s");
+    assert!(describe_conditions(&site).starts_with("tripped"), "{case}");
+    // Mode 4 waits for the feedback after lost state, while the actuator holds the safe setpoints.
+    let opens_switches = limit_s == 0.0 && (channel_index != channel::SWITCH_STATUS || reading == 7.0);
+    if !opens_switches {
+        (0..=FEEDBACK_AGE_MAX).for_each(|_| run_actuator_period(&mut site, actuator, false, |_| {}));
+    }
+    assert_eq!(get_mode(&site), if opens_switches { Mode::Trip } else { Mode::GridTrip }, "{case}");
 }
 
 #[test]

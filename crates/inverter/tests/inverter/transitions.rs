@@ -1,6 +1,6 @@
 //! Changes of mode, and gaps in time.
 
-use quorumloop_controller::ClosedLoop;
+use quorumloop_controller::{ClosedLoop, FEEDBACK_AGE_MAX};
 use quorumloop_inverter::site::{Mode, channel, setpoint};
 
 use crate::fixture::*;
@@ -15,6 +15,7 @@ const INTERRUPTIONS: [(&str, Interruption); 4] = [
     ("lost state", |site, duration_s| {
         (0..count_periods(site, duration_s)).for_each(|_| site.skip_period());
         site.context.is_state_lost = true;
+        wait_for_feedback(site, |_| {});
     }),
 ];
 
@@ -23,7 +24,7 @@ fn create_tripped_loop(name: &str) -> ClosedLoop {
     site.context.period_ns = LONG_PERIOD_NS;
     set_command(&mut site, 2500.0, Mode::Run);
     run_seconds(&mut site, 1.0, impose_grid(1.0, 56.0));
-    assert_eq!(get_mode(&site), Mode::Trip);
+    assert_eq!(get_mode(&site), Mode::GridTrip);
     site
 }
 
@@ -95,7 +96,9 @@ fn the_site_returns_at_once_after_a_short_interruption_and_ramps_after_a_long_on
                 let mut site = create_running_loop(name, 2000.0);
                 interrupt(&mut site, duration_s);
                 run_seconds(&mut site, 1.0, |_| {});
-                let power_kw = get_power_kw(&site);
+                // The length of a gap with lost state is unknown.
+                let (power_kw, expected_kw) =
+                    (get_power_kw(&site), if kind == "lost state" { 250.0 } else { expected_kw });
                 assert!((power_kw - expected_kw).abs() < 6.0, "{name}, {kind} for {duration_s} s: {power_kw} kW");
             }
         }
@@ -148,7 +151,7 @@ fn unobserved_time_restarts_the_reconnection_delay() {
                 run_seconds(&mut site, 200.0, |_| {});
                 interrupt(&mut site, duration_s);
                 run_seconds(&mut site, 299.9, |_| {});
-                assert_eq!(get_mode(&site), Mode::Trip, "{name}, {kind} for {duration_s} s");
+                assert_eq!(get_mode(&site), Mode::GridTrip, "{name}, {kind} for {duration_s} s");
                 run_seconds(&mut site, 0.2, |_| {});
                 assert_eq!(get_mode(&site), Mode::Run, "{name}, {kind} for {duration_s} s");
             }
@@ -187,7 +190,9 @@ fn a_gap_with_lost_state_does_not_delay_a_trip() {
     (0..PERIODS_PER_S).for_each(|_| site.skip_period());
     site.context.is_state_lost = true;
     run_periods(&mut site, 1, impose_grid(0.4, 60.0));
-    assert_eq!(get_mode(&site), Mode::Trip);
+    assert_eq!(get_power_kw(&site), 0.0);
+    wait_for_feedback(&mut site, |_| {});
+    assert_eq!(get_mode(&site), Mode::GridTrip);
 }
 
 #[test]
@@ -224,6 +229,7 @@ fn a_trip_that_has_cleared_in_standby_does_not_return() {
     let high_frequency: Interruption = |site, duration_s| run_seconds(site, duration_s, impose_grid(1.0, 60.12));
     for (kind, interrupt) in INTERRUPTIONS.into_iter().chain([("60.12 Hz", high_frequency)]) {
         let mut site = create_tripped_loop("droop");
+        run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
         set_command(&mut site, 0.0, Mode::Standby);
         run_seconds(&mut site, 301.0, |_| {});
         interrupt(&mut site, 0.2);
@@ -253,10 +259,10 @@ fn a_stored_trip_ends_if_the_feedback_shows_that_lost_steps_have_cleared_it() {
             (site.state, site.context.is_state_lost) = (checkpoint, true);
             (0..missing_count)
                 .for_each(|_| run_actuator_period(&mut site, actuator, false, |readings| readings.fill(f32::NAN)));
-            run_actuator_period(&mut site, actuator, false, close_breaker);
+            (0..=FEEDBACK_AGE_MAX).for_each(|_| run_actuator_period(&mut site, actuator, false, close_breaker));
             assert_eq!(
                 get_mode(&site),
-                if is_cleared { Mode::Run } else { Mode::Trip },
+                if is_cleared { Mode::Run } else { Mode::GridTrip },
                 "missing_count={missing_count}"
             );
         }
@@ -278,7 +284,7 @@ fn a_stored_trip_ends_if_lost_steps_have_cleared_it_in_standby() {
         for _ in 0..missing_count {
             run_actuator_period(&mut site, actuator, false, |readings| readings[channel::FEEDBACK].fill(f32::NAN));
         }
-        run_actuator_period(&mut site, actuator, false, |_| {});
+        (0..=FEEDBACK_AGE_MAX).for_each(|_| run_actuator_period(&mut site, actuator, false, |_| {}));
         assert_eq!(get_mode(&site), expected_mode, "missing_count={missing_count}");
         set_command(&mut site, 500.0, Mode::Run);
         run_seconds(&mut site, 30.0, |_| {});

@@ -89,6 +89,7 @@ type Sink<'a> = &'a mut dyn FnMut(Entry) -> Result<()>;
 
 impl Simulator {
     pub fn new(scenario: &Scenario, registry: &Registry) -> Result<Self> {
+        scenario.registration.program.check_trips()?;
         let mut random = Rng::with_seed(scenario.seed);
         let secret_keys: Vec<_> =
             (0..scenario.get_node_count()).map(|_| SecretKey(std::array::from_fn(|_| random.u8(..)))).collect();

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_analysis::report::MissCause;
-use quorumloop_engine::Record;
+use quorumloop_engine::{REFUSAL_STARTUP_PERIODS, Record};
 use quorumloop_scenario::{ACTUATOR_NODE, get_node_name};
 use quorumloop_wire::{Period, decode_floats};
 
@@ -118,7 +118,10 @@ fn any_one_node_restarts_on_a_shifted_timeline() {
             "duration_ms = 740",
             &add_faults(format_steps(ALL_NODES, -3_600_000_000, PERSISTENT), &[&restart]),
         );
-        assert!(run.report.missed_count <= if node == "actuators" { 10 } else { 0 }, "{run}");
+        assert!(
+            run.report.missed_count <= if node == "actuators" { 10 + REFUSAL_STARTUP_PERIODS as u64 } else { 0 },
+            "{run}"
+        );
         assert!(run.report.stale_input_count <= 12 && run.report.rejoin_periods_max <= 20, "{run}");
         get_device_calls(&run);
     }

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_analysis::report::MissCause;
-use quorumloop_engine::Record;
+use quorumloop_engine::{REFUSAL_STARTUP_PERIODS, Record};
 use quorumloop_scenario::{ACTUATOR_NODE, SENSOR_NODE, get_node_name};
 
 const OFFSETS_US: [i64; 8] = [700, -700, 5000, -5000, 100_000, -100_000, 3_600_000_000, -3_600_000_000];
@@ -21,12 +21,12 @@ fn a_sensor_restart_makes_inputs_stale_but_costs_no_deadline() {
 }
 
 #[test]
-fn an_actuator_restart_costs_only_the_periods_in_which_it_is_down() {
+fn an_actuator_restart_costs_only_the_periods_in_which_it_is_down_or_starting() {
     // Before and after the period's application.
     for at_ms in [10.05, 10.9] {
         let run =
             Run::simulate("duration_ms = 60", &[format!("kind = 'restart', node = 'actuators', at_ms = {at_ms}")]);
-        run.expect_misses(MissCause::ActuatorDown, 5..14);
+        run.expect_misses(MissCause::ActuatorDown, 5..14 + REFUSAL_STARTUP_PERIODS);
     }
 }
 

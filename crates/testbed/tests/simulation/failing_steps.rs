@@ -107,7 +107,7 @@ fn a_step_of_3_ms_costs_the_other_loops_of_its_shard_nothing() {
 
 #[test]
 fn a_step_that_nearly_fills_a_long_period_meets_its_deadlines() {
-    Run::simulate("period_us = 1000000; duration_ms = 8000; load = [{ extra_step_us = 999190 }]", &[""; 0])
+    Run::simulate("period_us = 1000000; parameters.reading_age_max_ms = 2000; duration_ms = 8000; load = [{ extra_step_us = 999190 }]", &[""; 0])
         .expect_no_miss();
 }
 

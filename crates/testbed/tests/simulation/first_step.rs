@@ -2,11 +2,10 @@
 
 use crate::fixture::*;
 use quorumloop_engine::Record;
-use quorumloop_inverter::site::PROVISIONAL_SETPOINTS;
 use quorumloop_scenario::ACTUATOR_NODE;
 use quorumloop_wire::decode_floats;
 
-/// Restarts all replicas beside `fault`, and returns whether a step lacked feedback, and the mode of the last application.
+/// Restarts all replicas beside `fault`, and returns whether any application was a trip, and the mode of the last one.
 fn simulate_restart(fault: &str) -> (bool, f32) {
     let restarts = (0..4).map(|index| format!("{{ kind = 'restart', node = 'replica{index}', at_ms = 200 }}"));
     let faults = restarts.chain([format!("{{ at_ms = 200, duration_ms = 400, {fault} }}")]);
@@ -18,7 +17,7 @@ fn simulate_restart(fault: &str) -> (bool, f32) {
     });
     // The first 100 periods are before the restart.
     let applications = Vec::from_iter(applications.skip(100));
-    (applications.iter().any(|setpoints| *setpoints == PROVISIONAL_SETPOINTS), applications.last().unwrap()[2])
+    (applications.iter().any(|setpoints| setpoints[2] >= 3.0), applications.last().unwrap()[2])
 }
 
 #[test]
@@ -31,5 +30,5 @@ fn a_late_frame_after_a_restart_of_all_replicas_causes_no_trip() {
 
 #[test]
 fn an_epoch_starts_without_its_sensor_and_the_inverter_runs_once_it_returns() {
-    assert_eq!(simulate_restart("kind = 'crash', node = 'sensor0'"), (true, 1.0));
+    assert_eq!(simulate_restart("kind = 'crash', node = 'sensor0'"), (false, 1.0));
 }

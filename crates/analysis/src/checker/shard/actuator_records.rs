@@ -28,6 +28,10 @@ impl ShardChecker {
             Record::Missed { loop_id, first_period, period_count, setpoints } => {
                 self.check_miss(visit, loop_id, first_period..first_period + period_count, setpoints, statistics)?
             }
+            Record::LateOutput { period, .. } => {
+                let period = period - visit.period_shift;
+                self.mark_delay(Delay::NodeStall, [visit.role; 2], period..=period + 1);
+            }
             Record::Latched { loop_id } => {
                 let index = self.create_loop_indexer(visit)(loop_id)?;
                 self.loops[index].actuation.has_recorded_latch = true;
@@ -103,9 +107,6 @@ impl ShardChecker {
             state.actuation.check_elapsed_time(period, latency, lag, context);
             if let Some(feedback) = &mut state.feedback {
                 feedback.note_report(&self.feedback_layout, period, setpoints, context);
-                if let Some(substitute) = state.actuation.find_substitute_feedback() {
-                    feedback.note_report(&self.feedback_layout, period, &substitute, context);
-                }
             }
             let has_correct_voter = signers.is_empty() || signers.to_bits() & !possible_liars.to_bits() != 0;
             let application = Application { vote, voters, early_slot, latency, has_correct_voter };

@@ -11,7 +11,7 @@ use crate::checker::statistics::Statistics;
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay, TimingEvidence};
 use crate::manifest::Driver;
-use quorumloop_engine::{Block, DropReason, Role, WITNESS_PERIODS};
+use quorumloop_engine::{Block, DropReason, REFUSAL_STARTUP_PERIODS, Role, WITNESS_PERIODS};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_protocol::LoopSet;
 use quorumloop_scenario::FaultKind;
@@ -206,8 +206,13 @@ impl ShardChecker {
             }
         }
         if visit.role >= REPLICA_COUNT {
-            // The process skips each period that starts before its request can have reached the replicas.
-            let started_at = visit.clock.now - visit.clock_offset + self.timing.delay_bound_ns;
+            // The process skips each period that starts before its request can have reached the replicas, and an
+            // actuator node also those in which it listens for a simulated sensor node.
+            let startup_duration = match split_role(visit.role).0 {
+                ACTUATOR_ROLE => self.timing.get_tick(REFUSAL_STARTUP_PERIODS),
+                _ => self.timing.delay_bound_ns,
+            };
+            let started_at = visit.clock.now - visit.clock_offset + startup_duration;
             return self.mark_stop(visit.role, created_period..=self.timing.get_period(started_at));
         }
         self.timeline
