@@ -36,7 +36,7 @@ fn a_device_node_with_an_empty_disk_never_gets_another_id_for_its_loop() {
     site.wait_for_log("replica0", "refusing actuator1");
     assert!(!has_applied_setpoints(&site));
     site.stop_all_nodes(Signal::TERM);
-    assert!(site.run_command("replica replica0", 2).contains("would change the id of loop site1/0 from 1 to 2"));
+    assert!(site.run_command("replica replica0", 2).contains("gives loop site0/1 the id 1, which site1/0 had"));
 
     site.run_command("apply", 0);
     NODE_NAMES[3..].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());

@@ -44,8 +44,10 @@ impl Layout {
         let shards = Vec::from_iter(
             shards.map(|(other, replicas)| (other.start.max(loops.start)..other.end.min(loops.end), replicas.clone())),
         );
-        let (controller, sites) = (self.controller.clone(), self.sites.select_loops(loops.clone()));
-        (!shards.is_empty()).then_some(Self { controller, sites, shards, ..*self })
+        (!shards.is_empty()).then(|| {
+            let (controller, sites) = (self.controller.clone(), self.sites.select_loops(loops.clone()));
+            Self { controller, sites, shards, ..*self }
+        })
     }
 
     /// True if a state needs no conversion from this layout to `other`, apart from its binding.

@@ -171,10 +171,11 @@ fn list_stored_predecessors(file: &CheckpointFile, node: &Node, present: &Layout
     let writer = writer.map(|layout| Predecessor { layout, retention: None });
     let mut predecessors = Vec::new();
     for shard in node.get_shards() {
+        let first_index = predecessors.len();
         for mut predecessor in file.predecessors.iter().chain(&writer).filter_map(|it| it.select_loops(&shard.loops)) {
             let names = predecessor.layout.sites.get_names();
             predecessor.layout.sites = names.filter(|&(id, name)| present.sites.find_name(id) == Some(name)).collect();
-            if !predecessors.contains(&predecessor) {
+            if !predecessors[first_index..].contains(&predecessor) {
                 predecessors.push(predecessor);
             }
         }

@@ -7,7 +7,7 @@ mod summary;
 mod survey;
 
 pub use crate::configuration::revision::RevisionOptions;
-pub use messages::ConfigurationStore;
+pub use messages::{ConfigurationStore, hash_file};
 
 use crate::configuration::file::RootTable;
 use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_source_hash};
@@ -19,7 +19,7 @@ use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
-use messages::{Bytes, Order, UPLOAD_CHUNK_SIZE, hash_file};
+use messages::{Bytes, Order, UPLOAD_CHUNK_SIZE};
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
 use quorumloop_node::{describe_conversion_failure, replace_contents};
@@ -254,7 +254,8 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
         "the change removes {removed_loops}: pass --allow-removal. To keep a renamed loop pass --rename, and give a \
          renamed site its former name as `id`"
     );
-    let has_conversion = |it: &_| !configuration.cluster.get_layout().has_same_program(it);
+    let layout = configuration.cluster.get_layout();
+    let has_conversion = |it: &_| !layout.has_same_program(it);
     ensure!(
         options.revision.retention.is_none()
             || configuration.cluster.predecessors.iter().any(|it| has_conversion(&it.layout)),

@@ -20,6 +20,7 @@ impl Configuration {
         data_directory: Option<&Path>,
     ) -> Result<Self> {
         let configuration = Self::load_text(&select_node_text(path, name, data_directory)?, path, registry)?;
+        configuration.check_loop_ids(data_directory.unwrap_or(&configuration.data_directory.join(name)))?;
         configuration.check_descriptors().map(|()| configuration)
     }
 

@@ -3,7 +3,7 @@
 use super::file::RootTable;
 use super::plan::{AppliedTable, Plan, has_initial_table};
 use super::{Configuration, read_text};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorumloop_node::{create_directory_durably, write_atomically};
 use quorumloop_wire::{ClusterId, PublicKey};
 use std::path::{Path, PathBuf};
@@ -97,6 +97,28 @@ pub fn select_node_text(path: &Path, name: &str, data_directory: Option<&Path>) 
 }
 
 impl Configuration {
+    /// Refuses a file without descriptors in which an id belongs to another loop than in the node's last run. A program may
+    /// select its devices by that id.
+    pub(super) fn check_loop_ids(&self, data_directory: &Path) -> Result<()> {
+        let path = AppliedFile::get_path(data_directory);
+        let stored_text = read_text(&path).unwrap_or_default();
+        if self.plan.generation > 0 || stored_text.starts_with(self.text.trim_end()) {
+            return Ok(());
+        }
+        let Some(stored) = AppliedFile::read_from_directory(data_directory, &self.cluster.id) else { return Ok(()) };
+        for (loop_id, former) in stored.plan.list_sites().get_names() {
+            if let Some(name) = self.cluster.get_sites().find_name(loop_id).filter(|&name| name != former) {
+                bail!(
+                    "{} gives loop {name} the id {loop_id}, which {former} had when this node last ran. Restore the former \
+                     settings, or run `quorumloop apply`. If the loops have never run, delete {}",
+                    self.path.display(),
+                    path.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the file with its descriptors, which for generation 0 are unsigned.
     #[doc(hidden)]
     pub fn create_applied_file(&self) -> Result<AppliedFile> {

@@ -112,6 +112,20 @@ fn a_node_runs_only_signed_descriptors_that_fit_the_file_and_no_older_ones() {
 }
 
 #[test]
+fn a_device_node_refuses_an_unapplied_edit_that_gives_an_id_to_another_loop() {
+    let mut deployment = Deployment::new(4, 1, 2);
+    store_file(&deployment, "actuator0");
+    deployment.edit_configuration("loop_count = 2", "loop_count = 3");
+    read_for_node(&deployment, "actuator0").unwrap();
+    deployment.edit_configuration("loop_count = 3", "loops = ['1']");
+    assert!(
+        read_for_node(&deployment, "actuator0").unwrap_err().contains("gives loop site0/1 the id 0, which site0/0 had")
+    );
+    deployment.apply_file(&create_options(Default::default())).unwrap();
+    assert_eq!(Vec::from_iter(read_for_node(&deployment, "actuator0").unwrap().get_loops()), [1]);
+}
+
+#[test]
 fn of_two_changes_to_one_generation_the_second_is_refused() {
     let mut deployment = Deployment::new(4, 1, 1);
     deployment.apply_file(&ApplyOptions::default()).unwrap();

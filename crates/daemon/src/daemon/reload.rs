@@ -5,13 +5,13 @@ use super::telemetry::Telemetry;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_alarm::AlarmKind;
-use quorumloop_configuration::apply::ConfigurationStore;
+use quorumloop_configuration::apply::{ConfigurationStore, hash_file};
 use quorumloop_configuration::keys::OperatorKey;
+use quorumloop_configuration::read_text;
 use quorumloop_configuration::settings::{Difference, SettingsFile};
-use quorumloop_configuration::stored::select_node_text;
+use quorumloop_configuration::stored::{AppliedFile, select_node_text};
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::Registry;
-use quorumloop_engine::hash_state;
 use quorumloop_node::{SAVE_DURATION_MAX, SystemHost, write_with_timeout};
 use quorumloop_wire::{Keyring, SecretKey};
 use std::path::{Path, PathBuf};
@@ -26,12 +26,14 @@ pub struct Reloader {
     pub current_configuration: Arc<Mutex<Arc<Configuration>>>,
     /// Of the file at the path of `controller_library` when the node started.
     library_hash: Option<u64>,
+    /// Of the configuration file at the start, or at the last reload that used it.
+    file_hash: Mutex<Option<u64>>,
     data_directory: PathBuf,
     pub store: Arc<ConfigurationStore>,
 }
 
 fn hash_library(configuration: &Configuration) -> Option<u64> {
-    std::fs::read(configuration.controller_library.as_ref()?).ok().map(|bytes| hash_state(&bytes))
+    hash_file(configuration.controller_library.as_ref()?).ok()
 }
 
 impl Reloader {
@@ -49,6 +51,7 @@ impl Reloader {
             operator_key: OperatorKey::new(configuration.operator_public_key.into()),
             current_configuration: Arc::new(Mutex::new(configuration.clone())),
             library_hash: hash_library(configuration),
+            file_hash: hash_file(&configuration.path).ok().into(),
             data_directory: data_directory.into(),
             store: ConfigurationStore::new(configuration, node, data_directory).into(),
         }
@@ -87,11 +90,25 @@ impl Reloader {
         telemetry.observer.set_alarm(AlarmKind::ReloadIncomplete, cause);
     }
 
+    /// Refuses an edit of the file `path` if the node runs `text` from its data directory instead. It may revoke a key.
+    fn check_file_is_used(&self, path: &Path, text: &str) -> Result<()> {
+        let (file_hash, mut known_hash) = (hash_file(path).ok(), self.file_hash.lock());
+        let is_stored = || read_text(&AppliedFile::get_path(&self.data_directory)).is_ok_and(|stored| stored == text);
+        ensure!(
+            file_hash == *known_hash || read_text(path)? == text || !is_stored(),
+            "{} has changed, but this node has a later generation: copy the newest file to this host",
+            path.display()
+        );
+        *known_hash = file_hash;
+        Ok(())
+    }
+
     /// Returns the changes that need a restart. They do not hold back the others: a replaced key must stop being valid.
     fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
         let old = peers.configuration.clone();
         let old_file = SettingsFile::parse_text(&old.text)?;
         let text = select_node_text(&old.path, &self.node.name, Some(&self.data_directory))?;
+        self.check_file_is_used(&old.path, &text)?;
         let [new_id, old_id] = [old.validate_revision(&text, &self.registry)?, old.cluster.id].map(hex::encode);
         ensure!(
             new_id == old_id,
