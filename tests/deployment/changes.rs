@@ -1,0 +1,192 @@
+//! `apply` on running nodes, whose hosts keep the configuration file of their installation.
+
+use crate::{NODE_NAMES, Site, run_with_timeout, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::fs;
+
+const HOST_FILE: &str = "installed.toml";
+
+impl Site {
+    /// Returns running nodes. `quorumloop.toml` is only the operator's copy.
+    fn install_hosts(loop_count: usize) -> Self {
+        let mut site = Self::new(loop_count);
+        fs::copy(site.get_path("quorumloop.toml"), site.get_path(HOST_FILE)).unwrap();
+        site.start_hosts(&NODE_NAMES);
+        site.wait_for_recovery();
+        site
+    }
+
+    fn start_hosts(&mut self, names: &[&'static str]) {
+        for &name in names {
+            let arguments = format!("{} {name} --config {HOST_FILE}", name.trim_end_matches(char::is_numeric));
+            let log = fs::File::create(self.get_path(&format!("{name}.log"))).unwrap();
+            self.processes.insert(name, self.create_command(&arguments).stderr(log).spawn().unwrap());
+        }
+        names.iter().for_each(|name| self.wait_for_log(name, "is running"));
+    }
+
+    fn restart_hosts(&mut self) {
+        self.stop_all_nodes(Signal::TERM);
+        self.start_hosts(&NODE_NAMES);
+    }
+
+    fn command_loop(&self, loop_name: &str, power_kw: u32, mode: u32) {
+        let values = format!("active_power_kw={power_kw} reactive_power_kvar=0 mode={mode}");
+        self.run_command(&format!("dispatch --loop {loop_name} --delay-ms 1000 {values}"), 0);
+    }
+
+    /// Waits until the replicas agree on the command of each loop, and returns its power and its mode.
+    fn fetch_loop_commands<const COUNT: usize>(&self, loop_names: [&str; COUNT]) -> [Option<[f64; 2]>; COUNT] {
+        let mut groups = Vec::new();
+        wait_until("the commands are known", || {
+            groups = serde_json::from_value::<Vec<Value>>(self.fetch_commands()).unwrap();
+            groups.iter().all(|group| group["state"] != "unknown")
+        });
+        loop_names.map(|name| {
+            let loop_id = self.read_configuration().find_loop(name).unwrap().into();
+            let group = groups.iter().find(|group| group["loops"].as_array().unwrap().contains(&loop_id)).unwrap();
+            Some([group["values"][0][1].as_f64()?, group["values"][2][1].as_f64()?])
+        })
+    }
+
+    /// Returns the active power that the actuator node applies.
+    fn scrape_power_kw(&self, loop_name: &str) -> Option<f64> {
+        let (metrics, label) = (self.scrape_metrics(6), format!("loop=\"{loop_name}\""));
+        let is_power = |line: &&str| line.starts_with("quorumloop_setpoint{") && line.contains("\"active_power\"");
+        metrics.lines().filter(is_power).find(|line| line.contains(&label))?.rsplit(' ').next()?.parse().ok()
+    }
+}
+
+#[test]
+fn the_removal_of_the_first_loop_gives_its_command_to_no_other() {
+    let mut site = Site::install_hosts(3);
+    site.command_loop("site0/0", 1000, 1);
+    site.command_loop("site0/1", 0, 0);
+    site.command_loop("site0/2", 300, 1);
+    site.edit_configuration("loop_count = 3", "loops = ['1', '2']");
+    assert!(site.run_command("apply", 2).contains("the change removes site0/0"));
+    assert!(site.run_command("apply --allow-removal", 0).contains("6 of 6 nodes have stored generation 1"));
+    site.restart_hosts();
+    assert_eq!(site.fetch_loop_commands(["site0/1", "site0/2"]), [Some([0.0, 0.0]), Some([300.0, 1.0])]);
+    wait_until("the actuator node applies setpoints", || site.scrape_power_kw("site0/1").is_some());
+    assert_eq!(["site0/0", "site0/1"].map(|name| site.scrape_power_kw(name)), [None, Some(0.0)]);
+    site.stop_all_nodes(Signal::TERM);
+    let report = site.run_command("check data", 0);
+    assert_eq!(report.matches("violations 0").count(), 2, "{report}");
+    site.run_command("replay data --loop site0/2", 0);
+}
+
+#[test]
+fn no_undo_of_a_change_replaces_a_later_trip() {
+    let mut site = Site::install_hosts(2);
+    site.command_loop("site0/0,site0/1", 1500, 1);
+    let paths = NODE_NAMES[2..].iter().map(|name| site.get_path(&format!("data/{name}/checkpoints")));
+    let former_files = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    site.edit_configuration("loop_count = 2", "loop_count = 1");
+    site.run_command("apply --allow-removal", 0);
+    site.restart_hosts();
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([1500.0, 1.0])]);
+    site.command_loop("site0/0", 0, 3);
+
+    fs::copy(site.get_path(HOST_FILE), site.get_path("quorumloop.toml")).unwrap();
+    assert!(site.run_command("apply", 2).contains("has generation 1 from another `apply`"));
+    site.run_command("apply --supersede", 0);
+    site.restart_hosts();
+    assert_eq!(site.fetch_loop_commands(["site0/0", "site0/1"]), [Some([0.0, 3.0]), None]);
+
+    site.stop_all_nodes(Signal::TERM);
+    for (name, (bytes, path)) in NODE_NAMES[2..].iter().zip(former_files) {
+        fs::write(path, bytes).unwrap();
+        let refusal = site.run_command(&format!("replica {name} --config {HOST_FILE}"), 2);
+        assert!(refusal.contains("it is a copy from generation 0"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_second_apply_reaches_the_node_that_the_first_has_missed() {
+    let mut site = Site::install_hosts(1);
+    site.stop_node("sensor0", Signal::KILL);
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    assert!(site.run_command("apply", 1).contains("sensor0 lacks it: it does not answer"));
+    site.start_hosts(&["sensor0"]);
+    let output = site.run_command("apply", 0);
+    assert!(output.contains("has not changed since generation 1") && output.contains("6 of 6 nodes"), "{output}");
+    site.restart_hosts();
+    site.command_loop("site0/1", 100, 1);
+
+    // The edit could have revoked a key.
+    fs::write(site.get_path(HOST_FILE), fs::read_to_string(site.get_path(HOST_FILE)).unwrap() + "\n").unwrap();
+    site.reload_nodes();
+    site.wait_for_log("replica0", "has changed, but this node has a later generation");
+}
+
+#[test]
+fn of_two_concurrent_changes_exactly_one_reaches_the_nodes() {
+    let site = Site::install_hosts(1);
+    let text = fs::read_to_string(site.get_path(HOST_FILE)).unwrap();
+    let outputs = std::thread::scope(|scope| {
+        let start_apply = |name: &str| {
+            let edited = text.replace("loop_count = 1", &format!("loops = ['0', '{name}']"));
+            fs::write(site.get_path(&format!("{name}.toml")), edited).unwrap();
+            let mut command = site.create_command(&format!("apply --config {name}.toml"));
+            scope.spawn(move || run_with_timeout(&mut command))
+        };
+        ["first", "second"].map(start_apply).map(|thread| thread.join().unwrap())
+    });
+    let statuses = outputs.each_ref().map(|output| output.status.code().unwrap());
+    assert!([[0, 2], [2, 0]].contains(&statuses), "{outputs:?}");
+    let [winner, loser] = if statuses[0] == 0 { ["first.toml", "second.toml"] } else { ["second.toml", "first.toml"] };
+    let read_text = |path: &str| fs::read_to_string(site.get_path(path)).unwrap();
+    NODE_NAMES.iter().for_each(|name| assert_eq!(read_text(&format!("data/{name}/applied.toml")), read_text(winner)));
+    assert!(!read_text(loser).contains("[[applied.shard]]"));
+}
+
+/// With the new member, replica1 and replica2 would be a quorum. If replica2 were faulty, it could be in another with replica0
+/// and replica3.
+#[test]
+fn a_new_member_waits_until_every_remaining_one_has_left_the_former_member() {
+    let mut site = Site::install_hosts(1);
+    site.command_loop("site0/0", 700, 1);
+    site.run_command(&format!("replace replica0 --address {}.7", site.subnet), 0);
+    fs::rename(site.get_path("keys/replica0.key"), site.get_path("keys/replica4.key")).unwrap();
+    site.edit_configuration("\"replica0\"", "\"replica4\"");
+    let output = site.run_command("apply", 0);
+    assert!(output.contains("replace replica0 with replica4") && output.contains("replica4 is new"), "{output}");
+    for name in ["replica1", "replica2", "sensor0", "actuator0"] {
+        site.stop_node(name, Signal::TERM);
+        site.start_hosts(&[name]);
+    }
+    site.start_with_new_logs(&["replica4"]);
+    site.wait_for_log("replica4", "waits until replica3 runs generation 1");
+    assert_ne!(site.fetch_node_status("replica1")["state"], "voting");
+
+    site.stop_node("replica3", Signal::TERM);
+    site.start_hosts(&["replica3"]);
+    wait_until("replica4 is voting", || site.fetch_node_status("replica4")["state"] == "voting");
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+}
+
+#[test]
+fn apply_refuses_a_library_that_a_host_lacks() {
+    let (mut site, source) = (Site::new(1), include_str!("../../examples/c/pressure.c"));
+    site.compile_library("first", source);
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libfirst.so'");
+    site.start_nodes();
+    site.run_command("dispatch --all target_bar=5", 0);
+    site.compile_library("second", &source.replace("= 0.2f;", "= 0.3f;"));
+    let path = |name| site.get_path(name);
+    fs::create_dir(path("workstation")).unwrap();
+    fs::rename(path("libsecond.so"), path("workstation/libsecond.so")).unwrap();
+    let text = fs::read_to_string(path("quorumloop.toml")).unwrap().replace("libfirst", "libsecond");
+    fs::write(path("workstation/quorumloop.toml"), text).unwrap();
+    let arguments = "apply --config workstation/quorumloop.toml --key-file keys/operator.key --keep everything";
+    assert!(site.run_command(arguments, 2).contains("install the controller_library on the host of"));
+    fs::copy(path("workstation/libsecond.so"), path("libsecond.so")).unwrap();
+    site.run_command(arguments, 0);
+    site.stop_all_nodes(Signal::TERM);
+    site.start_with_new_logs(&NODE_NAMES);
+    fs::copy(site.get_path("workstation/quorumloop.toml"), site.get_path("quorumloop.toml")).unwrap();
+    site.wait_for_recovery();
+    assert_eq!(site.fetch_commands()[0]["values"][0][1], 5.0);
+}
