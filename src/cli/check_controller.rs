@@ -13,7 +13,7 @@ const REPLAY_VARIABLE: &str = "QUORUMLOOP_CHECK_REPLAY";
 
 #[derive(Args)]
 pub struct CheckControllerArguments {
-    /// The name of a built-in controller, or the path of a shared library [default: every built-in controller]
+    /// The name of a built-in controller, or the path of a WebAssembly module or a shared library [default: every built-in controller]
     controller: Option<String>,
     /// The length of a period
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(100..=1_000_000))]
@@ -37,7 +37,7 @@ fn select_controllers(controller: Option<&str>, registry: &Registry) -> Result<V
         Ok(registration) => registration.clone(),
         #[expect(unsafe_code, reason = "this is the C boundary")]
         // SAFETY: the user has named this library on the command line.
-        Err(_) if controller.contains(['/', '.']) => unsafe { Registration::load_library(Path::new(controller)) }?,
+        Err(_) if controller.contains(['/', '.']) => unsafe { registry.load_library(Path::new(controller)) }?,
         Err(error) => return Err(error).context("the argument is neither a library's path nor a controller's name"),
     };
     Ok(vec![registration])
@@ -53,7 +53,7 @@ pub fn run_check(arguments: CheckControllerArguments, registry: &Registry) -> Re
     };
     let registrations = select_controllers(arguments.controller.as_deref(), registry)?;
     if registrations.is_empty() {
-        bail!("no controller is registered; give the path of a shared library");
+        bail!("no controller is registered; give the path of a WebAssembly module or a shared library");
     }
     if let Ok(name) = std::env::var(REPLAY_VARIABLE) {
         let registration =

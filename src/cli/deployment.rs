@@ -81,6 +81,9 @@ pub struct InitArguments {
     /// [default: inverter, or else the first registered controller]
     #[arg(long)]
     controller: Option<String>,
+    /// A WebAssembly module or a shared library with the controller; it is copied to DIR
+    #[arg(long, value_name = "FILE", conflicts_with = "controller")]
+    controller_library: Option<PathBuf>,
     /// The time between ticks, which is also the deadline
     #[arg(long, default_value_t = 2000.0)]
     period_us: f64,
@@ -126,9 +129,11 @@ pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Resul
         sites,
         loop_count,
         controller,
+        controller_library,
         period_us,
         delay_bound_us,
     } = arguments;
+    let registry = &super::recordings::select_registry(controller_library.as_deref(), registry)?;
     let controller = controller.map_or_else(|| get_default_controller(registry).map(String::from), Ok)?;
     let delay_bound_us = delay_bound_us.unwrap_or(period_us / 10.0);
     let controller_parameters = controller_parameters.into_iter().collect();
@@ -141,10 +146,14 @@ pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Resul
         replicas,
         sites,
     };
-    let configuration = init::create_deployment(&directory, &parameters, registry)?;
+    let configuration = match &controller_library {
+        Some(library) => init::create_library_deployment(&directory, &parameters, registry, library),
+        None => init::create_deployment(&directory, &parameters, registry),
+    }?;
     let path = configuration.path.display();
     println!("Wrote {path} and the secret keys in {}.", directory.join("keys").display());
-    println!("Give each host the configuration and only its own key, then start its node:");
+    let library = if controller_library.is_some() { ", the controller library" } else { "" };
+    println!("Give each host the configuration{library} and only its own key, then start its node:");
     for node in &configuration.nodes {
         println!("  on {}: quorumloop {} {} --config {path}", node.address.host, node.kind, node.name);
     }

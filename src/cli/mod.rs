@@ -1,6 +1,8 @@
 //! The command line.
 
 mod apply;
+#[cfg(feature = "modules")]
+mod build_controller;
 mod check;
 mod check_controller;
 mod clock;
@@ -48,6 +50,9 @@ enum Command {
     Replay(replay::ReplayArguments),
     /// Write report.html for a recording, with every channel and setpoint of one loop
     Report(incidents::ReportArguments),
+    /// Compile a C controller to a WebAssembly module
+    #[cfg(feature = "modules")]
+    BuildController(build_controller::BuildControllerArguments),
     /// Test a controller for nondeterminism, hidden global state, non-finite output and step time
     CheckController(check_controller::CheckControllerArguments),
     /// Write a configuration file and a secret key for each node
@@ -92,6 +97,8 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Export(arguments) => check::export_recording(arguments, registry),
         Command::Replay(arguments) => replay::run_replay(arguments, registry),
         Command::Report(arguments) => incidents::write_report(arguments, registry),
+        #[cfg(feature = "modules")]
+        Command::BuildController(arguments) => build_controller::build_controller(arguments),
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
         Command::Init(arguments) => deployment::create_deployment(arguments, registry),
         Command::Replica(arguments) => deployment::run_replica(arguments, registry),

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 #[derive(Args)]
 pub struct RecordingArguments {
-    /// The C controller that the recording was made with. Loading it runs its code, so a recording cannot select it
+    /// The module or C library that the recording was made with. Loading a library runs its code, so a recording cannot select it
     #[arg(long, value_name = "LIBRARY")]
     controller_library: Option<PathBuf>,
     /// If a deployment has saved several incidents, or its settings changed: the part to read, from 1 [default: all for
@@ -51,15 +51,20 @@ pub fn find_loop(text: &str, directory: &Path, registry: &Registry) -> Result<Lo
     loop_id.with_context(|| format!("--loop is {text:?}, expected a recorded loop's number or name, such as {example}"))
 }
 
+/// Returns a registry with only the controller of `library` if there is one, and otherwise `registry`.
+pub fn select_registry(library: Option<&Path>, registry: &Registry) -> Result<Registry> {
+    let Some(path) = library else { return Ok(registry.clone()) };
+    let mut registry = Registry::default();
+    #[expect(unsafe_code, reason = "this is the C boundary")]
+    // SAFETY: the user has named this library on the command line.
+    registry.insert(unsafe { Registration::load_library(path) }?)?;
+    Ok(registry)
+}
+
 impl RecordingArguments {
     /// Returns the controllers that a recording may use: the library if one is named, and otherwise `registry`.
     pub fn select_registry(&self, registry: &Registry) -> Result<Registry> {
-        let Some(path) = &self.controller_library else { return Ok(registry.clone()) };
-        let mut registry = Registry::default();
-        #[expect(unsafe_code, reason = "this is the C boundary")]
-        // SAFETY: the user has named this library on the command line.
-        registry.insert(unsafe { Registration::load_library(path) }?)?;
-        Ok(registry)
+        select_registry(self.controller_library.as_deref(), registry)
     }
 
     /// Calls `merge` for the selected parts of `recordings`, and passes over those without a period.

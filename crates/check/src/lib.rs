@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+mod module;
 mod new_process;
 mod recording;
 mod report;
@@ -17,10 +18,11 @@ use std::sync::Barrier;
 use std::time::Duration;
 
 use fastrand::Rng;
+use module::ModuleCheck;
 use new_process::replay_in_new_process;
 pub use new_process::replay_standard_input;
 use recording::{RecordedStep, Recording, StepInput, StepOutput, record_steps};
-pub use report::{CheckReport, Finding, Trial};
+pub use report::{CheckReport, Finding, FuelReport, Trial};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 pub use settings::CheckSettings;
 
@@ -93,6 +95,19 @@ fn run_trials(registration: &Registration, settings: &CheckSettings, command: Op
     .flatten()
     .collect();
 
+    let mut fuel = None;
+    match program.create_module_probe() {
+        Some(Ok(probe)) => {
+            let mut check =
+                ModuleCheck { program, probe, steps: steps.iter().filter(|step| step.outcome.is_ok()).collect() };
+            let (fuel_report, table) = check.measure_fuel();
+            fuel = Some(fuel_report);
+            findings.extend(table.into_iter().chain(check.find_static_state()));
+        }
+        Some(Err(error)) => findings.push(Finding::NewProcessFailure { cause: error.to_string() }),
+        None => {}
+    }
+
     let step_times = replay.measure_sorted_step_times();
     let step_time_max = step_times.last().copied().unwrap_or_default();
     if step_time_max > settings.step_budget {
@@ -105,6 +120,7 @@ fn run_trials(registration: &Registration, settings: &CheckSettings, command: Op
         step_time_median,
         step_time_max,
         step_budget: settings.step_budget,
+        fuel,
     }
 }
 

@@ -32,14 +32,19 @@ pub struct RecordedStep {
 }
 
 impl StepInput {
-    /// Executes the step in a step process. Also returns its duration.
-    pub fn execute_timed(&self, program: &Program, timeout: i64) -> (Result<StepOutput, StepError>, Duration) {
+    /// Passes a copy of the step to `execute`, and also returns what that has made of it.
+    pub fn execute_with<T>(&self, program: &Program, execute: impl FnOnce(Step) -> T) -> (T, StepOutput) {
         let frames = std::array::from_fn(|index| self.frames.get(index).map_or(&[][..], Vec::as_slice));
         let (mut state, mut setpoints) = (self.state.clone(), program.get_default_setpoints());
-        let step = Step::new(self.context, frames, &mut state, &mut setpoints);
-        let (result, duration) =
-            program.with_isolation(true).finish_step_with_command(timeout, step, self.command.as_deref());
-        (result.map(|()| StepOutput { state, setpoints }), Duration::from_nanos(duration as u64))
+        (execute(Step::new(self.context, frames, &mut state, &mut setpoints)), StepOutput { state, setpoints })
+    }
+
+    /// Executes the step, in a step process unless the controller is a module. Also returns its duration.
+    pub fn execute_timed(&self, program: &Program, timeout: i64) -> (Result<StepOutput, StepError>, Duration) {
+        let ((result, duration), output) = self.execute_with(program, |step| {
+            program.with_isolation(true).finish_step_with_command(timeout, step, self.command.as_deref())
+        });
+        (result.map(|()| output), Duration::from_nanos(duration as u64))
     }
 }
 

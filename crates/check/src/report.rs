@@ -65,7 +65,7 @@ pub enum Finding {
         /// In bytes, within the controller's own state.
         offset: usize,
     },
-    /// The program for [`Trial::NewProcess`] gave no results.
+    /// The program for [`Trial::NewProcess`] gave no results, or the host could not create an instance of a module.
     NewProcessFailure {
         /// Its exit status, or the system's error.
         cause: String,
@@ -74,6 +74,22 @@ pub enum Finding {
     GlobalVariableWritten,
     /// An actuator node would refuse the controller, for this reason.
     UndeclaredTrips(String),
+    /// A step of a WebAssembly module keeps a value in a static variable or on the heap, where a replica discards it.
+    StaticState {
+        /// The number of one such loop.
+        loop_id: u32,
+        /// The period of one such step.
+        period: i64,
+    },
+    /// A step of a WebAssembly module computes a table that the module's snapshot lacks.
+    RepeatedTable {
+        /// The number of one such loop.
+        loop_id: u32,
+        /// The period of one such step.
+        period: i64,
+        /// What the table costs each such step.
+        fuel: u64,
+    },
     /// No valid reading or command changed a setpoint, so equal results show nothing.
     ConstantSetpoints,
     /// The slowest step exceeded the budget.
@@ -83,6 +99,17 @@ pub enum Finding {
         /// From the settings.
         budget: Duration,
     },
+}
+
+/// The instructions that the steps of a WebAssembly module count.
+#[derive(Clone, Copy, Debug)]
+pub struct FuelReport {
+    /// Of the steps that did not fail.
+    pub median: u64,
+    /// The same.
+    pub maximum: u64,
+    /// A step that needs more fails.
+    pub limit: u64,
 }
 
 /// The result of [`check_controller`](crate::check_controller).
@@ -98,6 +125,8 @@ pub struct CheckReport {
     pub step_time_max: Duration,
     /// From the settings.
     pub step_budget: Duration,
+    /// `None` unless the controller is a WebAssembly module.
+    pub fuel: Option<FuelReport>,
 }
 
 impl Trial {
@@ -149,6 +178,16 @@ impl fmt::Display for Finding {
                 "the setpoints never changed, so the check has not reached the control law; supply a plant with \
                  realistic readings, or increase --period-count",
             ),
+            Self::StaticState { loop_id, period } => write!(
+                formatter,
+                "loop {loop_id}, period {period}: the step keeps state in a static variable or on the heap, which a replica \
+                 resets before each step; move it into the controller's state"
+            ),
+            Self::RepeatedTable { loop_id, period, fuel } => write!(
+                formatter,
+                "loop {loop_id}, period {period}: the step spends {fuel} units of fuel on a table, which a replica discards \
+                 after each step; use it in every step, or compute it when the controller is created"
+            ),
             Self::OverBudget { step_time, budget } => {
                 write!(formatter, "the slowest step takes {step_time:.1?}, above the budget of {budget:?}")
             }
@@ -158,11 +197,14 @@ impl fmt::Display for Finding {
 
 impl fmt::Display for CheckReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { findings, step_count, step_time_median, step_time_max, step_budget } = self;
+        let Self { findings, step_count, step_time_median, step_time_max, step_budget, fuel } = self;
         writeln!(
             formatter,
             "{step_count} steps; step time: median {step_time_median:.1?}, maximum {step_time_max:.1?}, budget {step_budget:?}"
         )?;
+        if let Some(FuelReport { median, maximum, limit }) = fuel {
+            writeln!(formatter, "fuel: median {median}, maximum {maximum}, limit {limit}")?;
+        }
         if findings.is_empty() {
             return writeln!(
                 formatter,

@@ -63,12 +63,13 @@ impl DeploymentBuilder {
         ))
     }
 
-    fn format_file(&mut self, parameters: &DeploymentParameters) -> Result<String> {
+    fn format_file(&mut self, parameters: &DeploymentParameters, library_name: Option<&str>) -> Result<String> {
         let DeploymentParameters { controller, period_us, delay_bound_us, loop_count, .. } = parameters;
+        let library_line = library_name.map(|name| format!("\ncontroller_library = {}", toml::Value::from(name)));
         let mut text = format!(
             include_str!("template.toml"),
             cluster_id = hex::encode(draw_random_bytes::<16>()?),
-            controller = toml::Value::from(controller.as_str()),
+            controller = toml::Value::from(controller.as_str()).to_string() + &library_line.unwrap_or_default(),
             period_us = period_us,
             delay_bound_us = delay_bound_us,
             sites_per_shard = (parameters.sites.len() / parameters.replicas.len().max(1)).clamp(1, SITES_PER_SHARD_MAX),
@@ -98,12 +99,34 @@ pub fn create_deployment(
     parameters: &DeploymentParameters,
     registry: &Registry,
 ) -> Result<Configuration> {
+    write_deployment(directory, parameters, registry, None)
+}
+
+/// Like [`create_deployment`], for the controller of `registry` that was loaded from `library`. Copies that file to `directory`.
+pub fn create_library_deployment(
+    directory: &Path,
+    parameters: &DeploymentParameters,
+    registry: &Registry,
+    library: &Path,
+) -> Result<Configuration> {
+    let name = library.file_name().and_then(|name| name.to_str()).context("the library's file name is not UTF-8")?;
+    let bytes = std::fs::read(library).with_context(|| format!("cannot read {}", library.display()))?;
+    write_deployment(directory, parameters, registry, Some((name, &bytes)))
+}
+
+/// `library` is the name and the content of the `controller_library`.
+fn write_deployment(
+    directory: &Path,
+    parameters: &DeploymentParameters,
+    registry: &Registry,
+    library: Option<(&str, &[u8])>,
+) -> Result<Configuration> {
     let shard_count_max =
         parameters.loop_count.div_ceil(quorumloop_engine::DEFAULT_SHARD_SIZE).saturating_mul(parameters.sites.len());
     let port_spacing =
         (shard_count_max.min(u16::MAX.into()) + parameters.replicas.len()).next_multiple_of(PORT_SPACING);
     let mut builder = DeploymentBuilder { port_spacing, ..DeploymentBuilder::default() };
-    let (text, path) = (builder.format_file(parameters)?, directory.join(FILE_NAME));
+    let (text, path) = (builder.format_file(parameters, library.map(|(name, _)| name))?, directory.join(FILE_NAME));
     let timing = Configuration::parse(&text, &path, registry)?.cluster.settings.timing;
     let text = match timing.compute_default_sensor_delay(parameters.loop_count) / 1000 {
         0 => text,
@@ -111,14 +134,18 @@ pub fn create_deployment(
     };
     let configuration = Configuration::parse(&text, &path, registry)?;
     let key_paths: Vec<_> = builder.secret_keys.iter().map(|(name, _)| get_key_path(directory, name)).collect();
-    for path in std::iter::once(&path).chain(&key_paths) {
+    let library = library.map(|(name, bytes)| (directory.join(name), bytes));
+    let library = library.filter(|(path, bytes)| !std::fs::read(path).is_ok_and(|present| present == *bytes));
+    for path in std::iter::once(&path).chain(&key_paths).chain(library.iter().map(|(path, _)| path)) {
         ensure!(path.symlink_metadata().is_err(), "{} exists, and init never overwrites a file", path.display());
     }
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     for (path, (_, key)) in key_paths.iter().zip(&builder.secret_keys) {
         write_key_file(path, key)?;
     }
-    let result = File::create_new(&path).and_then(|mut file| file.write_all(text.as_bytes()));
-    result.with_context(|| format!("cannot create {}", path.display()))?;
+    for (path, bytes) in library.into_iter().chain([(path, text.as_bytes())]) {
+        let result = File::create_new(&path).and_then(|mut file| file.write_all(bytes));
+        result.with_context(|| format!("cannot create {}", path.display()))?;
+    }
     Ok(configuration)
 }

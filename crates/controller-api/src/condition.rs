@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Description, DescriptionError};
 
 /// The most conditions that a controller can declare.
@@ -11,7 +13,7 @@ pub const CONDITION_COUNT_MAX: usize = u64::BITS as usize;
 ///
 /// A step therefore reports it by writing its own state, and a replica reads it from each checkpoint without calling the
 /// controller. Checkpoints are 16 periods apart, so keep a short event in the state for as long as it should be shown.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
     /// What has happened, such as `tripped`. Several conditions can share a name.
     pub name: String,

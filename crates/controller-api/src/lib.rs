@@ -9,6 +9,8 @@ mod controller;
 mod description;
 mod input;
 pub mod math;
+#[doc(hidden)]
+pub mod module_abi;
 mod parameters;
 mod plant;
 mod stored_state;
@@ -20,3 +22,4 @@ pub use input::*;
 pub use parameters::*;
 pub use plant::*;
 pub use stored_state::*;
+pub use zerocopy;

@@ -102,8 +102,23 @@ impl ControlLaw {
         state: &mut [u8],
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
+        self.execute_step_with(context, frames, state, setpoints, |state, input, setpoints| {
+            self.controller.step(self, state, input, setpoints)
+        })
+    }
+
+    /// Like [`Self::execute_step`], with `call_step` in place of the controller's step.
+    #[inline]
+    pub fn execute_step_with(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        state: &mut [u8],
+        setpoints: &mut [f32],
+        call_step: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
+    ) -> Result<(), StepError> {
         let command = self.update_command(context, frames, state);
-        self.execute_step_with_command(context, frames, command.as_deref(), state, setpoints)
+        self.execute_command_step_with(context, frames, command.as_deref(), state, setpoints, call_step)
     }
 
     /// Stores the command among `frames` in `state`, and returns the values in force.
@@ -134,9 +149,25 @@ impl ControlLaw {
         state: &mut [u8],
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
+        self.execute_command_step_with(context, frames, command, state, setpoints, |state, input, setpoints| {
+            self.controller.step(self, state, input, setpoints)
+        })
+    }
+
+    /// Like [`Self::execute_step_with_command`], with `call_step` in place of the controller's step.
+    #[inline]
+    pub fn execute_command_step_with(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        command: Option<&[f32]>,
+        state: &mut [u8],
+        setpoints: &mut [f32],
+        call_step: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
+    ) -> Result<(), StepError> {
         self.advance_state(context, frames, command, state, |controller_state, input| {
             setpoints.copy_from_slice(&self.safe_values);
-            catch_panic(|| self.controller.step(controller_state, input, setpoints))?;
+            call_step(controller_state, input, setpoints)?;
             canonicalize_setpoints(setpoints)
         })
     }

@@ -1,10 +1,13 @@
-//! The interface that Rust and C controllers share.
+//! The interface that Rust controllers, C libraries and modules share.
 
 use std::ops::RangeInclusive;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Condition, Controller, Input, LoopLimits, Parameter, StoredState};
+use crate::control_law::ControlLaw;
+use crate::module_interface::Module;
+use crate::panics::catch_panic;
+use crate::{Condition, Controller, Input, LoopLimits, Parameter, StepError, StoredState};
 
 /// What tells two control laws apart that have the same description.
 #[derive(Clone, Copy)]
@@ -19,6 +22,9 @@ pub(crate) enum CodeIdentity {
 
 /// [`Controller`] with unaligned bytes in place of the associated state type, which makes it object-safe.
 pub(crate) trait ErasedController: Send + Sync {
+    fn get_module(&self) -> Option<&dyn Module> {
+        None
+    }
     fn get_state_size(&self) -> usize;
     fn get_parameter_hash(&self) -> u64;
     fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32>;
@@ -39,7 +45,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
-    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
+    fn step(&self, law: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError>;
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
     /// `None` unless the controller is a library of its own.
     fn hash_global_variables(&self) -> Option<u64> {
@@ -125,12 +131,13 @@ impl<C: Controller> ErasedController for NativeController<C> {
         state.copy_from_slice(self.0.get_demonstration_state(loop_id).as_bytes());
     }
 
-    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) {
+    fn step(&self, _: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
         let mut aligned_state = C::State::read_from_bytes(state).expect("Program checks the state size");
-        self.0.step(&mut aligned_state, input, setpoints);
+        catch_panic(|| self.0.step(&mut aligned_state, input, setpoints))?;
         if are_finite(setpoints) {
             state.copy_from_slice(aligned_state.as_bytes());
         }
+        Ok(())
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {

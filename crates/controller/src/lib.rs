@@ -18,7 +18,11 @@ mod conversion;
 mod erased_controller;
 mod failed_steps;
 mod isolation;
+mod library;
 mod loop_time;
+#[cfg(feature = "modules")]
+mod module;
+mod module_interface;
 mod panics;
 mod parameters;
 mod program;
@@ -28,16 +32,19 @@ mod step;
 mod trips;
 mod warm_up;
 
-pub use c_library::LibraryError;
 pub use closed_loop::ClosedLoop;
 pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandIssue, CommandOrder, CommandValues};
 pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory, CommandRules, OrderError};
 pub use control_law::FEEDBACK_AGE_MAX;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention};
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
+pub use library::LibraryError;
 pub use loop_time::{
     CLOCK_TOLERANCE, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX, UtcInterval,
 };
+#[cfg(feature = "modules")]
+pub use module::ModuleCache;
+pub use module_interface::{ModuleHash, ModuleProbe};
 pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues, ProfileBuilder};
 pub use program::Program;
 pub use quorumloop_controller_api::*;

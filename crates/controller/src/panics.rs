@@ -40,6 +40,11 @@ pub(crate) fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, StepErro
 
 #[cold]
 fn create_panic_error(payload: Box<dyn Any + Send>) -> StepError {
+    // A module's function reports its failure in this way.
+    let payload = match payload.downcast() {
+        Ok(error) => return *error,
+        Err(payload) => payload,
+    };
     let literal = payload.downcast_ref::<&str>().copied();
     let text = literal.or(payload.downcast_ref::<String>().map(String::as_str)).unwrap_or("no message");
     let message = LOCATION.take().map_or_else(|| text.to_owned(), |location| format!("{location}: {text}"));

@@ -69,12 +69,12 @@ impl Program {
         let isolation = isolations.get_isolation(&law, DEFAULT_PERIOD_NS);
         Ok(Self {
             revision: revision::compute_revision(&law),
+            is_isolated: law.controller.get_module().is_none(),
             law,
             isolation,
             isolations,
             initial_state,
             bindings: Bindings::default(),
-            is_isolated: true,
         })
     }
 
@@ -89,9 +89,9 @@ impl Program {
     ///
     /// A new program is isolated. Turning that off saves a hand-over per batch, but a crash or a hang in the controller
     /// then stops the whole node. Do it only for code that is tested like the node's own, such as the reference inverter.
-    /// See `journal/failing-steps.md`.
+    /// See `journal/failing-steps.md`. A WebAssembly module needs no process, and never gets one.
     pub fn with_isolation(&self, is_isolated: bool) -> Self {
-        Self { is_isolated, ..self.clone() }
+        Self { is_isolated: is_isolated && self.get_module_hash().is_none(), ..self.clone() }
     }
 
     /// See [`with_isolation`](Self::with_isolation).

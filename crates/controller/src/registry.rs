@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{Controller, DescriptionError, Plant, PlantSettings, Program};
+use crate::{Controller, DescriptionError, NoisePlant, Plant, PlantSettings, Program};
 
 type PlantFactory = dyn Fn(&PlantSettings) -> Box<dyn Plant> + Send + Sync;
 
@@ -16,6 +16,7 @@ pub struct Registration {
     /// The values of `kind` that [`Plant::start_event`] accepts.
     pub event_kinds: Vec<String>,
     plant_factory: Arc<PlantFactory>,
+    pub(crate) has_plant: bool,
 }
 
 impl Registration {
@@ -24,7 +25,16 @@ impl Registration {
         create_plant: impl Fn(&PlantSettings) -> P + Send + Sync + 'static,
         event_kinds: Vec<String>,
     ) -> Self {
-        Self { program, event_kinds, plant_factory: Arc::new(move |settings| Box::new(create_plant(settings))) }
+        Self {
+            program,
+            event_kinds,
+            plant_factory: Arc::new(move |settings| Box::new(create_plant(settings))),
+            has_plant: true,
+        }
+    }
+
+    pub(crate) fn without_plant(program: Program) -> Self {
+        Self { has_plant: false, ..Self::new(program, NoisePlant::new, Vec::new()) }
     }
 
     /// Creates the plant of one loop, with that loop's parameters.

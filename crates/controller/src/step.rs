@@ -43,6 +43,15 @@ pub enum StepError {
         /// The value that the step wrote.
         value: f32,
     },
+    /// The step of a WebAssembly module trapped, as it does on every replica.
+    #[error("the controller trapped with {cause}")]
+    Trap {
+        /// What the module has done.
+        cause: &'static str,
+    },
+    /// The step of a WebAssembly module needs more instructions than its limit, as it does on every replica.
+    #[error("the controller ran out of fuel")]
+    OutOfFuel,
     /// The step caused a fault, or called `abort` or `exit`.
     #[error("the controller crashed with {signal}")]
     Crash {

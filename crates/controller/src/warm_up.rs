@@ -1,4 +1,6 @@
 //! A fixed sequence of synthetic steps, which fills the tables that a controller computes on first use.
+//!
+//! A module's snapshot depends on it, so a change needs a new `HOST_RULE_VERSION` in `module`.
 
 use std::ops::RangeInclusive;
 
@@ -12,7 +14,7 @@ use crate::{CommandField, Input};
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
 /// Covers episodes with and without a command.
-const STEP_COUNT: u32 = 4 * EPISODE_LENGTH;
+pub(crate) const STEP_COUNT: u32 = 4 * EPISODE_LENGTH;
 const START_TIME_NS: i64 = 1_800_000_000_000_000_000;
 const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
 
@@ -98,11 +100,15 @@ impl<'a> SyntheticLoop<'a> {
         }
     }
 
-    /// Every second episode starts from the initial state, so that a latched fault hides little. The first has no command.
+    /// Every second episode starts from the initial state, so that a latched fault hides little. The first shows normal
+    /// operation: it has the demonstration state, no command and no disturbance.
     fn start_episode(&mut self, episode: u32) {
         if episode.is_multiple_of(2) {
             self.state.fill(0);
-            self.law.controller.write_initial_state(0, &mut self.state);
+            match episode {
+                0 => self.law.controller.write_demonstration_state(0, &mut self.state),
+                _ => self.law.controller.write_initial_state(0, &mut self.state),
+            }
             self.setpoints.copy_from_slice(&self.law.safe_values);
         }
         let fields = &self.law.description.command_fields;
@@ -122,7 +128,7 @@ impl<'a> SyntheticLoop<'a> {
                 Some(setpoint) if episode != 3 => self.setpoints[setpoint],
                 _ if is_typical => {
                     let typical = self.typical_readings[index];
-                    let is_disturbed = self.random.draw_below(disturbance_interval) == 0;
+                    let is_disturbed = episode != 0 && self.random.draw_below(disturbance_interval) == 0;
                     typical + if is_disturbed { self.random.draw_deviation() * (1.0 + typical.abs()) } else { 0.0 }
                 }
                 _ => self.random.draw_fraction() * READING_SCALES[scale_index % READING_SCALES.len()],
@@ -170,13 +176,15 @@ pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Ite
     let mut synthetic_loop = SyntheticLoop::new(law, warm_up.period_ns);
     (0..STEP_COUNT).filter_map(move |index| {
         synthetic_loop.advance_loop(index, |state, input, setpoints| {
-            let call_controller = || {
-                law.controller.step(state, input, setpoints);
+            let write_safe_setpoints = |held: &[f32]| {
                 if warm_up.calls_safe_setpoints {
-                    law.controller.write_safe_setpoints(&law.safe_values, &mut setpoints.to_vec());
+                    law.controller.write_safe_setpoints(&law.safe_values, &mut held.to_vec());
                 }
             };
-            ((warm_up.skipped_steps >> index) & 1 == 0).then(|| catch_panic(call_controller).err().map(|_| index))
+            ((warm_up.skipped_steps >> index) & 1 == 0).then(|| {
+                let result = law.controller.step(law, state, input, setpoints);
+                result.and_then(|()| catch_panic(|| write_safe_setpoints(setpoints))).err().map(|_| index)
+            })
         })
     })
 }

@@ -335,7 +335,7 @@ impl ScenarioTable {
         };
         #[expect(unsafe_code, reason = "this is the C boundary")]
         // SAFETY: the user has named this library in the scenario.
-        let registration = unsafe { Registration::load_library(&directory.join(path)) }
+        let registration = unsafe { registry.load_library(&directory.join(path)) }
             .map_err(|error| format!("controller_library: {error}"))?;
         let library_name = &registration.program.get_description().name;
         match &self.controller {

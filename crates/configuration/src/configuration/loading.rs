@@ -39,5 +39,5 @@ pub(crate) fn load_registration(table: &RootTable, path: &Path, registry: &Regis
     super::check_site_names(table)?;
     let Some(library) = &table.controller_library else { return Ok(registry.get(&table.controller)?.clone()) };
     // SAFETY: the operator has named this library as the controller.
-    Ok(unsafe { Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library)) }?)
+    Ok(unsafe { registry.load_library(&Path::new(".").join(path).with_file_name("").join(library)) }?)
 }

@@ -12,7 +12,10 @@ use super::abi::{
 use super::guarded_buffer::{call_with_guarded_copies, widen_guards};
 use crate::CHANNEL_COUNT_MAX;
 use crate::DEFAULT_AGE_LIMIT_MS;
+use crate::StepError;
+use crate::control_law::ControlLaw;
 use crate::erased_controller::{CodeIdentity, ErasedController, are_finite};
+use crate::panics::catch_panic;
 use crate::{Condition, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
@@ -168,7 +171,7 @@ impl ErasedController for LibraryController {
         }
     }
 
-    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) {
+    fn step(&self, _: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
         let mut values = ArrayVec::<f32, CHANNEL_COUNT_MAX>::new();
         let mut ages = ArrayVec::<u16, CHANNEL_COUNT_MAX>::new();
         values.extend(input.values.iter().map(|value| value.get()));
@@ -186,11 +189,13 @@ impl ErasedController for LibraryController {
             is_gap_unknown: input.is_gap_unknown,
             is_operator_tripped: input.is_operator_tripped,
         };
-        call_with_guarded_copies(state, setpoints.as_mut_bytes(), |state, setpoints| {
-            // SAFETY: every array is aligned, has the declared length and outlives the call.
-            unsafe { (self.step)(state.as_mut_ptr().cast(), &raw_input, setpoints.as_mut_ptr().cast()) };
-            <[f32]>::ref_from_bytes(setpoints).is_ok_and(are_finite)
-        });
+        catch_panic(|| {
+            _ = call_with_guarded_copies(state, setpoints.as_mut_bytes(), |state, setpoints| {
+                // SAFETY: every array is aligned, has the declared length and outlives the call.
+                unsafe { (self.step)(state.as_mut_ptr().cast(), &raw_input, setpoints.as_mut_ptr().cast()) };
+                <[f32]>::ref_from_bytes(setpoints).is_ok_and(are_finite)
+            })
+        })
     }
 
     fn widen_guards(&self) {

@@ -17,7 +17,7 @@ mod plant;
 mod sealed_file;
 
 use std::hint::black_box;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use abi::{ABI_VERSION, OptionalFunctions, RawController};
@@ -26,38 +26,11 @@ use elf::ENTRY_NAME;
 use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 use plant::{LibraryPlant, PlantModel};
 
-use crate::{NoisePlant, Program, Registration, math};
-
-/// A shared library that cannot be used as a controller.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("controller library {}: {reason}", path.display())]
-pub struct LibraryError {
-    /// The library's file.
-    pub path: PathBuf,
-    /// Why it was refused.
-    pub reason: String,
-    /// The system's error number, if the file could not be read.
-    pub read_errno: Option<i32>,
-}
-
-impl Registration {
-    /// Loads the controller, and the plant if there is one, from the shared library at `path`.
-    ///
-    /// # Safety
-    /// The library's initializers and functions run in the calling process, and no check can show that they are sound.
-    /// It must implement `include/quorumloop.h`, and be trusted like the program's own code. So `path` must come from
-    /// the user, and never from a peer or a recording.
-    pub unsafe fn load_library(path: &Path) -> Result<Self, LibraryError> {
-        let create_error = |reason, read_errno| LibraryError { path: path.to_owned(), reason, read_errno };
-        let image = std::fs::read(path).map_err(|error| create_error(error.to_string(), error.raw_os_error()))?;
-        // SAFETY: the caller vouches for the library.
-        unsafe { load_registration(image) }.map_err(|reason| create_error(reason, None))
-    }
-}
+use crate::{Program, Registration, math};
 
 /// # Safety
 /// As for [`Registration::load_library`].
-unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> {
+pub unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> {
     let file_hash = math::hash_bytes(&image);
     elf::bind_imports(&mut image)?;
     let sealed_path =
@@ -76,7 +49,7 @@ unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> 
         elf::find_global_variables(&image, entry_address).ok_or("its ELF sections are invalid")?;
     let program = Program::from_erased(raw.read_description()?, controller).map_err(|error| error.to_string())?;
     let Some(raw_plant) = raw.plant else {
-        return Ok(Registration::new(program, NoisePlant::new, Vec::new()));
+        return Ok(Registration::without_plant(program));
     };
     let model = Arc::new(PlantModel::new(raw_plant, set_plant_parameters, program.get_description())?);
     let event_kinds = model.event_kinds.clone();

@@ -26,6 +26,14 @@ fn read_data_size(statistics: &File) -> Option<u64> {
     Some(page_count * rustix::param::page_size() as u64)
 }
 
+/// Makes allocations fail once this process has `size` bytes more than now. Returns what it has now, or `None` without `/proc`.
+pub fn limit_allocation(size: u64) -> Option<u64> {
+    let data_size = read_data_size(&open_statistics()?)?;
+    // It fails only if the limit is already lower.
+    _ = setrlimit(Resource::Data, Rlimit { current: Some(data_size + size), maximum: Some(data_size + size) });
+    Some(data_size)
+}
+
 pub struct AllocationLimit {
     statistics: File,
     data_size_max: u64,
@@ -34,11 +42,8 @@ pub struct AllocationLimit {
 impl AllocationLimit {
     /// Limits what this process may allocate from now on. Returns `None` without `/proc`.
     pub fn apply_limit() -> Option<Self> {
+        let data_size_max = limit_allocation(2 * ALLOCATION_SIZE_MAX + ALLOCATION_MARGIN)? + ALLOCATION_SIZE_MAX;
         let statistics = open_statistics()?;
-        let data_size_max = read_data_size(&statistics)? + ALLOCATION_SIZE_MAX;
-        let limit = Some(data_size_max + ALLOCATION_MARGIN + ALLOCATION_SIZE_MAX);
-        // It fails only if the limit is already lower.
-        _ = setrlimit(Resource::Data, Rlimit { current: limit, maximum: limit });
         Some(Self { statistics, data_size_max })
     }
 

@@ -8,6 +8,7 @@ use super::function::Function;
 use super::pool::{Pool, SharedPool, execute_batch};
 use super::process::InterruptTarget;
 use super::system::{lock_mutex, read_monotonic_time};
+use crate::module_interface::ModuleRunner;
 use crate::panics::silence_panics;
 use crate::{Preemption, Program, Step, StepLimits};
 
@@ -21,16 +22,25 @@ pub struct StepRunner {
     program: Program,
     pool: SharedPool,
     interrupt_target: Arc<InterruptTarget>,
+    module_runner: Option<Arc<dyn ModuleRunner>>,
 }
 
 impl StepRunner {
-    /// Starts the step processes, and fails if that is impossible.
+    /// Starts the step processes, or prepares a module's instances, and fails if that is impossible.
     pub fn new(program: &Program) -> io::Result<Self> {
         let mut pool = Pool::default();
         if program.is_isolated() {
             pool.start_processes(&program.isolation.factory)?;
         }
-        Ok(Self { program: program.clone(), pool: Arc::new(pool.into()), interrupt_target: Arc::default() })
+        let (law, period_ns) = (&program.law, program.isolation.factory.period_ns);
+        let module_runner =
+            law.controller.get_module().map(|module| module.create_runner(law, period_ns)).transpose()?;
+        Ok(Self {
+            module_runner,
+            program: program.clone(),
+            pool: Arc::new(pool.into()),
+            interrupt_target: Arc::default(),
+        })
     }
 
     /// Finishes, suspends or defers each of `steps`.
@@ -46,32 +56,43 @@ impl StepRunner {
                 steps,
             );
         }
-        silence_panics(|| {
-            let started_at = read_monotonic_time();
-            let mut now = started_at;
-            for (index, step) in steps.iter_mut().enumerate() {
-                step.is_deferred = index > 0 && now - started_at >= limits.batch_duration;
-                if step.is_deferred {
-                    continue;
-                }
+        silence_panics(|| match &self.module_runner {
+            Some(runner) => runner.execute_steps(limits, steps),
+            None => execute_in_sequence(limits, steps, |step| {
                 Function::Step.call_directly(&self.program.law, step);
-                if limits.needs_durations || (index + 1) % UNTIMED_STEP_COUNT == 0 {
-                    let previous_time = std::mem::replace(&mut now, read_monotonic_time());
-                    step.duration = limits.needs_durations.then_some(now - previous_time);
-                }
-            }
+                false
+            }),
         });
     }
 
-    /// Suspends the [interruptible](Preemption::Interrupt) step that a step process is executing for another thread, if any.
+    /// Suspends the [interruptible](Preemption::Interrupt) step that another thread is executing, if any.
     pub fn interrupt_step(&self) {
-        self.interrupt_target.interrupt_process();
+        match &self.module_runner {
+            Some(runner) => runner.interrupt_step(),
+            None => self.interrupt_target.interrupt_process(),
+        }
     }
 
     /// Gives `time_slice` to a step that has timed out, because it may be computing a table on first use. If it returns,
     /// its process executes the later steps. Returns false if there is no such step. Call it in idle time.
     pub fn continue_initialization(&self, time_slice: i64) -> bool {
         lock_mutex(&self.pool).continue_initialization(&self.program.isolation.factory, time_slice)
+    }
+}
+
+/// Passes each of `steps` to `execute_step` until the batch has used its time, and defers the rest. `execute_step` returns true
+/// if it knows that the step was slow.
+#[inline]
+pub fn execute_in_sequence(limits: &StepLimits, steps: &mut [Step], mut execute_step: impl FnMut(&mut Step) -> bool) {
+    let started_at = read_monotonic_time();
+    let mut now = started_at;
+    for (index, step) in steps.iter_mut().enumerate() {
+        step.is_deferred = index > 0 && now - started_at >= limits.batch_duration;
+        if !step.is_deferred && (execute_step(step) || limits.needs_durations || (index + 1) % UNTIMED_STEP_COUNT == 0)
+        {
+            let previous_time = std::mem::replace(&mut now, read_monotonic_time());
+            step.duration = limits.needs_durations.then_some(now - previous_time);
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::io;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::isolation::{Function, INITIALIZATION_TIMEOUT, Isolation};
+use crate::isolation::{Function, INITIALIZATION_TIMEOUT, Isolation, read_monotonic_time};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{COMMAND_SOURCE, Program, Step, StepContext, StepError, StoredState};
 
@@ -45,7 +45,7 @@ impl Program {
     }
 
     /// Like [`finish_steps`](Self::finish_steps) for one step, with `command` in place of the one in its state. Returns
-    /// its result and its duration in a step process.
+    /// its result and its duration, without any hand-over to a step process.
     pub fn finish_step_with_command(
         &self,
         timeout: i64,
@@ -54,9 +54,10 @@ impl Program {
     ) -> (Result<(), StepError>, i64) {
         let mut steps = [step];
         steps[0].frames[COMMAND_SOURCE] = command.unwrap_or_default().as_bytes();
+        let started_at = read_monotonic_time();
         self.finish_calls(Function::StepWithCommand, timeout, &mut steps);
         let [Step { result, duration, .. }] = steps;
-        (result, duration.unwrap_or(0))
+        (result, if self.is_isolated() { duration.unwrap_or(0) } else { read_monotonic_time() - started_at })
     }
 
     fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {

@@ -83,6 +83,9 @@ impl Program {
         static EXECUTABLE_HASH: OnceLock<u64> = OnceLock::new();
         // An executable that cannot be read equals no other.
         let create_unique_hash = |_| std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
+        if let Some(module) = self.law.controller.get_module() {
+            return hash_words([self.get_fingerprint(), module.get_rule_version().into()]);
+        }
         match self.law.controller.get_code_identity() {
             CodeIdentity::Declared | CodeIdentity::File => self.get_fingerprint(),
             CodeIdentity::Executable => hash_words([

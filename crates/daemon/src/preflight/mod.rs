@@ -78,9 +78,7 @@ fn measure_period(program: &Program, closed_loop: &mut ClosedLoop, command: Opti
     let frames = closed_loop.encode_frames();
     let frames = std::array::from_fn(|index| frames.get(index).map_or(&[][..], Vec::as_slice));
     let step = Step::new(closed_loop.context, frames, &mut closed_loop.state, &mut closed_loop.applied);
-    let started_at = Instant::now();
     let (result, duration) = program.finish_step_with_command(STEP_TIMEOUT, step, command);
-    let duration = if program.is_isolated() { duration } else { started_at.elapsed().as_nanos() as Time };
     result?;
     (closed_loop.context.previous_period, closed_loop.context.is_state_lost) = (closed_loop.context.period, false);
     closed_loop.finish_period();

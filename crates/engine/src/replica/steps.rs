@@ -366,7 +366,7 @@ impl StepBatch {
 pub fn classify_step_error(error: &StepError) -> StepFailure {
     match error {
         StepError::NonFiniteSetpoint { .. } => StepFailure::NonFiniteSetpoint,
-        StepError::Panic { .. } => StepFailure::Panic,
+        StepError::Panic { .. } | StepError::Trap { .. } | StepError::OutOfFuel => StepFailure::Panic,
         StepError::Crash { .. } => StepFailure::Crash,
         StepError::Timeout => StepFailure::Timeout,
     }

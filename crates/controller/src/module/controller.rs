@@ -1,0 +1,235 @@
+//! Calls a module's controller functions, and waits for them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+
+use quorumloop_controller_api::module_abi::{Declaration, Function, Header};
+use quorumloop_sandbox::Snapshot;
+
+use super::exchange::{
+    AGE_LIMITS, COMMAND, COMMAND_RANGES, DATA, DATA_SIZE_MAX, INSTANCE_ERROR, PARAMETERS, PLAUSIBLE_RANGES, SETPOINTS,
+    STATE, VALUES,
+};
+use super::image::Image;
+use super::probe::Probe;
+use super::runner::Runner;
+use super::tables::compute_tables;
+use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION, compute_step_fuel};
+use crate::control_law::ControlLaw;
+use crate::erased_controller::{CodeIdentity, ErasedController};
+use crate::isolation::lock_mutex;
+use crate::module_interface::{Module, ModuleRunner};
+use crate::{Condition, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, math};
+
+pub struct ModuleController {
+    hash: ModuleHash,
+    declaration: Declaration,
+    /// After the initialization. Every function but the step starts from it.
+    image: Arc<Image>,
+    /// By the length of the period: with the tables that steps compute on first use.
+    step_images: Mutex<BTreeMap<i64, Arc<Image>>>,
+    cache: ModuleCache,
+}
+
+/// The callers of these functions catch a panic, as that of a native controller.
+fn unwrap_result<T>(result: Result<T, StepError>) -> T {
+    result.unwrap_or_else(|error| std::panic::resume_unwind(Box::new(error)))
+}
+
+impl ModuleController {
+    pub fn new(hash: ModuleHash, declaration: Declaration, image: Arc<Image>, cache: ModuleCache) -> Self {
+        Self { hash, declaration, image, step_images: Mutex::default(), cache }
+    }
+
+    pub fn check_initial_states(&self) -> Result<(), String> {
+        [Function::InitialState, Function::DemonstrationState].into_iter().try_for_each(|function| {
+            let result = self.compute_initial_state(function, 0, &mut vec![0; self.get_state_size()]);
+            result.map_err(|error| format!("it has no initial state: {error}"))
+        })
+    }
+
+    fn compute_initial_state(&self, function: Function, loop_id: u32, state: &mut [u8]) -> Result<(), StepError> {
+        let layout = &self.image.layout;
+        self.image.use_instance(|instance| {
+            layout.write_header(instance, &Header { loop_id, ..layout.header });
+            layout.write_field(instance, STATE, state);
+            layout.call_function(instance, function, INITIALIZATION_FUEL)?;
+            layout.read_field(instance, STATE, state);
+            Ok(())
+        })
+    }
+
+    fn get_step_image(&self, law: &ControlLaw, period_ns: i64) -> io::Result<Arc<Image>> {
+        let mut images = lock_mutex(&self.step_images);
+        if let Some(image) = images.get(&period_ns) {
+            return Ok(image.clone());
+        }
+        let key = format!("tables {:02x?} rules {RULE_VERSION} period {period_ns}", self.hash);
+        let compute_bytes = || compute_tables(law, &self.image, period_ns).map(|snapshot| snapshot.encode_bytes());
+        let snapshot = Snapshot::decode_bytes(&self.cache.get_value(&key, compute_bytes)?);
+        let snapshot = snapshot.ok_or_else(|| io::Error::other("the module's cached snapshot is invalid"))?;
+        let image = Image::new(self.image.code.clone(), snapshot, self.image.layout);
+        Ok(images.entry(period_ns).or_insert(image.into()).clone())
+    }
+}
+
+impl Module for ModuleController {
+    fn get_hash(&self) -> ModuleHash {
+        self.hash
+    }
+
+    fn get_rule_version(&self) -> u32 {
+        RULE_VERSION
+    }
+
+    fn create_runner(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>> {
+        Ok(Arc::new(Runner::new(law.clone(), self.get_step_image(law, period_ns)?, compute_step_fuel(period_ns))?))
+    }
+
+    fn create_probe(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>> {
+        Ok(Box::new(Probe::new(law.clone(), &*self.get_step_image(law, period_ns)?, compute_step_fuel(period_ns))?))
+    }
+}
+
+impl ErasedController for ModuleController {
+    fn get_module(&self) -> Option<&dyn Module> {
+        Some(self)
+    }
+
+    fn get_state_size(&self) -> usize {
+        self.declaration.state_size as usize
+    }
+
+    fn get_parameter_hash(&self) -> u64 {
+        math::hash_bytes(&self.hash)
+    }
+
+    fn get_code_identity(&self) -> CodeIdentity {
+        CodeIdentity::File
+    }
+
+    fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {
+        self.declaration.channels[channel_index].plausible_range.clone()
+    }
+
+    fn is_channel_used(&self, channel_index: usize) -> bool {
+        self.declaration.channels[channel_index].is_used
+    }
+
+    fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
+        self.declaration.channels[channel_index].age_limit_ms
+    }
+
+    fn uses_loop_id(&self) -> bool {
+        true
+    }
+
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
+        self.declaration.trip_ranges[setpoint_index].clone()
+    }
+
+    fn is_integer_field(&self, field_index: usize) -> bool {
+        self.declaration.integer_field_indexes.contains(&field_index)
+    }
+
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
+        self.declaration.trip_setpoints.clone()
+    }
+
+    fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
+        self.declaration.unknown_state_setpoints.clone()
+    }
+
+    fn get_parameters(&self) -> Vec<Parameter> {
+        self.declaration.parameters.clone()
+    }
+
+    fn get_conditions(&self) -> Vec<Condition> {
+        self.declaration.conditions.clone()
+    }
+
+    fn get_typical_readings(&self) -> Vec<f32> {
+        self.declaration.typical_readings.clone()
+    }
+
+    fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
+        let result = self.compute_initial_state(Function::InitialState, loop_id, state);
+        result.unwrap_or_else(|error| panic!("loop {loop_id} has no initial state: {error}"));
+    }
+
+    fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]) {
+        let result = self.compute_initial_state(Function::DemonstrationState, loop_id, state);
+        result.unwrap_or_else(|error| panic!("loop {loop_id} has no initial state: {error}"));
+    }
+
+    fn step(&self, law: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
+        let image = self.get_step_image(law, input.period_ns).map_err(|_| INSTANCE_ERROR)?;
+        let fuel_limit = compute_step_fuel(input.period_ns);
+        image
+            .use_instance(|instance| image.layout.execute_step(instance, fuel_limit, (state, input, setpoints)))
+            .map(drop)
+    }
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        let layout = &self.image.layout;
+        unwrap_result(self.image.use_instance(|instance| {
+            layout.write_header(instance, &layout.header);
+            layout.write_field(instance, VALUES, declared);
+            layout.write_field(instance, SETPOINTS, held);
+            layout.call_function(instance, Function::SafeSetpoints, QUERY_FUEL)?;
+            layout.read_field(instance, SETPOINTS, held);
+            Ok(())
+        }));
+    }
+
+    fn is_latching_command(&self, values: &[f32]) -> bool {
+        let layout = &self.image.layout;
+        unwrap_result(self.image.use_instance(|instance| {
+            layout.write_header(instance, &layout.header);
+            layout.write_field(instance, COMMAND, values);
+            Ok(layout.call_function(instance, Function::IsLatchingCommand, QUERY_FUEL)? != 0)
+        }))
+    }
+
+    fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        let (StoredState { loop_id, version, stored_period_ns, period_ns, bytes }, layout) =
+            (*stored, &self.image.layout);
+        let (argument, data_size) = (version.unwrap_or(u32::MAX), bytes.len() as u32);
+        let header = Header { loop_id, argument, stored_period_ns, period_ns, data_size, ..layout.header };
+        bytes.len() <= DATA_SIZE_MAX
+            && unwrap_result(self.image.use_instance(|instance| {
+                layout.write_header(instance, &header);
+                layout.write_field(instance, DATA, bytes);
+                layout.write_field(instance, STATE, state);
+                let is_converted = layout.call_function(instance, Function::ConvertState, INITIALIZATION_FUEL)? != 0;
+                Ok(is_converted.then(|| layout.read_field(instance, STATE, state)).is_some())
+            }))
+    }
+
+    fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String> {
+        let layout = &self.image.layout;
+        let mut ranges = [(COMMAND_RANGES, limits.command_ranges), (PLAUSIBLE_RANGES, limits.plausible_ranges)];
+        let result = self.image.use_instance(|instance| {
+            layout.write_header(instance, &Header { period_ns, ..layout.header });
+            layout.write_field(instance, PARAMETERS, parameters);
+            layout.write_field(instance, AGE_LIMITS, limits.age_limits_ms);
+            for (offset, ranges) in &ranges {
+                let bounds = Vec::from_iter(ranges.iter().map(|range| [*range.start(), *range.end()]));
+                layout.write_field(instance, *offset, &bounds[..]);
+            }
+            if layout.call_function(instance, Function::ApplyParameters, INITIALIZATION_FUEL)? == 0 {
+                return Ok(Err(layout.read_message(instance)));
+            }
+            layout.read_field(instance, AGE_LIMITS, limits.age_limits_ms);
+            for (offset, ranges) in &mut ranges {
+                let mut bounds = vec![[0.0; 2]; ranges.len()];
+                layout.read_field(instance, *offset, &mut bounds[..]);
+                ranges.iter_mut().zip(bounds).for_each(|(range, [minimum, maximum])| *range = minimum..=maximum);
+            }
+            Ok(Ok(()))
+        });
+        result.map_err(|error| error.to_string())?
+    }
+}

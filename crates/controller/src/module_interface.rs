@@ -1,0 +1,51 @@
+//! What a controller that is a WebAssembly module offers beyond a native one. Only the feature `modules` implements it.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::control_law::ControlLaw;
+use crate::{Program, Step, StepError, StepLimits};
+
+/// The SHA-256 of a module's file, which names it.
+pub type ModuleHash = [u8; 32];
+
+pub(crate) trait Module {
+    fn get_hash(&self) -> ModuleHash;
+    /// The version of the rules that decide whether a step fails.
+    fn get_rule_version(&self) -> u32;
+    fn create_runner(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>>;
+    fn create_probe(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>>;
+}
+
+/// The part of a [`StepRunner`](crate::StepRunner) for a module.
+pub(crate) trait ModuleRunner: Send + Sync {
+    fn execute_steps(&self, limits: &StepLimits, steps: &mut [Step]);
+    fn interrupt_step(&self);
+}
+
+/// Executes steps of a module on one memory, and shows what they leave in it. This is for `check-controller`.
+pub trait ModuleProbe {
+    /// Returns the fuel after which a step fails.
+    fn get_fuel_limit(&self) -> u64;
+
+    /// Undoes all earlier steps, as a replica does before each one.
+    fn restore_memory(&mut self);
+
+    /// Like [`Program::execute_step_with_command`], on the memory as the last step has left it. Returns the fuel used.
+    fn execute_step(&mut self, step: Step, command: Option<&[f32]>) -> Result<u64, StepError>;
+
+    /// Returns the module's memory.
+    fn get_memory(&self) -> &[u8];
+}
+
+impl Program {
+    /// Returns `None` unless the controller is a WebAssembly module.
+    pub fn get_module_hash(&self) -> Option<ModuleHash> {
+        self.law.controller.get_module().map(Module::get_hash)
+    }
+
+    /// Returns `None` unless the controller is a WebAssembly module. The probe has the period of [`with_period`](Self::with_period).
+    pub fn create_module_probe(&self) -> Option<io::Result<Box<dyn ModuleProbe>>> {
+        Some(self.law.controller.get_module()?.create_probe(&self.law, self.isolation.factory.period_ns))
+    }
+}
