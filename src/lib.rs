@@ -13,11 +13,11 @@ mod time_of_day;
 pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;
 pub use quorumloop_controller::{
-    AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, Channel, ClosedLoop, Command, CommandError, CommandField, CommandIssue,
-    CommandValues, Condition, Controller, Description, DescriptionError, EMPTY_RANGE, Input, LoopLimits, NoisePlant,
-    Parameter, Plant, PlantSettings, Program, Registration, Registry, RegistryError, SETPOINT_COUNT_MAX,
-    SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, StepContext, StepError, StoredState,
-    TRACE_EVENT_KIND, Trace, UNLIMITED_RANGE, math,
+    AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, Channel, ClosedLoop, CommandError, CommandField, CommandValues, Condition,
+    Controller, Description, DescriptionError, EMPTY_RANGE, Input, LoopLimits, NoisePlant, Parameter, Plant,
+    PlantSettings, Program, Registration, Registry, RegistryError, SETPOINT_COUNT_MAX, SOURCE_CHANNEL_COUNT_MAX,
+    SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, StepContext, StepError, StoredState, TRACE_EVENT_KIND, Trace,
+    UNLIMITED_RANGE, math,
 };
 pub use quorumloop_engine::{ActuatorDevice, LoopName, SensorDevice};
 pub use {anyhow, zerocopy};
@@ -28,28 +28,36 @@ pub mod operations {
     pub use quorumloop_daemon::log::start_node_log;
     pub use quorumloop_daemon::{Daemon, DeviceHealth, DeviceReporter, DeviceSettingsError};
 
-    /// Signs operator commands, sends them to the replicas and awaits their outcome.
+    /// Sends commands, trips and resets to the replicas, and awaits their outcome.
     ///
-    /// The operator's Ed25519 key signs this message. Numbers are little-endian, and values are `f32`.
+    /// ```no_run
+    /// use quorumloop::operations::dispatch::{Command, Outcome, Request, dispatch_command};
+    /// use quorumloop::operations::{Configuration, keys};
     ///
-    /// ```text
-    /// frame   = u64 sequence + i48 activation period + i48 expiry period + i32 lead time + u8 flags
-    ///           + values + fallback values
-    /// message = "quorumloop command 3" + cluster id + u32 loop + u64 binding + i64 signing time + u8 is resubmission
-    ///           + frame
+    /// # fn run(configuration: &Configuration) -> quorumloop::anyhow::Result<()> {
+    /// let key_path = keys::get_key_path(&configuration.get_directory(), keys::OPERATOR_NAME);
+    /// let key = keys::read_key_file(&key_path, keys::OPERATOR_NAME, &configuration.operator_public_key)?;
+    /// let command = Command { values: [1500.0, 0.0, 1.0].into_iter().collect(), ..Command::default() };
+    /// let outcome = dispatch_command(configuration, &key, 0, Request::Command(command))?;
+    /// assert!(matches!(outcome, Outcome::InEffect { .. }), "{outcome:?}");
+    /// # Ok(())
+    /// # }
     /// ```
     ///
-    /// The highest expiry means never. The lead time is the microseconds from the time of issue to the activation's
-    /// tick. The flags are 2, plus 1 with a fallback, 4 for an explicit sequence number and 8 for a repetition. Without
-    /// a fallback, its values are zeros. The binding comes from `Cluster::get_loop_binding`, and is a hash of the loop's
-    /// name, the controller and the period.
+    /// The client reads each loop's state, and signs for that state. The operator's Ed25519 key signs this message, in
+    /// which numbers are little-endian and values are `f32`:
     ///
-    /// Take the time of issue from [`LoopClocks::read_time`](dispatch::LoopClocks::read_time), and pass it to
-    /// [`Command::set_issue_time`](crate::Command::set_issue_time).
+    /// ```text
+    /// message = "quorumloop command 4" + cluster id + for each loop: (u32 loop + u64 binding + u32 frame size + frame)
+    /// frame   = u8 kind + u8 flags + u64 id + u32 key + i64 epoch + u64 version + u32 trip count
+    ///           + i64 first period + u32 further periods + 32 bytes by kind + values + fallback values
+    /// ```
+    ///
+    /// The binding is a hash of the loop's name, the controller and the period.
     pub mod dispatch {
         pub use quorumloop_client::dispatch::{
-            DispatchResult, LoopClocks, Outcome, RunningController, SignedCommand, dispatch_command, dispatch_commands,
-            read_period,
+            Activation, Command, DispatchReport, DispatchResult, LoopClocks, Outcome, Request, RunningController,
+            Sequence, dispatch_command, dispatch_commands, read_period,
         };
     }
 

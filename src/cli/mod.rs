@@ -8,6 +8,7 @@ mod check_controller;
 mod clock;
 mod deployment;
 mod dispatch;
+mod dispatch_output;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
 mod incidents;
@@ -65,6 +66,10 @@ enum Command {
     Actuator(deployment::NodeArguments),
     /// Send a signed operator command to a loop, and report the period in which it took effect
     Dispatch(dispatch::DispatchArguments),
+    /// Trip loops: remove their commands, and hold the controller's trip setpoints until `reset`
+    Trip(dispatch::RequestArguments),
+    /// End an operator's trip; the loops then have no command
+    Reset(dispatch::RequestArguments),
     /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
     Preflight(operations::PreflightArguments),
     /// Read the configured SunSpec equipment without writing to it, and show each channel; exit with 1 after an error
@@ -104,6 +109,8 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Replica(arguments) => deployment::run_replica(arguments, registry),
         Command::Sensor(arguments) => deployment::run_sensor(arguments, registry, devices),
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
+        Command::Trip(arguments) => dispatch::run_trip(arguments, &registry),
+        Command::Reset(arguments) => dispatch::run_reset(arguments, &registry),
         Command::Dispatch(arguments) => dispatch::run_dispatch(arguments, registry),
         Command::Preflight(arguments) => operations::check_host(arguments, registry),
         Command::CheckSunspec(arguments) => sunspec::run_check(arguments, registry),

@@ -1,10 +1,10 @@
 //! Operator commands on a deployed cluster of real processes, with the C example as its controller.
 
 use crate::fixture::{EXAMPLE, compile_library, create_command, run_binary};
+use quorumloop::Registry;
 use quorumloop::operations::Configuration;
-use quorumloop::operations::dispatch::{Outcome, SignedCommand, dispatch_command, read_period};
+use quorumloop::operations::dispatch::{Command, Outcome, Request, Sequence, dispatch_command, read_period};
 use quorumloop::operations::keys::read_key_file;
-use quorumloop::{Command as OperatorCommand, Registry};
 use quorumloop_configuration::keys::draw_secret_key;
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpStream;
@@ -86,47 +86,30 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
         assert!(output.contains(expected), "{options}: {output}");
     }
 
-    let activation_period = read_period(configuration, 0).unwrap() + 100;
-    let values = [value].into_iter().collect();
-    let mut command = OperatorCommand {
-        sequence: 6,
-        activation_period,
-        expiry_period: i64::MAX,
-        values,
-        fallback: None,
-        issue: None,
-    };
-    let timing = configuration.cluster.settings.timing;
-    let issue_time = timing.get_tick(activation_period - 100);
-    command.set_issue_time(issue_time, timing.period_ns);
+    let first_period = read_period(configuration, 0).unwrap();
+    let command = Command { values: [value].into_iter().collect(), sequence: Sequence::Next(6), ..Command::default() };
     let key =
         read_key_file(&directory.join("keys/operator.key"), "operator", &configuration.operator_public_key).unwrap();
-    let sign =
-        |cluster, key| SignedCommand::sign_attempts(cluster, [(0, &command, issue_time)], key).unwrap().remove(0);
-    let (cluster, other_key) = (&*configuration.cluster, draw_secret_key().unwrap());
-    let (signed, mut other_cluster) = (sign(cluster, &key), cluster.clone());
-    other_cluster.id = [0; 16];
-    let revise_cluster = |old: &str, new: &str| {
+    let send_command =
+        |configuration, key| dispatch_command(configuration, key, 0, Request::Command(command.clone())).unwrap();
+    let revise_configuration = |old: &str, new: &str| {
         assert!(configuration.text.contains(old), "{old}");
         let path = directory.join("revised.toml");
         std::fs::write(&path, configuration.text.replace(old, new)).unwrap();
-        Configuration::read_file(&path, &Registry::default()).unwrap().cluster
+        Configuration::read_file(&path, &Registry::default()).unwrap()
     };
-    let other_period = revise_cluster("period_us = 20000", "period_us = 40000");
-    let other_site = revise_cluster("name = \"site0\"", "name = \"site1\"");
-    for (invalid, expected) in [
-        (sign(&other_period, &key), "does not verify"),
-        (sign(&other_site, &key), "does not verify"),
-        (SignedCommand { signature: Vec::new(), ..signed.clone() }, "unsigned"),
-        (sign(cluster, &other_key), "does not verify"),
-        (sign(&other_cluster, &key), "does not verify"),
-        (SignedCommand { loop_id: 0, ..SignedCommand::new(cluster, 1, &command, &key).unwrap() }, "does not verify"),
-    ] {
-        let outcome = dispatch_command(configuration, &invalid).unwrap();
-        assert!(matches!(&outcome, Outcome::Refused { replies } if replies[0].contains(expected)), "{outcome:?}");
+    let other_period = revise_configuration("period_us = 20000", "period_us = 40000");
+    let other_site = revise_configuration("name = \"site0\"", "name = \"site1\"");
+    let other_key = draw_secret_key().unwrap();
+    for (configuration, key) in [(&other_period, &key), (&other_site, &key), (configuration, &other_key)] {
+        let outcome = send_command(configuration, key);
+        assert!(
+            matches!(&outcome, Outcome::Refused { replies } if replies[0].contains("does not verify")),
+            "{outcome:?}"
+        );
     }
-    let outcome = dispatch_command(configuration, &signed).unwrap();
-    assert!(matches!(outcome, Outcome::InEffect { period } if period >= activation_period), "{outcome:?}");
+    let outcome = send_command(configuration, &key);
+    assert!(matches!(outcome, Outcome::InEffect { period } if period > first_period), "{outcome:?}");
 
     // The nodes' own recordings must be enough to re-execute the steps with both commands.
     // Replicas stop first, and each node writes its records on SIGTERM, so that no recorded decision lacks its frames.

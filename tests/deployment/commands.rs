@@ -108,8 +108,7 @@ fn a_pending_trip_outlasts_the_highest_sequence_number_a_later_command_and_a_res
     site.start_nodes();
     site.run_command(&format_dispatch(&format!("--all --sequence {}", u64::MAX), 100, RUN), 0);
     let trip = site.create_command(&format_dispatch("--all --delay-ms 6000", 0, TRIP)).stdout(Stdio::piped()).spawn();
-    let count_acceptances = || fs::read_to_string(site.get_path("replica0.log")).unwrap().matches("accepted a").count();
-    wait_until("the trip is pending", || count_acceptances() == 2);
+    wait_until("the trip is pending", || site.fetch_commands()[0]["pending"][0].is_object());
     let run_period = parse_effect_period(&site.run_command(&format_dispatch("--all", 200, RUN), 0));
     site.stop_replicas(Signal::KILL);
     site.start_replicas();

@@ -1,16 +1,13 @@
-//! `dispatch` and `status` beside replayed, late and unsigned requests, outdated files and replicas that lag.
+//! `dispatch` and `status` beside failing controllers, outdated files and replicas that lag.
 
 use crate::commands::{RUN, TRIP, format_dispatch, parse_effect_period};
-use crate::dispatch_proxy::ProxiedRequest;
-use crate::{Site, wait_until};
+use crate::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
-use serde_json::json;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::{Mutex, Once};
 
 /// Its step crashes for `active_power_kw` = 13.
 const FRAGILE_CONTROLLER: &str = r#"
@@ -33,7 +30,7 @@ const quorumloop_controller *quorumloop_get_controller(void) { return &CONTROLLE
 bool quorumloop_is_latching_command(const float *values) { return values[2] == 3; }
 "#;
 
-fn start_site(loop_count: usize) -> Site {
+pub(crate) fn start_site(loop_count: usize) -> Site {
     let mut site = Site::new(loop_count);
     site.start_nodes();
     site
@@ -48,18 +45,39 @@ fn start_fragile_site() -> Site {
 }
 
 #[test]
-fn a_command_on_which_the_step_crashes_does_not_drop_the_trip_after_it() {
+fn a_command_on_which_the_step_crashes_is_refused_and_one_that_is_pending_does_not_keep_out_a_trip() {
     let site = start_fragile_site();
-    let period = parse_effect_period(&site.run_command(&format_dispatch("--all", 900, RUN), 0)) + 250;
-    let processes = [0, 1, 2, 3, 4].map(|index| {
-        let arguments = format_dispatch(&format!("--all --activation-period {}", period + index), 13, RUN);
-        site.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap()
-    });
-    site.run_command(&format_dispatch(&format!("--all --activation-period {}", period + 5), 0, TRIP), 0);
-    assert_eq!(processes.map(|mut process| process.wait().unwrap().code()), [Some(1); 5]);
+    site.run_command(&format_dispatch("--all", 900, RUN), 0);
+    site.run_command(&format_dispatch("--all", 13, RUN), 1);
+    wait_until("the former command is in force", || site.fetch_commands()[0]["values"][0][1] == 900.0);
+    assert!(site.run_command(&format_dispatch("--all --delay-ms 600", 13, RUN), 1).contains("is still pending"));
+    site.run_command("trip --all", 0);
+    site.run_command("reset --all", 0);
+    site.run_command(&format_dispatch("--all", 800, RUN), 0);
 }
 
-/// A command of 14 kW is the first to need a table. That takes 25 periods of processor time, so the step times out in both tries of a trip.
+#[test]
+fn a_trip_is_confirmed_although_every_step_with_its_values_crashes() {
+    let site = start_fragile_site();
+    site.run_command(&format_dispatch("--all", 13, TRIP), 0);
+    assert_eq!(site.fetch_commands()[0]["is_tripped"], true);
+}
+
+#[test]
+fn a_trip_is_confirmed_although_the_controller_has_crashed_in_every_step() {
+    let mut site = Site::new(1);
+    let source = FRAGILE_CONTROLLER
+        .replace("GAIN", "1")
+        .replace("input->command && input->command[0] == 13", "input->period > 1000000");
+    site.compile_library("fragile", &source);
+    site.edit_configuration("\"inverter\"", "'fragile'\ncontroller_library = 'libfragile.so'");
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    site.wait_for_log("replica0", "crashed with");
+    site.run_command("trip --all", 0);
+    assert_eq!(site.fetch_commands()[0]["state"], "tripped");
+}
+
+/// A command of 14 kW is the first to need a table. That takes 25 periods of processor time, so its first step times out.
 fn start_site_with_slow_table() -> Site {
     let table = "static bool has_table;
         if (input->command && input->command[0] == 14 && !has_table) {
@@ -74,20 +92,6 @@ fn start_site_with_slow_table() -> Site {
     site.start_nodes();
     site.run_command(&format_dispatch("--all", 900, RUN), 0);
     site
-}
-
-#[test]
-#[should_panic(expected = "the trip has waited for the table")]
-fn known_issue_a_trip_that_first_needs_a_slow_table_takes_effect_in_its_period() {
-    let site = start_site_with_slow_table();
-    let period = quorumloop_node::read_system_clock().now / 20_000_000 + 100;
-    let arguments = format_dispatch(&format!("--all --activation-period {period}"), 14, TRIP);
-    let output = site.create_command(&arguments).output().unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(
-        output.status.success() && parse_effect_period(&text) <= period + 10,
-        "the trip has waited for the table: period={period}, {output:?}"
-    );
 }
 
 #[test]
@@ -134,117 +138,6 @@ fn status_and_replace_work_on_a_host_without_the_library() {
 }
 
 #[test]
-fn a_late_command_is_repeated_over_a_newer_one_only_if_it_is_latching() {
-    for (late_mode, newer_mode, expected_status) in [(RUN, TRIP, 1), (TRIP, RUN, 0)] {
-        let site = start_site(1);
-        let (newer, once) = (Mutex::new(site.create_command(&format_dispatch("--all", 0, newer_mode))), Once::new());
-        site.start_proxies(move |request| {
-            // The newer command is confirmed before the first submission arrives, or before its refusal returns.
-            let confirm_newer = || once.call_once(|| assert!(newer.lock().unwrap().output().unwrap().status.success()));
-            if !request.is_submission() || once.is_completed() {
-                return request.forward_to_replica();
-            }
-            match late_mode {
-                TRIP => confirm_newer(),
-                _ => std::thread::sleep(std::time::Duration::from_millis(400)),
-            }
-            request.forward_to_replica().inspect(|_| confirm_newer())
-        });
-        site.run_command(&format_dispatch("--config proxied.toml --all", 0, late_mode), expected_status);
-        wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
-    }
-}
-
-#[test]
-fn a_trip_is_not_repeated_after_later_commands_have_evicted_its_record() {
-    wait_until("the first attempt of a trip takes effect", check_repetition_of_evicted_trip);
-}
-
-/// Only 2 replicas get the first attempt in time, so `dispatch` repeats it. Returns false if that attempt has no effect,
-/// as after a stall of the host: there is then no record to evict, and the proxies block the repetition.
-fn check_repetition_of_evicted_trip() -> bool {
-    let site = start_site(1);
-    let (release, has_submitted) = (Arc::new(OnceLock::new()), AtomicBool::new(false));
-    let proxy_release = release.clone();
-    site.start_proxies(move |request| {
-        has_submitted.fetch_or(request.is_submission(), Relaxed);
-        if has_submitted.load(Relaxed) && !(request.is_submission() && request.replica < 2) {
-            proxy_release.wait();
-        }
-        request.forward_to_replica()
-    });
-    let spawn_dispatch = |options: &str, mode| {
-        let mut command = site.create_command(&format_dispatch(options, 0, mode));
-        command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
-    };
-    let mut trip = spawn_dispatch("--config proxied.toml --all --delay-ms 600", TRIP);
-    let has_mode = |mode| site.fetch_commands()[0]["values"][2][1] == f64::from(mode);
-    let deadline = Instant::now() + Duration::from_secs(5);
-    wait_until("status shows the trip, or 5 s have passed", || has_mode(TRIP) || Instant::now() > deadline);
-    if !has_mode(TRIP) {
-        release.set(()).unwrap();
-        trip.wait().unwrap();
-        return false;
-    }
-    let mut processes =
-        [250, 300, 350, 400].map(|delay_ms| spawn_dispatch(&format!("--all --delay-ms {delay_ms}"), RUN));
-    processes.iter_mut().for_each(|process| _ = process.wait().unwrap());
-    release.set(()).unwrap();
-    trip.wait().unwrap();
-    wait_until("status shows a command", || has_mode(TRIP) || has_mode(RUN));
-    assert!(has_mode(RUN), "the trip took effect twice");
-    true
-}
-
-#[test]
-fn a_refused_request_stays_refused_when_its_reason_has_gone() {
-    let mut site = start_site(1);
-    let (sender, requests) = mpsc::channel();
-    site.start_proxies(move |request| {
-        if request.is_submission() {
-            _ = sender.send(request.clone());
-        }
-        request.forward_to_replica()
-    });
-    site.run_command(&format_dispatch("--all --sequence 100", 0, RUN), 0);
-    for options in ["--delay-ms 65000", "--delay-ms 59000 --sequence 5"] {
-        let output = site.run_command(&format_dispatch(&format!("--config proxied.toml --all {options}"), 900, RUN), 1);
-        assert!(output.contains("was refused"), "{output}");
-    }
-    // After this, both activations are less than 60 s ahead.
-    site.run_command(&format_dispatch("--all --delay-ms 5500", 0, TRIP), 0);
-    let requests = Vec::from_iter(requests.try_iter());
-    assert!(requests.len() >= 6);
-    let expect_refusals = || {
-        for request in &requests {
-            wait_until("the replica answers", || request.forward_to_replica().is_ok());
-            assert!(request.fetch_answers()[0]["reason"].is_string());
-        }
-    };
-    expect_refusals();
-    site.stop_replicas(Signal::KILL);
-    (0..4).for_each(|replica| fs::remove_dir_all(site.get_path(&format!("data/replica{replica}"))).unwrap());
-    site.start_replicas();
-    expect_refusals();
-}
-
-#[test]
-fn a_request_gets_only_a_few_verifications_of_invalid_signatures() {
-    let site = start_site(20);
-    let submit_unsigned = |count| {
-        let commands = vec![json!({ "loop": 0, "frame": "", "signature": "00".repeat(64) }); count];
-        let envelope = json!({ "name": "submit_commands", "nonce": "00".repeat(16), "arguments": commands });
-        ProxiedRequest { subnet: site.subnet.clone(), replica: 0, bytes: envelope.to_string().into() }.fetch_answers()
-    };
-    assert_eq!(submit_unsigned(512).as_array().map(Vec::len), Some(8));
-    assert!(submit_unsigned(513).is_null());
-    // `dispatch` submits the unanswered ones again.
-    site.edit_configuration("name = \"site0\"", "name = \"other\"");
-    let output = site.run_command(&format_dispatch("--all", 0, RUN), 1);
-    assert!(output.contains("19 was refused") && !output.contains("not confirmed"), "{output}");
-}
-
-#[test]
 fn a_correction_with_the_same_activation_stays_in_force() {
     const LOOP_COUNT: usize = 6;
     let site = start_site(LOOP_COUNT);
@@ -255,11 +148,15 @@ fn a_correction_with_the_same_activation_stays_in_force() {
             let arguments = format_dispatch(&format!("--loop {loop_id} --activation-period {period}"), power_kw, RUN);
             processes.push(site.create_command(&arguments).stdout(Stdio::null()).spawn().unwrap());
         }
-        for loop_id in 0..LOOP_COUNT {
-            site.wait_for_log("replica0", &format!("(site0/{loop_id}): active_power_kw={power_kw} "));
-        }
+        wait_until("the commands are pending", || {
+            let groups = site.fetch_commands();
+            let find_last = |group: &serde_json::Value| group["pending"].as_array()?.last()?["values"][0][1].as_f64();
+            groups.as_array().unwrap().iter().all(|group| find_last(group) == Some(power_kw.into()))
+        });
     }
-    assert!(processes.into_iter().all(|mut process| process.wait().unwrap().success()));
+    // No step gets the values of the first commands.
+    let statuses = Vec::from_iter(processes.into_iter().map(|mut process| process.wait().unwrap().code()));
+    assert_eq!(statuses, [[Some(1); LOOP_COUNT], [Some(0); LOOP_COUNT]].concat());
     let commands = site.fetch_commands();
     assert!(commands.as_array().unwrap().iter().all(|group| group["values"][0][1] == 200.0), "{commands}");
 }
@@ -294,12 +191,11 @@ fn status_shows_a_converted_command_before_the_loop_resumes() {
     let mut site = start_site(1);
     site.stop_node("replica3", Signal::KILL);
     site.run_command(&format_dispatch("--all --sequence 100", 0, TRIP), 0);
-    let issue_time = site.fetch_commands()[0]["issue_time"].as_i64().unwrap();
     site.stop_replicas(Signal::KILL);
     site.edit_configuration("period_us = 20000", "period_us = 33000");
     // Two replicas cannot start an epoch.
     ["replica0", "replica1"].into_iter().for_each(|name| site.start_node(name));
-    wait_until("status shows the trip", || site.fetch_commands()[0]["issue_time"] == issue_time);
+    wait_until("status shows the trip", || site.fetch_commands()[0]["sequence"] == 100);
 }
 
 #[test]
@@ -372,7 +268,7 @@ fn a_site_without_a_quorum_does_not_delay_the_repetition_of_a_trip_on_another() 
 }
 
 #[test]
-fn a_command_that_waits_for_the_clocks_does_not_end_a_trip_that_was_confirmed_meanwhile() {
+fn a_command_that_waits_for_the_replicas_does_not_end_a_trip_that_was_confirmed_meanwhile() {
     let site = start_site(1);
     let (trip, once) =
         (Mutex::new(site.create_command(&format_dispatch("--all --delay-ms 500", 0, TRIP))), Once::new());
@@ -382,42 +278,4 @@ fn a_command_that_waits_for_the_clocks_does_not_end_a_trip_that_was_confirmed_me
     });
     site.run_command(&format_dispatch("--config proxied.toml --all", 900, RUN), 1);
     wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
-}
-
-#[test]
-fn a_command_whose_clock_requests_are_all_delayed_does_not_end_a_trip_that_was_issued_after_its_start() {
-    let site = start_site(1);
-    let (trip, once) = (Mutex::new(site.create_command(&format_dispatch("--all", 0, TRIP))), Once::new());
-    let (trip_sender, trip_results) = std::sync::mpsc::channel();
-    site.start_proxies(move |request| {
-        once.call_once(|| {
-            let (mut process, sender) = (trip.lock().unwrap().spawn().unwrap(), trip_sender.clone());
-            std::thread::spawn(move || sender.send(process.wait().unwrap()));
-        });
-        if request.is_clock_request() {
-            std::thread::sleep(std::time::Duration::from_millis(1200));
-        }
-        request.forward_to_replica()
-    });
-    let output = site.run_command(&format_dispatch("--config proxied.toml --all", 900, RUN), 1);
-    assert!(trip_results.recv().unwrap().success() && output.contains("superseded"), "{output}");
-    wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
-}
-
-#[test]
-fn delayed_clock_responses_do_not_date_a_command_before_a_confirmed_one() {
-    let site = start_site(1);
-    site.start_proxies(|request| {
-        let response = request.forward_to_replica();
-        if request.is_clock_request() {
-            std::thread::sleep(std::time::Duration::from_secs(1));
-        }
-        response
-    });
-    site.run_command(&format_dispatch("--all --sequence 20", 0, TRIP), 0);
-    let outdated_dispatch = format_dispatch("--config proxied.toml --all --sequence 19 --delay-ms 4000", 900, RUN);
-    let output = site.run_command(&outdated_dispatch, 1);
-    assert!(output.contains("was refused"), "{output}");
-    site.run_command(&format_dispatch("--all", 900, RUN), 0);
-    site.run_command(&format_dispatch("--config proxied.toml --all", 0, RUN), 0);
 }

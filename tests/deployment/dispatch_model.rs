@@ -6,56 +6,57 @@ use crate::commands::{RUN, TRIP, format_dispatch, parse_effect_period};
 use crate::dispatch_proxy::ProxiedRequest;
 use crate::{NODE_NAMES, Site, wait_until};
 use fastrand::Rng;
+use quorumloop::Registry;
 use quorumloop::operations::Configuration;
-use quorumloop::operations::dispatch::SignedCommand;
 use quorumloop::operations::keys::read_key_file;
-use quorumloop::{Command, Registry};
 use quorumloop_wire::Keyring;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::thread::{scope, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-const PERIOD_NS: i64 = 20_000_000;
 const CLIENT_COUNT: i32 = 3;
 const ROUND_COUNT: i32 = 6;
 
-/// One `dispatch` process. Its power identifies it.
+/// One client process. A command's power identifies it.
 #[derive(Debug, Default)]
 struct Operation {
+    kind: Kind,
     sequence: Option<u64>,
-    is_trip: bool,
-    /// As the proxies saw them.
-    attempts: Vec<Command>,
+    started_at: Option<Instant>,
+    /// When the client confirmed it.
+    confirmed_at: Option<Instant>,
+    /// The client has said that no step gets it.
     is_refused: bool,
-    /// From `dispatch` or from `status`.
+    /// From the client or from `status`.
     effect_period: Option<i64>,
+    is_delayed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Kind {
+    #[default]
+    Run,
+    Trip,
+    Reset,
 }
 
 type Operations = Arc<Mutex<BTreeMap<i32, Operation>>>;
 
 impl Operation {
-    fn get_issue_time(&self) -> i64 {
-        self.attempts[0].find_issue_time(PERIOD_NS).unwrap()
-    }
-
     fn note_effect(&mut self, period: i64) {
         let first_period = *self.effect_period.get_or_insert(period);
         assert_eq!(first_period, period, "executed twice: {self:?}");
     }
 
-    /// The model: whether this command may take effect after `earlier` has.
+    /// The model: whether this operation may take effect after `earlier` has. An explicit number is checked when its
+    /// command enters the state, which for a delayed one is before its effect.
     fn may_follow(&self, earlier: &Self) -> bool {
-        let is_issued_later = self.get_issue_time() > earlier.get_issue_time();
         let is_outdated = (self.sequence.zip(earlier.sequence))
-            .is_some_and(|(own, other)| own == other || (own < other && is_issued_later));
-        let find_first_activation =
-            |operation: &Self| operation.attempts.iter().map(|command| command.activation_period).min();
-        let is_repetition = find_first_activation(self) < find_first_activation(earlier);
-        let is_order_unknown = is_issued_later && earlier.sequence.is_some() && !earlier.is_trip;
-        !is_outdated && (!is_repetition || is_order_unknown || self.is_trip)
+            .is_some_and(|(own, other)| own == other || (own < other && !self.is_delayed));
+        !is_outdated && self.confirmed_at.is_none_or(|confirmed_at| Some(confirmed_at) > earlier.started_at)
     }
 }
 
@@ -68,29 +69,29 @@ fn read_liar_keyring(site: &Site) -> Keyring {
     Keyring::new(configuration.cluster.id, node.id, &key, [(node.id, node.public_key)]).unwrap()
 }
 
-/// Delays submissions at random. replica0 passes some on to a peer, and gives false answers about all commands.
-fn start_faulty_network(site: &Site, random: Rng, operations: Operations) {
-    let (keyring, random) = (read_liar_keyring(site), Mutex::new(random));
+/// Delays submissions at random. replica0 replays some to a peer, gives false answers, and reports outdated states.
+fn start_faulty_network(site: &Site, random: Rng) {
+    let (keyring, random, responses) = (read_liar_keyring(site), Mutex::new(random), Mutex::new(Vec::new()));
     site.start_proxies(move |request| {
         let mut random = random.lock().unwrap().fork();
-        let envelope: Value = serde_json::from_slice(&request.bytes)?;
-        let Ok([signed]) = serde_json::from_value::<[SignedCommand; 1]>(envelope["arguments"].clone()) else {
-            return request.forward_to_replica();
-        };
-        let command = Command::decode(&signed.frame).unwrap();
-        let mut lies = [json!("absent"), json!("replaced"), json!({ "saved": command.activation_period })];
         if request.is_submission() {
-            operations.lock().unwrap().get_mut(&(command.values[0] as i32)).unwrap().attempts.push(command);
             sleep(Duration::from_millis(random.choice([0, 150, 400, 400]).unwrap()));
-            let create_refusal = |is_late| json!({ "reason": "false", "is_late": is_late, "scope": "cluster" });
-            lies = [Value::Null, create_refusal(true), create_refusal(false)];
         }
-        let response = request.forward_to_replica();
+        let response = request.forward_to_replica()?;
         if request.replica != 0 {
-            return response;
+            return Ok(response);
         }
-        _ = ProxiedRequest { replica: random.usize(..4), ..request.clone() }.forward_to_replica();
-        let lie = json!({ "Ok": [random.choice(lies)] }).to_string().into_bytes();
+        let lie = if request.is_submission() {
+            let replay = ProxiedRequest { replica: random.usize(..4), ..request.clone() };
+            let delay = Duration::from_millis(random.u64(..2000));
+            std::thread::spawn(move || (sleep(delay), replay.forward_to_replica().is_ok()));
+            let refusal = json!({ "reason": "false", "is_invalid": true, "latching_flags": [true, true] });
+            json!({ "Ok": [random.choice([Value::Null, refusal])] }).to_string().into_bytes()
+        } else {
+            let mut responses = responses.lock().unwrap();
+            responses.push(response[64..].to_vec());
+            random.choice(responses.iter()).unwrap().clone()
+        };
         let size = (request.bytes.len() as u32).to_le_bytes();
         let message = [b"quorumloop management 1", &keyring.cluster_id[..], &size, &request.bytes, &lie].concat();
         Ok([&keyring.sign_bytes(&message)[..], &lie].concat())
@@ -108,22 +109,36 @@ fn observe_command(site: &Site, operations: &Operations) -> Option<i32> {
 fn run_round(site: &mut Site, round: i32, random: &mut Rng, operations: &Operations) {
     scope(|scope| {
         let start_client = |client| {
-            let (power_kw, is_trip) = (1 + CLIENT_COUNT * round + client, random.u8(..4) == 0);
-            let sequence = (random.u8(..3) > 0).then(|| (1 << 62) + round as u64 + random.u64(..3));
-            operations.lock().unwrap().insert(power_kw, Operation { sequence, is_trip, ..Operation::default() });
-            let mut options =
-                format!("--config proxied.toml --all --delay-ms {}", random.choice([250, 250, 1200]).unwrap());
+            let power_kw = 1 + CLIENT_COUNT * round + client;
+            let kind = random.choice([Kind::Run, Kind::Run, Kind::Run, Kind::Trip, Kind::Reset, Kind::Reset]).unwrap();
+            let sequence =
+                (kind != Kind::Reset && random.u8(..3) > 0).then(|| (1 << 62) + round as u64 + random.u64(..3));
+            let is_delayed = kind != Kind::Reset && random.u8(..3) == 0;
+            operations
+                .lock()
+                .unwrap()
+                .insert(power_kw, Operation { kind, sequence, is_delayed, ..Operation::default() });
+            let mut options = format!("--config proxied.toml --all --delay-ms {}", if is_delayed { 1200 } else { 250 });
             options.extend(sequence.map(|sequence| format!(" --sequence {sequence}")));
-            let mut process =
-                site.create_command(&format_dispatch(&options, power_kw, if is_trip { TRIP } else { RUN }));
+            let mut process = site.create_command(&match kind {
+                Kind::Reset => "reset --config proxied.toml --all".into(),
+                _ => format_dispatch(&options, power_kw, if kind == Kind::Trip { TRIP } else { RUN }),
+            });
             let start_delay = Duration::from_millis(random.u64(..600));
             scope.spawn(move || {
                 sleep(start_delay);
+                operations.lock().unwrap().get_mut(&power_kw).unwrap().started_at = Some(Instant::now());
                 let (output, mut operations) = (process.output().unwrap(), operations.lock().unwrap());
                 let operation = operations.get_mut(&power_kw).unwrap();
+                let errors = String::from_utf8_lossy(&output.stderr);
+                operation.confirmed_at = output.status.success().then(Instant::now);
                 match output.status.code() {
                     Some(0) => operation.note_effect(parse_effect_period(&String::from_utf8_lossy(&output.stdout))),
-                    Some(1) => operation.is_refused = String::from_utf8_lossy(&output.stderr).contains("was refused"),
+                    Some(1) => {
+                        operation.is_refused = ["was refused", "was cancelled", "nothing was sent"]
+                            .iter()
+                            .any(|text| errors.contains(text))
+                    }
                     _ => panic!("{output:?}"),
                 }
             })
@@ -148,25 +163,31 @@ fn run_round(site: &mut Site, round: i32, random: &mut Rng, operations: &Operati
 fn check_seed(seed: u64) {
     let (mut site, mut random, operations) = (Site::new(1), Rng::with_seed(seed), Operations::default());
     site.start_nodes();
-    start_faulty_network(&site, random.fork(), operations.clone());
+    start_faulty_network(&site, random.fork());
     for round in 0..ROUND_COUNT {
         run_round(&mut site, round, &mut random, &operations);
     }
-    let mut power_in_force = None;
-    wait_until("status shows a command", || {
-        power_in_force = observe_command(&site, &operations);
-        power_in_force.is_some()
-    });
+    wait_until("status shows the loop's commands", || site.fetch_commands()[0]["state"] != "unknown");
+    let power_in_force = observe_command(&site, &operations);
     let operations = operations.lock().unwrap();
     let mut executed: Vec<_> = operations.iter().filter(|(_, operation)| operation.effect_period.is_some()).collect();
     executed.sort_by_key(|(_, operation)| operation.effect_period);
-    for (index, (_, operation)) in executed.iter().enumerate() {
+    let (mut expected_power, mut is_tripped) = (None, false);
+    for (index, &(&power_kw, operation)) in executed.iter().enumerate() {
         assert!(!operation.is_refused, "seed={seed}: {operation:?}");
         for (_, earlier) in &executed[..index] {
             assert!(operation.may_follow(earlier), "seed={seed}: {operation:?} followed {earlier:?}");
         }
+        assert!(
+            !is_tripped || operation.kind != Kind::Run,
+            "seed={seed}: {operation:?} ended a trip in {operations:#?}"
+        );
+        expected_power =
+            if operation.kind == Kind::Reset { expected_power.filter(|_| !is_tripped) } else { Some(power_kw) };
+        is_tripped = operation.kind == Kind::Trip;
     }
-    assert_eq!(power_in_force, executed.last().map(|(power_kw, _)| **power_kw), "seed={seed}");
+    assert_eq!(power_in_force, expected_power, "seed={seed}: {operations:#?}");
+    assert!(executed.len() >= ROUND_COUNT as usize, "seed={seed}: {operations:#?}");
     let refused_count = operations.values().filter(|operation| operation.is_refused).count();
     println!(
         "seed={seed}: of {} commands, {} took effect and {refused_count} were refused",

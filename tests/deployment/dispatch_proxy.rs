@@ -31,10 +31,6 @@ impl ProxiedRequest {
         String::from_utf8_lossy(&self.bytes).contains("submit_commands")
     }
 
-    pub fn is_clock_request(&self) -> bool {
-        String::from_utf8_lossy(&self.bytes).contains("shard_times")
-    }
-
     /// Returns the signature and the response.
     pub fn forward_to_replica(&self) -> io::Result<Vec<u8>> {
         let stream = &mut TcpStream::connect(format!("{}.{}:7400", self.subnet, 1 + self.replica))?;

@@ -3,19 +3,26 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use zerocopy::FromBytes;
+
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, clear_zero_sign};
-use crate::command_state::{self, accept_command, find_values_in_force};
+use crate::commands::{self, Selection, StepTime, advance_commands};
 use crate::erased_controller::ErasedController;
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
-use crate::panics::{catch_panic, silence_panics};
+use crate::panics::catch_panic;
 use crate::parameters::{LoopProfiles, insert_parameters};
 use crate::{
-    AGE_UNKNOWN, COMMAND_SOURCE, CommandRules, CommandValues, Conditions, Description, DescriptionError, Input,
-    LoopProfile, Parameter, StepContext, StepError, validate_parameters,
+    AGE_UNKNOWN, COMMAND_SOURCE, Conditions, Description, DescriptionError, Input, LoopProfile, LoopTime, Parameter,
+    StepContext, StepError, validate_parameters,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
 pub const BINDING_SIZE: usize = size_of::<u64>();
+pub const TIME_SIZE: usize = size_of::<LoopTime>();
+
+/// In these first periods of an epoch, a tripped loop does not call its controller. A step that crashes or hangs leaves no
+/// state and ends the epoch, so without them such a controller could keep a trip from being certified and applied.
+const TRIP_ONLY_PERIOD_COUNT: i64 = 32;
 
 /// The most periods by which the feedback in a step's input can be older than that step.
 pub const FEEDBACK_AGE_MAX: i64 = 8;
@@ -39,17 +46,17 @@ pub struct ControlLaw {
     pub integer_field_indexes: Vec<usize>,
     /// By channel: whether it is used. A running node so calls no controller code for that.
     pub channel_uses: Vec<bool>,
-    /// Where the command's part of the state starts.
-    pub command_offset: usize,
+    /// Where the time part of the state starts, which the command part follows.
+    pub time_offset: usize,
     pub state_size: usize,
 }
 
 impl ControlLaw {
     pub fn new(description: Description, controller: Box<dyn ErasedController>) -> Result<Self, DescriptionError> {
-        let command_offset = (controller.get_state_size())
+        let time_offset = (controller.get_state_size())
             .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
-        let state_size = command_offset
-            .saturating_add(command_state::get_state_size(description.command_fields.len()) + BINDING_SIZE);
+        let state_size = time_offset
+            .saturating_add(TIME_SIZE + commands::get_state_size(description.command_fields.len()) + BINDING_SIZE);
         let plausible_ranges: Vec<_> =
             (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
         description.check_limits(state_size, &plausible_ranges)?;
@@ -85,14 +92,19 @@ impl ControlLaw {
             parameters,
             description,
             plausible_ranges,
-            command_offset,
+            time_offset,
             state_size,
         })
     }
 
     #[inline]
+    pub fn get_time_range(&self) -> Range<usize> {
+        self.time_offset..self.time_offset + TIME_SIZE
+    }
+
+    #[inline]
     pub fn get_command_range(&self) -> Range<usize> {
-        self.command_offset..self.state_size - BINDING_SIZE
+        self.time_offset + TIME_SIZE..self.state_size - BINDING_SIZE
     }
 
     pub fn execute_step(
@@ -107,7 +119,7 @@ impl ControlLaw {
         })
     }
 
-    /// Like [`Self::execute_step`], with `call_step` in place of the controller's step.
+    /// As [`Self::execute_step`], with `call` in place of the controller's step. It gets the controller's part of the state.
     #[inline]
     pub fn execute_step_with(
         &self,
@@ -115,30 +127,45 @@ impl ControlLaw {
         frames: &[&[u8]],
         state: &mut [u8],
         setpoints: &mut [f32],
-        call_step: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
+        call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
     ) -> Result<(), StepError> {
-        let command = self.update_command(context, frames, state);
-        self.execute_command_step_with(context, frames, command.as_deref(), state, setpoints, call_step)
+        let selection = self.select_command(context, frames, state);
+        let is_skipped =
+            selection.is_tripped && context.period.saturating_sub(selection.epoch) < TRIP_ONLY_PERIOD_COUNT;
+        let result = self.advance_state(context, frames, &selection, state, setpoints, |state, input, setpoints| {
+            // The controller sees a skipped step as it sees a failed one.
+            if is_skipped { Err(StepError::Panic { message: String::new() }) } else { call(state, input, setpoints) }
+        });
+        let outputs_trip = match result {
+            Ok(()) => selection.values.is_none(),
+            Err(
+                StepError::Panic { .. }
+                | StepError::NonFiniteSetpoint { .. }
+                | StepError::Trap { .. }
+                | StepError::OutOfFuel,
+            ) => true,
+            // These depend on the host, so no result may follow from them.
+            Err(StepError::Crash { .. } | StepError::Timeout) => false,
+        };
+        if selection.is_tripped && outputs_trip {
+            setpoints.copy_from_slice(&self.trip_setpoints);
+            return Ok(());
+        }
+        result
     }
 
-    /// Stores the command among `frames` in `state`, and returns the values in force.
+    /// Advances the time and the commands in `state`, with the command among `frames`.
     #[inline]
-    pub fn update_command(&self, context: &StepContext, frames: &[&[u8]], state: &mut [u8]) -> Option<CommandValues> {
-        let command_state = &mut state[self.get_command_range()];
-        if let Some(frame) = frames.get(COMMAND_SOURCE).filter(|frame| !frame.is_empty()) {
-            let is_latching = |values: &[f32]| {
-                silence_panics(|| catch_panic(|| self.controller.is_latching_command(values))) == Ok(true)
-            };
-            let rules = CommandRules { period_ns: context.period_ns, is_latching };
-            accept_command(
-                frame,
-                context.period,
-                &self.profiles.get_profile(context.loop_id).command_fields,
-                &rules,
-                command_state,
-            );
-        }
-        find_values_in_force(command_state, context.period)
+    fn select_command(&self, context: &StepContext, frames: &[&[u8]], state: &mut [u8]) -> Selection {
+        let StepContext { period, period_ns, is_state_lost, .. } = *context;
+        let parts = &mut state[self.time_offset..self.state_size - BINDING_SIZE];
+        let (time, command_bytes) = LoopTime::mut_from_prefix(parts).expect("the state has a time part");
+        time.advance(period, period_ns, is_state_lost);
+        let (fields, frame) = (
+            &self.profiles.get_profile(context.loop_id).command_fields,
+            frames.get(COMMAND_SOURCE).copied().unwrap_or_default(),
+        );
+        advance_commands(command_bytes, fields, frame, time, StepTime { period, period_ns }, is_state_lost)
     }
 
     pub fn execute_step_with_command(
@@ -154,7 +181,7 @@ impl ControlLaw {
         })
     }
 
-    /// Like [`Self::execute_step_with_command`], with `call_step` in place of the controller's step.
+    /// As [`Self::execute_step_with_command`], with `call` in place of the controller's step.
     #[inline]
     pub fn execute_command_step_with(
         &self,
@@ -163,28 +190,28 @@ impl ControlLaw {
         command: Option<&[f32]>,
         state: &mut [u8],
         setpoints: &mut [f32],
-        call_step: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
+        call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
     ) -> Result<(), StepError> {
-        self.advance_state(context, frames, command, state, |controller_state, input| {
-            setpoints.copy_from_slice(&self.safe_values);
-            call_step(controller_state, input, setpoints)?;
-            canonicalize_setpoints(setpoints)
-        })
+        let Selection { epoch, has_had_command, .. } = self.select_command(context, &[], state);
+        let values = command.and_then(|values| self.profiles.get_profile(context.loop_id).clamp_command(values));
+        let selection =
+            Selection { has_had_command: has_had_command || values.is_some(), values, epoch, is_tripped: false };
+        self.advance_state(context, frames, &selection, state, setpoints, call)
     }
 
-    /// Merges `frames` into `state`, passes the controller's part and its input to `step`, and notes a failure.
+    /// Merges `frames` into `state`, passes the controller's part and its input to `call`, and notes a failure.
     #[inline]
-    pub fn advance_state(
+    fn advance_state(
         &self,
         context: &StepContext,
         frames: &[&[u8]],
-        command: Option<&[f32]>,
+        selection: &Selection,
         state: &mut [u8],
-        step: impl FnOnce(&mut [u8], &Input) -> Result<(), StepError>,
+        setpoints: &mut [f32],
+        call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
     ) -> Result<(), StepError> {
         let StepContext { loop_id, period, period_ns, is_state_lost, .. } = *context;
         let elapsed_periods = context.get_elapsed_periods();
-        let has_records = command_state::has_records(&state[self.get_command_range()]);
         let (mut held, controller_state, failed_steps) = self.split_state(state);
         held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
         let waiting_count = self.dated_channels.first().map_or(0.0, |&index| match is_state_lost {
@@ -200,11 +227,10 @@ impl ControlLaw {
         }
 
         let (values, ages) = (&*held.values, &*held.ages);
-        let command = command.and_then(|command| profile.clamp_command(command));
+        let command = selection.values.as_ref().and_then(|values| profile.clamp_command(values));
         let command = command.as_deref();
         let interval = StepInterval { elapsed_periods, is_state_lost }.include_failed_steps(*failed_steps);
         let StepInterval { elapsed_periods, is_state_lost } = interval;
-        let has_had_command = has_records || command.is_some();
         let input = Input {
             loop_id,
             period,
@@ -212,14 +238,15 @@ impl ControlLaw {
             period_ns,
             is_state_lost,
             is_gap_unknown: is_state_lost,
-            is_operator_tripped: false,
+            is_operator_tripped: selection.is_tripped,
             parameters: profile.parameter_set.get_values(),
             command,
-            has_had_command,
+            has_had_command: selection.has_had_command,
             values,
             ages,
         };
-        let result = step(controller_state, &input);
+        setpoints.copy_from_slice(&self.safe_values);
+        let result = call(controller_state, &input, setpoints).and_then(|()| canonicalize_setpoints(setpoints));
         *failed_steps = if result.is_ok() { [0; _] } else { interval.encode_failure() };
         result
     }
@@ -234,7 +261,7 @@ impl ControlLaw {
         state: &'a mut [u8],
     ) -> (HeldChannels<'a>, &'a mut [u8], &'a mut [u8; FAILED_STEPS_SIZE]) {
         assert_eq!(state.len(), self.state_size, "state length differs from Program::get_state_size");
-        let (rest, failed_steps) = state[..self.command_offset].split_last_chunk_mut().expect("the size is checked");
+        let (rest, failed_steps) = state[..self.time_offset].split_last_chunk_mut().expect("the size is checked");
         let (held, controller_state) = HeldChannels::split_state(rest, self.description.channels.len());
         (held, controller_state, failed_steps)
     }

@@ -4,8 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::CommandError;
-
 /// A controller as a stored file names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControllerIdentity {
@@ -98,7 +96,4 @@ pub enum ConversionError {
     /// The command fields have changed.
     #[error("the stored commands have other fields")]
     CommandFields,
-    /// A stored command does not match the present fields.
-    #[error("a stored command is no longer valid: {0}")]
-    Command(#[from] CommandError),
 }

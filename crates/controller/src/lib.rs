@@ -9,9 +9,6 @@
 mod c_library;
 mod channel_merge;
 mod closed_loop;
-mod command;
-mod command_history;
-mod command_state;
 pub mod commands;
 mod control_law;
 mod conversion;
@@ -33,8 +30,7 @@ mod trips;
 mod warm_up;
 
 pub use closed_loop::ClosedLoop;
-pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandIssue, CommandOrder, CommandValues};
-pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory, CommandRules, OrderError};
+pub use commands::{COMMAND_SOURCE, CommandError, CommandFrame, CommandValues};
 pub use control_law::FEEDBACK_AGE_MAX;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention};
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
@@ -46,7 +42,7 @@ pub use loop_time::{
 pub use module::ModuleCache;
 pub use module_interface::{ModuleHash, ModuleProbe};
 pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues, ProfileBuilder};
-pub use program::Program;
+pub use program::{Program, StoredParts};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};

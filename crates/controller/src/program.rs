@@ -5,6 +5,8 @@ mod commands;
 mod conversion;
 mod revision;
 
+pub use conversion::StoredParts;
+
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Once};
@@ -12,15 +14,14 @@ use std::sync::{Arc, Once};
 use arrayvec::ArrayVec;
 
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::command;
-use crate::command_state::decode_records;
+use crate::commands::get_frame_size;
 use crate::control_law::{BINDING_SIZE, ControlLaw};
 use crate::erased_controller::{ErasedController, NativeController};
 use crate::isolation::{Function, Isolation, Isolations};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{
-    AGE_UNKNOWN, AcceptedCommand, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandField, CommandHistory, Conditions,
-    Controller, ControllerRevision, Description, DescriptionError, SETPOINT_COUNT_MAX, Step, StepContext, StepError,
+    AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandField, Conditions, Controller, ControllerRevision,
+    Description, DescriptionError, SETPOINT_COUNT_MAX, Step, StepContext, StepError,
 };
 
 /// The period of a program until [`Program::with_period`] sets one.
@@ -29,7 +30,7 @@ const DEFAULT_PERIOD_NS: i64 = 2_000_000;
 /// A validated controller with run-time sizes. Clones share one controller.
 ///
 /// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
-/// channel, the controller's own state, 4 bytes about failed steps, the recent operator commands, then the binding.
+/// channel, the controller's own state, 4 bytes about failed steps, the time, the commands, then the binding.
 /// Methods panic if a state or setpoint slice has the wrong length.
 #[derive(Clone)]
 pub struct Program {
@@ -174,19 +175,9 @@ impl Program {
     pub fn get_frame_sizes(&self) -> [usize; COMMAND_SOURCE + 1] {
         let Description { sources, command_fields, .. } = &self.law.description;
         std::array::from_fn(|index| match index {
-            COMMAND_SOURCE => command::get_frame_size(command_fields.len()),
+            COMMAND_SOURCE => get_frame_size(command_fields.len()),
             _ => sources.get(index).map_or(0, |source| source.channel_indexes.len() * size_of::<f32>()),
         })
-    }
-
-    /// Returns the last operator command that the loop with `state` accepted. It may have expired.
-    pub fn find_accepted_command(&self, state: &[u8]) -> Option<AcceptedCommand> {
-        decode_records(&state[self.law.get_command_range()]).next()
-    }
-
-    /// Returns the operator commands that `state` holds.
-    pub fn get_command_history(&self, state: &[u8]) -> CommandHistory {
-        CommandHistory::decode_state(&state[self.law.get_command_range()])
     }
 
     /// Returns each setpoint's declared safe value, which an actuator holds until it first applies a setpoint.
@@ -225,9 +216,10 @@ impl Program {
     /// Executes one step on the calling thread, where only a panic is caught. It allocates only in that case.
     ///
     /// `frames[i]` holds the readings of source `i` as little-endian `f32`; a frame that is missing, empty or of the
-    /// wrong length is absent. `frames[COMMAND_SOURCE]` may hold a new [`Command`](crate::Command), which `state` then
+    /// wrong length is absent. `frames[COMMAND_SOURCE]` may hold a new [`Command`](crate::commands::Command), which `state` then
     /// keeps. After an error, `setpoints` must be discarded. `state` then has the new readings and the new command, but
-    /// the controller's own part is unchanged, and its next step sees this period as a skipped one.
+    /// the controller's own part is unchanged, and its next step sees this period as a skipped one. Under an operator's
+    /// trip, a panic or a non-finite setpoint gives the declared trip setpoints instead of an error.
     pub fn execute_step(
         &self,
         context: &StepContext,
@@ -251,12 +243,16 @@ impl Program {
         self.law.execute_step_with_command(context, frames, command, state, setpoints)
     }
 
-    /// Leaves `state` as [`execute_step`](Self::execute_step) does if the controller panics. This is for fault injection.
-    pub fn execute_failed_step(&self, context: &StepContext, frames: &[&[u8]], state: &mut [u8]) {
-        self.law.update_command(context, frames, state);
-        _ = self
-            .law
-            .advance_state(context, frames, None, state, |_, _| Err(StepError::Panic { message: String::new() }));
+    /// Does what [`execute_step`](Self::execute_step) does if the controller fails with `error`. This is for fault injection.
+    pub fn execute_failed_step(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        state: &mut [u8],
+        setpoints: &mut [f32],
+        error: StepError,
+    ) -> Result<(), StepError> {
+        self.law.execute_step_with(context, frames, state, setpoints, |_, _, _| Err(error))
     }
 
     /// Replaces `held`, the setpoints last applied or held, with those to hold in a missed period. If the controller

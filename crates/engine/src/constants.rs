@@ -105,8 +105,8 @@ const _: () = assert!(quorumloop_controller::FEEDBACK_AGE_MAX >= 2 * FRAME_PERIO
 
 // Commands and records
 
-/// The most commands that wait for their activation in one loop. Their memory is allocated at start.
-pub const PENDING_COMMAND_COUNT_MAX: usize = 16;
+/// The most commands that wait to enter one loop's state, and the most trips. It covers a replica's 64 connections.
+pub const SUBMITTED_COMMAND_COUNT_MAX: usize = 64;
 /// The interval at which a node records evidence that its peers are working. Recording it in every period would add
 /// a record per link and the votes of 2 more replicas.
 pub const WITNESS_PERIODS: Period = 8;

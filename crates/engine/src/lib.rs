@@ -37,7 +37,7 @@ mod vote_verifier;
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use certificates::{CertificateOpener, Handover, OpenError, SigningKeys, StateConverter};
 pub use cluster::{Cluster, ClusterError, Node};
-pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
+pub use commands::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError, select_command};
 pub use constants::{REFUSAL_STARTUP_PERIODS, WITNESS_PERIODS};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use interface::compute_interface_hash;

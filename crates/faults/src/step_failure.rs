@@ -82,16 +82,17 @@ impl WorkerState {
                 }
             }
             if let (Some((_, failure)), Some(step)) = (failure, rest.split_off_first_mut()) {
-                if !failure.is_abort() {
-                    program.execute_failed_step(&step.context, &step.frames, step.state);
-                }
                 let (error, duration) = match failure {
                     StepFailure::NonFiniteSetpoint => (StepError::NonFiniteSetpoint { index: 0, value: f32::NAN }, 0),
                     StepFailure::Panic => (StepError::Panic { message: "injected fault".into() }, 0),
                     StepFailure::Crash => (StepError::Crash { signal: "an injected fault" }, 0),
                     StepFailure::Timeout => (StepError::Timeout, limits.timeout),
                 };
-                let delayed = DelayedResult { result: Err(error), duration, is_virtual: self.injector.is_simulated };
+                // A step that does not call the controller cannot fail. The state after an abort is discarded.
+                let result =
+                    program.execute_failed_step(&step.context, &step.frames, step.state, step.setpoints, error);
+                let duration = if result.is_err() { duration } else { 0 };
+                let delayed = DelayedResult { result, duration, is_virtual: self.injector.is_simulated };
                 host.note_work(Work::TimeSlice(delayed.start_delay(step, limits)));
                 added_time += duration.min(limits.time_slice);
             }

@@ -4,6 +4,7 @@
 //! as a predecessor, and every replica converts its state in the same way. The loop's next epoch certifies the result.
 
 mod checkpoints;
+mod commands;
 mod periods;
 mod state;
 mod version_1;

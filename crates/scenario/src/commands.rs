@@ -1,9 +1,12 @@
-//! Validates what the operator does in a scenario: the `[[command]]` tables and the resets of the ride-through latch.
+//! Validates what the operator does in a scenario: the `[[command]]`, `[[trip]]` and `[[reset]]` tables, and
+//! the resets of the ride-through latch.
 
 use crate::ranges::{Checked, convert_time};
-use crate::{Scenario, ScheduledCommand};
-use quorumloop_controller::{Command, CommandIssue, CommandValues};
-use quorumloop_wire::{LoopId, Period};
+use crate::{Loops, Scenario};
+use quorumloop_controller::commands::{
+    Action, Command, CommandValues, NO_SIGNER, SequenceRule, Setting, count_valid_periods,
+};
+use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use serde::Deserialize;
 
 /// A reset stays requested for this many periods, so that a short stall of the actuator does not lose it.
@@ -14,6 +17,7 @@ const RESET_PERIOD_COUNT: Period = 16;
 pub struct CommandTable {
     #[serde(default)]
     at_ms: f64,
+    delay_ms: Option<f64>,
     duration_ms: Option<f64>,
     loops: Option<Vec<LoopId>>,
     values: Vec<f32>,
@@ -22,46 +26,105 @@ pub struct CommandTable {
     to: Option<Vec<String>>,
 }
 
+/// A `[[trip]]` or a `[[reset]]`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TripTable {
+    #[serde(default)]
+    at_ms: f64,
+    loops: Option<Vec<LoopId>>,
+    to: Option<Vec<String>>,
+}
+
+/// One thing that the scenario's operator does. It reads no state, so its commands are ordered by their ids.
+#[derive(Clone, Debug)]
+pub struct ScheduledCommand {
+    id: u64,
+    /// Counted from time 0.
+    start_period: Period,
+    period_ns: Time,
+    pub action: Action,
+    pub loops: Loops,
+    /// The nodes that it reaches.
+    pub recipients: Vec<NodeId>,
+}
+
+impl ScheduledCommand {
+    /// Returns the command for a run whose time 0 is the tick of `first_period` in true time, and a loop whose timeline
+    /// is `shift` periods ahead of that.
+    pub fn create_command(&self, first_period: Period, shift: Period) -> Command {
+        let (mut action, period) = (self.action.clone(), first_period + self.start_period);
+        if let Action::Set(setting) = &mut action {
+            setting.utc = Some(period * self.period_ns);
+        }
+        let mut command = Command { id: self.id, signer: NO_SIGNER, base: None, periods: 0..=0, action };
+        command.periods =
+            period + shift..=period + shift + count_valid_periods(command.is_immediate_trip(), self.period_ns) - 1;
+        command
+    }
+
+    /// Returns the first period in which a step accepts it, counted from time 0.
+    pub fn get_start(&self) -> Period {
+        self.start_period
+    }
+}
+
+/// Sorts `commands` by their starts and numbers them. Equal starts keep their order.
+pub(crate) fn order_commands(commands: &mut [ScheduledCommand]) {
+    commands.sort_by_key(ScheduledCommand::get_start);
+    commands.iter_mut().zip(1..).for_each(|(command, id)| command.id = id);
+}
+
 impl Scenario {
     /// A scenario that `is_recorded` was validated by the version and the controller that ran it.
     pub(crate) fn convert_command(&self, table: CommandTable, is_recorded: bool) -> Checked<ScheduledCommand> {
-        let fields = &self.registration.program.get_description().command_fields;
+        let program = &self.registration.program;
+        let fields = &program.get_description().command_fields;
         if fields.is_empty() {
             return Err(format!("controller {:?} declares no command fields", self.controller));
         }
-        let convert_values = |key: &str, values: Vec<f32>| {
+        let convert_target = |key: &str, values: Vec<f32>| {
             let names: Vec<_> = fields.iter().map(|field| &field.name).collect();
             (CommandValues::try_from(&values[..]).ok().filter(|values| values.len() == fields.len()))
+                .map(|values| program.create_target(values))
                 .ok_or_else(|| format!("{key} = {values:?}: expected one number for each of {names:?}"))
         };
-        let activation_period = self.timing.get_period(self.convert_start(table.at_ms)?);
-        let shortest_ms = self.timing.period_ns as f64 / 1e6;
-        let duration = table.duration_ms.map(|value| convert_time("duration_ms", value, shortest_ms..=1e12));
-        let mut command = Command {
-            sequence: table.sequence.unwrap_or(activation_period as u64 + 1),
-            activation_period,
-            expiry_period: duration
-                .transpose()?
-                .map_or(Period::MAX, |duration| activation_period + self.timing.get_period(duration)),
-            values: convert_values("values", table.values)?,
-            fallback: table.fallback.map(|values| convert_values("fallback", values)).transpose()?,
-            issue: Some(CommandIssue { has_explicit_sequence: table.sequence.is_some(), ..CommandIssue::default() }),
+        let count_periods = |key, value: Option<f64>, maximum_ms| {
+            let time = value.map(|value| convert_time(key, value, self.timing.period_ns as f64 / 1e6..=maximum_ms));
+            time.transpose().map(|time| time.map(|time| self.timing.get_period(time)))
         };
-        let (program, loops) = (&self.registration.program, self.convert_loops(table.loops.clone())?);
-        let mut loop_ids = (0..self.loop_count as LoopId).filter(|&loop_id| !is_recorded && loops.contains(loop_id));
-        loop_ids
-            .try_for_each(|loop_id| command.validate_submission(program, loop_id))
-            .map_err(|error| error.to_string())?;
-        command.remove_latch_expiry(&self.registration.program);
-        if command.sequence == 0 {
+        if table.sequence == Some(0) {
             return Err("sequence = 0 is out of range: expected at least 1".into());
         }
+        let setting = Setting {
+            target: convert_target("values", table.values)?,
+            fallback: table.fallback.map(|values| convert_target("fallback", values)).transpose()?,
+            delay_period_count: count_periods("delay_ms", table.delay_ms, 60_000.0)?.unwrap_or(0) as u32,
+            duration_period_count: count_periods("duration_ms", table.duration_ms, 1e12)?.map(|count| count as u64),
+            sequence: table.sequence.unwrap_or(self.timing.get_period(self.convert_start(table.at_ms)?) as u64 + 1),
+            sequence_rule: if table.sequence.is_some() { SequenceRule::Increase } else { SequenceRule::Label },
+            ..Setting::default()
+        };
+        let CommandTable { at_ms, loops, to, .. } = table;
+        let scheduled = self.convert_action(TripTable { at_ms, loops, to }, Action::Set(setting))?;
+        let command = scheduled.create_command(0, 0);
+        let mut loop_ids =
+            (0..self.loop_count as LoopId).filter(|&loop_id| !is_recorded && scheduled.loops.contains(loop_id));
+        loop_ids
+            .try_for_each(|loop_id| program.validate_submission(loop_id, &command))
+            .map_err(|error| error.to_string())?;
+        Ok(scheduled)
+    }
+
+    pub(crate) fn convert_action(&self, table: TripTable, action: Action) -> Checked<ScheduledCommand> {
+        let start_period = self.timing.get_period(self.convert_start(table.at_ms)?);
         let is_listed = table.to.is_some();
         let recipients = self.convert_nodes("to", table.to)?;
         if let Some(&node_id) = recipients.iter().find(|&&id| is_listed && self.find_device(id).is_some()) {
             return Err(format!("to lists {:?}, which is not a replica", self.get_node_name(node_id)));
         }
-        Ok(ScheduledCommand { command, loops: self.convert_loops(table.loops)?, recipients })
+        let (period_ns, loops) = (self.timing.period_ns, self.convert_loops(table.loops)?);
+        Ok(ScheduledCommand { id: 0, start_period, period_ns, action, loops, recipients })
     }
 
     /// True if the operator resets the ride-through latch in `period`, counted from time 0.

@@ -1,11 +1,12 @@
 //! Parses and validates a scenario file. Every error names the key and its value.
 
-use crate::commands::CommandTable;
+use crate::commands::{CommandTable, TripTable, order_commands};
 use crate::events::EventTable;
 use crate::faults::{FaultTable, end_faults_at_restarts};
 use crate::random_faults::RandomFaultsTable;
 use crate::ranges::{Checked, DURATION_MS_MAX, check_optional, check_range, convert_duration, convert_time};
 use crate::*;
+use quorumloop_controller::commands::Action;
 use quorumloop_controller::{ParameterValues, ProfileBuilder, Registry, RideThroughSettings};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
 use quorumloop_files::cluster_keys::{DEFAULT_CONTROLLER, check_period, convert_candidate_limit, convert_step_timeout};
@@ -68,6 +69,8 @@ struct ScenarioTable {
     ride_through: Option<RideThroughSettings>,
     latch_resets_ms: Vec<f64>,
     command: Vec<CommandTable>,
+    trip: Vec<TripTable>,
+    reset: Vec<TripTable>,
     load: Vec<LoadTable>,
     event: Vec<EventTable>,
     fault: Vec<FaultTable>,
@@ -108,6 +111,8 @@ impl Default for ScenarioTable {
             ride_through: None,
             latch_resets_ms: Vec::new(),
             command: Vec::new(),
+            trip: Vec::new(),
+            reset: Vec::new(),
             load: Vec::new(),
             event: Vec::new(),
             fault: Vec::new(),
@@ -258,9 +263,14 @@ impl Scenario {
         let convert_reset = |at_ms| convert_time("latch_resets_ms", at_ms, 0.0..=table.duration_ms);
         scenario.latch_resets = table.latch_resets_ms.into_iter().map(convert_reset).collect::<Checked<_>>()?;
         let is_recorded = matches!(access, Access::Recorded(_));
-        scenario.commands =
-            convert_tables("command", table.command, |command| scenario.convert_command(command, is_recorded))?;
-        scenario.commands.sort_by_key(ScheduledCommand::get_start);
+        // At one time, a reset comes first and a trip last.
+        scenario.commands = [
+            convert_tables("reset", table.reset, |reset| scenario.convert_action(reset, Action::Reset))?,
+            convert_tables("command", table.command, |command| scenario.convert_command(command, is_recorded))?,
+            convert_tables("trip", table.trip, |trip| scenario.convert_action(trip, Action::Trip))?,
+        ]
+        .concat();
+        order_commands(&mut scenario.commands);
         scenario.events.sort_by_key(|event| event.at);
         scenario.faults = convert_tables("fault", table.fault, |fault| scenario.convert_fault(fault))?.concat();
         if let Some(table) = table.random_faults {

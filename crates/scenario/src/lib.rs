@@ -8,10 +8,11 @@ mod names;
 mod random_faults;
 mod ranges;
 
+pub use commands::ScheduledCommand;
 pub use file::ScenarioError;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
-use quorumloop_controller::{Command, CommandFrame, Registration, RideThrough};
+use quorumloop_controller::{Registration, RideThrough};
 use quorumloop_engine::{ExecutionMode, Shard, StepFailure, Timing};
 use quorumloop_node::Polling;
 use quorumloop_protocol::LoopSet;
@@ -96,35 +97,6 @@ impl Loops {
         let indexes = loops[start..].iter().map_while(|&loop_id| shard.find_loop_index(loop_id));
         indexes.for_each(|index| selected.add_member(index));
         selected
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct ScheduledCommand {
-    /// Its periods count from time 0.
-    command: Command,
-    pub loops: Loops,
-    /// The nodes that it reaches.
-    pub recipients: Vec<NodeId>,
-}
-
-impl ScheduledCommand {
-    /// Returns the command for a run whose time 0 is the tick of `first_period`.
-    pub fn create_command(&self, first_period: Period) -> Command {
-        let activation_period = self.command.activation_period + first_period;
-        let expiry_period = self.command.expiry_period.saturating_add(first_period);
-        Command { activation_period, expiry_period, ..self.command.clone() }
-    }
-
-    /// Returns the frame of [`Self::create_command`], and that in a recording of release 0.3.0 or earlier.
-    pub fn list_frames(&self, first_period: Period) -> [CommandFrame; 2] {
-        let command = self.create_command(first_period);
-        [command.encode(), Command { issue: None, ..command }.encode()]
-    }
-
-    /// Returns the activation period, counted from time 0.
-    pub fn get_start(&self) -> Period {
-        self.command.activation_period
     }
 }
 

@@ -2,6 +2,7 @@
 //! itself equal those after a command.
 
 use parking_lot::Mutex;
+use quorumloop_client::dispatch::DEFAULT_DELAY;
 use quorumloop_client::status::{CommandState, fetch_commands};
 use quorumloop_configuration::Configuration;
 use quorumloop_wire::{LoopId, Period, Time};
@@ -97,9 +98,13 @@ impl CommandMonitor {
             return;
         }
         for group in fetch_commands(configuration, loops.into_iter()) {
-            if let CommandState::InForce { issue_time, effect_period, expiry_period, .. } = group.state {
-                let periods = effect_period..expiry_period.unwrap_or(Period::MAX);
-                let command = CommandTimes { issue_time, periods };
+            if let CommandState::InForce { effect_period, expiry_period, .. } = group.commands.state {
+                let issue_time =
+                    configuration.cluster.settings.timing.get_tick(effect_period) - DEFAULT_DELAY.as_nanos() as Time;
+                let command = CommandTimes {
+                    issue_time: Some(issue_time),
+                    periods: effect_period..expiry_period.unwrap_or(Period::MAX),
+                };
                 self.0.lock().commands.extend(group.loops.iter().map(|&id| (id, command.clone())));
             }
         }

@@ -23,7 +23,7 @@ pub struct OperatorWorker {
 }
 
 impl OperatorWorker {
-    /// A restarted process does not get the commands whose activation has passed, since a deployed one refuses them.
+    /// A restarted process does not get the commands whose activation has passed, since no client sends them again.
     pub fn new(
         inner: Box<dyn Worker>,
         node: &Node,
@@ -45,7 +45,7 @@ impl OperatorWorker {
             // After a clock step, the shard's periods are ahead of true time. The offset is 0 before the first visit.
             let offset = self.node.timelines[usize::from(shard.id)].get_offset();
             let shift = if offset == 0 { 0 } else { self.scenario.timing.round_to_periods(offset - self.clock_offset) };
-            let (command, mailbox) = (scheduled.create_command(first_period + shift), &self.node.command_mailbox);
+            let (command, mailbox) = (scheduled.create_command(first_period, shift), &self.node.command_mailbox);
             for loop_id in shard.loops.clone().filter(|&loop_id| scheduled.loops.contains(loop_id)) {
                 // A scenario may list a command in order to show that it is refused.
                 _ = mailbox.submit_command(loop_id, &command, period + shift);
@@ -63,12 +63,7 @@ impl Worker for OperatorWorker {
             let period = self.scenario.timing.get_period(host.read_clock().monotonic + self.clock_offset);
             let due_count = remaining
                 .partition_point(|scheduled| first_period + scheduled.get_start() - LEAD_PERIOD_COUNT <= period);
-            // Of two commands with one activation and sequence number, the replica keeps the first. That must be the
-            // later table, which overrides the earlier.
-            remaining[..due_count]
-                .iter()
-                .rev()
-                .for_each(|scheduled| self.submit_command(scheduled, first_period, period));
+            remaining[..due_count].iter().for_each(|scheduled| self.submit_command(scheduled, first_period, period));
             self.next_index += due_count;
         }
         self.inner.poll(host)

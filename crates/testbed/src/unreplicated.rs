@@ -1,7 +1,9 @@
 //! The baseline without replication: one node executes each step on the frames that it has received, and signs the
 //! setpoints. It has the engine's links, scheduling and records, so a comparison shows what agreement costs.
 
+use quorumloop_controller::commands::StepTime;
 use quorumloop_controller::{COMMAND_SOURCE, Preemption, Step, StepContext, StepError, StepLimits};
+use quorumloop_engine::select_command;
 use quorumloop_engine::service::{
     Budget, ClockOutbox, Datagram, Lane, LaneTimeline, Service, WorkerContext, create_workers, send_outputs,
 };
@@ -46,13 +48,13 @@ impl Loop {
         &mut input.frames
     }
 
-    /// Adds the first pending command that is due in `period` and has not taken effect.
+    /// Adds the first submitted command that is due in `period` and has not taken effect.
     fn offer_command(&mut self, node: &Node, period: Period, block: &mut BlockWriter) {
         let program = &node.cluster.program;
-        let pending = node.command_mailbox.read_status(self.id).map_or(Vec::new(), |status| status.pending);
-        let (history, rules) = (program.get_command_history(&self.state), node.cluster.get_command_rules());
-        if let Some(command) = pending.iter().find(|command| rules.apply_command(&history, command, period).is_some()) {
-            let values = &command.encode()[..];
+        let submitted = node.command_mailbox.read_status(self.id).map_or(Vec::new(), |status| status.submitted);
+        let step = StepTime { period, period_ns: node.cluster.settings.timing.period_ns };
+        if let Some(command) = select_command(program, &submitted, &self.state, step, 0) {
+            let values = &command.encode(program.get_description().command_fields.len())[..];
             block.push_record(&Record::Command(Sample { loop_id: self.id, period, source: COMMAND_SOURCE, values }));
             values.clone_into(&mut self.open_frames(period)[COMMAND_SOURCE]);
         }

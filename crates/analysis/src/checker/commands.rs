@@ -3,12 +3,13 @@
 use super::findings::Context;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
-use quorumloop_controller::Command;
+use quorumloop_controller::UTC_MAX;
+use quorumloop_controller::commands::{Action, Command, Setting};
 use quorumloop_scenario::{Disk, Fault, FaultKind, Scenario};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period, QUORUM_SIZE, REPLICA_COUNT};
 use std::collections::BTreeSet;
 
-/// A command that a replica has on its disk.
+/// A command that a replica has on its disk, by the period that accepted it and its id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SavedCommand {
     effect_period: Period,
@@ -47,13 +48,15 @@ impl CommandDurability {
         let Some(state) = state.as_deref().or(offset.map(|offset| &certificate.state[offset..])) else {
             return context.count_unverified();
         };
-        let newest = context.cluster.program.find_accepted_command(state);
-        if epoch < effect_period || newest.is_some_and(|newest| newest.effect_period >= effect_period) {
+        let newest = context.cluster.program.get_command_state(state).find_last_change();
+        if epoch < effect_period || newest.is_some_and(|(period, _)| period >= effect_period) {
             return;
         }
         *self = Self::default();
         if count_unreliable_replicas(context.scenario, context.loop_id, replicas) <= 1 {
-            let detail = format_args!("3 replicas had saved command {sequence}, but a new epoch starts without it");
+            let detail = format_args!(
+                "3 replicas had saved command {sequence} of period {effect_period}, but a new epoch starts without it"
+            );
             context.report_violation(Check::CommandLost, epoch, detail);
         }
     }
@@ -69,13 +72,22 @@ fn count_unreliable_replicas(scenario: &Scenario, loop_id: LoopId, replicas: &[N
     nodes.filter(|node_id| replicas.contains(node_id)).collect::<BTreeSet<_>>().len()
 }
 
-/// True if `frame` is one of the scenario's commands for the loop, moved to other periods by a clock fault.
-pub fn is_shifted_command(scenario: &Scenario, loop_id: LoopId, frame: &[u8]) -> bool {
+/// True if only a replica's record can give `frame`: it is a time offer, or one of the scenario's commands for the loop,
+/// moved to other periods by a clock fault.
+pub fn needs_recorded_frame(scenario: &Scenario, loop_id: LoopId, frame: &[u8]) -> bool {
+    let Some(command) = Command::decode(frame) else { return false };
+    let timeline_period = *command.periods.start();
+    let true_period = match command.action {
+        Action::TimeOffer(_) => return true,
+        Action::Set(Setting { utc: Some(utc), .. }) => scenario.timing.get_period(utc),
+        _ => timeline_period,
+    };
     let has_clock_fault = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
     let mut issued = scenario.commands.iter().filter(|scheduled| has_clock_fault && scheduled.loops.contains(loop_id));
-    Command::decode(frame).is_some_and(|command| {
-        issued.any(|scheduled| {
-            scheduled.list_frames(command.activation_period - scheduled.get_start()).contains(&command.encode())
+    let is_plausible =
+        [timeline_period, true_period].iter().all(|period| (0..=UTC_MAX / scenario.timing.period_ns).contains(period));
+    is_plausible
+        && issued.any(|scheduled| {
+            scheduled.create_command(true_period - scheduled.get_start(), timeline_period - true_period) == command
         })
-    })
 }

@@ -9,7 +9,7 @@ use super::votes::hash_output;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use arrayvec::ArrayVec;
-use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, StepContext};
+use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, StepContext, StepError};
 use quorumloop_engine::hash_state;
 use quorumloop_wire::{
     CheckpointId, Epoch, LoopId, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, hash_frame,
@@ -320,10 +320,11 @@ fn find_input<'a>(
 fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<CommandFrame> {
     let first_periods = context.first_periods;
     let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
-    let frame = (issued.flat_map(|scheduled| first_periods.iter().flat_map(|&first| scheduled.list_frames(first))))
-        .find(|frame| {
-            [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest)
-        });
+    let field_count = context.cluster.program.get_description().command_fields.len();
+    let frame = (issued.flat_map(|scheduled| {
+        first_periods.iter().map(|&first| scheduled.create_command(first, 0).encode(field_count))
+    }))
+    .find(|frame| [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest));
     if frame.is_none() {
         let detail = format_args!("the operator never issued the decided command {digest:016x}");
         context.report_absence(Check::FrameOrigin, period, detail);
@@ -342,12 +343,10 @@ fn repeat_step(
     let program = &context.cluster.program;
     let setpoints = &mut [0.0; SETPOINT_COUNT_MAX][..context.cluster.settings.setpoint_count];
     let failure = context.scenario.find_common_failure(step.loop_id, step.period - context.periods.start);
-    if failure.is_some_and(|failure| !failure.is_abort()) {
-        program.execute_failed_step(step, frames, state);
-        return Setpoints::new();
-    }
     // These steps have returned on the replicas. Only the one loop of a replay can afford a step process.
-    let result = if context.statistics.probe.loop_id.is_some() {
+    let result = if failure.is_some_and(|failure| !failure.is_abort()) {
+        program.execute_failed_step(step, frames, state, setpoints, StepError::Panic { message: String::new() })
+    } else if context.statistics.probe.loop_id.is_some() {
         let mut steps = [quorumloop_controller::Step::new(*step, *frames, state, setpoints)];
         program.finish_steps(context.cluster.get_step_timeout().max(1_000_000_000), &mut steps);
         steps[0].result.clone()

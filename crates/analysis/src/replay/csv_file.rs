@@ -6,6 +6,7 @@ use super::subject::Subject;
 use crate::checker::Reexecution;
 use crate::report::get_variant_name;
 use anyhow::{Context, Result, ensure};
+use quorumloop_controller::commands::Action;
 use quorumloop_wire::decode_floats;
 use std::fs::File;
 use std::io::Read;
@@ -108,7 +109,10 @@ impl<'a> CsvFile<'a> {
             reexecution.map(String::from),
             // Without the prefix, a spreadsheet would round a hash that has only decimal digits.
             step.map(|step| format!("0x{:016x}", step.outcome.state_hash)),
-            row.find_command().map(|command| command.sequence.to_string()),
+            row.find_command().map(|command| match command.action {
+                Action::Set(setting) => setting.sequence.to_string(),
+                action => action.to_string(),
+            }),
         ]
     }
 

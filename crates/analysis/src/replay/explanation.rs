@@ -5,7 +5,6 @@ use super::rows::Row;
 use super::subject::Subject;
 use crate::checker::{Miss, Reexecution, Step};
 use crate::report::{MissCause, get_variant_name};
-use quorumloop_controller::Command;
 use quorumloop_wire::decode_floats;
 use std::fmt::{self, Formatter};
 
@@ -127,8 +126,8 @@ impl Explanation<'_> {
             let names = source.channel_indexes.iter().map(|&index| &description.channels[index].name);
             write_values(formatter, &source.name, names, readings)?;
         }
-        if let Some(Command { sequence, values, .. }) = self.row.find_command() {
-            writeln!(formatter, "  command   sequence={sequence} values={values:?}")?;
+        if let Some(command) = self.row.find_command() {
+            writeln!(formatter, "  command   {}", command.action)?;
         }
         write_values(formatter, "output", description.setpoints.iter().map(|setpoint| &setpoint.name), &step.setpoints)
     }

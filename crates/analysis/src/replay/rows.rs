@@ -2,7 +2,8 @@
 
 use super::shifts::{Shift, Shifts};
 use crate::checker::{Miss, Outcome, Reexecution, Step};
-use quorumloop_controller::{COMMAND_SOURCE, Command};
+use quorumloop_controller::COMMAND_SOURCE;
+use quorumloop_controller::commands::Command;
 use quorumloop_engine::{Record, Settings, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet, Time};
 use std::collections::BTreeMap;

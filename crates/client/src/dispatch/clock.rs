@@ -1,11 +1,13 @@
-//! The time of each loop as its replicas have it. The operator's own clock has no influence on a command.
+//! The time of each loop as its replicas have it.
 
-use super::messages::{ClockRequest, ClockResponse, RunningController};
-use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT};
-use anyhow::{Result, anyhow};
+use super::messages::{ClockResponse, ReadRequest};
+use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT, to_time};
+use anyhow::{Context, Result, anyhow};
 use quorumloop_configuration::management::{repeat_call_while_busy, send_request};
-use quorumloop_configuration::{Configuration, Site};
+use quorumloop_configuration::{Configuration, RunningController, Site};
+use quorumloop_controller::CLOCK_TOLERANCE;
 use quorumloop_engine::Shard;
+use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,25 +15,31 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
-/// A request with a longer round trip is repeated once, because the round trip bounds the error of the time.
-const ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
-
 /// Between requests to a replica whose time is not confirmed yet.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The periods for which it is asked again, besides [`REQUEST_TIMEOUT`]. A confirmation after a boot takes up to 32.
-const CONFIRMATION_PERIOD_COUNT: Period = 64;
+pub(super) const CONFIRMATION_PERIOD_COUNT: Period = 64;
 
-/// The range is from the sending of the request to the arrival of the response.
-type Response = Result<(ClockResponse, Range<Instant>)>;
+/// A time is precise if the round trips and the differences of 3 replicas' answers are at most these.
+const PRECISE_ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+const PRECISE_DIFFERENCE_MAX: Time = 250_000_000;
+
+/// A response with the instants of its request and its arrival, or why there is none.
+pub(super) type Response = Result<(ClockResponse, Range<Instant>), String>;
 
 /// The answers of the replicas of some loops.
+#[derive(Clone)]
 pub struct LoopClocks {
     pub(super) configuration: Arc<Configuration>,
-    responses: BTreeMap<NodeId, Response>,
+    pub(super) responses: BTreeMap<NodeId, Response>,
 }
 
 impl LoopClocks {
+    pub(super) fn new(configuration: &Configuration) -> Self {
+        Self { configuration: Arc::new(configuration.clone()), responses: BTreeMap::new() }
+    }
+
     /// Asks the replicas of `loops`, and returns once 3 of each loop have answered, or after a timeout.
     pub fn read_from_replicas(configuration: &Configuration, loops: &[LoopId]) -> Result<Self> {
         Ok(Self::read_with_timeout(configuration, loops, Duration::MAX)?.0)
@@ -49,7 +57,7 @@ impl LoopClocks {
         loops: &[LoopId],
         timeout: Duration,
     ) -> Result<(Self, Vec<LoopId>)> {
-        let mut clocks = Self { configuration: Arc::new(configuration.clone()), responses: BTreeMap::new() };
+        let mut clocks = Self::new(configuration);
         let mut shards = loops.iter().map(|&loop_id| find_shard(configuration, loop_id)).collect::<Result<Vec<_>>>()?;
         shards.dedup_by_key(|shard| shard.id);
         let (sender, responses) = channel();
@@ -68,7 +76,7 @@ impl LoopClocks {
                 Err(RecvTimeoutError::Disconnected) => shards.clear(),
                 Err(RecvTimeoutError::Timeout) => break,
             }
-            shards.retain(|shard| clocks.list_times(shard, |_| 0).len() < QUORUM_SIZE);
+            shards.retain(|shard| clocks.list_times(shard).len() < QUORUM_SIZE);
             answered_at = answered_at.or((shards.len() < shard_count).then(Instant::now));
         }
         let delayed_loops = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.loops.clone()));
@@ -104,40 +112,53 @@ impl LoopClocks {
             .unwrap_or(configured)
     }
 
-    /// Returns the time of each replica of `shard` that has answered, plus `get_offset` of its round trip, in ascending order.
-    fn list_times(&self, shard: &Shard, get_offset: impl Fn(&Range<Instant>) -> Time) -> Vec<Time> {
-        let find_time = |node_id| {
-            let (ClockResponse { times, .. }, round_trip) = self.responses.get(node_id)?.as_ref().ok()?;
-            Some((*times.get(&shard.id)?).clamp(0, NUMBER_MAX) + get_offset(round_trip))
-        };
-        let mut times: Vec<_> = shard.replicas.iter().filter_map(find_time).collect();
+    /// Lists the response of each replica of `shard` that has answered, with its age and its round trip.
+    fn list_responses(&self, shard: &Shard) -> impl Iterator<Item = (&ClockResponse, Time, Duration)> {
+        let responses = shard.replicas.iter().filter_map(|node_id| self.responses.get(node_id)?.as_ref().ok());
+        responses.map(|(response, Range { start, end })| (response, to_time(end.elapsed()), *end - *start))
+    }
+
+    /// Returns the current time of each replica of `shard` that has one, in ascending order.
+    fn list_times(&self, shard: &Shard) -> Vec<Time> {
+        let find_time = |(response, age, _): (&ClockResponse, _, _)| response.find_time(shard, age);
+        let mut times: Vec<_> = self.list_responses(shard).filter_map(find_time).collect();
         times.sort_unstable();
         times
     }
 
+    /// The second highest of 3 or 4 answers lies between those of correct replicas. With 2 answers, a false one can only
+    /// make a command late.
+    pub(super) fn find_time(&self, shard: &Shard) -> Option<Time> {
+        let times = self.list_times(shard);
+        times.get(times.len().saturating_sub(2)).copied()
+    }
+
+    /// True if `time` may be paired with a UTC. With only 2 answers, a liar could support a replica on a former timeline.
+    pub(super) fn is_time_precise(&self, shard: &Shard, time: Time) -> bool {
+        let is_close = |&(response, age, round_trip): &(&ClockResponse, _, _)| {
+            round_trip <= PRECISE_ROUND_TRIP_MAX
+                && response.find_time(shard, age).is_some_and(|other| (other - time).abs() <= PRECISE_DIFFERENCE_MAX)
+        };
+        self.list_responses(shard).filter(is_close).count() >= QUORUM_SIZE
+    }
+
+    /// True if this host's clock is within [`CLOCK_TOLERANCE`] of those of 2 replicas of `shard`.
+    pub(super) fn is_own_clock_confirmed(&self, shard: &Shard) -> bool {
+        let now = read_system_clock().now;
+        let is_close = |(response, age, _): &(&ClockResponse, Time, _)| {
+            response.wall_time.abs_diff(now - age) <= CLOCK_TOLERANCE as u64
+        };
+        self.list_responses(shard).filter(is_close).count() >= WEAK_QUORUM_SIZE
+    }
+
     /// Returns the loop's current time, or why each replica did not answer.
-    ///
-    /// The second highest of 3 or 4 answers lies between those of correct replicas. With 2 answers, a false one can
-    /// only make a command late, which the replicas refuse.
     pub fn read_time(&self, loop_id: LoopId) -> Result<Time, Vec<String>> {
-        self.select_time(loop_id, |round_trip| round_trip.end.elapsed().as_nanos() as Time)
-    }
-
-    /// As [`Self::read_time`], but returns an upper bound for the loop's time at `instant`, which precedes the requests.
-    pub fn estimate_past_time(&self, loop_id: LoopId, instant: Instant) -> Result<Time, Vec<String>> {
-        self.select_time(loop_id, |round_trip| -(round_trip.start.duration_since(instant).as_nanos() as Time))
-    }
-
-    fn select_time(&self, loop_id: LoopId, get_offset: impl Fn(&Range<Instant>) -> Time) -> Result<Time, Vec<String>> {
         let shard = find_shard(&self.configuration, loop_id).map_err(|error| vec![error.to_string()])?;
-        let times = self.list_times(shard, get_offset);
-        times.get(times.len().saturating_sub(2)).copied().ok_or_else(|| {
+        self.find_time(shard).ok_or_else(|| {
             let describe_failure = |node_id: &NodeId| {
                 let error = self.responses.get(node_id).and_then(|response| response.as_ref().err());
-                let cause = error.map_or(
-                    "it has no replica of the loop, or its peers have not confirmed its time".into(),
-                    |error| format!("{error:#}"),
-                );
+                let cause = error
+                    .map_or("it has no replica of the loop, or its peers have not confirmed its time", String::as_str);
                 format!("{} did not answer: {}", self.configuration.get_node(*node_id).name, cause.escape_debug())
             };
             shard.replicas.iter().map(describe_failure).collect()
@@ -145,11 +166,15 @@ impl LoopClocks {
     }
 }
 
+impl ClockResponse {
+    fn find_time(&self, shard: &Shard, age: Time) -> Option<Time> {
+        Some((*self.times.get(&shard.id)?).clamp(0, NUMBER_MAX) + age)
+    }
+}
+
 pub(super) fn find_shard(configuration: &Configuration, loop_id: LoopId) -> Result<&Shard> {
-    configuration.cluster.find_shard(loop_id).ok_or_else(|| {
-        let loop_count = configuration.cluster.get_loop_count();
-        anyhow!("loop {loop_id} is not in {}: expected below {loop_count}", configuration.path.display())
-    })
+    let shard = configuration.cluster.find_shard(loop_id);
+    shard.with_context(|| format!("loop {loop_id} is not in {}", configuration.path.display()))
 }
 
 /// Sends each response to `sender`, until one has the times of all of the node's shards or none can be expected.
@@ -172,17 +197,10 @@ fn poll_times(configuration: &Configuration, node_id: NodeId, sender: &Sender<(N
 
 fn request_times(configuration: &Configuration, node_id: NodeId) -> Response {
     let node = configuration.get_node(node_id);
-    let send_timed_request = || -> Response {
-        let sent_at = Instant::now();
-        Ok((send_request(configuration, node, &ClockRequest, REQUEST_TIMEOUT)?, sent_at..Instant::now()))
-    };
-    let get_duration = |round_trip: &Range<Instant>| round_trip.end - round_trip.start;
-    let first = repeat_call_while_busy(BUSY_TIMEOUT, send_timed_request)?;
-    if get_duration(&first.1) <= ROUND_TRIP_MAX {
-        return Ok(first);
-    }
-    let second = repeat_call_while_busy(ROUND_TRIP_MAX, send_timed_request).ok();
-    Ok(second.filter(|second| get_duration(&second.1) < get_duration(&first.1)).unwrap_or(first))
+    let sent_at = Instant::now();
+    let send_read_request = || send_request(configuration, node, &ReadRequest(Vec::new()), REQUEST_TIMEOUT);
+    let response = repeat_call_while_busy(BUSY_TIMEOUT, send_read_request).map_err(|error| format!("{error:#}"))?;
+    Ok((response.clock, sent_at..Instant::now()))
 }
 
 /// Returns the current period of a loop, from its replicas.

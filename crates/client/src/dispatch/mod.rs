@@ -1,30 +1,33 @@
 //! Operator commands on a deployed cluster. `docs/dispatch.md` describes them.
 //!
-//! The operator sends a [`SignedCommand`] to each replica's management channel. Each correct replica verifies it and
-//! offers it as input. A decided frame always comes from a correct replica, so the workers verify no signature.
+//! The client reads a loop's commands from its replicas, signs a command for that state, and sends it to each replica's
+//! management channel. Each correct replica verifies it and offers it as input. A decided frame always comes from a
+//! correct replica, so the workers verify no signature. The client then reads the outcome from the state.
 
-mod answers;
-mod client;
 mod clock;
 mod messages;
 mod outcome;
-mod recovery;
 mod report;
+mod request;
 mod service;
+mod session;
 mod targets;
+mod tracker;
 
-pub use client::{dispatch_command, dispatch_commands, stream_command_results};
 pub use clock::{LoopClocks, read_period};
-pub use messages::{RunningController, SignedCommand};
+pub use messages::get_signer_id;
 pub use outcome::{DispatchResult, Outcome};
-pub use report::{CommandInForce, CommandReport, list_commands_in_force};
+pub use quorumloop_configuration::RunningController;
+pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, list_commands};
+pub use request::{Activation, Command, DEFAULT_DELAY, Request, Sequence};
 pub use service::add_handlers;
+pub use session::{DispatchReport, dispatch_command, dispatch_commands};
 pub use targets::describe_loops;
 
 use quorumloop_wire::Time;
 use std::time::Duration;
 
-/// How long after its signature a command may activate. A pending command is only in memory.
+/// How long after its submission a command may start.
 const LEAD_TIME_MAX_S: Time = 60;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,3 +35,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long loops wait for those of other replicas, so that all get one activation and share their requests.
 const BATCHING_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A negative `time` is no duration.
+fn to_duration(time: Time) -> Duration {
+    Duration::from_nanos(time.max(0) as u64)
+}
+
+fn to_time(duration: Duration) -> Time {
+    duration.as_nanos().try_into().unwrap_or(Time::MAX)
+}

@@ -1,56 +1,95 @@
-//! The command in force on each loop, as a replica reports it to `status`.
+//! Each loop's commands, as a replica reports them to `status`.
 
-use super::service::read_loop_period;
+use super::service::read_loop_time;
+use quorumloop_controller::commands::{CommandState, Entry};
 use quorumloop_engine::Node;
 use quorumloop_wire::{LoopId, Period, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Equal on all correct replicas.
+/// The command whose values the steps get.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommandInForce {
     /// The command's sequence number.
     pub sequence: u64,
-    /// The period of the first step with the command.
+    /// The period of the first step with these values.
     pub effect_period: Period,
-    /// The signed time of issue in nanoseconds on the replicas' timeline; `None` if release 0.3.0 stored the command.
-    pub issue_time: Option<Time>,
     /// In the order of the controller's command fields. After the expiry, these are the fallback values.
     pub values: Vec<f32>,
     /// `None` if the values stay until the next command.
     pub expiry_period: Option<Period>,
 }
 
-/// A loop's command as `status` shows it.
+/// A command that has not started, or that is not in force because the loop's time is unknown.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CommandReport {
-    /// The command that the replicas report.
-    pub command: CommandInForce,
-    /// The replica's disk holds the command.
-    pub is_saved: bool,
-    /// The time until its expiry, if it has one.
-    pub remaining_ms: Option<i64>,
+pub struct PendingCommand {
+    /// The command's sequence number.
+    pub sequence: u64,
+    /// In the order of the controller's command fields.
+    pub values: Vec<f32>,
+    /// `None` while the loop's time is unknown.
+    pub start_period: Option<Period>,
 }
 
-/// Returns an entry for each of the replica node's loops that has a command in force.
-pub fn list_commands_in_force(node: &Node) -> BTreeMap<LoopId, CommandReport> {
-    let period_ns = node.cluster.settings.timing.period_ns;
+/// Equal on all correct replicas.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LoopCommands {
+    /// The period of the last accepted command.
+    pub change_period: Period,
+    /// The loop is in an operator's trip.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_tripped: bool,
+    /// The steps get no command, because that depends on the time and the loop has none.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_time_unknown: bool,
+    /// Under a trip, its latching values.
+    pub in_force: Option<CommandInForce>,
+    /// In the order of their starts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub pending: Vec<PendingCommand>,
+}
+
+/// A loop's commands as `status` shows them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommandReport {
+    /// Those in the replica's newest certified state.
+    pub commands: LoopCommands,
+    /// The replica's disk holds them.
+    pub is_saved: bool,
+    /// The loop's current period, if a command has a start or an expiry ahead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub period: Option<Period>,
+}
+
+/// Returns an entry for each of the replica node's loops that has had a command.
+pub fn list_commands(node: &Node) -> BTreeMap<LoopId, CommandReport> {
+    let timing = node.cluster.settings.timing;
     let create_entry = |loop_id| {
-        let (status, period) = (node.command_mailbox.read_status(loop_id)?, read_loop_period(node, loop_id));
-        let accepted = status.certified.find_command_in_force(period)?;
-        let expiry_period =
-            Some(accepted.command.expiry_period).filter(|expiry| (period + 1..Period::MAX).contains(expiry));
-        let command = CommandInForce {
-            sequence: accepted.command.sequence,
-            effect_period: accepted.effect_period,
-            issue_time: accepted.command.find_issue_time(period_ns),
-            values: accepted.command.find_values(period)?.to_vec(),
-            expiry_period,
+        let status = node.command_mailbox.read_status(loop_id)?;
+        let (state, time) = (status.certified.decode_commands()?, status.certified.time);
+        let (change_period, _) = state.find_last_change()?;
+        let find_period =
+            |utc: Option<Time>| Some(timing.get_period(utc? - time.find_offset()? + timing.period_ns - 1));
+        let in_force = state.find_entry_in_force(time.get_interval()).map(|entry| CommandInForce {
+            sequence: entry.sequence,
+            effect_period: entry.effect_period.unwrap_or(change_period),
+            values: entry.target.values.to_vec(),
+            expiry_period: find_period(entry.expiry),
+        });
+        let is_time_unknown = state.is_ambiguous(time.get_interval());
+        let suspended = state.started.first().filter(|_| is_time_unknown);
+        let create_pending = |entry: &Entry| PendingCommand {
+            sequence: entry.sequence,
+            values: entry.target.values.to_vec(),
+            start_period: find_period(entry.start),
         };
-        let remaining_ms =
-            expiry_period.map(|expiry| node.cluster.settings.timing.get_tick(expiry - period) / 1_000_000);
-        let is_saved = status.saved.find_effect_period(&accepted.command, period_ns) == Some(accepted.effect_period);
-        Some((loop_id, CommandReport { command, is_saved, remaining_ms }))
+        let pending = suspended.into_iter().chain(&state.pending).map(create_pending).collect();
+        let commands = LoopCommands { change_period, is_tripped: state.is_tripped, is_time_unknown, in_force, pending };
+        let is_saved = CommandState::decode(&status.saved_bytes)
+            .is_some_and(|saved| saved.get_base().version == state.get_base().version);
+        let period = state.find_next_change().map(|_| timing.get_period(read_loop_time(node, loop_id)));
+        Some((loop_id, CommandReport { commands, is_saved, period }))
     };
     node.get_shards().flat_map(|shard| shard.loops.clone()).filter_map(create_entry).collect()
 }

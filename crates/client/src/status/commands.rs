@@ -1,15 +1,18 @@
-//! The command in force on each loop, from the replicas' reports.
+//! Each loop's commands, from the replicas' reports.
 
 use super::verdict::NodeReports;
-use crate::dispatch::{CommandReport, describe_loops};
+use crate::dispatch::{CommandReport, LoopCommands, describe_loops};
 use crate::report::{NodeReport, fetch_reports};
 use quorumloop_configuration::Configuration;
 use quorumloop_engine::Shard;
-use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Loops that have the same command in force.
+/// The name and the value of each command field.
+type NamedValues = Vec<(String, f32)>;
+
+/// Loops that have the same commands.
 #[derive(Debug, Serialize)]
 pub struct CommandGroup {
     /// Ascending.
@@ -17,27 +20,49 @@ pub struct CommandGroup {
     #[serde(skip)]
     label: String,
     #[serde(flatten)]
-    pub state: CommandState,
+    pub commands: AgreedCommands,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize)]
+/// What 2 replicas report of a loop.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct AgreedCommands {
+    #[serde(flatten)]
+    pub state: CommandState,
+    /// The loop is in an operator's trip, which only `reset` ends.
+    pub is_tripped: bool,
+    /// The steps get no command, because that depends on the time and the loop has none.
+    pub is_time_unknown: bool,
+    pub pending: Vec<PendingState>,
+    /// At least 3 replicas report the last accepted command on their disks.
+    pub is_saved: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum CommandState {
-    /// No 2 replicas report the same command, and those that report none may lag.
+    /// No 2 replicas report the same commands, and those that report none may lag.
+    #[default]
     Unknown,
     None,
+    /// An operator's trip without values.
+    Tripped,
     InForce {
         sequence: u64,
         effect_period: Period,
-        /// See [`CommandInForce::issue_time`](crate::dispatch::CommandInForce::issue_time).
-        issue_time: Option<Time>,
-        /// The name and the value of each command field.
-        values: Vec<(String, f32)>,
+        values: NamedValues,
         expiry_period: Option<Period>,
         remaining_s: Option<i64>,
-        /// At least 3 replicas report it on their disks.
-        is_saved: bool,
     },
+}
+
+/// A command that has not started, or that waits for the loop's time.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct PendingState {
+    pub sequence: u64,
+    pub values: NamedValues,
+    /// `None` while the loop's time is unknown.
+    pub start_period: Option<Period>,
+    pub starts_in_s: Option<i64>,
 }
 
 /// Asks only the replicas of `loops`. The state of another loop may be unknown.
@@ -53,30 +78,33 @@ pub fn fetch_commands(configuration: &Configuration, loops: impl Iterator<Item =
     group_commands(configuration, &reports)
 }
 
-/// `reports` is indexed by node id. The result is empty if the controller takes no commands.
+/// `reports` is indexed by node id. If the controller takes no commands, the result has only the tripped loops.
 pub(super) fn group_commands(configuration: &Configuration, reports: &[Option<&NodeReport>]) -> Vec<CommandGroup> {
     let fields = &configuration.cluster.program.get_description().command_fields;
     let names: Vec<_> = fields.iter().map(|field| field.name.clone()).collect();
-    let mut groups = BTreeMap::new();
-    for shard in configuration.cluster.shards.iter().filter(|_| !fields.is_empty()) {
+    let (mut groups, period_ns) = (BTreeMap::new(), configuration.cluster.settings.timing.period_ns);
+    for shard in &configuration.cluster.shards {
         for loop_id in shard.loops.clone() {
-            let state = find_agreed_state(shard, loop_id, reports, &names);
-            groups.entry(state.format_identity()).or_insert((Vec::new(), state)).0.push(loop_id);
+            let commands = find_agreed_commands(shard, loop_id, reports, &names, period_ns);
+            if commands.is_tripped || !fields.is_empty() {
+                groups.entry(commands.format_identity()).or_insert((Vec::new(), commands)).0.push(loop_id);
+            }
         }
     }
     let create_group =
-        |(loops, state): (Vec<_>, _)| CommandGroup { label: describe_loops(configuration, &loops), loops, state };
+        |(loops, commands): (Vec<_>, _)| CommandGroup { label: describe_loops(configuration, &loops), loops, commands };
     let mut groups: Vec<_> = groups.into_values().map(create_group).collect();
     groups.sort_by_key(|group| group.loops[0]);
     groups
 }
 
-fn find_agreed_state(
+fn find_agreed_commands(
     shard: &Shard,
     loop_id: LoopId,
     reports: &[Option<&NodeReport>],
     names: &[String],
-) -> CommandState {
+    period_ns: i64,
+) -> AgreedCommands {
     // A replica that has not rejoined may lack a command that its peers have stored.
     let votes_without_command = |&&node_id: &&NodeId| {
         NodeReports(reports).claims_to_vote(shard, node_id)
@@ -86,56 +114,86 @@ fn find_agreed_state(
     let reports = shard.replicas.iter().filter_map(|&node_id| reports[usize::from(node_id)]);
     let claims: Vec<_> = reports.map(|report| report.commands.get(&loop_id)).collect();
     let list_matching = |claim: &CommandReport| -> Vec<_> {
-        claims.iter().flatten().copied().filter(|other| other.command == claim.command).collect()
+        claims.iter().flatten().copied().filter(|other| other.commands == claim.commands).collect()
     };
-    // Of two commands with 2 reports each, the older one is from replicas that lag.
+    // Of two states with 2 reports each, the older one is from replicas that lag.
     let agreed =
         claims.iter().flatten().map(|claim| list_matching(claim)).filter(|same| same.len() >= WEAK_QUORUM_SIZE);
-    let Some(matching) = agreed.max_by_key(|matching| matching[0].command.effect_period) else {
+    let Some(matching) = agreed.max_by_key(|matching| matching[0].commands.change_period) else {
         let is_absent = voting_absent_count >= WEAK_QUORUM_SIZE
             || (claims.len() >= QUORUM_SIZE && claims.iter().all(Option::is_none));
-        return if is_absent { CommandState::None } else { CommandState::Unknown };
+        let state = if is_absent { CommandState::None } else { CommandState::Unknown };
+        return AgreedCommands { state, ..AgreedCommands::default() };
     };
-    let command = &matching[0].command;
-    let mut remaining_ms: Vec<_> = matching.iter().map(|claim| claim.remaining_ms).collect();
-    remaining_ms.sort_unstable();
-    CommandState::InForce {
+    let LoopCommands { is_tripped, is_time_unknown, ref in_force, ref pending, .. } = matching[0].commands;
+    let mut periods: Vec<_> = matching.iter().map(|claim| claim.period).collect();
+    periods.sort_unstable();
+    let measure_until = |period: Option<Period>| {
+        Some(period?.saturating_sub(periods[1]?).max(0).saturating_mul(period_ns) / 1_000_000_000)
+    };
+    let name_values = |values: &[f32]| names.iter().cloned().zip(values.iter().copied()).collect();
+    let state = match in_force {
+        Some(command) => CommandState::InForce {
+            sequence: command.sequence,
+            effect_period: command.effect_period,
+            values: name_values(&command.values),
+            expiry_period: command.expiry_period,
+            remaining_s: measure_until(command.expiry_period),
+        },
+        None if is_tripped => CommandState::Tripped,
+        None => CommandState::None,
+    };
+    let pending = pending.iter().map(|command| PendingState {
         sequence: command.sequence,
-        effect_period: command.effect_period,
-        issue_time: command.issue_time,
-        values: names.iter().cloned().zip(command.values.iter().copied()).collect(),
-        expiry_period: command.expiry_period,
-        remaining_s: remaining_ms[1].map(|remaining_ms| remaining_ms / 1000),
-        is_saved: matching.iter().filter(|claim| claim.is_saved).count() >= QUORUM_SIZE,
+        values: name_values(&command.values),
+        start_period: command.start_period,
+        starts_in_s: measure_until(command.start_period),
+    });
+    let is_saved = matching.iter().filter(|claim| claim.is_saved).count() >= QUORUM_SIZE;
+    AgreedCommands { state, is_tripped, is_time_unknown, pending: pending.collect(), is_saved }
+}
+
+impl AgreedCommands {
+    /// Equal for the loops of one group. Remaining times are left out, since each loop's is read at another moment.
+    fn format_identity(&self) -> String {
+        let mut commands = self.clone();
+        if let CommandState::InForce { remaining_s, .. } = &mut commands.state {
+            *remaining_s = None;
+        }
+        commands.pending.iter_mut().for_each(|pending| pending.starts_in_s = None);
+        format!("{commands:?}")
     }
 }
 
-impl CommandState {
-    /// Equal for the loops of one group. The remaining time is left out, since each loop's is read at another moment.
-    fn format_identity(&self) -> String {
-        let mut state = self.clone();
-        if let Self::InForce { remaining_s, .. } = &mut state {
-            *remaining_s = None;
-        }
-        format!("{state:?}")
-    }
+fn format_values(values: &NamedValues) -> String {
+    Vec::from_iter(values.iter().map(|(name, value)| format!("{name}={value}"))).join(" ")
 }
 
 impl CommandGroup {
     pub(super) const HEADER: [&str; 5] = ["LOOPS", "COMMAND IN FORCE", "SEQUENCE", "EXPIRES", "SAVED"];
 
-    pub(super) fn format_row(&self) -> [String; 5] {
-        let loops = self.label.clone();
-        let CommandState::InForce { sequence, values, remaining_s, is_saved, .. } = &self.state else {
-            let text = if self.state == CommandState::None { "none" } else { "unknown" };
-            return [loops, text.into(), "-".into(), "-".into(), "-".into()];
+    /// Returns the row of the command in force, and one for each pending command.
+    pub(super) fn format_rows(&self) -> impl Iterator<Item = [String; 5]> {
+        let AgreedCommands { state, is_tripped, is_time_unknown, pending, is_saved } = &self.commands;
+        let saved = if *is_saved { "yes" } else { "NO" };
+        let [command, sequence, expiry, saved_column] = match state {
+            CommandState::InForce { sequence, values, remaining_s, .. } => {
+                let expiry = remaining_s.map_or("never".into(), |remaining_s| format!("in {remaining_s} s"));
+                let (note, expiry) = if *is_tripped { (" (TRIPPED)", "on reset".into()) } else { ("", expiry) };
+                [format_values(values) + note, sequence.to_string(), expiry, saved.into()]
+            }
+            CommandState::Tripped => ["TRIPPED", "-", "on reset", saved].map(String::from),
+            CommandState::None if *is_time_unknown => ["none: the time is unknown", "-", "-", "-"].map(String::from),
+            CommandState::None => ["none", "-", "-", "-"].map(String::from),
+            CommandState::Unknown => ["unknown", "-", "-", "-"].map(String::from),
         };
-        [
-            loops,
-            values.iter().map(|(name, value)| format!("{name}={value}")).collect::<Vec<_>>().join(" "),
-            sequence.to_string(),
-            remaining_s.map_or("never".into(), |remaining_s| format!("in {remaining_s} s")),
-            if *is_saved { "yes" } else { "NO" }.into(),
-        ]
+        let format_pending = move |PendingState { sequence, values, starts_in_s, .. }: &PendingState| {
+            let label =
+                starts_in_s.map_or("  waits for the time".into(), |start_s| format!("  pending, in {start_s} s"));
+            [label, format_values(values), sequence.to_string(), "-".into(), saved.into()]
+        };
+        [[self.label.clone(), command, sequence, expiry, saved_column]]
+            .into_iter()
+            .chain(pending.iter().map(format_pending))
     }
 }

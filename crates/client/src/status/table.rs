@@ -68,7 +68,7 @@ impl Display for FleetStatus {
         write_table(formatter, header, self.sites.iter().map(format_site))?;
         if !self.commands.is_empty() {
             writeln!(formatter)?;
-            write_table(formatter, CommandGroup::HEADER, self.commands.iter().map(CommandGroup::format_row))?;
+            write_table(formatter, CommandGroup::HEADER, self.commands.iter().flat_map(CommandGroup::format_rows))?;
         }
         if self.sites.iter().any(|site| !site.alarms.is_empty()) {
             writeln!(formatter)?;

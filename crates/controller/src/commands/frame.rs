@@ -3,14 +3,15 @@
 //! A frame is a header of fixed size, whose first byte is the kind, then the values and the fallback values. The header
 //! ends with a body of 32 bytes whose meaning depends on the kind, so a further kind can name a SHA-256 digest.
 
+use std::fmt;
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 use zerocopy::little_endian::{F32, I64, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
 
-use crate::COMMAND_FIELD_COUNT_MAX;
 use crate::channel_merge::clear_zero_sign;
+use crate::{COMMAND_FIELD_COUNT_MAX, TimeOffer};
 
 /// One value per declared field.
 pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
@@ -65,7 +66,23 @@ pub enum Action {
     /// From replicas that no longer accept a key: removes the pending commands of every signer but the frame's.
     Revoke,
     /// From replicas whose clocks are synchronized. The loop's time interprets it, and it has no base or receipt.
-    TimeOffer([u8; BODY_SIZE]),
+    TimeOffer(TimeOffer),
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Set(Setting { sequence, target, .. }) => {
+                return write!(formatter, "sequence={sequence} values={:?}", target.values);
+            }
+            Self::Trip => "trip",
+            Self::Reset => "reset",
+            Self::CancelPending => "cancel-pending",
+            Self::SetTime(_) => "set-time",
+            Self::Revoke => "revoke",
+            Self::TimeOffer(_) => "time-offer",
+        })
+    }
 }
 
 /// The arguments of [`Action::Set`].
@@ -171,6 +188,7 @@ pub(super) fn encode_targets<'a>(
     list_values(target).chain(list_values(fallback)).flat_map(|&value| clear_zero_sign(value).to_le_bytes())
 }
 
+/// Reads little-endian `f32`.
 #[inline]
 pub(super) fn decode_values(bytes: &[u8]) -> CommandValues {
     bytes.as_chunks().0.iter().map(|&value| f32::from_le_bytes(value)).collect()
@@ -178,7 +196,7 @@ pub(super) fn decode_values(bytes: &[u8]) -> CommandValues {
 
 impl Command {
     /// Returns the frame of a replica's time offer.
-    pub fn from_time_offer(offer: [u8; BODY_SIZE]) -> Self {
+    pub fn from_time_offer(offer: TimeOffer) -> Self {
         Self { id: 0, signer: NO_SIGNER, base: None, periods: 0..=0, action: Action::TimeOffer(offer) }
     }
 
@@ -216,7 +234,7 @@ impl Command {
             }
             Action::Revoke => REVOKE,
             Action::TimeOffer(offer) => {
-                body = transmute!(*offer);
+                offer.write_to_prefix(body.as_mut_bytes()).expect("an offer fits the body");
                 TIME_OFFER
             }
         };
@@ -260,7 +278,7 @@ impl Command {
             CANCEL_PENDING => Action::CancelPending,
             SET_TIME => Action::SetTime(body.utc.get()),
             REVOKE => Action::Revoke,
-            TIME_OFFER => Action::TimeOffer(header.body),
+            TIME_OFFER => Action::TimeOffer(TimeOffer::read_from_prefix(&header.body).ok()?.0),
             _ => return None,
         };
         let (epoch, version, trip_count) = (header.epoch.get(), header.version.get(), header.trip_count.get());

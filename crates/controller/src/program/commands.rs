@@ -1,39 +1,48 @@
-//! The rules for commands that depend on which values a controller declares as latching or as integers.
+//! A program's view of the time and the commands in a loop's state, and the checks that need its declarations.
 
-use crate::{Command, CommandError, CommandOrder, CommandRules, Program};
+use zerocopy::{FromBytes, IntoBytes};
 
-impl Command {
-    /// Validates a command that an operator submits. Stored commands of release 0.3.0 can have a fraction in any field.
-    pub fn validate_submission(&self, program: &Program, loop_id: u32) -> Result<(), CommandError> {
-        let fields = program.get_command_fields(loop_id);
-        self.validate(fields)?;
-        for values in [&self.values].into_iter().chain(&self.fallback) {
-            if let Some(&index) = program.law.integer_field_indexes.iter().find(|&&index| values[index].fract() != 0.0)
-            {
+use crate::commands::{Command, CommandError, CommandState, CommandValues, Target};
+use crate::{LoopTime, Program};
+
+impl Program {
+    /// Returns the command part of `state`, for [`CommandState::decode`].
+    #[inline]
+    pub fn get_command_bytes<'a>(&self, state: &'a [u8]) -> &'a [u8] {
+        &state[self.law.get_command_range()]
+    }
+
+    /// Returns the commands in `state`; the default if its memory is corrupt.
+    pub fn get_command_state(&self, state: &[u8]) -> CommandState {
+        CommandState::decode(self.get_command_bytes(state)).unwrap_or_default()
+    }
+
+    /// Returns what `state` knows about UTC.
+    #[inline]
+    pub fn get_loop_time(&self, state: &[u8]) -> LoopTime {
+        LoopTime::read_from_bytes(&state[self.law.get_time_range()]).expect("the range has that size")
+    }
+
+    /// Replaces the time part and the command part of `state`.
+    pub fn write_commands(&self, time: &LoopTime, commands: &CommandState, state: &mut [u8]) {
+        state[self.law.get_time_range()].copy_from_slice(time.as_bytes());
+        commands.encode(&mut state[self.law.get_command_range()]);
+    }
+
+    /// Returns `values` with the controller's declaration of whether they latch.
+    pub fn create_target(&self, values: CommandValues) -> Target {
+        Target { is_latching: self.is_latching_command(&values), values }
+    }
+
+    /// Checks the values of a new `command` for `loop_id`. Stored ones can have a fraction in any field.
+    pub fn validate_submission(&self, loop_id: u32, command: &Command) -> Result<(), CommandError> {
+        let fields = self.get_command_fields(loop_id);
+        command.validate(fields)?;
+        for Target { values, .. } in command.list_targets() {
+            if let Some(&index) = self.law.integer_field_indexes.iter().find(|&&index| values[index].fract() != 0.0) {
                 return Err(CommandError::NotInteger { name: fields[index].name.clone(), value: values[index] });
             }
         }
         Ok(())
-    }
-
-    /// Returns the key by which the commands of a loop are ordered.
-    pub fn get_order(&self, program: &Program) -> CommandOrder {
-        self.create_order(program.is_latching_command(&self.values))
-    }
-
-    /// Removes the expiry and the fallback if the values are latching, such as a trip. Returns true if there was one.
-    pub fn remove_latch_expiry(&mut self, program: &Program) -> bool {
-        let has_expiry = self.expiry_period != i64::MAX && program.is_latching_command(&self.values);
-        if has_expiry {
-            (self.expiry_period, self.fallback) = (i64::MAX, None);
-        }
-        has_expiry
-    }
-}
-
-impl Program {
-    /// Returns the rules by which a step of this program accepts a command, if a period lasts `period_ns`.
-    pub fn get_command_rules(&self, period_ns: i64) -> CommandRules<impl Fn(&[f32]) -> bool> {
-        CommandRules { period_ns, is_latching: |values: &[f32]| self.is_latching_command(values) }
     }
 }

@@ -1,37 +1,33 @@
 //! Converts a loop's state that was stored under another controller, period or state format.
 
+use zerocopy::FromBytes;
+
 use super::Program;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::command_state::{self, convert_periods, import_version_1_state, validate_state};
-use crate::control_law::BINDING_SIZE;
+use crate::commands::{self, CommandState, Effect, Entry};
+use crate::control_law::{BINDING_SIZE, TIME_SIZE};
 use crate::failed_steps::FAILED_STEPS_SIZE;
-use crate::{COMMAND_HISTORY_LENGTH, ControllerRevision, Conversion, ConversionError, Retention, StoredState};
+use crate::{ControllerRevision, Conversion, ConversionError, LoopTime, Retention, StoredState};
 
-/// The parts of a stored state that are carried over.
-struct StoredParts<'a> {
-    channels: &'a [u8],
-    controller: &'a [u8],
-    commands: &'a [u8],
+/// The parts of a stored state that are carried over. Periods are those of the stored state.
+pub struct StoredParts<'a> {
+    /// The held values and their ages.
+    pub channels: &'a [u8],
+    /// The controller's own state.
+    pub controller: &'a [u8],
+    /// What the loop knew about UTC.
+    pub time: LoopTime,
+    /// Its commands.
+    pub commands: CommandState,
 }
 
-/// A version 1 state is the channels, the controller's state and one command.
-fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision, is_version_1: bool) -> Option<StoredParts<'a>> {
-    let history_size = command_state::get_state_size(shape.command_field_count.into());
-    let (failed_steps_size, command_size, binding_size) = match is_version_1 {
-        true => (0, history_size / COMMAND_HISTORY_LENGTH, 0),
-        false => (FAILED_STEPS_SIZE, history_size, BINDING_SIZE),
-    };
+fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision) -> Option<StoredParts<'a>> {
+    let command_size = commands::get_state_size(shape.command_field_count.into());
     let (channels, rest) = stored.split_at_checked(usize::from(shape.channel_count) * CHANNEL_STATE_SIZE)?;
-    let (controller, rest) = rest.split_at(rest.len().checked_sub(failed_steps_size + command_size + binding_size)?);
-    Some(StoredParts { channels, controller, commands: &rest[failed_steps_size..][..command_size] })
-}
-
-impl ControllerRevision {
-    /// Returns the effect period of the newest command in `stored`, a state that this revision has written.
-    pub fn find_newest_effect_period(&self, stored: &[u8]) -> Option<i64> {
-        let newest = command_state::decode_records(split_stored_state(stored, self, false)?.commands).next()?;
-        Some(newest.effect_period)
-    }
+    let (controller, rest) =
+        rest.split_at(rest.len().checked_sub(FAILED_STEPS_SIZE + TIME_SIZE + command_size + BINDING_SIZE)?);
+    let (time, rest) = LoopTime::read_from_prefix(&rest[FAILED_STEPS_SIZE..]).ok()?;
+    Some(StoredParts { channels, controller, time, commands: CommandState::decode(&rest[..command_size])? })
 }
 
 impl Program {
@@ -48,43 +44,57 @@ impl Program {
         stored: &[u8],
         state: &mut [u8],
     ) -> Result<(), ConversionError> {
-        let (revision, stored_revision) = (self.get_revision(), conversion.stored_controller.revision.as_ref());
-        let shape = stored_revision.unwrap_or(revision);
-        let parts = split_stored_state(stored, shape, stored_revision.is_none()).ok_or(ConversionError::Truncated)?;
+        let shape = conversion.stored_controller.revision.as_ref().unwrap_or(self.get_revision());
+        self.convert_parts(conversion, split_stored_state(stored, shape).ok_or(ConversionError::Truncated)?, state)
+    }
+
+    /// As [`Self::convert_state`], for a state that the caller has split.
+    pub fn convert_parts(
+        &self,
+        conversion: &Conversion,
+        parts: StoredParts,
+        state: &mut [u8],
+    ) -> Result<(), ConversionError> {
+        let revision = self.get_revision();
+        let shape = conversion.stored_controller.revision.as_ref().unwrap_or(revision);
         self.write_initial_state(conversion.loop_id, state);
-        if conversion.retention == Some(Retention::Nothing) {
-            return Ok(());
-        }
-        if conversion.retention != Some(Retention::Commands) {
+        if !matches!(conversion.retention, Some(Retention::Commands | Retention::Nothing)) {
             self.convert_controller_state(conversion, parts.controller, self.law.split_state(state).1)?;
             if shape.channel_hash == revision.channel_hash {
                 state[..parts.channels.len()].copy_from_slice(parts.channels);
             }
         }
-        if parts.commands.iter().all(|&byte| byte == 0) {
-            return Ok(());
-        }
-        if shape.command_field_hash != revision.command_field_hash {
-            return Err(ConversionError::CommandFields);
-        }
-        let commands = &mut state[self.law.get_command_range()];
-        match stored_revision {
-            Some(_) => commands.copy_from_slice(parts.commands),
-            None => import_version_1_state(parts.commands, commands),
-        }
-        convert_periods(commands, conversion);
-        Ok(validate_state(commands, self.get_command_fields(conversion.loop_id))?)
+        let has_same_fields = shape.command_field_hash == revision.command_field_hash;
+        self.write_commands(&parts.time, &self.convert_commands(conversion, parts.commands, has_same_fields)?, state);
+        Ok(())
     }
 
-    /// Applies [`CommandHistory::end_replaced_latches`](crate::CommandHistory::end_replaced_latches) to `state`, which is
-    /// that of `period`. No step does, because those in a recording of release 0.3.0 must give the same states as then.
-    pub fn end_replaced_latches(&self, state: &mut [u8], period: i64, period_ns: i64) -> bool {
-        let mut history = self.get_command_history(state);
-        let is_changed = history.end_replaced_latches(period, &self.get_command_rules(period_ns));
-        if is_changed {
-            history.encode_state(&mut state[self.law.get_command_range()]);
+    /// An operator's trip outlasts every conversion. It loses only latching values that no longer apply. Values outside
+    /// a narrowed range stay, because the step clamps them.
+    fn convert_commands(
+        &self,
+        conversion: &Conversion,
+        mut commands: CommandState,
+        has_same_fields: bool,
+    ) -> Result<CommandState, ConversionError> {
+        if conversion.retention == Some(Retention::Nothing) && !commands.is_tripped {
+            return Ok(CommandState { trip_count: commands.trip_count, ..CommandState::default() });
         }
-        is_changed
+        let is_latching = |entry: &Entry| has_same_fields && self.is_latching_command(&entry.target.values);
+        if commands.is_tripped {
+            commands.started.retain(|entry| is_latching(entry));
+        } else if !has_same_fields && commands.list_entries().next().is_some() {
+            return Err(ConversionError::CommandFields);
+        }
+        let effect_periods = commands.receipts.iter_mut().filter_map(|receipt| match &mut receipt.effect {
+            Effect::InEffect(period) => Some(period),
+            _ => None,
+        });
+        let entry_periods = commands.started.iter_mut().flat_map(|entry| &mut entry.effect_period);
+        for period in effect_periods.chain(entry_periods).chain([&mut commands.epoch, &mut commands.change_period]) {
+            *period = conversion.convert_period(*period);
+        }
+        Ok(commands)
     }
 
     fn convert_controller_state(

@@ -1,9 +1,14 @@
 //! Operator commands in the input and in the state.
 
+use quorumloop_controller::commands::*;
 use quorumloop_controller::*;
 
 const PERIOD_NS: i64 = 2_000_000;
 const LATCHING_POWER: f32 = 99.0;
+const NO_COMMAND: f32 = -1.0;
+const TRIP_POWER: f32 = -2.0;
+/// The first period of a test, which is past those in which a tripped loop skips its controller.
+const START: i64 = 100;
 
 /// Outputs the command in force, or -1. A mode of 2 is a trip, which a miss keeps.
 pub struct Follower;
@@ -25,11 +30,19 @@ impl Controller for Follower {
     fn get_initial_state(&self, _loop_id: u32) {}
 
     fn step(&self, _state: &mut (), input: &Input, setpoints: &mut [f32]) {
-        setpoints[0] = input.command.map_or(-1.0, |command| command[0]);
+        setpoints[0] = input.command.map_or(NO_COMMAND, |command| command[0]);
     }
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
         values[0] == LATCHING_POWER
+    }
+
+    fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
+        Some(vec![TRIP_POWER, 2.0])
+    }
+
+    fn get_trip_range(&self, setpoint_index: usize) -> Option<std::ops::RangeInclusive<f32>> {
+        Some(if setpoint_index == 1 { 2.0..=2.0 } else { EMPTY_RANGE })
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
@@ -37,379 +50,422 @@ impl Controller for Follower {
     }
 }
 
-fn create_command(sequence: u64, power: f32) -> Command {
-    let values = [power].into_iter().collect();
-    Command { sequence, activation_period: 10, expiry_period: 1000, values, fallback: None, issue: None }
+/// One loop of [`Follower`], whose timeline is UTC.
+#[derive(Clone)]
+struct Loop {
+    program: Program,
+    state: Vec<u8>,
+    period: i64,
+    last_id: u64,
 }
 
-/// Executes a step in each period, with the command as input if there is one, and returns the outputs.
-fn execute_steps<const COUNT: usize>(steps: [(i64, Option<Command>); COUNT]) -> [f32; COUNT] {
-    let program = Program::new(Follower).unwrap();
-    let mut state = vec![0xaa; program.get_state_size()];
-    program.write_initial_state(0, &mut state);
-    steps.map(|(period, command)| {
-        let frame = command.map(|command| command.encode()).unwrap_or_default();
-        let (context, mut setpoints) =
-            (StepContext { period, period_ns: PERIOD_NS, ..StepContext::default() }, [0.0; 2]);
-        program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut setpoints).unwrap();
-        setpoints[0]
-    })
+fn create_target(power: f32) -> Target {
+    Target { values: [power].into_iter().collect(), is_latching: power == LATCHING_POWER }
 }
 
-#[test]
-fn a_command_stays_in_force_until_its_expiry_and_then_gives_way_to_its_fallback() {
-    let command = create_command(1, 50.0);
-    assert_eq!(
-        execute_steps([(9, None), (10, Some(command.clone())), (999, None), (1000, None)]),
-        [-1.0, 50.0, 50.0, -1.0]
-    );
-    let command = Command { fallback: Some([5.0].into_iter().collect()), ..command };
-    assert_eq!(Command::decode(&command.encode()).as_ref(), Some(&command));
-    assert_eq!(execute_steps([(10, Some(command)), (1000, None)]), [50.0, 5.0]);
+fn create_setting(power: f32) -> Setting {
+    Setting { target: create_target(power), ..Setting::default() }
 }
 
-#[test]
-fn a_decided_command_is_ignored_if_it_is_old_early_late_or_invalid() {
-    let valid = create_command(6, 60.0);
-    for (command, expected) in [
-        (valid.clone(), 60.0),
-        (create_command(5, 60.0), 50.0),
-        (create_command(6, 101.0), 50.0),
-        (create_command(6, f32::NAN), 50.0),
-        (Command { activation_period: 12, ..valid.clone() }, 50.0),
-        (Command { activation_period: 11 - 256, ..valid.clone() }, 50.0),
-        (Command { expiry_period: 11, ..valid.clone() }, 50.0),
-        (Command { values: [1.0, 2.0].into_iter().collect(), ..valid.clone() }, 50.0),
-        (Command { fallback: Some([-1.0].into_iter().collect()), ..valid }, 50.0),
-    ] {
-        assert_eq!(
-            execute_steps([(10, Some(create_command(5, 50.0))), (11, Some(command.clone()))])[1],
-            expected,
-            "{command:?}"
-        );
+fn create_timed_setting(power: f32, delay_period_count: u32, duration_period_count: Option<u64>) -> Setting {
+    Setting { delay_period_count, duration_period_count, ..create_setting(power) }
+}
+
+impl Loop {
+    fn new() -> Self {
+        let program = Program::new(Follower).unwrap();
+        let mut state = vec![0xaa; program.get_state_size()];
+        program.write_initial_state(0, &mut state);
+        let mut control_loop = Self { program, state, period: 0, last_id: 0 };
+        control_loop.start_epoch(1, None);
+        control_loop.advance_to(START - 1);
+        control_loop
+    }
+
+    fn get_commands(&self) -> CommandState {
+        self.program.get_command_state(&self.state)
+    }
+
+    /// Returns a command for the present state, which is valid from the next period on.
+    fn sign_action(&mut self, mut action: Action) -> Command {
+        let first_period = self.period + 1;
+        if let Action::Set(setting) = &mut action {
+            setting.utc = Some(first_period * PERIOD_NS);
+        }
+        self.last_id += 1;
+        let (base, periods) = (Some(self.get_commands().get_base()), first_period..=first_period + 999);
+        Command { id: self.last_id, signer: 1, base, periods, action }
+    }
+
+    fn execute_step(
+        &mut self,
+        period: i64,
+        is_state_lost: bool,
+        command: Option<&Command>,
+        error: Option<StepError>,
+    ) -> Result<f32, StepError> {
+        let frame = command.map(|command| command.encode(1)).unwrap_or_default();
+        assert_eq!(Command::decode(&frame).as_ref(), command);
+        let previous_period = std::mem::replace(&mut self.period, period);
+        let context = &StepContext { loop_id: 0, period, previous_period, period_ns: PERIOD_NS, is_state_lost };
+        let (frames, mut setpoints) = (&[&[][..], &[], &[], &[], &frame], [0.0; 2]);
+        match error {
+            None => self.program.execute_step(context, frames, &mut self.state, &mut setpoints),
+            Some(error) => self.program.execute_failed_step(context, frames, &mut self.state, &mut setpoints, error),
+        }
+        .map(|()| setpoints[0])
+    }
+
+    fn advance_to(&mut self, period: i64) -> f32 {
+        self.execute_step(period, false, None, None).unwrap()
+    }
+
+    fn start_epoch(&mut self, period: i64, command: Option<&Command>) -> f32 {
+        self.execute_step(period, true, command, None).unwrap()
+    }
+
+    fn apply_command(&mut self, command: &Command) -> f32 {
+        self.execute_step(self.period + 1, false, Some(command), None).unwrap()
+    }
+
+    fn apply_action(&mut self, action: Action) -> f32 {
+        let command = self.sign_action(action);
+        self.apply_command(&command)
+    }
+
+    fn apply_setting(&mut self, setting: Setting) -> f32 {
+        self.apply_action(Action::Set(setting))
+    }
+
+    fn set_time(&mut self) -> f32 {
+        self.apply_action(Action::SetTime((self.period + 1) * PERIOD_NS))
+    }
+
+    /// Returns why the next step would refuse `setting`, and checks that it then changes no command.
+    fn find_refusal(&self, setting: Setting) -> Option<Refusal> {
+        let mut copy = self.clone();
+        let (command, mut time) = (copy.sign_action(Action::Set(setting)), self.program.get_loop_time(&self.state));
+        let step = StepTime { period: self.period + 1, period_ns: PERIOD_NS };
+        time.advance(step.period, PERIOD_NS, false);
+        let refusal = self.get_commands().apply_command(&command, &mut time, step).err();
+        copy.apply_command(&command);
+        assert_eq!(copy.get_commands() == self.get_commands(), refusal.is_some());
+        refusal
+    }
+
+    fn find_verdict(&self, command: &Command) -> Verdict {
+        self.get_commands().find_verdict(command, self.period)
     }
 }
 
-/// A command that activates in `periods.start` and expires in `periods.end`, with the step that gets it.
-fn create_timed_step(periods: std::ops::Range<i64>, power: f32) -> (i64, Option<Command>) {
-    let command = Command { activation_period: periods.start, expiry_period: periods.end, ..create_command(1, power) };
-    (periods.start, Some(command))
-}
-
 #[test]
-fn an_expired_command_returns_to_the_newest_earlier_one_that_has_not_expired() {
-    let outputs = execute_steps([
-        create_timed_step(10..i64::MAX, 1.0),
-        create_timed_step(20..100, 2.0),
-        create_timed_step(30..40, 3.0),
-        (40, None),
-        create_timed_step(50..60, 4.0),
-        create_timed_step(55..70, 5.0),
-        create_timed_step(56..58, 6.0),
-        (58, None),
-        (70, None),
-        (100, None),
-    ]);
-    assert_eq!(outputs, [1.0, 2.0, 3.0, 2.0, 4.0, 5.0, 6.0, 5.0, 2.0, 1.0]);
+fn an_expired_command_gives_way_to_its_fallback_or_to_the_newest_earlier_one_that_has_not_expired() {
+    for (fallback, expected) in [(None, [30.0, 20.0, 20.0, 10.0]), (Some(create_target(5.0)), [30.0, 5.0, 5.0, 5.0])] {
+        let mut control_loop = Loop::new();
+        control_loop.apply_setting(create_setting(10.0));
+        control_loop.apply_setting(create_timed_setting(20.0, 0, Some(199)));
+        control_loop.apply_setting(Setting { fallback, ..create_timed_setting(30.0, 0, Some(98)) });
+        assert_eq!([199, 200, 299, 300].map(|period| control_loop.advance_to(period)), expected);
+    }
 }
 
 #[test]
 fn any_number_of_renewals_of_a_timed_command_keeps_the_command_before_them() {
-    let outputs = execute_steps::<22>(std::array::from_fn(|index| match 10 * index as i64 {
-        0 => create_timed_step(0..i64::MAX, 1.0),
-        210 => (225, None),
-        start => create_timed_step(start..start + 25, 2.0),
-    }));
-    assert_eq!(outputs[20..], [2.0, 1.0]);
+    let mut control_loop = Loop::new();
+    control_loop.apply_setting(create_setting(10.0));
+    assert!((0..50).all(|_| control_loop.apply_setting(create_timed_setting(20.0, 0, Some(100))) == 20.0));
+    assert_eq!(control_loop.advance_to(1000), 10.0);
 }
 
 #[test]
-fn a_fallback_replaces_the_earlier_command() {
-    let timed = Command { fallback: Some([5.0].into_iter().collect()), ..create_command(1, 50.0) };
-    assert_eq!(execute_steps([create_timed_step(0..i64::MAX, 1.0), (10, Some(timed)), (1000, None)]), [1.0, 50.0, 5.0]);
-}
-
-#[test]
-fn a_command_that_would_evict_one_to_which_the_loop_returns_is_ignored() {
-    let outputs = execute_steps([
-        create_timed_step(0..i64::MAX, 1.0),
-        create_timed_step(1..90, 2.0),
-        create_timed_step(2..80, 3.0),
-        create_timed_step(3..70, 4.0),
-        create_timed_step(4..60, 5.0),
-        (60, None),
-        (70, None),
-        (80, None),
-        (90, None),
-    ]);
-    assert_eq!(outputs[4..], [4.0, 4.0, 3.0, 2.0, 1.0]);
-}
-
-#[test]
-fn the_highest_sequence_number_does_not_block_a_later_activation() {
-    let first = (10, Some(create_command(u64::MAX, 50.0)));
-    assert_eq!(execute_steps([first, create_timed_step(11..1000, 60.0)]), [50.0, 60.0]);
-}
-
-#[test]
-fn a_latching_command_is_ordered_after_the_others_of_its_activation() {
-    let (latching, other) = (Some(create_command(1, LATCHING_POWER)), Some(create_command(2, 50.0)));
-    assert_eq!(execute_steps([(10, latching.clone()), (11, other.clone())]), [LATCHING_POWER; 2]);
-    assert_eq!(execute_steps([(10, other), (11, latching)]), [50.0, LATCHING_POWER]);
-}
-
-/// A permanent command that is issued in `periods.start` and activates in `periods.end`, with the step that gets it.
-fn create_issued_step(periods: std::ops::Range<i64>, sequence: Option<u64>, power: f32) -> (i64, Option<Command>) {
-    let mut command = Command {
-        activation_period: periods.end,
-        expiry_period: i64::MAX,
-        issue: Some(CommandIssue { has_explicit_sequence: sequence.is_some(), ..CommandIssue::default() }),
-        ..create_command(sequence.unwrap_or((periods.end * PERIOD_NS / 1000) as u64), power)
-    };
-    command.set_issue_time(periods.start * PERIOD_NS, PERIOD_NS);
-    assert_eq!(Command::decode(&command.encode()).as_ref(), Some(&command));
-    (periods.end, Some(command))
-}
-
-fn create_repetition_step(periods: std::ops::Range<i64>, power: f32) -> (i64, Option<Command>) {
-    let mut step = create_issued_step(periods, None, power);
-    step.1.as_mut().unwrap().issue.as_mut().unwrap().is_repetition = true;
-    step
-}
-
-const NANOSECOND_SEQUENCE: u64 = 1_800_000_000_000_000_000;
-
-#[test]
-fn a_step_ignores_an_outdated_or_repeated_sequence_of_any_size() {
-    for newest in [10, NANOSECOND_SEQUENCE, u64::MAX - 1] {
-        for (sequence, expected) in [(newest - 1, 1.0), (newest, 1.0), (1, 1.0), (newest + 1, 2.0)] {
-            let steps = [create_issued_step(0..10, Some(newest), 1.0), create_issued_step(5..15, Some(sequence), 2.0)];
-            assert_eq!(execute_steps(steps), [1.0, expected], "newest={newest}, sequence={sequence}");
-        }
+fn a_command_takes_effect_only_on_the_state_and_in_the_epoch_and_the_periods_that_it_names() {
+    let mut control_loop = Loop::new();
+    let [first, second] = [10.0, 20.0].map(|power| control_loop.sign_action(Action::Set(create_setting(power))));
+    assert_eq!(control_loop.find_verdict(&first), Verdict::Open);
+    for (period, is_state_lost) in [(START - 1, false), (START + 1000, false), (START, true)] {
+        let mut copy = control_loop.clone();
+        assert_eq!(copy.execute_step(period, is_state_lost, Some(&first), None), Ok(NO_COMMAND), "period={period}");
+        assert_eq!(copy.find_verdict(&first), if period < START { Verdict::Open } else { Verdict::Lapsed });
     }
+    assert_eq!([&first, &second].map(|command| control_loop.apply_command(command)), [10.0; 2]);
+    assert_eq!(control_loop.find_verdict(&first), Verdict::Accepted(Effect::InEffect(START)));
+    assert_eq!(control_loop.find_verdict(&second), Verdict::Conflict);
+    assert_eq!(control_loop.apply_setting(create_setting(101.0)), 10.0);
 }
 
 #[test]
-fn the_highest_sequence_outlasts_its_record_and_locks_out_no_other_numbering() {
-    let microsecond_sequence = NANOSECOND_SEQUENCE / 1000;
-    let outputs = execute_steps::<11>(std::array::from_fn(|index| {
-        let sequence = match index {
-            0 => Some(NANOSECOND_SEQUENCE),
-            6 => Some(NANOSECOND_SEQUENCE - 1),
-            7 => Some(5),
-            8 | 9 => Some(microsecond_sequence),
-            10 => Some(microsecond_sequence + 1),
-            _ => None,
-        };
-        create_issued_step(10 * index as i64..10 * index as i64 + 5, sequence, index as f32)
-    }));
-    assert_eq!(outputs, [0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 5.0, 5.0, 8.0, 8.0, 10.0]);
-}
-
-#[test]
-fn a_command_that_is_issued_later_does_not_cancel_a_pending_sequence() {
-    for later_sequence in [Some(11), None] {
-        let steps = [create_issued_step(5..10, later_sequence, 1.0), create_issued_step(0..50, Some(10), 2.0)];
-        assert_eq!(execute_steps(steps), [1.0, 2.0], "{later_sequence:?}");
+fn the_outcome_of_a_command_is_unknown_after_8_later_ones() {
+    let mut control_loop = Loop::new();
+    let [winner, loser] = [10.0, 20.0].map(|power| control_loop.sign_action(Action::Set(create_setting(power))));
+    control_loop.apply_command(&winner);
+    for _ in 0..RECEIPT_COUNT_MAX {
+        let verdicts = [&winner, &loser].map(|command| control_loop.find_verdict(command));
+        assert_eq!(verdicts, [Verdict::Accepted(Effect::InEffect(START)), Verdict::Conflict]);
+        control_loop.apply_setting(create_setting(30.0));
     }
+    assert_eq!([&winner, &loser].map(|command| control_loop.find_verdict(command)), [Verdict::Unknown; 2]);
 }
 
 #[test]
-fn a_command_without_a_time_of_issue_keeps_its_sequence_and_expiry_beside_new_ones() {
-    let stored = Command { activation_period: 5000, expiry_period: 6000, ..create_command(100, 1.0) };
-    let mut timed = create_issued_step(5020..5030, Some(101), 3.0);
-    timed.1.as_mut().unwrap().expiry_period = 5040;
-    let steps = [(5000, Some(stored)), create_issued_step(5005..5010, Some(5), 2.0), timed, (5999, None), (6000, None)];
-    assert_eq!(execute_steps(steps), [1.0, 1.0, 3.0, 1.0, -1.0]);
+fn a_version_does_not_return_after_lost_steps() {
+    let mut control_loop = Loop::new();
+    let mut other_history = Loop { last_id: 100, ..control_loop.clone() };
+    control_loop.apply_setting(create_setting(10.0));
+    other_history.apply_setting(create_setting(20.0));
+    assert_eq!(other_history.apply_command(&control_loop.sign_action(Action::Set(create_setting(30.0)))), 20.0);
 }
 
 #[test]
-fn only_a_latching_repetition_passes_a_command_that_was_issued_after_its_first_attempt() {
-    for (issue_period, power, expected) in [(0, 2.0, 1.0), (0, LATCHING_POWER, LATCHING_POWER), (6, 2.0, 2.0)] {
-        let steps = [create_issued_step(5..10, None, 1.0), create_repetition_step(issue_period..50, power)];
-        assert_eq!(execute_steps(steps), [1.0, expected]);
-    }
-}
-
-#[test]
-fn only_one_attempt_of_a_command_takes_effect() {
-    let first = create_issued_step(0..10, None, LATCHING_POWER);
-    let steps = [first, create_issued_step(15..20, None, 1.0), create_repetition_step(0..50, LATCHING_POWER)];
-    assert_eq!(execute_steps(steps), [LATCHING_POWER, 1.0, 1.0]);
-}
-
-/// A replica that has restarted since the eviction has only the state, so it offers the repetition.
-#[test]
-#[should_panic(expected = "the trip took effect twice")]
-fn known_issue_the_state_refuses_the_repetition_of_a_trip_after_4_later_commands() {
-    let create_later_step = |index: i64| create_issued_step(10 * index + 5..10 * index + 10, None, 1.0);
-    let [first, second, third, fourth] = [1, 2, 3, 4].map(create_later_step);
-    let trip = create_issued_step(0..10, None, LATCHING_POWER);
-    let [early, late] = [42, 80].map(|period| repeat_step(trip.clone(), period));
-    let outputs = execute_steps([trip, first, second, third, early, fourth, late]);
-    assert_eq!(outputs[..6], [LATCHING_POWER, 1.0, 1.0, 1.0, 1.0, 1.0]);
-    crate::assert_promise(outputs[6] == 1.0, "the trip took effect twice");
-}
-
-#[test]
-fn a_loop_returns_neither_to_an_ended_latching_command_nor_to_one_before_it() {
-    for is_fallback in [false, true] {
-        let (mut latching, mut timed) =
-            (create_issued_step(15..20, None, LATCHING_POWER), create_issued_step(25..30, None, 2.0));
-        if let Some(command) = latching.1.as_mut().filter(|_| is_fallback) {
-            (command.expiry_period, command.fallback, command.values[0]) = (22, Some(command.values.clone()), 3.0);
-        }
-        timed.1.as_mut().unwrap().expiry_period = 40;
-        let outputs = execute_steps([create_issued_step(0..10, None, 1.0), latching, (22, None), timed, (40, None)]);
-        assert_eq!(outputs[2..], [LATCHING_POWER, 2.0, -1.0], "is_fallback={is_fallback}");
-    }
-}
-
-#[test]
-fn a_command_outlasts_an_outage_of_weeks_at_its_activation() {
-    let program = Program::new(Follower).unwrap();
-    let (activation_period, command) = create_issued_step(0..10, None, LATCHING_POWER);
-    let (frame, mut state) = (command.unwrap().encode(), vec![0; program.get_state_size()]);
-    for period_count in [30_000, 1 << 24, i64::from(i32::MAX)] {
-        let period = activation_period + period_count;
-        let (context, mut setpoints) = (StepContext { period, period_ns: PERIOD_NS, ..Default::default() }, [0.0; 2]);
-        program.write_initial_state(0, &mut state);
-        program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut setpoints).unwrap();
-        assert_eq!(setpoints[0], LATCHING_POWER, "period_count={period_count}");
-        assert_eq!(program.find_accepted_command(&state).unwrap().effect_period, period);
-    }
-}
-
-fn repeat_step((_, command): (i64, Option<Command>), activation_period: i64) -> (i64, Option<Command>) {
-    let first = command.unwrap();
-    let mut repetition = Command { activation_period, ..first.clone() };
-    repetition.set_issue_time(first.find_issue_time(PERIOD_NS).unwrap(), PERIOD_NS);
-    repetition.issue.as_mut().unwrap().is_repetition = true;
-    (activation_period, Some(repetition))
-}
-
-#[test]
-fn two_repetitions_keep_the_order_of_their_first_attempts() {
-    for (first_period, sequences, expected) in [(15, [None; 2], 2.0), (15, [1, 2].map(Some), 2.0), (25, [None; 2], 1.0)]
+fn a_trip_removes_all_commands_and_only_a_reset_ends_it() {
+    for (trip, trip_power) in
+        [(Action::Trip, TRIP_POWER), (Action::Set(create_timed_setting(LATCHING_POWER, 0, Some(5))), LATCHING_POWER)]
     {
-        let earlier = repeat_step(create_issued_step(0..first_period, sequences[0], 1.0), 45);
-        let later = repeat_step(create_issued_step(5..20, sequences[1], 2.0), 50);
-        assert_eq!(execute_steps([earlier, later]), [1.0, expected], "first_period={first_period}");
+        let mut control_loop = Loop::new();
+        control_loop.apply_setting(create_setting(10.0));
+        let pending = control_loop.sign_action(Action::Set(create_timed_setting(20.0, 50, None)));
+        assert_eq!([control_loop.apply_command(&pending), control_loop.apply_action(trip)], [10.0, trip_power]);
+        assert_eq!([control_loop.advance_to(200), control_loop.apply_action(Action::CancelPending)], [trip_power; 2]);
+        assert_eq!(control_loop.find_verdict(&pending), Verdict::Accepted(Effect::Removed));
+        assert_eq!(control_loop.find_refusal(create_setting(30.0)), Some(Refusal::Tripped));
+        assert_eq!([control_loop.start_epoch(300, None), control_loop.advance_to(400)], [TRIP_POWER, trip_power]);
+        assert_eq!(control_loop.apply_action(Action::Reset), NO_COMMAND);
+        assert_eq!(
+            [control_loop.apply_setting(create_setting(30.0)), control_loop.apply_action(Action::Reset)],
+            [30.0; 2]
+        );
     }
 }
 
 #[test]
-fn a_repetition_does_not_replace_a_command_that_was_scheduled_after_its_first_attempt() {
-    for (scheduled_period, scheduled_power, sequence, expected) in [
-        (30, LATCHING_POWER, None, LATCHING_POWER),
-        (30, LATCHING_POWER, Some(7), LATCHING_POWER),
-        (30, 1.0, None, 1.0),
-        (20, LATCHING_POWER, None, LATCHING_POWER),
-        (20, 1.0, None, 2.0),
-        (19, LATCHING_POWER, None, 2.0),
-        (4, LATCHING_POWER, Some(NANOSECOND_SEQUENCE), 2.0),
+fn a_reset_ends_no_trip_that_its_sender_has_not_read() {
+    let mut control_loop = Loop::new();
+    control_loop.apply_action(Action::Trip);
+    let reset = control_loop.sign_action(Action::Reset);
+    control_loop.apply_action(Action::Trip);
+    assert_eq!(control_loop.apply_command(&reset), TRIP_POWER);
+}
+
+#[test]
+fn a_trip_passes_other_commands_and_new_epochs_but_takes_effect_once() {
+    let mut control_loop = Loop::new();
+    let trip = control_loop.sign_action(Action::Trip);
+    (0..20).for_each(|_| _ = control_loop.apply_setting(create_setting(10.0)));
+    assert_eq!(control_loop.start_epoch(200, Some(&trip)), TRIP_POWER);
+    control_loop.apply_action(Action::Reset);
+    for _ in 0..20 {
+        assert_eq!([control_loop.apply_setting(create_setting(20.0)), control_loop.apply_command(&trip)], [20.0; 2]);
+    }
+}
+
+#[test]
+fn a_step_that_fails_under_a_trip_outputs_the_trip_and_one_that_crashes_cannot_keep_it_out() {
+    let (panic, crash) = (StepError::Panic { message: String::new() }, StepError::Crash { signal: "SIGSEGV" });
+    for action in [Action::Trip, Action::Set(create_setting(LATCHING_POWER))] {
+        let mut control_loop = Loop::new();
+        assert_eq!(control_loop.execute_step(START, false, None, Some(panic.clone())), Err(panic.clone()));
+        let trip = control_loop.sign_action(action);
+        assert_eq!(control_loop.clone().execute_step(200, false, Some(&trip), Some(panic.clone())), Ok(TRIP_POWER));
+        assert_eq!(control_loop.execute_step(200, true, Some(&trip), Some(crash.clone())), Ok(TRIP_POWER));
+        assert_eq!(control_loop.execute_step(231, false, None, Some(crash.clone())), Ok(TRIP_POWER));
+        assert_eq!(control_loop.execute_step(232, false, None, Some(crash.clone())), Err(crash.clone()));
+    }
+}
+
+#[test]
+fn a_scheduled_trip_or_a_latching_fallback_that_is_due_in_an_outage_removes_the_later_commands() {
+    let watchdog = Setting { fallback: Some(create_target(LATCHING_POWER)), ..create_timed_setting(10.0, 0, Some(50)) };
+    for setting in [create_timed_setting(LATCHING_POWER, 50, None), watchdog] {
+        let mut control_loop = Loop::new();
+        control_loop.apply_setting(setting);
+        control_loop.apply_setting(create_timed_setting(20.0, 100, None));
+        let outdated = control_loop.sign_action(Action::Reset);
+        assert_eq!([control_loop.advance_to(500), control_loop.apply_command(&outdated)], [LATCHING_POWER; 2]);
+        assert!(control_loop.get_commands().is_tripped);
+    }
+}
+
+#[test]
+fn a_command_that_starts_at_the_expiry_of_another_keeps_out_its_latching_fallback() {
+    let mut control_loop = Loop::new();
+    control_loop.apply_setting(Setting {
+        fallback: Some(create_target(LATCHING_POWER)),
+        ..create_timed_setting(10.0, 0, Some(50))
+    });
+    control_loop.apply_setting(create_timed_setting(20.0, 49, None));
+    assert_eq!([149, 150].map(|period| control_loop.advance_to(period)), [10.0, 20.0]);
+}
+
+#[test]
+fn a_command_that_expires_in_an_outage_is_reported_as_expired() {
+    for (resume_period, expected_power, effect) in [(159, 10.0, Effect::InEffect(159)), (160, 5.0, Effect::Expired)] {
+        let mut control_loop = Loop::new();
+        let setting = Setting { fallback: Some(create_target(5.0)), ..create_timed_setting(10.0, 50, Some(10)) };
+        let command = control_loop.sign_action(Action::Set(setting));
+        control_loop.apply_command(&command);
+        assert_eq!(control_loop.find_verdict(&command), Verdict::Accepted(Effect::Pending));
+        assert_eq!([resume_period, 500].map(|period| control_loop.advance_to(period)), [expected_power, 5.0]);
+        assert_eq!(control_loop.find_verdict(&command), Verdict::Accepted(effect));
+    }
+}
+
+#[test]
+fn without_an_offset_only_a_command_that_is_in_force_at_every_time_stays() {
+    for (setting, expected) in [
+        (create_setting(20.0), [20.0, 20.0]),
+        (create_timed_setting(20.0, 0, Some(5000)), [NO_COMMAND, 20.0]),
+        (create_timed_setting(20.0, 0, Some(50)), [NO_COMMAND, 10.0]),
+        (create_timed_setting(20.0, 5000, None), [NO_COMMAND, 10.0]),
     ] {
-        let repetition = repeat_step(create_issued_step(5..20, sequence, 2.0), 50);
-        let steps = [create_issued_step(0..scheduled_period, None, scheduled_power), repetition];
-        assert_eq!(execute_steps(steps)[1], expected, "scheduled_period={scheduled_period}, sequence={sequence:?}");
+        let mut control_loop = Loop::new();
+        control_loop.apply_setting(create_setting(10.0));
+        control_loop.apply_setting(setting);
+        assert_eq!([control_loop.start_epoch(200, None), control_loop.set_time()], expected);
     }
 }
 
 #[test]
-fn a_pending_command_of_a_new_numbering_outlasts_the_record_of_the_default_number_before_it() {
-    let outputs = execute_steps::<7>(std::array::from_fn(|index| match 10 * index as i64 {
-        0 => create_issued_step(0..5, Some(NANOSECOND_SEQUENCE), 1.0),
-        60 => create_issued_step(16..65, Some(NANOSECOND_SEQUENCE / 1000), 3.0),
-        start => create_issued_step(start..start + 5, None, 2.0),
-    }));
-    assert_eq!(outputs[5..], [2.0, 3.0]);
+fn without_an_offset_a_permanent_command_replaces_all_others_unless_a_trip_may_be_due() {
+    for (power, refusal) in [(20.0, None), (LATCHING_POWER, Some(Refusal::TripMayBeDue))] {
+        let mut control_loop = Loop::new();
+        control_loop.apply_setting(create_timed_setting(power, 50, None));
+        control_loop.start_epoch(200, None);
+        assert_eq!(control_loop.find_refusal(create_timed_setting(30.0, 0, Some(9))), Some(Refusal::TimeUnknown));
+        assert_eq!(control_loop.find_refusal(create_setting(30.0)), refusal);
+        control_loop.apply_setting(create_setting(30.0));
+        assert_eq!(control_loop.set_time(), if refusal.is_some() { TRIP_POWER } else { 30.0 });
+    }
 }
 
 #[test]
-fn an_outdated_counter_starts_no_new_numbering_after_a_default_number_that_fills_the_history() {
-    let outputs = execute_steps([
-        create_issued_step(10..15, Some(8), 1.0),
-        create_issued_step(20..25, Some(9), 1.0),
-        create_issued_step(30..35, Some(10), 1.0),
-        create_issued_step(41..45, None, 2.0),
-        create_issued_step(40..55, Some(3), 3.0),
-    ]);
-    assert_eq!(outputs[4], 2.0);
+fn a_counter_is_checked_only_against_explicit_numbers_and_can_restart() {
+    let create_numbered = |sequence, sequence_rule| Setting { sequence, sequence_rule, ..create_setting(10.0) };
+    let mut control_loop = Loop::new();
+    control_loop.apply_setting(create_numbered(5, SequenceRule::Increase));
+    control_loop.apply_setting(create_numbered(1 << 50, SequenceRule::Label));
+    let refusals = [5, 6].map(|sequence| control_loop.find_refusal(create_numbered(sequence, SequenceRule::Increase)));
+    assert_eq!(refusals, [Some(Refusal::Superseded { sequence: 5, last_sequence: 5 }), None]);
+    control_loop.apply_setting(create_numbered(u64::MAX, SequenceRule::Increase));
+    control_loop.apply_setting(create_numbered(6, SequenceRule::Restart));
+    assert_eq!(control_loop.find_refusal(create_numbered(7, SequenceRule::Increase)), None);
 }
 
 #[test]
-#[should_panic(expected = "the next counter value is refused")]
-fn known_issue_a_counter_cannot_continue_below_a_value_that_was_far_too_high() {
-    let outputs = execute_steps([
-        create_issued_step(10..15, Some(10), 1.0),
-        create_issued_step(20..25, Some(11_000), 1.0),
-        create_issued_step(30..35, None, 2.0),
-        create_issued_step(40..45, Some(12), 3.0),
-    ]);
-    crate::assert_promise(outputs[3] == 3.0, "the next counter value is refused");
+fn a_full_state_refuses_timed_commands_but_takes_a_permanent_one() {
+    for (delay_period_count, accepted_count) in [(500, ENTRY_COUNT_MAX - 1), (0, ENTRY_COUNT_MAX)] {
+        let mut control_loop = Loop::new();
+        let create_nested =
+            |index: usize| create_timed_setting(20.0, delay_period_count, Some(100 - 10 * index as u64));
+        (0..accepted_count).for_each(|index| _ = control_loop.apply_setting(create_nested(index)));
+        assert_eq!(control_loop.get_commands().list_entries().count(), accepted_count);
+        assert_eq!(control_loop.find_refusal(create_nested(accepted_count)), Some(Refusal::TooManyEntries));
+        assert_eq!(control_loop.find_refusal(Setting { cancels_pending: true, ..create_nested(0) }), None);
+        assert_eq!(control_loop.apply_setting(create_setting(30.0)), 30.0);
+    }
 }
 
 #[test]
-fn a_command_does_not_end_a_latching_one_within_the_uncertainty_of_its_time_of_issue() {
-    let count_periods = |time_ms: i64| time_ms * 1_000_000 / PERIOD_NS;
-    for (earlier_power, uncertainty_ms, power, expected) in [
-        (LATCHING_POWER, 1000, 2.0, LATCHING_POWER),
-        (LATCHING_POWER, 9000, 2.0, LATCHING_POWER),
-        (LATCHING_POWER, 600, 2.0, 2.0),
-        (1.0, 1000, 2.0, 2.0),
+fn a_cancellation_removes_every_pending_command_and_a_revocation_those_of_other_keys_but_no_trip() {
+    for (action, signer, expected) in [
+        (Action::CancelPending, 1, [10.0, 10.0]),
+        (Action::Revoke, 1, [20.0, LATCHING_POWER]),
+        (Action::Revoke, 3, [10.0, LATCHING_POWER]),
     ] {
-        let mut step = create_issued_step(count_periods(1700)..count_periods(2000), None, power);
-        step.1.as_mut().unwrap().issue.as_mut().unwrap().set_uncertainty(uncertainty_ms * 1_000_000);
-        let outputs =
-            execute_steps([create_issued_step(count_periods(750)..count_periods(1000), None, earlier_power), step]);
-        assert_eq!(outputs[1], expected, "earlier_power={earlier_power}, uncertainty_ms={uncertainty_ms}");
+        let mut control_loop = Loop::new();
+        for (power, delay_period_count) in [(10.0, 0), (20.0, 50), (LATCHING_POWER, 150)] {
+            control_loop.apply_setting(create_timed_setting(power, delay_period_count, None));
+        }
+        let command = Command { signer, ..control_loop.sign_action(action) };
+        control_loop.apply_command(&command);
+        assert_eq!([200, 300].map(|period| control_loop.advance_to(period)), expected);
     }
 }
 
+/// The periods, the power and the fallback of an accepted command.
+type ModelCommand = (std::ops::Range<i64>, f32, Option<f32>);
+
+/// Returns the power in `period` from every command since the last reset, period by period and without a bound on them.
+fn compute_model_power(commands: &[ModelCommand], period: i64) -> f32 {
+    let select_power = |period: i64| {
+        let started = commands.iter().filter(|(periods, ..)| periods.start <= period);
+        let powers = started.filter_map(|(periods, power, fallback)| {
+            Some((periods.start, if period < periods.end { *power } else { (*fallback)? }))
+        });
+        // Among equal starts the last one wins, unless one is a trip.
+        powers
+            .max_by_key(|&(start, power)| (start, start == period && power == LATCHING_POWER))
+            .map_or(NO_COMMAND, |(_, power)| power)
+    };
+    let first_period = commands.iter().map(|(periods, ..)| periods.start).min().unwrap_or(period);
+    (first_period..=period).map(select_power).find(|&power| power == LATCHING_POWER).unwrap_or(select_power(period))
+}
+
 #[test]
-fn a_current_timestamp_follows_a_future_one_after_a_default_number() {
-    const START: i64 = 900_000_000_000;
-    for unit_count_per_us in [1, 1000] {
-        let get_timestamp = |period: i64| Some((period * PERIOD_NS / 1000 * unit_count_per_us) as u64);
-        for (highest_period, own_period, expected) in
-            [(START + 100_000, START + 20, 3.0), (START + 100_000, START + 9, 2.0), (START + 21, START + 20, 2.0)]
-        {
-            let outputs = execute_steps([
-                create_issued_step(START..START + 5, get_timestamp(highest_period), 1.0),
-                create_issued_step(START + 6..START + 8, get_timestamp(START + 6), 4.0),
-                create_issued_step(START + 10..START + 15, None, 2.0),
-                create_issued_step(START + 20..START + 25, get_timestamp(own_period), 3.0),
-            ]);
-            assert_eq!(outputs, [1.0, 1.0, 2.0, expected], "highest_period={highest_period}, own_period={own_period}");
+fn random_commands_outages_and_epochs_give_the_power_of_a_model_without_outages_or_none() {
+    let (mut commanded_count, mut suspended_count) = (0, 0);
+    for seed in 0..400 {
+        let (mut generator, mut control_loop) = (fastrand::Rng::with_seed(seed), Loop::new());
+        let mut model = Vec::<ModelCommand>::new();
+        for _ in 0..80 {
+            let mut draw_power =
+                || if generator.u8(..12) == 0 { LATCHING_POWER } else { f32::from(generator.u8(..90)) };
+            let (power, fallback, period) = (draw_power(), draw_power(), control_loop.period + 1);
+            let is_time_known = control_loop.program.get_loop_time(&control_loop.state).find_offset().is_some();
+            let output = match generator.u8(..10) {
+                0 => control_loop.start_epoch(period + generator.i64(0..30), None),
+                1..=3 if !is_time_known => control_loop.set_time(),
+                _ if control_loop.get_commands().is_tripped && generator.bool() => {
+                    model.clear();
+                    control_loop.apply_action(Action::Reset)
+                }
+                4..=7 if is_time_known => {
+                    let (delay, duration) =
+                        (generator.u32(..3) * generator.u32(..20), generator.bool().then(|| generator.u64(1..40)));
+                    let fallback = duration.and(generator.bool().then_some(fallback));
+                    let setting = Setting {
+                        fallback: fallback.map(create_target),
+                        ..create_timed_setting(power, delay, duration)
+                    };
+                    let (command, start) = (control_loop.sign_action(Action::Set(setting)), period + i64::from(delay));
+                    let output = control_loop.apply_command(&command);
+                    if matches!(control_loop.find_verdict(&command), Verdict::Accepted(_)) {
+                        let duration = duration.filter(|_| power != LATCHING_POWER);
+                        model.push((start..duration.map_or(i64::MAX, |count| start + count as i64), power, fallback));
+                    }
+                    output
+                }
+                _ => control_loop.advance_to(period + generator.i64(0..15)),
+            };
+            let (commands, time) =
+                (control_loop.get_commands(), control_loop.program.get_loop_time(&control_loop.state));
+            let expected = compute_model_power(&model, control_loop.period);
+            if commands.is_ambiguous(time.get_interval()) {
+                assert!(output == NO_COMMAND && time.find_offset().is_none(), "seed {seed}: {output}");
+                suspended_count += 1;
+            } else {
+                let output = if commands.is_tripped && output == TRIP_POWER { LATCHING_POWER } else { output };
+                assert_eq!(output, expected, "seed {seed}, period {}: {model:?}", control_loop.period);
+                commanded_count += usize::from(output != NO_COMMAND);
+            }
         }
     }
+    assert!(commanded_count > 10_000 && suspended_count > 1000, "{commanded_count}, {suspended_count}");
 }
 
 #[test]
-fn a_command_does_not_end_a_latching_fallback_that_has_not_been_in_force() {
-    let create_step = |periods: std::ops::Range<i64>, power| {
-        let mut step = create_issued_step(0..periods.start, None, power);
-        step.1.as_mut().unwrap().expiry_period = periods.end;
-        step
-    };
-    let mut first = create_step(10..30, 1.0);
-    first.1.as_mut().unwrap().fallback = Some([LATCHING_POWER].into_iter().collect());
-    let outputs = execute_steps([first, create_step(20..60, 2.0), create_step(40..50, 3.0), (60, None)]);
-    assert_eq!(outputs, [1.0, 2.0, 3.0, LATCHING_POWER]);
-}
-
-#[test]
-fn the_highest_sequence_in_a_state_of_release_0_3_0_need_not_be_the_newest() {
-    for (stored_sequence, sequence, expected) in [(12, 11, 2.0), (12, 12, 2.0), (12, 13, 3.0), (u64::MAX, 11, 3.0)] {
-        let create_stored_step = |period, sequence, power| {
-            (
-                period,
-                Some(Command { activation_period: period, expiry_period: 9000, ..create_command(sequence, power) }),
-            )
-        };
-        let next = create_issued_step(5020..5030, Some(sequence), 3.0);
-        let outputs =
-            execute_steps([create_stored_step(5000, stored_sequence, 1.0), create_stored_step(5010, 10, 2.0), next]);
-        assert_eq!(outputs, [1.0, 2.0, expected], "stored_sequence={stored_sequence}, sequence={sequence}");
+fn arbitrary_frames_and_command_parts_cause_no_panic() {
+    let mut control_loop = Loop::new();
+    control_loop.apply_setting(create_timed_setting(10.0, 0, Some(50)));
+    control_loop.apply_setting(create_timed_setting(20.0, 20, Some(50)));
+    let valid_frame = control_loop.sign_action(Action::Set(create_timed_setting(30.0, 5, Some(5)))).encode(1);
+    let (program, mut generator) = (&control_loop.program, fastrand::Rng::with_seed(1));
+    for _ in 0..100_000 {
+        let (mut state, mut frame) = (control_loop.state.clone(), valid_frame.clone());
+        let bytes = if generator.bool() { &mut state[..] } else { &mut frame[..] };
+        let start = generator.usize(..bytes.len());
+        let (length, value) = (generator.usize(1..=8), generator.choice([0, 1, 5, 6, 0x7f, 0x80, 0xff]).unwrap());
+        bytes.iter_mut().skip(start).take(length).for_each(|byte| *byte = value);
+        let context =
+            StepContext { period: START + generator.i64(2..90), period_ns: PERIOD_NS, ..StepContext::default() };
+        _ = program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut [0.0; 2]);
     }
 }

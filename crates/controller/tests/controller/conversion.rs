@@ -1,8 +1,9 @@
 //! The fingerprint's trial run, and the conversion of stored states.
 
+use quorumloop_controller::commands::{Action, Command, CommandFrame, NO_SIGNER, Setting, Target};
 use quorumloop_controller::{
-    COMMAND_SOURCE, Channel, Command, CommandField, Controller, ControllerIdentity, Conversion, ConversionError,
-    Description, Input, Program, Retention, Setpoint, Source, StepContext, StoredState,
+    COMMAND_SOURCE, Channel, CommandField, Controller, Conversion, ConversionError, Description, Input, Program,
+    Retention, Setpoint, Source, StepContext, StoredState,
 };
 use zerocopy::FromBytes;
 
@@ -83,6 +84,16 @@ fn execute_step(program: &Program, period: i64, command: &[u8], state: &mut [u8]
     setpoints[0]
 }
 
+fn encode_action(period: i64, action: Action) -> CommandFrame {
+    Command { id: period as u64, signer: NO_SIGNER, base: None, periods: period..=period, action }.encode(1)
+}
+
+fn encode_command(period: i64, value: f32, duration_period_count: Option<u64>) -> CommandFrame {
+    let (target, utc) =
+        (Target { values: [value].into_iter().collect(), is_latching: false }, Some(period * PERIOD_NS));
+    encode_action(period, Action::Set(Setting { target, duration_period_count, utc, ..Setting::default() }))
+}
+
 /// Converts the state after one step of [`REGULATOR`] with the target 9, which is in force in periods 1000 to 3999.
 fn convert_state(
     regulator: Regulator,
@@ -91,11 +102,8 @@ fn convert_state(
 ) -> Result<(Program, Vec<u8>), ConversionError> {
     let (stored_program, program) = (Program::new(REGULATOR).unwrap(), Program::new(regulator).unwrap());
     let (mut stored, mut state) = (vec![0; stored_program.get_state_size()], vec![0xaa; program.get_state_size()]);
-    let values = [9.0].into_iter().collect();
-    let command =
-        Command { sequence: 1, activation_period: 1000, expiry_period: 4000, values, fallback: None, issue: None };
     stored_program.write_initial_state(0, &mut stored);
-    assert_eq!(execute_step(&stored_program, 1000, &command.encode(), &mut stored), 9.0);
+    assert_eq!(execute_step(&stored_program, 1000, &encode_command(1000, 9.0, Some(3000)), &mut stored), 9.0);
     let stored_controller = &stored_program.get_identity();
     let conversion = Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns, retention };
     program.convert_state(&conversion, &stored, &mut state).map(|()| (program, state))
@@ -128,54 +136,30 @@ fn state_is_kept_only_if_the_controller_or_the_operator_vouches_for_it() {
     assert_eq!(compute_next_setpoint(retuned, None), Err(ConversionError::NotConverted));
     assert_eq!(compute_next_setpoint(retuned, Some(Retention::Everything)), Ok(18.0));
     let result = compute_next_setpoint(Regulator { target_max: 8.0, ..REGULATOR }, Some(Retention::Commands));
-    assert!(matches!(result, Err(ConversionError::Command(_))), "{result:?}");
-}
-
-#[test]
-fn a_command_outside_a_narrowed_range_is_an_obstacle_only_if_it_can_be_in_force_again() {
-    let [stored_program, program] =
-        [10.0, 8.0].map(|target_max| Program::new(Regulator { target_max, ..REGULATOR }).unwrap());
-    for (last_expiry_period, is_converted) in [(i64::MAX, true), (4000, false)] {
-        let [stored, state] = &mut [(); 2].map(|()| vec![0; program.get_state_size()]);
-        stored_program.write_initial_state(0, stored);
-        for (period, expiry_period, target) in [(1000, i64::MAX, 9.0), (1001, last_expiry_period, 1.0)] {
-            let (sequence, values) = (period as u64, [target].into_iter().collect());
-            let command =
-                Command { sequence, activation_period: period, expiry_period, values, fallback: None, issue: None };
-            execute_step(&stored_program, period, &command.encode(), stored);
-        }
-        let (stored_controller, retention) = (&stored_program.get_identity(), Some(Retention::Commands));
-        let conversion =
-            Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns: PERIOD_NS, retention };
-        assert_eq!(program.convert_state(&conversion, stored, state).is_ok(), is_converted);
-        assert_eq!(program.find_accepted_command(state).unwrap().command.values[0], 1.0);
-    }
+    // The step clamps the stored target of 9.
+    assert_eq!(result, Ok(7.5));
 }
 
 #[test]
 fn a_command_keeps_its_times_under_another_period() {
-    for (period_ns, expected) in [(PERIOD_NS * 4, (250, 1000)), (PERIOD_NS / 2, (2000, 8000))] {
+    for (period_ns, effect_period) in [(PERIOD_NS * 4, 250), (PERIOD_NS / 2, 2000)] {
         assert_eq!(convert_state(REGULATOR, period_ns, None).err(), Some(ConversionError::NotConverted));
         let (program, state) = convert_state(REGULATOR, period_ns, Some(Retention::Commands)).unwrap();
-        let command = program.find_accepted_command(&state).unwrap().command;
-        assert_eq!((command.activation_period, command.expiry_period), expected);
+        let entry = &program.get_command_state(&state).started[0];
+        assert_eq!((entry.effect_period, entry.expiry), (Some(effect_period), Some(4000 * PERIOD_NS)));
     }
 }
 
 #[test]
-fn a_version_1_state_of_another_size_is_refused() {
-    let (program, stored_controller) =
-        (Program::new(REGULATOR).unwrap(), &ControllerIdentity { name: "regulator".into(), revision: None });
-    let conversion = Conversion {
-        loop_id: 0,
-        stored_controller,
-        stored_period_ns: PERIOD_NS,
-        period_ns: PERIOD_NS,
-        retention: None,
-    };
-    let convert_zeros =
-        |size| program.convert_state(&conversion, &vec![0; size], &mut vec![0; program.get_state_size()]);
-    assert_eq!(convert_zeros(6 + 8 + 41), Ok(()));
-    assert_eq!(convert_zeros(6 + 12 + 41), Err(ConversionError::StateSize { stored_size: 12, size: 8 }));
-    assert_eq!(convert_zeros(46), Err(ConversionError::Truncated));
+fn an_operators_trip_outlasts_a_conversion_that_keeps_nothing_else() {
+    let [stored_program, program] = [REGULATOR, REORDERED].map(|regulator| Program::new(regulator).unwrap());
+    let [stored, state] = &mut [(); 2].map(|()| vec![0; program.get_state_size()]);
+    stored_program.write_initial_state(0, stored);
+    execute_step(&stored_program, 1000, &encode_action(1000, Action::Trip), stored);
+    let (stored_controller, retention) = (&stored_program.get_identity(), Some(Retention::Nothing));
+    let conversion =
+        Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns: PERIOD_NS, retention };
+    program.convert_state(&conversion, stored, state).unwrap();
+    assert!(program.get_command_state(state).is_tripped);
+    assert_eq!(program.convert_state(&conversion, &stored[..40], state), Err(ConversionError::Truncated));
 }

@@ -34,7 +34,7 @@ use failure::{classify_read_error, classify_startup_error, classify_system_error
 use last_run::RunLog;
 use peers::Peers;
 use quorumloop_alarm::AlarmKind;
-use quorumloop_client::dispatch::list_commands_in_force;
+use quorumloop_client::dispatch::list_commands;
 use quorumloop_client::report::{NodeReport, ReportRequest};
 use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_configuration::management::Handlers;
@@ -227,12 +227,7 @@ impl Daemon {
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let operator_key = self.reloader.operator_key.clone();
-        quorumloop_client::dispatch::add_handlers(
-            &mut self.handlers,
-            &self.configuration,
-            self.open_node.host.get_node(),
-            operator_key,
-        );
+        quorumloop_client::dispatch::add_handlers(&mut self.handlers, self.open_node.host.get_node(), operator_key);
         let OpenNode { host, stored, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| stored.file.find_certificate(id));
         self.run_workers(workers)
@@ -350,7 +345,7 @@ impl Daemon {
         let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
-            Ok(NodeReport { commands: list_commands_in_force(&engine_node), ..observer.create_report() })
+            Ok(NodeReport { commands: list_commands(&engine_node), ..observer.create_report() })
         });
         telemetry.notices.add_handlers(&mut handlers);
         self.reloader.store.clone().add_handlers(&mut handlers, host.get_node(), self.reloader.operator_key.clone());

@@ -5,6 +5,7 @@ use super::telemetry::Telemetry;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_alarm::AlarmKind;
+use quorumloop_client::dispatch::get_signer_id;
 use quorumloop_configuration::apply::{ConfigurationStore, hash_file};
 use quorumloop_configuration::keys::OperatorKey;
 use quorumloop_configuration::read_text;
@@ -135,7 +136,9 @@ impl Reloader {
         }
 
         if new.operator_public_key != old.operator_public_key {
-            *self.operator_key.lock() = new.operator_public_key;
+            let mut operator_key = self.operator_key.lock();
+            host.get_node().command_mailbox.set_signer(get_signer_id(&new.operator_public_key));
+            *operator_key = new.operator_public_key;
             tracing::info!("the operator has a new key");
         }
         let mut updates = host.get_store().lock_updates();

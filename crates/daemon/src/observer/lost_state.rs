@@ -61,10 +61,7 @@ impl LostStateMonitor {
         for (loop_id, start) in self.initial_starts.clone() {
             let timeline = node.find_timeline(loop_id).filter(|timeline| timeline.is_confirmed());
             if timeline.is_some_and(|timeline| monotonic + timeline.get_offset() - LISTING_DURATION >= start.time)
-                || node
-                    .command_mailbox
-                    .read_status(loop_id)
-                    .is_some_and(|status| status.certified.find_newest().is_some())
+                || node.command_mailbox.read_status(loop_id).is_some_and(|status| status.has_accepted_command())
             {
                 self.end_listing(loop_id, alarms);
             }

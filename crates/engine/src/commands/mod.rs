@@ -5,8 +5,9 @@
 
 mod held_conditions;
 mod mailbox;
-mod offer_queue;
 mod offers;
+mod selection;
 
-pub use mailbox::{CommandMailbox, CommandRefusal, CommandStatus};
+pub use mailbox::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError};
 pub(crate) use offers::CommandOffers;
+pub use selection::select_command;

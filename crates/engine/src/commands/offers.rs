@@ -2,21 +2,33 @@
 
 use super::held_conditions::HeldConditions;
 use super::mailbox::ShardMailbox;
-use super::offer_queue::OfferQueue;
+use super::select_command;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
-use quorumloop_controller::COMMAND_SOURCE;
-use quorumloop_protocol::{Clock, LoopSet, Priority, Replica, StepJob};
-use quorumloop_wire::{Certificate, LoopId, Period, Sample};
+use quorumloop_controller::commands::{Action, Command, CommandState, NO_SIGNER, SignerId, StepTime};
+use quorumloop_controller::{COMMAND_SOURCE, OFFSET_TOLERANCE, Program};
+use quorumloop_protocol::{Clock, LoopSet, Replica};
+use quorumloop_wire::{Certificate, LoopId, Period, Sample, Time};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use xxhash_rust::xxh3::xxh3_64;
 
 struct LoopCommands {
-    pending: OfferQueue,
+    /// A copy of the mailbox's commands, so that a thread that holds its lock cannot delay an offer.
+    submitted: Vec<Command>,
+    /// The timeline's offset when they were submitted. On another timeline, their periods are other times.
+    timeline_offset: Time,
+    /// The certified state has a pending command whose key the node no longer accepts.
+    has_revoked_entry: bool,
+    /// See [`select_command`].
+    idle_slot_count: usize,
+    decided_period: Period,
     conditions: Box<HeldConditions>,
-    /// The effect period of the newest certified command.
+    /// Of the command part that the mailbox has as certified.
+    certified_hash: u64,
+    /// The period of the last change in that part.
     certified_period: Option<Period>,
-    /// The effect period and the sequence number of the newest saved command.
+    /// The period and the id of the last saved command.
     saved_command: Option<(Period, u64)>,
 }
 
@@ -24,31 +36,62 @@ pub(crate) struct CommandOffers {
     cluster: Arc<Cluster>,
     mailbox: Arc<ShardMailbox>,
     loops: Box<[LoopCommands]>,
-    pending_loops: LoopSet,
+    offering_loops: LoopSet,
     /// The last period in which the due commands were offered.
     offered_period: Option<Period>,
     /// The loops whose `saved_command` has not been recorded.
     unrecorded_loops: LoopSet,
 }
 
+impl LoopCommands {
+    /// Returns the frame's command for a `step` from `state`, whose last decided slot has `decided_period`.
+    fn select_offer(
+        &mut self,
+        program: &Program,
+        state: &[u8],
+        decided_period: Period,
+        step: StepTime,
+    ) -> Option<Command> {
+        let has_decided = std::mem::replace(&mut self.decided_period, decided_period) != decided_period;
+        let is_due = self.submitted.iter().any(|command| command.periods.contains(&step.period));
+        let offer =
+            is_due.then(|| select_command(program, &self.submitted, state, step, self.idle_slot_count)).flatten();
+        self.idle_slot_count = if offer.is_some() { self.idle_slot_count + usize::from(has_decided) } else { 0 };
+        offer.cloned()
+    }
+}
+
+/// Replicas with the same `commands` and `signer` create the same frame.
+fn create_revocation(commands: &CommandState, signer: SignerId, period: Period) -> Option<Command> {
+    let base = commands.get_base();
+    (signer != NO_SIGNER && commands.pending.iter().any(|entry| entry.is_revoked_by(signer))).then(|| Command {
+        id: base.version | 1,
+        signer,
+        base: Some(base),
+        periods: period..=period,
+        action: Action::Revoke,
+    })
+}
+
 impl CommandOffers {
     pub fn new(node: &Node, shard: &Shard) -> Self {
         let (mailbox, _) = node.command_mailbox.find_shard(shard.loops.start).expect("the node is a replica");
-        let has_commands = |loop_id| {
-            node.command_mailbox.read_status(loop_id).is_some_and(|status| status.certified.find_newest().is_some())
-        };
-        let create_loop = |loop_id| LoopCommands {
-            pending: OfferQueue::new(node.cluster.settings.timing.period_ns),
+        let create_loop = |_| LoopCommands {
+            submitted: Vec::with_capacity(1),
+            timeline_offset: 0,
+            has_revoked_entry: false,
+            idle_slot_count: 0,
+            decided_period: 0,
             conditions: Box::new(HeldConditions::new()),
-            // The first certificate must replace converted commands, even if it has none.
-            certified_period: has_commands(loop_id).then_some(Period::MIN),
+            certified_hash: 0,
+            certified_period: None,
             saved_command: None,
         };
         Self {
             cluster: node.cluster.clone(),
             mailbox: mailbox.clone(),
             loops: shard.loops.clone().map(create_loop).collect(),
-            pending_loops: LoopSet::EMPTY,
+            offering_loops: LoopSet::EMPTY,
             offered_period: None,
             unrecorded_loops: LoopSet::EMPTY,
         }
@@ -56,74 +99,68 @@ impl CommandOffers {
 
     #[inline]
     pub fn is_active(&self) -> bool {
-        !self.pending_loops.is_empty() || self.mailbox.has_any_change.load(Relaxed)
+        !self.offering_loops.is_empty() || self.mailbox.has_any_change.load(Relaxed)
     }
 
     fn get_loop_id(&self, index: usize) -> LoopId {
         self.mailbox.loops.start + index as LoopId
     }
 
-    /// Keeps a command on which the finished step `job` has crashed or timed out from ending one epoch after another.
-    /// An undecided value may have a faulty replica's readings, so its abort counts only once the replica has decided it.
-    pub fn note_step_result(&mut self, index: usize, job: &mut StepJob) {
-        if job.priority == Priority::Decided
-            && let Some(failure) = job.failure.filter(|failure| failure.is_abort())
-        {
-            let (period, initialization_count) = (job.period, self.cluster.program.get_initialization_count());
-            let frame = job.get_arguments().0.frames[COMMAND_SOURCE];
-            self.loops[index].pending.note_aborted_step(frame, period, failure, initialization_count);
-        }
-    }
-
     /// Once per period, appends one due command of each loop to `frames`, which become part of its local value.
     #[cold]
     pub fn offer_commands(&mut self, replica: &Replica, clock: Clock, frames: &mut Vec<u8>) {
-        let period = self.cluster.settings.timing.get_period(clock.now);
+        let timing = self.cluster.settings.timing;
+        let period = timing.get_period(clock.now);
         if self.mailbox.has_any_change.swap(false, SeqCst) {
-            (0..self.loops.len()).for_each(|index| self.read_change(index, period));
+            (0..self.loops.len()).for_each(|index| self.read_change(index, clock));
         }
         if self.offered_period.replace(period) == Some(period) {
             return;
         }
-        for index in self.pending_loops {
-            let (loop_id, program) = (self.get_loop_id(index), &self.cluster.program);
-            let pending = &mut self.loops[index].pending;
-            pending.drop_expired_commands(period);
-            self.pending_loops.set_member(index, !pending.is_empty());
-            if !pending.has_due_command(period) {
-                continue;
-            }
-            if let Some((aborted_period, failure, frame)) = replica.find_aborted_command(index) {
-                pending.note_aborted_step(frame, *aborted_period, *failure, program.get_initialization_count());
-            }
-            pending.grant_retry(period, program.get_initialization_count());
-            // An executed command stays pending until it is certified, because a new epoch may drop its slot.
-            let history = program.get_command_history(replica.get_state(index));
-            let rules = self.cluster.get_command_rules();
-            pending.note_progress(replica.get_head(index).1, history.find_newest().map(|newest| newest.effect_period));
-            if pending.list_abandoned_commands().next().is_some() {
+        let (program, step) = (&self.cluster.program, StepTime { period, period_ns: timing.period_ns });
+        for index in self.offering_loops {
+            let (loop_id, state) = (self.get_loop_id(index), replica.get_state(index));
+            let commands = &mut self.loops[index];
+            let has_moved = has_timeline_moved(commands, clock);
+            if has_moved || commands.submitted.iter().any(|command| period > *command.periods.end()) {
                 self.mailbox.note_change(index);
             }
-            let is_acceptable = |command: &_| rules.apply_command(&history, command, period).is_some();
-            if let Some(command) = pending.select_command(program, period, is_acceptable) {
-                Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] }.encode(frames);
+            let offer =
+                if has_moved { None } else { commands.select_offer(program, state, replica.get_head(index).1, step) };
+            let revoke_entries = || {
+                let signer = commands.has_revoked_entry.then(|| self.mailbox.signer.load(SeqCst))?;
+                create_revocation(&program.get_command_state(state), signer, period)
+            };
+            if let Some(command) = offer.or_else(revoke_entries) {
+                let values = &command.encode(program.get_description().command_fields.len())[..];
+                Sample { loop_id, period, source: COMMAND_SOURCE, values }.encode(frames);
             }
         }
     }
 
-    fn read_change(&mut self, index: usize, period: Period) {
+    fn read_change(&mut self, index: usize, clock: Clock) {
         let has_change = &self.mailbox.has_change[index];
         if !has_change.load(SeqCst) {
             return;
         }
         let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return self.mailbox.note_change(index) };
         has_change.store(false, SeqCst);
-        status.drop_finished_commands(&self.cluster, period);
-        let commands = &mut self.loops[index];
-        status.pending.retain(|command| commands.pending.list_abandoned_commands().all(|other| other != command));
-        commands.pending.replace_commands(&status.pending);
-        self.pending_loops.set_member(index, !commands.pending.is_empty());
-        let saved = status.saved.find_newest().map(|saved| (saved.effect_period, saved.command.sequence));
+        let (commands, signer) = (&mut self.loops[index], self.mailbox.signer.load(SeqCst));
+        let (period, has_moved) =
+            (self.cluster.settings.timing.get_period(clock.now), has_timeline_moved(commands, clock));
+        status.drop_finished_commands(period);
+        status
+            .submitted
+            .retain(|command| command.signer == signer && !(has_moved && commands.submitted.contains(command)));
+        if has_moved || commands.submitted.is_empty() {
+            commands.timeline_offset = clock.get_offset();
+        }
+        commands.submitted.clone_from(&status.submitted);
+        let certified = status.certified.decode_commands();
+        commands.has_revoked_entry = certified.is_some_and(|state| create_revocation(&state, signer, period).is_some());
+        self.offering_loops.set_member(index, !commands.submitted.is_empty() || commands.has_revoked_entry);
+        let saved = CommandState::decode(&status.saved_bytes).and_then(|state| state.find_last_change());
+        let saved = saved.map(|(period, receipt)| (period, receipt.id));
         if std::mem::replace(&mut commands.saved_command, saved) != saved {
             self.unrecorded_loops.add_member(index);
         }
@@ -142,8 +179,8 @@ impl CommandOffers {
         }
     }
 
-    /// Queues a loop's new `certificate` for the disk, and publishes its conditions. If its commands have changed,
-    /// publishes them and asks for an immediate write. Returns false to be called again later.
+    /// Queues a loop's new `certificate` for the disk, and publishes its conditions, time and commands. If the commands
+    /// have changed, asks for an immediate write. Returns false to be called again later.
     #[inline]
     pub fn save_certificate(&mut self, index: usize, certificate: &[u8], host: &mut dyn Host) -> bool {
         if !host.save_certificate(self.get_loop_id(index), certificate) {
@@ -153,26 +190,32 @@ impl CommandOffers {
             // Its state is not converted. The certificate of the next epoch has the same commands.
             return true;
         }
+        let (program, commands) = (&self.cluster.program, &mut self.loops[index]);
         let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
-        let certified_period = self.cluster.program.find_accepted_command(state).map(|newest| newest.effect_period);
-        let has_new_command = certified_period != self.loops[index].certified_period;
         let period = Certificate::parse_checkpoint(certificate).map_or(0, |checkpoint| checkpoint.period);
-        let (mask, time) =
-            (self.cluster.program.get_conditions().read_mask(state), self.cluster.settings.timing.get_tick(period));
-        self.mailbox.condition_masks[index]
-            .store(self.loops[index].conditions.update_mask(mask, time, has_new_command), Relaxed);
-        self.mailbox.condition_recurrence_times[index].store(self.loops[index].conditions.recurred_at as u64, Relaxed);
-        if has_new_command {
-            let mut history = self.cluster.program.get_command_history(state);
-            // The replica's state has had this change since the certificate was opened.
-            history.end_replaced_latches(period, &self.cluster.get_command_rules());
-            let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return false };
-            status.update_certified(history, &self.cluster);
-            drop(status);
-            self.loops[index].certified_period = certified_period;
-            self.mailbox.note_change(index);
-            host.request_save();
+        let hash = xxh3_64(program.get_command_bytes(state));
+        let mut has_new_command = false;
+        match self.mailbox.statuses[index].try_lock() {
+            Ok(mut status) => status.certified.copy_state(program, period, state),
+            Err(_) if hash != commands.certified_hash => return false,
+            Err(_) => {}
         }
+        if std::mem::replace(&mut commands.certified_hash, hash) != hash {
+            let change_period = program.get_command_state(state).find_last_change().map(|(period, _)| period);
+            has_new_command = std::mem::replace(&mut commands.certified_period, change_period) != change_period;
+            self.mailbox.note_change(index);
+            if change_period.is_some() {
+                host.request_save();
+            }
+        }
+        let (mask, time) = (program.get_conditions().read_mask(state), self.cluster.settings.timing.get_tick(period));
+        self.mailbox.condition_masks[index]
+            .store(commands.conditions.update_mask(mask, time, has_new_command), Relaxed);
+        self.mailbox.condition_recurrence_times[index].store(commands.conditions.recurred_at as u64, Relaxed);
         true
     }
+}
+
+fn has_timeline_moved(commands: &LoopCommands, clock: Clock) -> bool {
+    !commands.submitted.is_empty() && commands.timeline_offset.abs_diff(clock.get_offset()) > OFFSET_TOLERANCE as u64
 }

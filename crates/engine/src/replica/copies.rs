@@ -313,7 +313,6 @@ impl ShardCopies {
             }
         }
         if let Some(mut commands) = self.commands.try_lock().filter(|commands| commands.is_active()) {
-            visit.steps.get_results().for_each(|step| commands.note_step_result(step.loop_index, &mut step.job));
             commands.offer_commands(&state.replica, state.convert_clock(visit.wall), &mut visit.command_frames);
         }
     }

@@ -74,7 +74,7 @@ pub fn create_replica_workers<'a>(
             {
                 let certificate = OpenedCertificate { checkpoint, state: &stored_state, signers, bytes };
                 if state.replica.store_certificate(None, certificate).is_ok() {
-                    node.command_mailbox.note_loaded_certificate(loop_id, bytes, &stored_state);
+                    node.command_mailbox.note_loaded_certificate(loop_id, bytes, checkpoint.period, &stored_state);
                 }
             }
         }

@@ -3,7 +3,6 @@ mod allocation;
 mod cluster;
 mod device_input;
 mod device_links;
-mod pending_commands;
 mod replica_links;
 mod standby;
 mod takeover;

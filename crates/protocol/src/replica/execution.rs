@@ -34,11 +34,6 @@ impl Replica {
         &self.executor.loops[index].current.state
     }
 
-    /// The period, the failure and the command frame of the last decided slot that had a command and whose step was aborted.
-    pub fn find_aborted_command(&self, index: usize) -> Option<&(Period, StepFailure, Vec<u8>)> {
-        self.recoveries[index].aborted_command.as_deref()
-    }
-
     /// The loops for which [`Self::claim_step`] has a step of at least `priority_min`.
     #[inline]
     pub fn get_waiting_loops(&self, priority_min: Priority) -> LoopSet {
@@ -193,11 +188,6 @@ impl Replica {
             match self.executor.apply_decision(index, self.log.get_readings(index, position.slot + 1).period) {
                 None => {}
                 Some((_, Some(failure))) if failure.is_abort() => {
-                    let input = self.log.get_input(index, position.slot + 1);
-                    if let frame @ [_, ..] = input.frames[SOURCE_COUNT_MAX - 1] {
-                        self.recoveries[index].aborted_command =
-                            Some(Box::new((input.period, failure, frame.to_vec())));
-                    }
                     // Each restart would renew the fence and the stall clock, so peers that keep supplying this slot
                     // would prevent a new epoch. A replica that cannot vote anyway waits for a later certificate.
                     let is_repeated = self.recoveries[index].aborted_after.replace(position) == Some(position);

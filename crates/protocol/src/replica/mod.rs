@@ -23,7 +23,7 @@ use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
 use crate::retained_frames::RetainedFrames;
 use crate::transfer::Transfers;
-use crate::{Clock, Effects, LoopSet, STALL_PERIODS, Settings, StepFailure, allocate_vector};
+use crate::{Clock, Effects, LoopSet, STALL_PERIODS, Settings, allocate_vector};
 use backlog::Backlog;
 use epoch_change::EpochChange;
 use fetch::Requests;
@@ -71,8 +71,6 @@ struct Recovery {
     alarmed_at: Time,
     /// The slot before the last decided one whose step was aborted. A restart of the loop keeps it.
     aborted_after: Option<CheckpointId>,
-    /// See [`Replica::find_aborted_command`]. A restart of the loop keeps it. It is rare, so it is boxed.
-    aborted_command: Option<Box<(Period, StepFailure, Vec<u8>)>>,
 }
 
 /// The state machine of one replica of a shard. An `index` argument counts from the shard's first loop.
@@ -191,7 +189,6 @@ impl Replica {
                 origin: Default::default(),
                 alarmed_at: clock.monotonic,
                 aborted_after: None,
-                aborted_command: None,
             }
         };
         let get_loop_count = |peer| if peer == replica_index { 0 } else { loop_count };

@@ -192,10 +192,10 @@ fn an_expired_command_returns_to_the_one_before_it() {
 #[test]
 fn a_trip_takes_effect_whatever_is_issued_while_it_is_pending() {
     let trip = "at_ms = 40, sequence = 2, values = [0, 0, 3]";
-    for (at_ms, sequence, trip_period) in [(38, 1, 20), (40, 3, 21), (42, 3, 20)] {
+    for (at_ms, sequence) in [(38, 1), (40, 3), (42, 3)] {
         let other = format!("at_ms = {at_ms}, sequence = {sequence}, values = [100, 0, 1]");
         let changes = find_mode_changes(100, &[], &[trip, &other]);
-        assert_eq!(changes, [(0, RUN), (trip_period, TRIP)], "{at_ms}");
+        assert_eq!(changes, [(0, RUN), (20, TRIP)], "{at_ms}");
     }
 }
 

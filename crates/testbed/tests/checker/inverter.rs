@@ -105,15 +105,17 @@ fn a_partition_does_not_count_towards_the_reconnection_delay() {
 }
 
 #[test]
-fn an_operator_trip_outlasts_its_duration_and_ends_300_s_after_a_later_command() {
+fn an_operator_trip_outlasts_its_duration_and_ends_300_s_after_a_reset() {
     let setpoints = Setpoints::simulate(
         "duration_ms = 720000
         period_us = 500000
         command = [
             { at_ms = 1000, values = [500, 0, 1] },
             { at_ms = 5000, values = [0, 0, 3], duration_ms = 2000 },
+            { at_ms = 50000, values = [200, 0, 1] },
             { at_ms = 400000, values = [100, 0, 1] },
-        ]",
+        ]
+        reset = [{ at_ms = 400000 }]",
     );
     setpoints.expect(5.0..699.4, TRIP, 0.0..=0.0);
     setpoints.expect(715.0..720.0, RUN, 100.0..=100.0);

@@ -1,6 +1,6 @@
 //! The decoders of what arrives over the network.
 
-use quorumloop_controller::Command;
+use quorumloop_controller::commands::Command;
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, ClockMessage, MerkleTree, Message, MessageGroup, MessageType, OutputStatement,
     Proof, Reader, STATUS_SIZE_MAX, Sample, SignedBatch, Status, parse_datagram,

@@ -1,0 +1,193 @@
+//! What an operator asks of a loop, and the command that asks it of one state.
+
+use super::{LEAD_TIME_MAX_S, to_time};
+use anyhow::{Result, ensure};
+use quorumloop_controller::commands::{Action, CommandValues, SequenceRule, Setting, Target};
+use quorumloop_engine::Timing;
+use quorumloop_wire::{Period, Time};
+use std::time::{Duration, Instant};
+
+/// The time in which a command reaches all replicas, so that they offer it in the same period. With a longer delay, it is
+/// pending in the loop's state for the rest.
+pub const DEFAULT_DELAY: Duration = Duration::from_millis(250);
+/// A replica must have the command before its first period starts.
+const DELAY_PERIOD_COUNT_MIN: Period = 4;
+
+/// What an operator asks of a loop.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// Give the controller new values.
+    Command(Command),
+    /// Remove all commands, output the controller's trip setpoints, and refuse commands until a reset.
+    Trip,
+    /// End an operator's trip. The loop then has no command. One that is not tripped stays as it is.
+    Reset,
+    /// Remove the commands that have not started.
+    CancelPending,
+    /// Tell a loop whose time is unknown that it was `utc` at `instant`.
+    SetTime {
+        /// Nanoseconds since 1970.
+        utc: Time,
+        /// A recent instant on this host.
+        instant: Instant,
+    },
+}
+
+/// New values for a loop's controller. Latching ones are an operator's trip, and have no expiry.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Command {
+    /// One per command field, in their declared order.
+    pub values: CommandValues,
+    /// When it takes effect; at most 60 s ahead.
+    pub activation: Activation,
+    /// From the activation until the expiry.
+    pub duration: Option<Duration>,
+    /// The values after the expiry. With `None`, the loop returns to the previous command.
+    pub fallback: Option<CommandValues>,
+    /// The number by which a repeated or outdated command is refused.
+    pub sequence: Sequence,
+    /// Also remove the commands that have not started.
+    pub cancels_pending: bool,
+}
+
+/// When a [`Command`] takes effect.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Activation {
+    /// After this time, but at least 4 periods.
+    Delay(Duration),
+    /// In this period. See [`read_period`](super::read_period).
+    Period(Period),
+}
+
+impl Default for Activation {
+    fn default() -> Self {
+        Self::Delay(DEFAULT_DELAY)
+    }
+}
+
+/// The number of a [`Command`].
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Sequence {
+    /// Its activation time in microseconds, which is never refused and has no effect on later numbers.
+    #[default]
+    Default,
+    /// This one, which must exceed the loop's last explicit number.
+    Next(u64),
+    /// This one, which starts a new numbering.
+    Restart(u64),
+}
+
+/// The times at which one attempt is signed.
+#[derive(Clone, Copy)]
+pub(super) struct SigningTime {
+    pub timing: Timing,
+    /// When the request was made.
+    pub started_at: Instant,
+    pub now: Instant,
+    /// The loop's timeline at `now`.
+    pub loop_time: Time,
+    /// Three replicas have confirmed `loop_time`, so it may be paired with a UTC.
+    pub is_precise: bool,
+    /// This host's clock at `now`, if `is_precise` and 2 of the loop's replicas confirm it.
+    pub utc: Option<Time>,
+}
+
+/// What differs between a request and its attempts.
+pub(super) struct Plan {
+    pub first_period: Period,
+    pub action: Action,
+    /// Why the request cannot be met at this time.
+    pub timing_result: Result<()>,
+}
+
+impl SigningTime {
+    fn count_periods(&self, duration: Duration) -> Period {
+        (to_time(duration) as u64).div_ceil(self.timing.period_ns as u64) as Period
+    }
+
+    fn get_period_after(&self, delay: Duration) -> Period {
+        self.timing.get_period(self.loop_time).saturating_add(self.count_periods(delay).max(DELAY_PERIOD_COUNT_MIN))
+    }
+
+    /// Returns the UTC of the tick of `period`, given that of `now`.
+    fn convert_to_utc(&self, period: Period, utc: Time) -> Time {
+        utc.saturating_add(self.timing.get_tick(period) - self.loop_time)
+    }
+}
+
+impl Request {
+    /// `latching_flags` says whether the values and the fallback latch. `sequence` is that of an earlier attempt.
+    pub(super) fn plan_attempt(&self, time: &SigningTime, latching_flags: [bool; 2], sequence: Option<u64>) -> Plan {
+        let first_period = time.get_period_after(DEFAULT_DELAY);
+        let action = match *self {
+            Self::Command(ref command) => return command.plan_attempt(time, latching_flags, sequence),
+            Self::Trip => Action::Trip,
+            Self::Reset => Action::Reset,
+            Self::CancelPending => Action::CancelPending,
+            Self::SetTime { utc, instant } => {
+                Action::SetTime(time.convert_to_utc(first_period, utc.saturating_add(to_time(time.now - instant))))
+            }
+        };
+        Plan { first_period, action, timing_result: Ok(()) }
+    }
+}
+
+impl Command {
+    fn plan_attempt(&self, time: &SigningTime, latching_flags: [bool; 2], sequence: Option<u64>) -> Plan {
+        let (timing, period) = (time.timing, time.timing.get_period(time.loop_time));
+        // A delay that exceeds the default names a time, which no wait and no retry moves.
+        let start_period = match self.activation {
+            Activation::Delay(delay) if delay <= DEFAULT_DELAY => time.get_period_after(delay),
+            Activation::Delay(delay) => {
+                let start_time = time.loop_time - to_time(time.now - time.started_at);
+                SigningTime { loop_time: start_time, ..*time }.get_period_after(delay)
+            }
+            Activation::Period(start_period) => start_period,
+        };
+        let earliest_period = match self.activation {
+            Activation::Period(_) => period + 1,
+            Activation::Delay(_) => time.get_period_after(Duration::ZERO),
+        };
+        let first_period = start_period.clamp(earliest_period, time.get_period_after(DEFAULT_DELAY));
+        let duration = self.duration.filter(|_| !latching_flags[0]);
+        let expiry_period = duration.map(|duration| start_period.saturating_add(time.count_periods(duration)));
+        let (default_sequence, effect_period) = (timing.period_ns as u64 / 1000, start_period.max(first_period));
+        let (sequence, sequence_rule) = match self.sequence {
+            Sequence::Default => {
+                (sequence.unwrap_or(default_sequence.saturating_mul(effect_period as u64)), SequenceRule::Label)
+            }
+            Sequence::Next(sequence) => (sequence, SequenceRule::Increase),
+            Sequence::Restart(sequence) => (sequence, SequenceRule::Restart),
+        };
+        let fallback = self.fallback.clone().filter(|_| duration.is_some());
+        let setting = Setting {
+            target: Target { values: self.values.clone(), is_latching: latching_flags[0] },
+            fallback: fallback.map(|values| Target { values, is_latching: latching_flags[1] }),
+            delay_period_count: (effect_period - first_period).try_into().unwrap_or(u32::MAX),
+            duration_period_count: expiry_period.map(|expiry| expiry.saturating_sub(effect_period).max(1) as u64),
+            sequence,
+            sequence_rule,
+            cancels_pending: self.cancels_pending,
+            utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)),
+        };
+        let check_timing = || {
+            if let Some(expiry_period) = expiry_period {
+                ensure!(
+                    expiry_period > effect_period,
+                    "expired: the expiry is period {expiry_period}, and it cannot start before period {effect_period}"
+                );
+            }
+            let is_exact = matches!(self.activation, Activation::Period(_));
+            ensure!(
+                !is_exact || start_period > period,
+                "late: the activation is period {start_period}, and it is period {period}"
+            );
+            ensure!(
+                start_period <= time.get_period_after(Duration::from_secs(LEAD_TIME_MAX_S as u64)),
+                "the activation is period {start_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
+            );
+            Ok(())
+        };
+        Plan { first_period, action: Action::Set(setting), timing_result: check_timing() }
+    }
+}

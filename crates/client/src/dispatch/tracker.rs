@@ -1,0 +1,359 @@
+//! Follows one request through its attempts, from what its loop's 4 replicas say, one of which may lie.
+//!
+//! An attempt is followed by another only if 2 replicas have a state which proves that no step accepts it. So a request
+//! takes effect at most once.
+
+use super::clock::CONFIRMATION_PERIOD_COUNT;
+use super::messages::{LoopView, Refusal};
+use super::request::{Plan, Request, SigningTime};
+use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration};
+use quorumloop_controller::commands::{
+    self, Action, Command, Effect, SignerId, StepTime, Verdict, count_valid_periods,
+};
+use quorumloop_engine::Timing;
+use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, WEAK_QUORUM_SIZE};
+use std::time::{Duration, Instant};
+
+/// From a command's effect until it counts as not saved.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The periods that a certificate and its transfer to a replica can add to a timeout.
+const CERTIFICATE_PERIOD_COUNT: Period = 32;
+/// Of concurrent commands for one loop, each round of attempts accepts one.
+const ATTEMPT_COUNT_MAX: usize = 32;
+/// The attempts that an outage or a new epoch may end. Each costs an epoch if the command makes the step crash.
+const LAPSE_COUNT_MAX: usize = 4;
+/// A replica is asked again after a quarter of the time to or from the expected change, within these limits.
+const POLL_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(250)];
+
+/// Why the last request to a replica failed.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Failure {
+    pub reason: String,
+    pub is_busy: bool,
+    pub is_port_closed: bool,
+}
+
+/// What one replica has said about the loop and the present attempt.
+#[derive(Clone, Debug, Default)]
+struct ReplicaView {
+    name: String,
+    failure: Option<Failure>,
+    polled_at: Option<Instant>,
+    state: Option<Box<LoopView>>,
+    /// To the submission; `Some(None)` is an acceptance.
+    answer: Option<Option<Refusal>>,
+    verdict: Option<Verdict>,
+    saved_effect: Option<Effect>,
+}
+
+impl ReplicaView {
+    fn find_refusal(&self) -> Option<&Refusal> {
+        self.answer.as_ref()?.as_ref()
+    }
+
+    fn describe_state(&self) -> Option<String> {
+        let state = match (self.verdict, &self.failure, self.find_refusal()) {
+            (Some(Verdict::Accepted(Effect::InEffect(_))), ..) if self.saved_effect.is_some() => return None,
+            (_, Some(failure), _) => format!("did not answer: {}", failure.reason.escape_debug()),
+            (Some(Verdict::Accepted(Effect::Pending)), ..) => "has it pending".into(),
+            (Some(Verdict::Accepted(_)), ..) => "has not saved it; `status` shows whether its disk has failed".into(),
+            (_, _, Some(refusal)) => format!("refused: {}", refusal.reason.escape_debug()),
+            (Some(Verdict::Unknown), ..) => "has a state that does not show what became of it".into(),
+            (Some(Verdict::Conflict | Verdict::Lapsed), ..) => {
+                "has a state in which it can no longer take effect".into()
+            }
+            _ if self.answer.is_some() => "accepted it, but has not reported it in effect".into(),
+            _ if self.state.is_some() => {
+                "answered, but too few agree with it, or its peers have not confirmed its time".into()
+            }
+            _ if self.polled_at.is_some() => {
+                "has no certified state of the loop, or its peers have not confirmed its time".into()
+            }
+            _ => "did not answer".into(),
+        };
+        Some(format!("{} {state}", self.name))
+    }
+}
+
+struct Attempt {
+    command: Command,
+    /// The ticks of its first period and of its start.
+    due_at: [Instant; 2],
+    /// When it counts as not confirmed, and when as still pending.
+    deadlines: [Instant; 2],
+    /// Set once 2 replicas report its effect.
+    save_deadline: Option<Instant>,
+}
+
+/// One request on its way.
+pub(super) struct Tracker {
+    request: Request,
+    timing: Timing,
+    /// All attempts share it.
+    id: u64,
+    /// Whether the values and the fallback latch.
+    pub latching_flags: [bool; 2],
+    /// The replicas have corrected them.
+    has_reported_flags: bool,
+    sequence: Option<u64>,
+    /// That of the state which the first attempt has read.
+    first_trip_count: Option<u32>,
+    /// `None` while the next one waits for its base.
+    attempt: Option<Attempt>,
+    /// When that wait began.
+    reading_since: Instant,
+    pub attempt_count: usize,
+    lapse_count: usize,
+    views: [ReplicaView; REPLICA_COUNT],
+    pub result: Option<DispatchResult>,
+}
+
+/// Returns a value that at least `count` of `values` equal.
+fn find_shared_value<T: PartialEq>(values: impl Iterator<Item = T> + Clone, count: usize) -> Option<T> {
+    values.clone().find(|value| values.clone().filter(|other| other == value).count() >= count)
+}
+
+impl Tracker {
+    pub fn new(request: Request, id: u64, timing: Timing, names: [String; REPLICA_COUNT], now: Instant) -> Self {
+        Self {
+            request,
+            timing,
+            id,
+            latching_flags: [false; 2],
+            has_reported_flags: false,
+            sequence: None,
+            first_trip_count: None,
+            attempt: None,
+            reading_since: now,
+            attempt_count: 0,
+            lapse_count: 0,
+            views: names.map(|name| ReplicaView { name, ..ReplicaView::default() }),
+            result: None,
+        }
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.result.is_none() && self.attempt.is_none()
+    }
+
+    /// Returns the command that `replica` has yet to answer.
+    pub fn find_submission(&self, replica: usize) -> Option<&Command> {
+        let attempt =
+            self.attempt.as_ref().filter(|_| self.result.is_none() && self.views[replica].answer.is_none())?;
+        Some(&attempt.command)
+    }
+
+    pub fn needs_poll(&self, replica: usize, now: Instant) -> bool {
+        let (view, due_at) =
+            (&self.views[replica], self.attempt.as_ref().map_or([self.reading_since; 2], |attempt| attempt.due_at));
+        let distance = due_at.iter().map(|&instant| instant.max(now) - instant.min(now)).min().unwrap_or_default();
+        let interval = (distance / 4).clamp(POLL_INTERVALS[0], POLL_INTERVALS[1]);
+        let is_saved = view.saved_effect.is_some() && view.verdict == view.saved_effect.map(Verdict::Accepted);
+        self.result.is_none() && !is_saved && now >= due_at[0] && view.polled_at.is_none_or(|at| now >= at + interval)
+    }
+
+    pub fn store_answer(&mut self, replica: usize, refusal: Option<Refusal>) {
+        (self.views[replica].answer, self.views[replica].failure) = (Some(refusal), None);
+    }
+
+    pub fn store_failure(&mut self, replica: usize, failure: Failure) {
+        (self.views[replica].failure, self.views[replica].state) = (Some(failure), None);
+    }
+
+    /// An effect stays known after later commands have evicted its receipt.
+    pub fn store_state(&mut self, replica: usize, state: Option<LoopView>, now: Instant) {
+        let view = &mut self.views[replica];
+        if let Some((state, Attempt { command, .. })) = state.as_ref().zip(self.attempt.as_ref()) {
+            let verdict = state.certified.find_verdict(command, state.period);
+            let has_effect = matches!(view.verdict, Some(Verdict::Accepted(effect)) if effect != Effect::Pending);
+            view.verdict = if verdict == Verdict::Unknown && has_effect { view.verdict } else { Some(verdict) };
+            let saved_effect = state.saved.as_deref().unwrap_or(&state.certified).find_effect(command.id);
+            view.saved_effect = saved_effect.filter(|&effect| effect != Effect::Pending).or(view.saved_effect);
+        }
+        (view.state, view.failure, view.polled_at) = (state.map(Box::new), None, Some(now));
+    }
+
+    fn count_views(&self, is_counted: impl Fn(&ReplicaView) -> bool) -> usize {
+        self.views.iter().filter(|view| is_counted(view)).count()
+    }
+
+    /// Returns the state on which the next attempt can build. One that 3 replicas share has every confirmed command. One
+    /// that 2 share is genuine, and if it is outdated, the attempt ends in a conflict.
+    pub fn find_base(&self, now: Instant) -> Option<&LoopView> {
+        let is_last_resort = now >= self.reading_since + BATCHING_TIMEOUT
+            || self.count_views(|view| view.failure.is_some()) > REPLICA_COUNT - QUORUM_SIZE;
+        let states = self.views.iter().filter_map(|view| view.state.as_deref());
+        let is_equal = |left: &LoopView, right: &LoopView| {
+            left.certified == right.certified && left.time.get_source() == right.time.get_source()
+        };
+        // The second newest of equal states has a period and a time that are not a liar's alone.
+        let is_shared = |state: &&LoopView| {
+            let equal_states = states.clone().filter(|other| is_equal(state, other));
+            equal_states.clone().count() >= if is_last_resort { WEAK_QUORUM_SIZE } else { QUORUM_SIZE }
+                && equal_states.filter(|other| other.period >= state.period).count() >= WEAK_QUORUM_SIZE
+        };
+        states.clone().filter(is_shared).max_by_key(|state| state.period)
+    }
+
+    /// Creates the next attempt for the state of [`Self::find_base`], or ends the request if that state refuses it.
+    /// `is_other_build` says that the replicas' controller may declare other values as latching than this host's.
+    pub fn start_attempt(&mut self, time: &SigningTime, signer: SignerId, is_other_build: bool) {
+        let Some(LoopView { certified: mut state, time: mut loop_time, .. }) = self.find_base(time.now).cloned() else {
+            return;
+        };
+        // A tripped loop takes only latching values, and the replicas say so if these are none.
+        self.latching_flags[0] |= state.is_tripped && is_other_build && !self.has_reported_flags;
+        let Plan { first_period, action, timing_result } =
+            self.request.plan_attempt(time, self.latching_flags, self.sequence);
+        let (period_ns, mut start_period) = (self.timing.period_ns, first_period);
+        if let Action::Set(setting) = &action {
+            (self.sequence, start_period) =
+                (Some(setting.sequence), first_period + i64::from(setting.delay_period_count));
+        }
+        let mut command = Command { id: self.id, signer, base: Some(state.get_base()), periods: 0..=0, action };
+        let valid_period_count = count_valid_periods(command.is_immediate_trip(), period_ns);
+        command.periods = first_period..=first_period + valid_period_count - 1;
+        let has_new_trip = *self.first_trip_count.get_or_insert(state.trip_count) != state.trip_count;
+        loop_time.advance(first_period, period_ns, false);
+        let result = state.apply_command(&command, &mut loop_time, StepTime { period: first_period, period_ns });
+        let needs_time = matches!(command.action, Action::SetTime(_)) || result == Err(commands::Refusal::TimeUnknown);
+        let reason = match (result, timing_result) {
+            _ if needs_time && !time.is_precise => {
+                // A third replica may still answer.
+                if time.now < self.reading_since + REQUEST_TIMEOUT {
+                    return;
+                }
+                "setting the loop's time needs prompt answers of 3 replicas that agree on the period".into()
+            }
+            (Err(refusal), _) if needs_time && time.utc.is_none() && refusal == commands::Refusal::TimeUnknown => {
+                format!("{refusal} on a host whose clock is right. This host's differs from the replicas' by over 2 s")
+            }
+            (Err(refusal), _) => refusal.to_string(),
+            _ if has_new_trip && !command.is_immediate_trip() => "an operator's trip has intervened".into(),
+            (_, Err(error)) => error.to_string(),
+            (Ok(()), Ok(())) => {
+                let get_instant = |period| time.now + to_duration(self.timing.get_tick(period) - time.loop_time);
+                let get_deadline =
+                    |period| get_instant(period + valid_period_count + CERTIFICATE_PERIOD_COUNT) + REQUEST_TIMEOUT;
+                // After a new epoch, a loop that knows no time needs up to the whole delay again to reach the start.
+                let deadlines = [first_period, 2 * start_period - first_period].map(get_deadline);
+                let due_at = [first_period, start_period].map(get_instant);
+                self.attempt = Some(Attempt { command, due_at, deadlines, save_deadline: None });
+                self.attempt_count += 1;
+                for view in &mut self.views {
+                    (view.answer, view.verdict, view.saved_effect) = (None, None, None);
+                }
+                return;
+            }
+        };
+        self.finish(Outcome::Refused { replies: vec![reason] });
+    }
+
+    fn finish(&mut self, outcome: Outcome) {
+        self.result = Some(DispatchResult { outcome, sequence: self.sequence });
+    }
+
+    fn list_replies(&self) -> Vec<String> {
+        self.views.iter().filter_map(ReplicaView::describe_state).collect()
+    }
+
+    /// Sets `result` if waiting beyond `now` is of no use, or ends an attempt that another must follow.
+    pub fn update_result(&mut self, now: Instant) {
+        // A busy replica may have more to report.
+        let is_busy = self.count_views(|view| view.failure.as_ref().is_some_and(|failure| failure.is_busy)) > 0;
+        let extension = if is_busy { BUSY_TIMEOUT } else { Duration::ZERO };
+        let outcome = match self.attempt {
+            _ if self.result.is_some() => return,
+            None => self.find_reading_failure(now, extension),
+            Some(_) => self.find_outcome(now, extension),
+        };
+        outcome.into_iter().for_each(|outcome| self.finish(outcome));
+    }
+
+    fn count_closed_ports(&self) -> usize {
+        self.count_views(|view| view.failure.as_ref().is_some_and(|failure| failure.is_port_closed))
+    }
+
+    fn find_reading_failure(&self, now: Instant, extension: Duration) -> Option<Outcome> {
+        let timeout = REQUEST_TIMEOUT + BATCHING_TIMEOUT + to_duration(self.timing.get_tick(CONFIRMATION_PERIOD_COUNT));
+        let is_down = self.attempt_count == 0
+            && self.count_closed_ports() >= QUORUM_SIZE
+            && self.views.iter().all(|view| view.failure.is_some() || view.polled_at.is_some());
+        (is_down || now >= self.reading_since + timeout + extension)
+            .then(|| Outcome::Unreachable { replies: self.list_replies() })
+    }
+
+    fn find_outcome(&mut self, now: Instant, extension: Duration) -> Option<Outcome> {
+        let verdicts = self.views.each_ref().map(|view| view.verdict);
+        let effects = verdicts.iter().filter_map(|verdict| match verdict {
+            Some(Verdict::Accepted(effect)) => Some(*effect),
+            _ => None,
+        });
+        let saved_effect = find_shared_value(self.views.iter().filter_map(|view| view.saved_effect), QUORUM_SIZE);
+        let final_effects = effects.clone().filter(|&effect| effect != Effect::Pending);
+        let save_timeout = SAVE_TIMEOUT + to_duration(self.timing.get_tick(CERTIFICATE_PERIOD_COUNT));
+        let attempt = self.attempt.as_mut()?;
+        if let Some(effect) = saved_effect.or(find_shared_value(final_effects, WEAK_QUORUM_SIZE)) {
+            let is_final =
+                saved_effect.is_some() || now >= *attempt.save_deadline.get_or_insert(now + save_timeout) + extension;
+            return is_final.then(|| match effect {
+                Effect::InEffect(period) if saved_effect.is_some() => Outcome::InEffect { period },
+                Effect::InEffect(period) => Outcome::Unsaved { period, replies: self.list_replies() },
+                Effect::Expired => Outcome::Expired,
+                Effect::Pending | Effect::Removed => Outcome::Cancelled,
+            });
+        }
+        let [entry_deadline, start_deadline] = attempt.deadlines.map(|deadline| deadline + extension);
+        if effects.count() >= WEAK_QUORUM_SIZE {
+            return (now >= start_deadline).then(|| Outcome::Pending { replies: self.list_replies() });
+        }
+        let count_verdicts = |verdict| verdicts.iter().filter(|&&other| other == Some(verdict)).count();
+        let conflict_count = count_verdicts(Verdict::Conflict);
+        if conflict_count + count_verdicts(Verdict::Lapsed) >= WEAK_QUORUM_SIZE {
+            self.lapse_count += usize::from(conflict_count < WEAK_QUORUM_SIZE);
+            return self.repeat_attempt(now);
+        }
+        let refusals = self.views.iter().filter_map(ReplicaView::find_refusal);
+        if let Some(flags) =
+            find_shared_value(refusals.clone().filter_map(|refusal| refusal.latching_flags), WEAK_QUORUM_SIZE)
+        {
+            (self.latching_flags, self.has_reported_flags) = (flags, true);
+            self.views.iter_mut().for_each(|view| view.answer = None);
+            return self.repeat_attempt(now);
+        }
+        // A replica that has not refused may offer the command together with a faulty one. That is ruled out if its process
+        // is down, which makes it the faulty one, or if a correct replica has given a reason that holds for all.
+        let is_invalid = refusals.clone().filter(|refusal| refusal.is_invalid).count() >= WEAK_QUORUM_SIZE;
+        let is_absent = |view: &ReplicaView| {
+            view.answer.is_none() && view.failure.as_ref().is_some_and(|failure| failure.is_port_closed)
+        };
+        let refusal_count = refusals.count();
+        let is_complete = refusal_count + self.count_views(is_absent) == REPLICA_COUNT;
+        if (refusal_count >= QUORUM_SIZE && (is_complete || is_invalid))
+            || (is_invalid && (is_complete || now >= entry_deadline))
+        {
+            return Some(Outcome::Refused { replies: self.list_replies() });
+        }
+        (now >= entry_deadline).then(|| Outcome::Unconfirmed { replies: self.list_replies() })
+    }
+
+    /// Ends an attempt that no step accepts. Returns the outcome if no other follows.
+    fn repeat_attempt(&mut self, now: Instant) -> Option<Outcome> {
+        let replies = if self.count_views(|view| view.find_refusal().is_some()) >= WEAK_QUORUM_SIZE {
+            self.list_replies()
+        } else if self.lapse_count >= LAPSE_COUNT_MAX {
+            vec![format!(
+                "an outage or a new epoch has ended {LAPSE_COUNT_MAX} attempts; `status` shows whether the step fails"
+            )]
+        } else if self.attempt_count >= ATTEMPT_COUNT_MAX {
+            vec![format!("other commands have changed the loop during each of {ATTEMPT_COUNT_MAX} attempts")]
+        } else {
+            (self.attempt, self.reading_since) = (None, now);
+            return None;
+        };
+        Some(Outcome::Refused { replies })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,232 @@
+//! The bytes of a [`CommandState`], and the step's path through them.
+//!
+//! A header is followed by the started entries, the pending ones, and zeros for unused ones. All zeros is the default
+//! state. A step without a frame, a start or an expiry reads only the header's first fields and the first entry's values.
+
+use zerocopy::little_endian::{I64, U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::frame::{decode_values, encode_targets};
+use super::{
+    Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, StepTime, Target,
+};
+use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, LoopTime};
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    receipts: [StoredReceipt; RECEIPT_COUNT_MAX],
+    first_version: U64,
+    change_period: I64,
+    last_sequence: U64,
+    trip_count: U32,
+    receipt_count: u8,
+    pending_count: u8,
+    started_count: u8,
+    flags: u8,
+    epoch: I64,
+    /// [`CommandState::find_next_change`], or 0.
+    next_change: I64,
+}
+
+const IS_TRIPPED: u8 = 1;
+const HAS_HAD_COMMAND: u8 = 2;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+struct StoredReceipt {
+    id: U64,
+    /// The effect period, or one of the following.
+    effect: I64,
+}
+
+const PENDING: i64 = i64::MIN;
+const EXPIRED: i64 = i64::MIN + 1;
+const REMOVED: i64 = i64::MIN + 2;
+
+/// It follows the entry's values and fallback values.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct EntryTrailer {
+    id: U64,
+    signer: U32,
+    sequence: U64,
+    /// The start of a pending entry, and otherwise the effect period or [`PENDING`].
+    start_or_effect: I64,
+    /// 0 is none.
+    expiry: I64,
+    flags: u8,
+}
+
+const IS_LATCHING: u8 = 1;
+const HAS_FALLBACK: u8 = 2;
+const IS_FALLBACK_LATCHING: u8 = 4;
+const IS_FALLBACK: u8 = 8;
+
+const fn get_entry_size(field_count: usize) -> usize {
+    size_of::<EntryTrailer>() + 2 * field_count * size_of::<f32>()
+}
+
+/// Returns the size of the command part for a controller with `field_count` command fields. One with none has no entries.
+pub const fn get_state_size(field_count: usize) -> usize {
+    size_of::<Header>() + if field_count == 0 { 0 } else { ENTRY_COUNT_MAX * get_entry_size(field_count) }
+}
+
+/// The inverse of [`get_state_size`].
+fn find_field_count(state_size: usize) -> Option<usize> {
+    (0..=COMMAND_FIELD_COUNT_MAX).find(|&field_count| get_state_size(field_count) == state_size)
+}
+
+fn decode_entry(bytes: &[u8], is_pending: bool) -> Option<Entry> {
+    let (numbers, trailer) = EntryTrailer::ref_from_suffix(bytes).ok()?;
+    let ((values, fallback), time) = (numbers.split_at(numbers.len() / 2), trailer.start_or_effect.get());
+    let has_flag = |flag: u8| trailer.flags & flag != 0;
+    let decode_target = |bytes, flag| Target { values: decode_values(bytes), is_latching: has_flag(flag) };
+    Some(Entry {
+        id: trailer.id.get(),
+        signer: trailer.signer.get(),
+        sequence: trailer.sequence.get(),
+        start: is_pending.then_some(time),
+        effect_period: (!is_pending && time != PENDING).then_some(time),
+        expiry: Some(trailer.expiry.get()).filter(|&expiry| expiry != 0),
+        target: decode_target(values, IS_LATCHING),
+        fallback: has_flag(HAS_FALLBACK).then(|| decode_target(fallback, IS_FALLBACK_LATCHING)),
+        is_fallback: has_flag(IS_FALLBACK),
+    })
+}
+
+fn encode_entry(entry: &Entry, field_count: usize, bytes: &mut [u8]) {
+    let (numbers, trailer) = EntryTrailer::mut_from_suffix(bytes).expect("the caller has checked the size");
+    let fallback = entry.fallback.as_ref();
+    numbers
+        .iter_mut()
+        .zip(encode_targets(Some(&entry.target), fallback, field_count))
+        .for_each(|(to, from)| *to = from);
+    *trailer = EntryTrailer {
+        id: entry.id.into(),
+        signer: entry.signer.into(),
+        sequence: entry.sequence.into(),
+        start_or_effect: entry.start.or(entry.effect_period).unwrap_or(PENDING).into(),
+        expiry: entry.expiry.unwrap_or(0).into(),
+        flags: (u8::from(entry.target.is_latching) * IS_LATCHING)
+            | (u8::from(fallback.is_some()) * HAS_FALLBACK)
+            | (u8::from(fallback.is_some_and(|fallback| fallback.is_latching)) * IS_FALLBACK_LATCHING)
+            | (u8::from(entry.is_fallback) * IS_FALLBACK),
+    };
+}
+
+impl CommandState {
+    /// Returns `None` unless `bytes` is the command part for some number of fields, that the rules can have produced.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (field_count, (header, entries)) = (find_field_count(bytes.len())?, Header::ref_from_prefix(bytes).ok()?);
+        let (started_count, entry_size) = (usize::from(header.started_count), get_entry_size(field_count));
+        let entries = entries.get(..(started_count + usize::from(header.pending_count)) * entry_size)?;
+        let (started, pending) = entries.split_at(started_count * entry_size);
+        let decode_receipt = |&StoredReceipt { id, effect }: &StoredReceipt| Receipt {
+            id: id.get(),
+            effect: match effect.get() {
+                PENDING => Effect::Pending,
+                EXPIRED => Effect::Expired,
+                REMOVED => Effect::Removed,
+                period => Effect::InEffect(period),
+            },
+        };
+        let state = Self {
+            epoch: header.epoch.get(),
+            trip_count: header.trip_count.get(),
+            is_tripped: header.flags & IS_TRIPPED != 0,
+            has_had_command: header.flags & HAS_HAD_COMMAND != 0,
+            change_period: header.change_period.get(),
+            last_sequence: header.last_sequence.get(),
+            started: started.chunks(entry_size).map(|bytes| decode_entry(bytes, false)).collect::<Option<_>>()?,
+            pending: pending.chunks(entry_size).map(|bytes| decode_entry(bytes, true)).collect::<Option<_>>()?,
+            first_version: header.first_version.get(),
+            receipts: header.receipts.get(..header.receipt_count.into())?.iter().map(decode_receipt).collect(),
+        };
+        let is_nested = state.started.is_sorted_by(|newer, older| newer.get_end() < older.get_end());
+        (is_nested && state.pending.len() < ENTRY_COUNT_MAX).then_some(state)
+    }
+
+    /// Overwrites `bytes`. Panics unless its size is [`get_state_size`] of some number of fields, with room for the entries.
+    pub fn encode(&self, bytes: &mut [u8]) {
+        let field_count = find_field_count(bytes.len()).expect("bytes has the size of a command part");
+        bytes.zero();
+        let (header, entries) = Header::mut_from_prefix(bytes).expect("the size is checked");
+        for (stored, &Receipt { id, effect }) in header.receipts.iter_mut().zip(&self.receipts) {
+            let effect = match effect {
+                Effect::Pending => PENDING,
+                Effect::Expired => EXPIRED,
+                Effect::Removed => REMOVED,
+                Effect::InEffect(period) => period,
+            };
+            *stored = StoredReceipt { id: id.into(), effect: effect.into() };
+        }
+        *header = Header {
+            receipts: header.receipts,
+            first_version: self.first_version.into(),
+            change_period: self.change_period.into(),
+            last_sequence: self.last_sequence.into(),
+            trip_count: self.trip_count.into(),
+            receipt_count: self.receipts.len() as u8,
+            pending_count: self.pending.len() as u8,
+            started_count: self.started.len() as u8,
+            flags: (u8::from(self.is_tripped) * IS_TRIPPED) | (u8::from(self.has_had_command) * HAS_HAD_COMMAND),
+            epoch: self.epoch.into(),
+            next_change: self.find_next_change().unwrap_or(0).into(),
+        };
+        let mut chunks = entries.chunks_mut(get_entry_size(field_count));
+        for entry in self.list_entries() {
+            encode_entry(entry, field_count, chunks.next().expect("the rules limit the entries"));
+        }
+    }
+}
+
+/// What the commands mean to one step.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Selection {
+    /// The values in force.
+    pub values: Option<CommandValues>,
+    pub epoch: i64,
+    pub is_tripped: bool,
+    pub has_had_command: bool,
+}
+
+/// Advances the command part `bytes` to `step`, for which `time` has advanced, and applies `frame`, unless that is
+/// empty or invalid.
+#[inline]
+pub(crate) fn advance_commands(
+    bytes: &mut [u8],
+    fields: &[CommandField],
+    frame: &[u8],
+    time: &mut LoopTime,
+    step: StepTime,
+    is_new_epoch: bool,
+) -> Selection {
+    let (header, _) = Header::mut_from_prefix(bytes).expect("bytes is a command part");
+    if is_new_epoch {
+        header.epoch = step.period.into();
+    }
+    if !frame.is_empty() || (1..=time.get_interval().earliest).contains(&header.next_change.get()) {
+        apply_rules(bytes, fields, frame, time, step);
+    }
+    let (header, entries) = Header::ref_from_prefix(bytes).expect("bytes is a command part");
+    let is_ambiguous = (1..=time.get_interval().latest).contains(&header.next_change.get());
+    let values = entries.get(..fields.len() * size_of::<f32>()).filter(|_| header.started_count != 0 && !is_ambiguous);
+    Selection {
+        values: values.map(decode_values),
+        epoch: header.epoch.get(),
+        is_tripped: header.flags & IS_TRIPPED != 0,
+        has_had_command: header.flags & HAS_HAD_COMMAND != 0,
+    }
+}
+
+/// A state that corrupted memory has made invalid stays as it is, until its checkpoint differs from the peers'.
+#[cold]
+fn apply_rules(bytes: &mut [u8], fields: &[CommandField], frame: &[u8], time: &mut LoopTime, step: StepTime) {
+    let Some(mut state) = CommandState::decode(bytes) else { return };
+    let command = Command::decode(frame).filter(|command| command.validate(fields).is_ok());
+    if command.is_none_or(|command| state.apply_command(&command, time, step).is_err()) {
+        state.advance_to(time, step.period);
+    }
+    state.encode(bytes);
+}

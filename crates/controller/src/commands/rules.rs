@@ -1,0 +1,286 @@
+//! How a step changes a loop's commands. The rules read only the state and the frame, so their result depends on no
+//! replica's memory, clock or order of arrival.
+
+use super::state::EVENT_ID;
+use super::{
+    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, SequenceRule, Setting, SignerId,
+};
+use crate::{LoopTime, SetTimeError, UTC_MAX};
+
+/// The step in which a rule applies.
+#[derive(Clone, Copy, Debug)]
+pub struct StepTime {
+    /// The step's period.
+    pub period: i64,
+    /// The length of a period.
+    pub period_ns: i64,
+}
+
+/// Why a step does not accept a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The step's period is not among the command's.
+    #[error("it is not valid in this period")]
+    NotDue,
+    /// The state is not the one that the sender has read.
+    #[error("the loop's commands or its epoch have changed since the sender read them")]
+    OutdatedBase,
+    /// The loop is in an operator's trip.
+    #[error("the loop is in an operator's trip, which only `quorumloop reset` ends")]
+    Tripped,
+    /// Its explicit sequence number is repeated or outdated.
+    #[error(
+        "replayed or superseded: sequence is {sequence}, expected above {last_sequence}; --reset-sequence starts a new \
+         numbering"
+    )]
+    Superseded {
+        /// The command's number.
+        sequence: u64,
+        /// The number that it had to exceed.
+        last_sequence: u64,
+    },
+    /// It has a start or an expiry, and the loop has no offset to UTC.
+    #[error("the loop's time is unknown, so it takes no delay or duration; run `quorumloop set-time`")]
+    TimeUnknown,
+    /// It would remove latching values whose time may have come.
+    #[error(
+        "the loop's time is unknown, and a scheduled trip may be due; run `quorumloop set-time`, or `quorumloop trip` and \
+         `quorumloop reset`"
+    )]
+    TripMayBeDue,
+    /// The loop has no room for it.
+    #[error(
+        "a loop keeps at most {ENTRY_COUNT_MAX} commands that are pending or that it can return to, and at most {} \
+         pending ones; use --cancel-pending, or give this one a fallback or no expiry",
+        ENTRY_COUNT_MAX - 1
+    )]
+    TooManyEntries,
+    /// The loop's time refuses the signed one.
+    #[error(transparent)]
+    SetTime(#[from] SetTimeError),
+}
+
+impl CommandState {
+    /// Applies `command` in `step`, for which `time` has advanced. After an error, nothing has changed.
+    pub fn apply_command(&mut self, command: &Command, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
+        let (mut state, mut new_time) = (self.clone(), *time);
+        state.apply_due_changes(&new_time, step.period);
+        state.apply_action(command, &mut new_time, step)?;
+        state.advance_to(&new_time, step.period);
+        (*self, *time) = (state, new_time);
+        Ok(())
+    }
+
+    /// Checks that this is a state that `command` may change, in a period that it names.
+    fn check_base(&self, command: &Command, period: i64) -> Result<(), Refusal> {
+        let is_current = match command.base {
+            // Neither other commands nor new epochs can keep out a trip.
+            Some(base) if command.is_immediate_trip() => {
+                self.trip_count <= base.trip_count && self.find_effect(command.id).is_none()
+            }
+            Some(base) => base == self.get_base(),
+            None => self.receipts.iter().all(|receipt| receipt.id < command.id),
+        };
+        if !is_current {
+            return Err(Refusal::OutdatedBase);
+        }
+        command.periods.contains(&period).then_some(()).ok_or(Refusal::NotDue)
+    }
+
+    fn apply_action(&mut self, command: &Command, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
+        if !matches!(command.action, Action::TimeOffer(_)) {
+            self.check_base(command, step.period)?;
+            let effect = match command.action {
+                Action::Set(_) => Effect::Pending,
+                _ => Effect::InEffect(step.period),
+            };
+            self.add_receipt(Receipt { id: command.id, effect }, step.period);
+        }
+        if command.is_immediate_trip() {
+            // Steps with trips may have been lost since the sender read its base.
+            self.trip_count = command.base.map_or(self.trip_count, |base| base.trip_count);
+        }
+        match &command.action {
+            Action::Set(setting) => self.add_setting(command, setting, time, step)?,
+            Action::Trip => self.start_trip(None),
+            Action::Reset if self.is_tripped => {
+                self.started.clear();
+                self.is_tripped = false;
+            }
+            Action::Reset => {}
+            Action::CancelPending => self.cancel_pending(time)?,
+            &Action::SetTime(utc) => self.set_time(command, utc, time, step)?,
+            Action::Revoke => self.remove_pending(|entry| entry.is_revoked_by(command.signer)),
+            &Action::TimeOffer(offer) => {
+                self.shift_entries(time.accept_offer(offer, step.period, step.period_ns).unwrap_or(0));
+            }
+        }
+        Ok(())
+    }
+
+    fn add_setting(
+        &mut self,
+        command: &Command,
+        setting: &Setting,
+        time: &mut LoopTime,
+        step: StepTime,
+    ) -> Result<(), Refusal> {
+        let is_trip = command.is_immediate_trip();
+        if self.is_tripped && !is_trip {
+            return Err(Refusal::Tripped);
+        }
+        self.use_sequence(setting)?;
+        let mut entry = Entry {
+            id: command.id,
+            signer: command.signer,
+            sequence: setting.sequence,
+            target: setting.target.clone(),
+            ..Entry::default()
+        };
+        if is_trip {
+            self.start_trip(Some(entry));
+            return Ok(());
+        }
+        if setting.cancels_pending {
+            self.cancel_pending(time)?;
+        }
+        let duration_period_count = setting.duration_period_count.filter(|_| !setting.target.is_latching);
+        if setting.delay_period_count == 0 && duration_period_count.is_none() {
+            // Without an offset, any pending entry may be older than this command, and must not replace it later.
+            if self.is_ambiguous(time.get_interval()) {
+                self.cancel_pending(time)?;
+            }
+            self.start_entry(entry);
+            return Ok(());
+        }
+        if let Some(utc) = setting.utc.filter(|_| time.find_offset().is_none() && self.find_next_change().is_none()) {
+            self.set_time(command, utc, time, step)?;
+        }
+        let start_period = command.periods.start().saturating_add(setting.delay_period_count.into());
+        let start = time.find_utc(start_period, step.period_ns).ok_or(Refusal::TimeUnknown)?;
+        let add_duration = |count: u64| start.saturating_add_unsigned(count.saturating_mul(step.period_ns as u64));
+        entry.expiry = duration_period_count.map(|count| add_duration(count).clamp(1, UTC_MAX));
+        entry.fallback = setting.fallback.clone().filter(|_| entry.expiry.is_some());
+        self.insert_entry(entry, start.max(time.get_interval().earliest), time)
+    }
+
+    fn use_sequence(&mut self, &Setting { sequence, sequence_rule, .. }: &Setting) -> Result<(), Refusal> {
+        match sequence_rule {
+            SequenceRule::Label => {}
+            SequenceRule::Increase if sequence <= self.last_sequence => {
+                return Err(Refusal::Superseded { sequence, last_sequence: self.last_sequence });
+            }
+            SequenceRule::Increase | SequenceRule::Restart => self.last_sequence = sequence,
+        }
+        Ok(())
+    }
+
+    /// Adds a timed entry. One position is left to started entries, so that a permanent command always has room.
+    fn insert_entry(&mut self, entry: Entry, start: i64, time: &LoopTime) -> Result<(), Refusal> {
+        let is_due = start <= time.get_interval().earliest;
+        let kept_count = self.started.iter().filter(|other| !is_due || other.get_end() > entry.get_end()).count();
+        if kept_count.max(usize::from(!is_due)) + self.pending.len() >= ENTRY_COUNT_MAX {
+            return Err(Refusal::TooManyEntries);
+        }
+        let index = self.pending.partition_point(|other| other.start <= Some(start));
+        self.pending.insert(index, Entry { start: Some(start), ..entry });
+        Ok(())
+    }
+
+    fn set_time(&mut self, command: &Command, utc: i64, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
+        let has_timed_entries = self.find_next_change().is_some();
+        let shift = time.set_time((*command.periods.start(), utc), step.period, step.period_ns, has_timed_entries)?;
+        self.shift_entries(shift);
+        Ok(())
+    }
+
+    fn shift_entries(&mut self, shift: i64) {
+        let entries = self.started.iter_mut().chain(&mut self.pending);
+        for time in entries.flat_map(|entry| [&mut entry.start, &mut entry.expiry]).flatten() {
+            *time = time.saturating_add(shift).clamp(1, UTC_MAX);
+        }
+    }
+
+    fn cancel_pending(&mut self, time: &LoopTime) -> Result<(), Refusal> {
+        if self.is_ambiguous(time.get_interval()) && self.list_entries().any(Entry::has_trip) {
+            return Err(Refusal::TripMayBeDue);
+        }
+        self.remove_pending(|_| true);
+        Ok(())
+    }
+
+    fn remove_pending(&mut self, is_removed: impl Fn(&Entry) -> bool) {
+        for entry in self.pending.take() {
+            if is_removed(&entry) { self.note_effect(entry.id, Effect::Removed) } else { self.pending.push(entry) }
+        }
+    }
+
+    /// Only a command's first effect counts.
+    fn note_effect(&mut self, id: u64, effect: Effect) {
+        for receipt in self.receipts.iter_mut().filter(|receipt| receipt.id == id && receipt.effect == Effect::Pending)
+        {
+            receipt.effect = effect;
+        }
+    }
+
+    /// Makes `entry` the newest, and removes those that it outlasts.
+    fn start_entry(&mut self, entry: Entry) {
+        while self.started.first().is_some_and(|other| other.get_end() <= entry.get_end()) {
+            let outlasted = self.started.remove(0);
+            self.note_effect(outlasted.id, Effect::Removed);
+        }
+        self.started.insert(0, Entry { start: None, ..entry });
+    }
+
+    /// `entry` has the trip's latching values.
+    fn start_trip(&mut self, entry: Option<Entry>) {
+        self.remove_pending(|_| true);
+        self.started.take().iter().for_each(|other| self.note_effect(other.id, Effect::Removed));
+        self.started.extend(entry.map(|entry| Entry { start: None, expiry: None, fallback: None, ..entry }));
+        (self.is_tripped, self.has_had_command) = (true, true);
+        self.trip_count = self.trip_count.saturating_add(1);
+    }
+
+    /// Does what a step of `period` without a command does. `time` has advanced for it.
+    pub fn advance_to(&mut self, time: &LoopTime, period: i64) {
+        self.apply_due_changes(time, period);
+        if let Some(&Entry { id, effect_period: None, .. }) = self.find_entry_in_force(time.get_interval()) {
+            (self.started[0].effect_period, self.has_had_command) = (Some(period), true);
+            self.note_effect(id, Effect::InEffect(period));
+        }
+    }
+
+    /// Applies, in their order, the starts and expiries that have certainly passed. So the same command is then in force
+    /// whether the loop has decided every period since, or none.
+    fn apply_due_changes(&mut self, time: &LoopTime, period: i64) {
+        let interval = time.get_interval();
+        while let Some(change) = self.find_next_change().filter(|&change| change <= interval.earliest) {
+            // A start comes first, so that a command which follows another without a gap keeps out its fallback.
+            let entry = if self.pending.first().is_some_and(|entry| entry.start == Some(change)) {
+                self.pending.remove(0)
+            } else {
+                let expired = self.started.remove(0);
+                self.note_effect(expired.id, Effect::Expired);
+                let Some(target) = expired.fallback else { continue };
+                Entry { target, is_fallback: true, fallback: None, expiry: None, effect_period: None, ..expired }
+            };
+            if entry.target.is_latching {
+                self.add_receipt(Receipt { id: EVENT_ID, effect: Effect::InEffect(period) }, period);
+                self.start_trip(Some(entry));
+            } else {
+                self.start_entry(entry);
+            }
+        }
+    }
+}
+
+impl Entry {
+    fn has_trip(&self) -> bool {
+        [&self.target].into_iter().chain(&self.fallback).any(|target| target.is_latching)
+    }
+
+    /// True if this pending entry ends once the replicas accept only the key `signer`. A pending trip stays.
+    pub fn is_revoked_by(&self, signer: SignerId) -> bool {
+        ![NO_SIGNER, signer].contains(&self.signer) && !self.target.is_latching
+    }
+}

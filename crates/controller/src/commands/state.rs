@@ -1,0 +1,190 @@
+//! The commands in a loop's replicated state. `rules` changes them, and `encoding` has their bytes.
+
+use arrayvec::ArrayVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Base, Command, SignerId, Target};
+use crate::UtcInterval;
+
+/// The started and the pending commands that a loop keeps. Each one adds to the state that every step copies.
+pub const ENTRY_COUNT_MAX: usize = 6;
+/// The last accepted commands whose outcome a client can read.
+pub const RECEIPT_COUNT_MAX: usize = 8;
+
+/// The id in the receipt of a change that no client waits for.
+pub(super) const EVENT_ID: u64 = 0;
+
+/// The command part of one loop's state. The default is that of a loop that has had no command.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct CommandState {
+    /// The period of the epoch's first step.
+    pub epoch: i64,
+    /// The operator's trips so far.
+    pub trip_count: u32,
+    /// An operator's trip is in force. Its latching values, if it has any, are the only entry.
+    pub is_tripped: bool,
+    /// A command has been in force.
+    pub has_had_command: bool,
+    /// The period of the step that added the last receipt, if there is one.
+    pub change_period: i64,
+    /// The last explicit sequence number, or 0.
+    pub last_sequence: u64,
+    /// The commands that have started and can still be in force, newest first. Each outlasts the ones before it.
+    pub started: ArrayVec<Entry, ENTRY_COUNT_MAX>,
+    /// The commands that have not started, in the order of their starts.
+    pub pending: ArrayVec<Entry, ENTRY_COUNT_MAX>,
+    /// The version that the first receipt's command consumed. Each later one follows from it and the ids.
+    pub first_version: u64,
+    /// Oldest first.
+    pub receipts: ArrayVec<Receipt, RECEIPT_COUNT_MAX>,
+}
+
+/// A command with values. Times are UTC in nanoseconds since 1970.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Entry {
+    /// [`Command::id`].
+    pub id: u64,
+    /// [`Command::signer`].
+    pub signer: SignerId,
+    /// The number by which the operator knows it.
+    pub sequence: u64,
+    /// Present while it is pending.
+    pub start: Option<i64>,
+    /// The first period whose step got `target`.
+    pub effect_period: Option<i64>,
+    /// When `fallback` replaces `target`, or the entry ends.
+    pub expiry: Option<i64>,
+    /// The values that it gives.
+    pub target: Target,
+    /// The values after `expiry`.
+    pub fallback: Option<Target>,
+    /// It has expired, and `target` is its former fallback.
+    pub is_fallback: bool,
+}
+
+/// Says that a command has consumed a version, and what became of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// [`Command::id`].
+    pub id: u64,
+    /// What became of it.
+    pub effect: Effect,
+}
+
+/// What became of an accepted command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Effect {
+    /// No step has got its values yet.
+    Pending,
+    /// The step of this period was the first with it.
+    InEffect(i64),
+    /// It expired before any step got its values.
+    Expired,
+    /// A trip, a cancellation or a later command removed it before any step got its values.
+    Removed,
+}
+
+/// What a state proves about a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// A step has accepted it.
+    Accepted(Effect),
+    /// No step has accepted it, but one still can.
+    Open,
+    /// Another command has consumed its base, so no step has accepted it or will.
+    Conflict,
+    /// Its periods or its epoch have ended without it.
+    Lapsed,
+    /// The receipts do not reach back to its base, or the state is older than that.
+    Unknown,
+}
+
+impl Entry {
+    /// When it stops giving values.
+    pub(super) fn get_end(&self) -> i64 {
+        self.expiry.filter(|_| self.fallback.is_none()).unwrap_or(i64::MAX)
+    }
+}
+
+/// A hash, because a counter would repeat after lost steps, and so let a command consume a state that it has not read.
+fn derive_version(version: u64, id: u64) -> u64 {
+    xxh3_64_with_seed(&id.to_le_bytes(), version)
+}
+
+impl CommandState {
+    /// Lists the base version of each receipt, and then the present version.
+    fn list_versions(&self) -> impl Iterator<Item = u64> {
+        let later_versions = self.receipts.iter().scan(self.first_version, |version, receipt| {
+            *version = derive_version(*version, receipt.id);
+            Some(*version)
+        });
+        std::iter::once(self.first_version).chain(later_versions)
+    }
+
+    /// Returns what a command for this state must name.
+    pub fn get_base(&self) -> Base {
+        let version = self.list_versions().last().unwrap_or(self.first_version);
+        Base { epoch: self.epoch, version, trip_count: self.trip_count }
+    }
+
+    /// Consumes the present version.
+    pub(super) fn add_receipt(&mut self, receipt: Receipt, period: i64) {
+        self.change_period = period;
+        if self.receipts.is_full() {
+            self.first_version = derive_version(self.first_version, self.receipts.remove(0).id);
+        }
+        self.receipts.push(receipt);
+    }
+
+    /// Returns the period and the receipt of the last accepted command.
+    pub fn find_last_change(&self) -> Option<(i64, Receipt)> {
+        self.receipts.last().map(|&receipt| (self.change_period, receipt))
+    }
+
+    /// Lists the started entries, then the pending ones.
+    pub fn list_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.started.iter().chain(&self.pending)
+    }
+
+    /// Returns the next start or expiry that changes the command in force.
+    pub fn find_next_change(&self) -> Option<i64> {
+        let start = self.pending.first().and_then(|entry| entry.start);
+        start.into_iter().chain(self.started.first().and_then(|entry| entry.expiry)).min()
+    }
+
+    /// True if the command in force differs between the times of `interval`.
+    pub fn is_ambiguous(&self, interval: UtcInterval) -> bool {
+        self.find_next_change().is_some_and(|time| time <= interval.latest)
+    }
+
+    /// Returns the entry whose values the step with `interval` that left this state has got.
+    pub fn find_entry_in_force(&self, interval: UtcInterval) -> Option<&Entry> {
+        self.started.first().filter(|_| !self.is_ambiguous(interval))
+    }
+
+    /// Returns what became of the command `id`, if a receipt or an entry still shows that.
+    pub fn find_effect(&self, id: u64) -> Option<Effect> {
+        let find_in_entries = || {
+            let entry = self.list_entries().find(|entry| entry.id == id && !entry.is_fallback)?;
+            Some(entry.effect_period.map_or(Effect::Pending, Effect::InEffect))
+        };
+        self.receipts.iter().find(|receipt| receipt.id == id).map(|receipt| receipt.effect).or_else(find_in_entries)
+    }
+
+    /// Returns what this state, which is that of `period`, proves about `command`.
+    pub fn find_verdict(&self, command: &Command, period: i64) -> Verdict {
+        if let Some(effect) = self.find_effect(command.id) {
+            return Verdict::Accepted(effect);
+        }
+        let is_trip = command.is_immediate_trip();
+        match command.base {
+            None if self.receipts.iter().any(|receipt| receipt.id > command.id) => Verdict::Conflict,
+            Some(base) if !self.list_versions().any(|version| version == base.version) => Verdict::Unknown,
+            Some(base) if is_trip && self.trip_count > base.trip_count => Verdict::Conflict,
+            Some(base) if !is_trip && self.get_base().version != base.version => Verdict::Conflict,
+            Some(base) if !is_trip && self.epoch > base.epoch => Verdict::Lapsed,
+            _ if period >= *command.periods.end() => Verdict::Lapsed,
+            _ => Verdict::Open,
+        }
+    }
+}
