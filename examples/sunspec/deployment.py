@@ -70,22 +70,34 @@ class Deployment:
         assert original in self.path.read_text()
         self.path.write_text(self.path.read_text().replace(original, replacement))
 
-    def run_command(self, *arguments: str, expected_status: int | None = 0) -> str:
+    def run_command(self, *arguments: str, expected_status: int | None = 0, answer: str = "") -> str:
         command: list[str | Path] = [QUORUMLOOP, *arguments]
         result = subprocess.run(
-            command, cwd=self.directory, env=self.environment, capture_output=True, text=True, timeout=TIMEOUT_S
+            command,
+            cwd=self.directory,
+            env=self.environment,
+            input=answer,
+            capture_output=True,
+            text=True,
+            timeout=2 * TIMEOUT_S,
         )
         assert expected_status in [None, result.returncode], result
         return result.stdout + result.stderr
+
+    def commission_equipment(self, *arguments: str, expected_status: int = 0) -> str:
+        return self.run_command("check-sunspec", "--commission", "--yes", *arguments, expected_status=expected_status)
 
     def start_node(self, name: str) -> None:
         self.processes[name] = subprocess.Popen([QUORUMLOOP, name[:-1], name], env=self.environment)
 
     @contextmanager
     def run_nodes(self) -> Iterator[None]:
+        if not (self.directory / "equipment.toml").exists():
+            self.commission_equipment()
         try:
             for name in NODE_NAMES:
                 self.start_node(name)
+            self.run_command("arm", "--all", f"--wait-s={TIMEOUT_S}")
             self.wait_for_health()
             yield
         finally:

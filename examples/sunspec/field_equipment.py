@@ -6,6 +6,7 @@ It serves Modbus TCP itself, so that it can also misbehave on a connection. The 
 import asyncio
 import bisect
 import functools
+import itertools
 import math
 import struct
 import time
@@ -20,13 +21,13 @@ BASE_ADDRESS = 40000
 CONNECT, DISCONNECT = 1, 2
 DISCONNECTED, INITIALIZING, CONNECTED = 1, 2, 3
 ILLEGAL_ADDRESS, ILLEGAL_VALUE, BUSY, BRIDGE_TIMEOUT = 2, 3, 6, 11
-VENDOR_MODEL_ID = 64000
 READ_FUNCTION = 3
 # WSet counts 10 W, and 701.W counts 100 W.
 SETPOINT_COUNTS_PER_KW, METER_COUNTS_PER_KW = 100, 10
 DISPATCH_RAMP_KW_PER_S = 250
 # Host stalls of STALL_MIN_S in total can interrupt the power within STALL_EFFECT_S.
 STALL_MIN_S, STALL_EFFECT_S = 0.05, 2.5
+SERIAL_NUMBERS = itertools.count(1000)
 
 
 class Layout(NamedTuple):
@@ -57,12 +58,15 @@ class FieldEquipment:
 
     def __init__(self) -> None:
         self.layout = create_layout()
+        self.serial_number = str(next(SERIAL_NUMBERS))
         self.clients = list[asyncio.StreamWriter]()
         self.powers_kw, self.writes = [0.0], list[tuple[str, int]]()
         # The monotonic time of each element of `powers_kw`.
         self.power_times = [time.monotonic()]
         self.write_delay_s = self.precharge_s = self.quiet_time_s = 0.0
-        self.connection_count_max = 2
+        self.connection_count_max, self.read_count_max = 2, 125
+        # Converts the remaining seconds to RvrtRem.
+        self.round_remainder: Callable[[float], int] = math.ceil
         self.idle_timeout_s: float | None = None
         # Maps a written WSet to the stored one.
         self.limit_setpoint: Callable[[int], int] = lambda integer: integer
@@ -86,6 +90,7 @@ class FieldEquipment:
     def restart_firmware(self) -> None:
         """Loses every setting, and connects the battery."""
         self.registers = bytearray(self.layout.registers)
+        self.set_serial_number(self.serial_number)
         self.revert_deadlines = dict[str, float]()
         self.precharged_at = 0.0
 
@@ -95,15 +100,13 @@ class FieldEquipment:
     def set_integer(self, name: str, integer: int) -> None:
         store_integer(self.registers, self.layout.points[name], integer)
 
+    def set_serial_number(self, text: str) -> None:
+        self.registers[self.layout.points["1.SN"]] = text.encode().ljust(32, b"\0")
+
     def implement_power_limit(self) -> None:
         """704.WMaxLimPct counts 0.01%."""
         for suffix in ["", "Ena", "Rvrt", "EnaRvrt", "RvrtTms", "_SF"]:
             self.set_integer(f"704.WMaxLimPct{suffix}", -2 if suffix == "_SF" else 0)
-
-    def disconnect_at_panel(self, lag_s: float) -> None:
-        """Model 802 shows it `lag_s` after model 701, or before it if that is negative."""
-        for delay_s, name, integer in [(-lag_s, "701.ConnSt", 0), (lag_s, "802.SetOp", DISCONNECT)]:
-            asyncio.get_running_loop().call_later(max(0, delay_s), self.set_integer, name, integer)
 
     def close_connections(self) -> None:
         for client in self.clients:
@@ -112,7 +115,7 @@ class FieldEquipment:
     def advance_time(self) -> None:
         now = time.monotonic()
         for prefix, deadline in self.revert_deadlines.items():
-            self.set_integer(f"{prefix}RvrtRem", max(0, math.ceil(deadline - now)))
+            self.set_integer(f"{prefix}RvrtRem", max(0, self.round_remainder(deadline - now)))
             if now >= deadline:
                 self.set_integer(prefix, self.get_integer(f"{prefix}Rvrt"))
         if self.get_integer("802.SetOp") == DISCONNECT:
@@ -155,24 +158,21 @@ class FieldEquipment:
             self.set_integer("802.State", INITIALIZING)
             self.set_integer("701.ConnSt", 1)
             self.precharged_at = time.monotonic() + self.precharge_s
-        # Only the enable flag restarts the revert timer.
-        if name in ["704.WSetEna", "704.VarSetEna"] and self.get_integer(name.replace("Ena", "RvrtTms")):
-            prefix = name.removesuffix("Ena")
-            self.revert_deadlines[prefix] = time.monotonic() + self.get_integer(f"{prefix}RvrtTms")
+        prefix = name.removesuffix("Ena")
+        if prefix in ["704.WSet", "704.VarSet"] and (timeout_s := self.get_integer(f"{prefix}RvrtTms")):
+            self.revert_deadlines[prefix] = time.monotonic() + timeout_s
 
-    def create_image(self, hidden_model_ids: tuple[int, ...]) -> bytearray:
+    def create_image(self) -> bytearray:
         """Returns the bytes from which a read is answered."""
         image, battery = self.registers.copy(), self.layout.models[802]
         for zeroed in self.zeroed_ranges:
             image[zeroed] = bytes(zeroed.stop - zeroed.start)
         for name, integer in self.read_overrides.items():
             store_integer(image, self.layout.points[name], integer)
-        for start in [self.layout.models[model_id].start for model_id in hidden_model_ids]:
-            store_integer(image, slice(start, start + 2), VENDOR_MODEL_ID)
         image[battery] = image[battery] * self.battery_count
         return image
 
-    async def answer_request(self, request: bytes, hidden_model_ids: tuple[int, ...]) -> bytes | None:
+    async def answer_request(self, request: bytes) -> bytes | None:
         self.advance_time()
         function, address, count = struct.unpack_from(">BHH", request)
         extent = slice(2 * (address - BASE_ADDRESS), 2 * (address + count - BASE_ADDRESS))
@@ -183,15 +183,15 @@ class FieldEquipment:
             (key for key, other in self.layout.models.items() if other.start <= extent.start < other.stop), 0
         )
         self.observe_request(model_id, name)
-        if (delay_s := self.model_delays_s.get(model_id)) and model_id not in hidden_model_ids:
+        if delay_s := self.model_delays_s.get(model_id):
             if delay_s == math.inf:
                 return None
             await asyncio.sleep(delay_s)
-        image = self.create_image(hidden_model_ids)
-        exception = None if model_id in hidden_model_ids else self.model_exceptions.get(model_id)
+        image = self.create_image()
+        exception = self.model_exceptions.get(model_id)
         if (
             exception := ILLEGAL_ADDRESS
-            if extent.stop > len(image)
+            if extent.stop > len(image) or count > self.read_count_max
             else exception or self.find_exception(name, integer)
         ):
             return bytes([function | 0x80, exception])
@@ -201,10 +201,7 @@ class FieldEquipment:
         asyncio.get_running_loop().call_later(self.write_delay_s, self.apply_write, name, integer)
         return request[:5]
 
-    async def serve_client(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, hidden_model_ids: tuple[int, ...] = ()
-    ) -> None:
-        """Two servers with different `hidden_model_ids` are an inverter and a battery with separate addresses."""
+    async def serve_client(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.clients.append(writer)
         quiet_until = time.monotonic() + self.quiet_time_s
         with suppress(OSError, asyncio.IncompleteReadError):
@@ -212,9 +209,7 @@ class FieldEquipment:
                 header = await asyncio.wait_for(reader.readexactly(7), self.idle_timeout_s)
                 transaction, protocol, length, unit = struct.unpack(">HHHB", header)
                 request = await reader.readexactly(length - 1)
-                if time.monotonic() >= quiet_until and (
-                    response := await self.answer_request(request, hidden_model_ids)
-                ):
+                if time.monotonic() >= quiet_until and (response := await self.answer_request(request)):
                     writer.write(struct.pack(">HHHB", transaction, protocol, len(response) + 1, unit) + response)
         self.clients.remove(writer)
         writer.close()

@@ -14,15 +14,15 @@ from field_equipment import BUSY, FieldEquipment
 from test_field_equipment import PERIOD_MS, Loop, serve_equipment
 
 
-def create_curtailment_deployment(directory: Path, contactor: str, command_field_count: int) -> Deployment:
+def create_curtailment_deployment(directory: Path) -> Deployment:
     deployment = Deployment(directory, PERIOD_MS, loop_count=1)
-    options = ["-O2", "-shared", "-fPIC", f"-I{ROOT_DIRECTORY}/include", f"-DFIELD_COUNT={command_field_count}"]
+    options = ["-O2", "-shared", "-fPIC", f"-I{ROOT_DIRECTORY}/include"]
     subprocess.run(["cc", *options, EXAMPLE_DIRECTORY / "test_curtailment.c", "-o", directory / "law.so"], check=True)
     deployment.replace_text('controller = "inverter"', 'controller = "curtailment"\ncontroller_library = "law.so"')
     table = f"""[[site.sunspec]]
 addresses = ["{HOST}:{FIRST_PORT}"]
 channels = {{ power = "701.W" }}
-setpoints = {{ power_limit = {{ point = "704.WMaxLimPct", limit = 100 }}, contactor = {contactor} }}
+setpoints = {{ power_limit = {{ point = "704.WMaxLimPct", limit = 100 }}, contactor = "unused" }}
 """
     deployment.path.write_text(deployment.path.read_text().rpartition("[[site.sunspec]]")[0] + table)
     return deployment
@@ -31,7 +31,7 @@ setpoints = {{ power_limit = {{ point = "704.WMaxLimPct", limit = 100 }}, contac
 @contextmanager
 def run_tripped_deployment(directory: Path, initial_point: str) -> Iterator[tuple[Deployment, FieldEquipment, Loop]]:
     """Dispatches a power limit of 0% once `initial_point` is at 100%, and waits until the equipment has it."""
-    deployment, equipment = create_curtailment_deployment(directory, '"unused"', 1), FieldEquipment()
+    deployment, equipment = create_curtailment_deployment(directory), FieldEquipment()
     equipment.implement_power_limit()
     with serve_equipment(equipment), deployment.run_nodes():
         loop = Loop(deployment, 0, equipment)
@@ -66,34 +66,20 @@ def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path,
         assert ("704.WMaxLimPct", 10_000) not in equipment.writes[write_count:]
 
 
-def test_a_mapping_that_locks_out_at_each_restart_needs_a_command_field(tmp_path: Path) -> None:
-    deployment = create_curtailment_deployment(tmp_path, '{ point = "802.SetOp", values = { 0 = 2, 1 = 1 } }', 0)
-    assert "give the controller a command field" in deployment.run_command("check-sunspec", expected_status=2)
-
-
-def test_only_a_command_enables_a_power_limit_without_a_revert_timer(tmp_path: Path) -> None:
-    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
-    deployment.replace_text("channels = {", "revert_timeout_s = 0\nchannels = {")
+def test_a_power_limit_without_a_revert_timer_is_enabled_again(tmp_path: Path) -> None:
+    deployment, equipment = create_curtailment_deployment(tmp_path), FieldEquipment()
     equipment.implement_power_limit()
-
-    def dispatch_limit() -> bool:
-        """A command that is issued within a period of the lockout does not release it."""
-        deployment.run_command("dispatch", "--all", "percent=40")
-        return equipment.get_integer("704.WMaxLimPctEna") == 1
-
-    deployment.path.write_text(deployment.path.read_text() + "[ride_through]\n")
+    equipment.set_integer("704.WMaxLimPctRvrtTms", -1)
     with serve_equipment(equipment), deployment.run_nodes():
         loop = Loop(deployment, 0, equipment)
         deployment.run_command("dispatch", "--all", "percent=40")
         loop.wait_for_integer("704.WMaxLimPct", 4000)
         loop.set_integer("704.WMaxLimPctEna", 0)
-        loop.wait_for_alarm("704.WMaxLimPctEna waits for a new `dispatch`")
-        assert equipment.get_integer("704.WMaxLimPctEna") == 0
-        wait_until(dispatch_limit, loop.describe_state)
+        loop.wait_for_integer("704.WMaxLimPctEna", 1)
 
 
 def test_sigterm_gives_the_end_of_safe_setpoints_that_change_in_steps(tmp_path: Path) -> None:
-    deployment, equipment = create_curtailment_deployment(tmp_path, '"unused"', 1), FieldEquipment()
+    deployment, equipment = create_curtailment_deployment(tmp_path), FieldEquipment()
     equipment.implement_power_limit()
     with serve_equipment(equipment), deployment.run_nodes():
         deployment.run_command("dispatch", "--all", "percent=10")

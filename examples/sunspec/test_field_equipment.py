@@ -1,10 +1,7 @@
 """The gateway on running nodes, against field_equipment.py. The cases run at the same time, each on its own loop."""
 
 import asyncio
-import functools
 import itertools
-import os
-import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -20,7 +17,6 @@ from field_equipment import (
     BRIDGE_TIMEOUT,
     BUSY,
     CONNECT,
-    CONNECTED,
     DISCONNECT,
     DISCONNECTED,
     ILLEGAL_VALUE,
@@ -32,19 +28,14 @@ PERIOD_MS, POWER_KW, LIMIT_KW = 200, 500, 600
 TOLERANCE_KW = 11
 # The dispatch ramp adds 50 kW per period, and the equipment may not see every period.
 RAMP_STEP_MAX_KW = 200
-# 1.13 pu, at which the controller ceases at once and trips after 13 s.
-HIGH_VOLTAGE, NORMAL_VOLTAGE = 4500, 3984
 REAL_CONTACTOR = '{ point = "802.State", is_one_of = [3, 4, 5], then = 2 }'
 # The mapping of version 0.2.0, with which the controller does not see a disconnection.
 ASSUMED_CONTACTOR = '{ point = "802.State", is_one_of = [99], then = 0, otherwise = 2 }'
 
 
 @contextmanager
-def serve_equipment(
-    equipment: FieldEquipment, index: int = 0, hidden_model_ids: tuple[int, ...] = ()
-) -> Iterator[FieldEquipment]:
-    serve_client = functools.partial(equipment.serve_client, hidden_model_ids=hidden_model_ids)
-    server = run_coroutine(asyncio.start_server(serve_client, HOST, FIRST_PORT + index))
+def serve_equipment(equipment: FieldEquipment, index: int = 0) -> Iterator[FieldEquipment]:
+    server = run_coroutine(asyncio.start_server(equipment.serve_client, HOST, FIRST_PORT + index))
     try:
         yield equipment
     finally:
@@ -103,57 +94,27 @@ class Loop(NamedTuple):
         return self.equipment.writes.count(("802.SetOp", CONNECT))
 
 
-def undo_local_disconnection(loop: Loop, point: str, integer: int) -> None:
-    loop.set_integer(point, integer)
-    loop.wait_for_alarm("802.SetOp waits for a new `dispatch`")
+# Each case starts at POWER_KW. The value has the equipment's attributes from before commissioning.
+Cases = dict[Callable[[Loop], None], dict[str, object]]
+
+
+def only_arm_undoes_a_local_disconnection(loop: Loop) -> None:
+    loop.set_integer("802.State", DISCONNECTED)
+    loop.wait_for_alarm(f"802.State is 1: run `quorumloop arm --loop site0/{loop.loop_id}`")
     with loop.expect_power(0):
         call_between_requests(loop.equipment.close_connections)
+        loop.dispatch_power()
         time.sleep(3)
     assert loop.count_connect_writes() == 0
     with loop.expect_ramp():
-        loop.dispatch_power()
-    assert loop.count_connect_writes() == 1
-
-
-def only_a_command_undoes_a_local_disconnection(loop: Loop) -> None:
-    undo_local_disconnection(loop, "802.SetOp", DISCONNECT)
-
-
-def a_local_disconnection_may_show_only_in_the_state(loop: Loop) -> None:
-    undo_local_disconnection(loop, "802.State", DISCONNECTED)
-
-
-def the_end_of_a_protective_action_does_not_undo_a_local_disconnection(loop: Loop) -> None:
-    # Without power, the controller keeps its feedback, and so keeps requesting run mode.
-    loop.dispatch_power(0)
-    loop.wait_for_power(0)
-    loop.set_integer("802.State", DISCONNECTED)
-    loop.wait_for_alarm("waits for a new `dispatch`")
-    loop.set_integer("701.VL1", HIGH_VOLTAGE)
-    loop.wait_for_integer("802.SetOp", DISCONNECT)
-    loop.set_integer("701.VL1", NORMAL_VOLTAGE)
-    time.sleep(3)
-    assert loop.count_connect_writes() == 0
-
-
-def the_gateway_repeats_its_own_disconnection_after_a_restart_and_then_undoes_it(loop: Loop) -> None:
-    def restart_firmware() -> None:
-        loop.equipment.restart_firmware()
-        loop.equipment.set_integer("701.VL1", HIGH_VOLTAGE)
-
-    loop.equipment.precharge_s = 1.5
-    loop.set_integer("701.VL1", HIGH_VOLTAGE)
-    loop.wait_for_integer("802.State", DISCONNECTED)
-    with loop.expect_ramp():
-        call_between_requests(restart_firmware)
-        loop.wait_for_integer("802.State", DISCONNECTED)
-        loop.set_integer("701.VL1", NORMAL_VOLTAGE)
+        loop.deployment.run_command("arm", f"--loop=site0/{loop.loop_id}")
     assert loop.count_connect_writes() == 1
 
 
 def a_tripped_battery_that_restarts_is_disconnected_again(loop: Loop) -> None:
     loop.set_integer("802.Evt1", 1 << 1)
     loop.wait_for_integer("802.State", DISCONNECTED)
+    assert "tripped" in loop.deployment.run_command("arm", f"--loop={loop.loop_id}", expected_status=1)
     with loop.expect_power(0):
         call_between_requests(loop.equipment.restart_firmware)
         loop.wait_for_integer("802.State", DISCONNECTED)
@@ -161,31 +122,13 @@ def a_tripped_battery_that_restarts_is_disconnected_again(loop: Loop) -> None:
 
 def equipment_in_local_control_gets_no_writes_and_ramps_afterwards(loop: Loop) -> None:
     with loop.expect_ramp():
-        loop.set_integer("802.LocRemCtl", 1)
+        loop.set_integer("715.LocRemCtl", 1)
         loop.wait_for_alarm("in local control")
+        assert "local control" in loop.deployment.run_command("arm", f"--loop={loop.loop_id}", expected_status=1)
         write_count = len(loop.equipment.writes)
         loop.wait_for_power(0)
         assert len(loop.equipment.writes) == write_count
-        loop.set_integer("802.LocRemCtl", 0)
-
-
-def a_command_during_local_control_does_not_reconnect(loop: Loop) -> None:
-    # Without local control, the gateway would undo this disconnection by itself.
-    loop.set_integer("701.VL1", HIGH_VOLTAGE)
-    loop.wait_for_integer("802.State", DISCONNECTED)
-    loop.set_integer("802.LocRemCtl", 1)
-    loop.wait_for_alarm("in local control")
-    loop.set_integer("701.VL1", NORMAL_VOLTAGE)
-    loop.dispatch_power()
-    loop.set_integer("802.LocRemCtl", 0)
-    loop.wait_for_alarm("waits for a new `dispatch`")
-    time.sleep(3)
-    assert loop.count_connect_writes() == 0
-
-
-def equipment_that_restarts_behind_a_bridge_ramps(loop: Loop) -> None:
-    with loop.expect_ramp():
-        call_between_requests(loop.equipment.restart_firmware)
+        loop.set_integer("715.LocRemCtl", 0)
 
 
 def a_setpoint_beyond_the_limit_is_clamped(loop: Loop) -> None:
@@ -253,23 +196,6 @@ def zeros_in_the_controls_are_not_taken_for_a_scale_factor(loop: Loop) -> None:
         time.sleep(2)
 
 
-def implausible_responses_do_not_trip_but_a_dead_grid_does(loop: Loop) -> None:
-    layout = loop.equipment.layout
-    dead_grid = [layout.points["701.Hz"], layout.points["701.ConnSt"]]
-    all_zeros = [slice(model.start + 4, model.stop) for model in [layout.models[701], layout.models[802]]]
-    for zeroed_ranges, duration_s in [(dead_grid, 0.5), (all_zeros, 2)]:
-        started_at, loop.equipment.zeroed_ranges = time.monotonic(), zeroed_ranges
-        time.sleep(duration_s)
-        loop.equipment.zeroed_ranges = []
-        time.sleep(1)
-        if zeroed_ranges is dead_grid and STALL_MONITOR.measure_stall_s(started_at, started_at + 1) > 0.4:
-            pytest.skip("a host stall prolonged the dead grid to the 1 s after which it must trip")
-        loop.wait_for_power()
-    assert ("802.SetOp", DISCONNECT) not in loop.equipment.writes
-    loop.equipment.zeroed_ranges = dead_grid
-    loop.wait_for_integer("802.SetOp", DISCONNECT)
-
-
 def power_under_standby_raises_an_alarm(loop: Loop) -> None:
     loop.dispatch_power(0, mode=0)
     loop.equipment.compute_power_kw = lambda _setpoint_kw: 1500
@@ -303,24 +229,17 @@ def equipment_may_need_a_quiet_time_after_connecting(loop: Loop) -> None:
     expect_steady_operation(loop)
 
 
-# Each case starts at POWER_KW. The value has the equipment's attributes from before the nodes start.
-CASES: dict[Callable[[Loop], None], dict[str, object]] = {
-    equipment_that_restarts_behind_a_bridge_ramps: {},
+CASES: Cases = {
     transient_errors_leave_the_power_unchanged: {},
-    only_a_command_undoes_a_local_disconnection: {},
-    a_local_disconnection_may_show_only_in_the_state: {"precharge_s": 1},
-    the_end_of_a_protective_action_does_not_undo_a_local_disconnection: {},
-    the_gateway_repeats_its_own_disconnection_after_a_restart_and_then_undoes_it: {},
+    only_arm_undoes_a_local_disconnection: {"precharge_s": 1},
     a_tripped_battery_that_restarts_is_disconnected_again: {},
     equipment_in_local_control_gets_no_writes_and_ramps_afterwards: {},
-    a_command_during_local_control_does_not_reconnect: {},
     a_setpoint_beyond_the_limit_is_clamped: {},
     equipment_that_clamps_a_write_keeps_its_power: {},
     equipment_that_refuses_an_increase_keeps_its_power: {},
     equipment_that_ignores_writes_raises_an_alarm: {},
     equipment_that_stores_more_than_the_setpoint_gets_the_safe_value: {},
     zeros_in_the_controls_are_not_taken_for_a_scale_factor: {},
-    implausible_responses_do_not_trip_but_a_dead_grid_does: {},
     power_under_standby_raises_an_alarm: {},
     no_power_under_a_dispatch_raises_an_alarm: {},
     writes_may_take_effect_after_a_second: {"write_delay_s": 1},
@@ -340,65 +259,36 @@ def set_phase_voltages(equipment: FieldEquipment, integer: int) -> None:
         equipment.set_integer(f"701.{name}", integer)
 
 
-# What each piece of equipment has, and the pattern of its error.
-CHECKS: list[tuple[Callable[[FieldEquipment], None], str | None]] = [
-    (lambda _equipment: None, None),
-    (lambda equipment: set_phase_voltages(equipment, 2771), "reports tripped: .*voltage"),
-    (lambda equipment: equipment.set_integer("701.Hz", 50_000), "reports tripped: .*frequency"),
-    (lambda equipment: equipment.set_integer("802.V", 20_000), "2000 is implausible"),
-    (lambda equipment: equipment.set_integer("704.WSetMod", 0xFFFF), "704.WSetMod is not implemented"),
-    (lambda equipment: equipment.set_integer("802.LocRemCtl", 1), "802.LocRemCtl is 1"),
-    (lambda equipment: setattr(equipment, "connection_count_max", 1), "must accept 2 connections"),
-    (lambda equipment: setattr(equipment, "quiet_time_s", 10), "no response within timeout_ms"),
-    (lambda equipment: setattr(equipment, "quiet_time_s", 0.8), None),
-]
-
-
-def check_each_equipment(directory: Path) -> None:
-    deployment = create_deployment(directory, len(CHECKS))
-    deployment.replace_text("interval_ms = 100", "interval_ms = 100\ntimeout_ms = 1500")
-    # The cases have the first ports.
-    indexes = range(len(CASES), len(CASES) + len(CHECKS))
-    for loop_id, index in enumerate(indexes):
-        deployment.replace_text(f':{FIRST_PORT + loop_id}"', f':{FIRST_PORT + index}"')
-    with ExitStack() as stack:
-        all_equipment = [stack.enter_context(serve_equipment(FieldEquipment(), index)) for index in indexes]
-        for equipment, (configure, _) in zip(all_equipment, CHECKS, strict=True):
-            configure(equipment)
-        sections = deployment.run_command("check-sunspec", expected_status=1).split("site0/")[1:]
-    for section, (_, pattern) in zip(sections, CHECKS, strict=True):
-        assert re.search(f"error: .*{pattern}", section) if pattern else "error:" not in section, section
-    assert not any(equipment.writes for equipment in all_equipment)
-
-
 class Run(NamedTuple):
     loops: list[Loop]
     results: list[Future[None]]
-    check_result: Future[None]
 
 
-@pytest.fixture(scope="class")
-def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
+@contextmanager
+def run_cases(deployment: Deployment, cases: Cases) -> Iterator[Run]:
     def run_case(case: Callable[[Loop], None], loop: Loop) -> None:
         loop.wait_for_power()
         case(loop)
 
-    deployment = create_deployment(tmp_path_factory.mktemp("deployment"), len(CASES))
     deployment.replace_text("limit = 2500", f"limit = {LIMIT_KW}")
-    deployment.replace_text(REAL_CONTACTOR, ASSUMED_CONTACTOR)
-    # Cessation disconnects too. Like a trip it ends by itself, but without a delay of 300 s.
-    deployment.replace_text("3 = 2 }", "2 = 2, 3 = 2 }")
-    loops = [Loop(deployment, loop_id, FieldEquipment()) for loop_id in range(len(CASES))]
+    loops = [Loop(deployment, loop_id, FieldEquipment()) for loop_id in range(len(cases))]
     with ExitStack() as stack:
-        for loop, attributes in zip(loops, CASES.values(), strict=True):
+        for loop, attributes in zip(loops, cases.values(), strict=True):
             vars(loop.equipment).update(attributes)
             stack.enter_context(serve_equipment(loop.equipment, loop.loop_id))
         stack.enter_context(deployment.run_nodes())
         deployment.run_command("dispatch", "--all", f"active_power_kw={POWER_KW}", "reactive_power_kvar=0", "mode=1")
-        with ThreadPoolExecutor(len(CASES) + 1) as executor:
-            check_result = executor.submit(check_each_equipment, tmp_path_factory.mktemp("check"))
-            results = [executor.submit(run_case, case, loop) for case, loop in zip(CASES, loops, strict=True)]
-        yield Run(loops, results, check_result)
+        with ThreadPoolExecutor(len(cases)) as executor:
+            results = [executor.submit(run_case, case, loop) for case, loop in zip(cases, loops, strict=True)]
+        yield Run(loops, results)
+
+
+@pytest.fixture(scope="class")
+def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
+    deployment = create_deployment(tmp_path_factory.mktemp("deployment"), len(CASES))
+    deployment.replace_text(REAL_CONTACTOR, ASSUMED_CONTACTOR)
+    with run_cases(deployment, CASES) as started_run:
+        yield started_run
 
 
 class TestRunningNodes:
@@ -406,39 +296,13 @@ class TestRunningNodes:
     def test_case(self, run: Run, index: int) -> None:
         run.results[index].result()
 
-    def test_check_sunspec_reports_exactly_the_equipment_that_cannot_work(self, run: Run) -> None:
-        run.check_result.result()
-
     def test_a_restarted_actuator_node_ramps_and_does_not_undo_a_local_disconnection(self, run: Run) -> None:
         running, disconnected = run.loops[:2]
+        connect_count = disconnected.count_connect_writes()
         with running.expect_ramp():
             running.deployment.processes["actuator0"].terminate()
             running.deployment.processes["actuator0"].wait()
             disconnected.set_integer("802.SetOp", DISCONNECT)
             running.deployment.start_node("actuator0")
-        disconnected.wait_for_alarm("waits for a new `dispatch`")
-        assert disconnected.count_connect_writes() == 0
-
-
-@pytest.mark.skipif("SUNSPEC_LONG_TESTS" not in os.environ, reason="it waits 300 s for a trip to clear")
-def test_a_trip_clears_with_the_real_contactor_but_a_local_disconnection_needs_a_command(tmp_path: Path) -> None:
-    deployment = create_deployment(tmp_path, loop_count=2)
-    tripped, disconnected = loops = [Loop(deployment, loop_id, FieldEquipment()) for loop_id in range(2)]
-    with serve_equipment(tripped.equipment, 0), serve_equipment(disconnected.equipment, 1), deployment.run_nodes():
-        for loop in loops:
-            loop.equipment.precharge_s = 3
-            loop.dispatch_power()
-            loop.wait_for_power()
-        disconnected.set_integer("802.SetOp", DISCONNECT)
-        tripped.set_integer("802.Evt1", 1 << 1)
-        tripped.wait_for_integer("802.State", DISCONNECTED)
-        tripped.set_integer("802.Evt1", 0)
-        time.sleep(295)
-        with tripped.expect_ramp():
-            assert tripped.equipment.get_integer("802.State") == DISCONNECTED
-            tripped.wait_for_integer("802.State", CONNECTED)
-            time.sleep(20)
-        assert disconnected.count_connect_writes() == 0
-        with disconnected.expect_ramp():
-            disconnected.dispatch_power()
-            time.sleep(20)
+        disconnected.wait_for_alarm("not armed: 802.SetOp is 2")
+        assert disconnected.count_connect_writes() == connect_count

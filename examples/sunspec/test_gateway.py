@@ -27,13 +27,16 @@ from deployment import (
     run_coroutine,
     wait_until,
 )
-from server import INITIAL_VALUES, Equipment, create_model
+from server import Equipment, create_model
 
 ACTUATOR_METRICS_PORT = 7901
-MODEL_IDS = [701, 703, 704, 802, 803]
+MODEL_IDS = [701, 703, 704, 715, 802, 803]
+# Of these, the gateway knows only some points.
+PARTIAL_MODEL_IDS = [702, 705, 706, 711, 712]
 COMMAND = ["active_power_kw=100", "reactive_power_kvar=-50", "mode=1"]
 # The controller may lead its reference by 20 kW.
 POWER_MAX_W = 120_000
+TEST_POWER_W = 125_000
 
 
 class ObservedEquipment(Equipment):
@@ -41,17 +44,19 @@ class ObservedEquipment(Equipment):
 
     def __init__(self, port: int, **options: Any) -> None:
         super().__init__(**options)
+        self.set_value("1.SN", str(port))
         self.port, self.powers_w = port, list[float]()
         self.reactive_powers_var = list[float]()
         self.pending_exponents = list[int | None]()
-        self.repair_faults()
+        self.refused_point = self.frozen_point = ""
+        self.is_silent, self.delay_s = False, 0.0
         self.start_serving()
 
     def repair_faults(self) -> None:
         self.refused_point = self.frozen_point = ""
         self.is_silent, self.delay_s = False, 0.0
-        for name in ["701.Hz", "704.WSetRvrtTms"]:
-            self.set_value(name, INITIAL_VALUES[int(name[:3])][name[4:]])
+        self.set_value("701.Hz", 60)
+        self.set_value("704.WSetRvrtTms", 3)
         self.set_scale_factor(1)
 
     def start_serving(self) -> None:
@@ -153,7 +158,11 @@ def test_the_manual_leads_to_a_loop_that_drives_the_server_and_fails_safely(tmp_
     with serve_equipment() as equipment:
         # An earlier client has left a setpoint that is not enabled.
         call_between_requests(equipment.set_value, "704.WSet", 2_000_000)
+        assert "site0/0: commissioned" in deployment.run_command("check-sunspec", "--commission", answer="y\n")
+        assert max(equipment.powers_w) == TEST_POWER_W
+        equipment.powers_w.clear()
         with deployment.run_nodes():
+            assert "actuator0 is running" in deployment.commission_equipment(expected_status=2)
             metrics = scrape_metrics()
             deployment.run_command("dispatch", "--site=site0", *COMMAND)
             deployment.processes["replica1"].kill()
@@ -194,14 +203,13 @@ FAULTS = {
     "scale_factor_not_implemented": Fault(
         lambda equipment: equipment.schedule_scale_factor(None), ["704.WSet_SF is not implemented", NO_FEEDBACK]
     ),
-    "scale_factor_too_large": Fault(lambda equipment: equipment.schedule_scale_factor(5), ["has steps of 100000 W"]),
-    "scale_factor_too_small": Fault(lambda equipment: equipment.schedule_scale_factor(-4), ["cannot hold 2500000 W"]),
+    "scale_factor_changed": Fault(lambda equipment: equipment.schedule_scale_factor(5), ["704.WSet is 5, expected 1"]),
     "write_refused": Fault(
         lambda equipment: setattr(equipment, "refused_point", "704.VarSet"),
         ["cannot write 704.VarSet: Modbus exception 4"],
     ),
     "revert_timer_not_implemented": Fault(
-        lambda equipment: equipment.set_value("704.WSetRvrtTms", None), ["cannot set the revert timer"]
+        lambda equipment: equipment.set_value("704.WSetRvrtTms", None), ["704.WSetRvrtTms is not implemented"]
     ),
     "revert_timer_stopped": Fault(
         lambda equipment: equipment.freeze_point("704.WSetRvrtRem"), ["the revert timer does not run"]
@@ -227,11 +235,12 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
             for index in range(len(FAULTS) + 1)
         ]
         stack.enter_context(deployment.run_nodes())
+        for equipment in all_equipment:
+            equipment.powers_w[:] = [0]
         deployment.run_command("dispatch", "--site=site0", *COMMAND)
         for equipment in all_equipment:
             equipment.wait_for_command()
 
-        call_between_requests(healthy.schedule_scale_factor, -1)
         for equipment, fault in zip(faulty, FAULTS.values(), strict=True):
             call_between_requests(fault.inject, equipment)
         for loop_id, fault in enumerate(FAULTS.values()):
@@ -239,7 +248,6 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
                 deployment.wait_for_alarm(loop_id, pattern)
             faulty[loop_id].wait_for_state("0 kW, 0 kvar")
         healthy.wait_for_command()
-        assert call_between_requests(healthy.get_value, "704.WSet_SF") == -1
 
         for equipment in faulty:
             call_between_requests(equipment.repair_faults)
@@ -269,11 +277,12 @@ def test_the_table_of_points_matches_pysunspec2() -> None:
     expected_rows = [
         [str(model_id), point.pdef["name"], str(point.offset)]
         + [point.pdef.get(key, "") for key in ["type", "sf", "units"]]
-        for model_id in MODEL_IDS
+        for model_id in sorted(MODEL_IDS + PARTIAL_MODEL_IDS)
         for point in list_numeric_points(create_model(model_id))
     ]
     with (ROOT_DIRECTORY / "crates/sunspec/src/points.csv").open() as file:
-        assert list(csv.reader(file))[1:] == expected_rows
+        rows = list(csv.reader(file))[1:]
+    assert rows == [row for row in expected_rows if int(row[0]) in MODEL_IDS or row in rows]
 
 
 def test_every_point_is_decoded_as_pysunspec2_encodes_it(tmp_path: Path) -> None:
@@ -311,6 +320,19 @@ def test_check_sunspec_writes_nothing_and_reports_equipment_that_is_too_slow(tmp
         equipment.delay_s = 0.03
         assert "age limits allow 50 ms" in deployment.run_command("check-sunspec", expected_status=1)
     assert not equipment.powers_w
+
+
+def test_check_sunspec_names_the_line_for_a_low_rating_and_for_a_grid_function(tmp_path: Path) -> None:
+    deployment = Deployment(tmp_path, period_ms=1000, loop_count=1)
+    with serve_equipment(model_ids=[1, 701, 702, 704, 705, 802]) as equipment:
+        for name, value in {"702.W_SF": 2, "702.WMaxRtg": 2_000_000, "705.Ena": 1}.items():
+            equipment.set_value(name, value)
+        output = deployment.run_command("check-sunspec", expected_status=1)
+        assert "write limit = 2000" in output
+        assert "add 705 to the table's list grid_models" in output
+        deployment.replace_text("limit = 2500", "limit = 2000")
+        deployment.replace_text("addresses = ", "grid_models = [705]\naddresses = ")
+        deployment.run_command("check-sunspec")
 
 
 def test_a_wrong_unit_keeps_a_node_from_starting(tmp_path: Path) -> None:

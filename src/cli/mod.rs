@@ -72,8 +72,10 @@ enum Command {
     Reset(dispatch::RequestArguments),
     /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
     Preflight(operations::PreflightArguments),
-    /// Read the configured SunSpec equipment without writing to it, and show each channel; exit with 1 after an error
+    /// Show each channel of the configured SunSpec equipment, and with --commission prove and record it; exit with 1 after an error
     CheckSunspec(sunspec::CheckSunspecArguments),
+    /// Enable and connect SunSpec equipment; exit with 1 unless it reads back each write
+    Arm(sunspec::ArmArguments),
     /// Wait until a time service has synchronized this host's clock; exit with 1 after the timeout
     WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node and site; exit with 1 unless all is well
@@ -114,6 +116,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Dispatch(arguments) => dispatch::run_dispatch(arguments, registry),
         Command::Preflight(arguments) => operations::check_host(arguments, registry),
         Command::CheckSunspec(arguments) => sunspec::run_check(arguments, registry),
+        Command::Arm(arguments) => sunspec::run_arm(arguments, registry),
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => operations::show_status(arguments, registry),
         Command::Apply(arguments) => apply::apply_configuration(arguments, registry),

@@ -1,32 +1,154 @@
-//! The command `check-sunspec`.
+//! The commands `check-sunspec` and `arm`.
 
-use super::deployment::ConfigurationArguments;
-use anyhow::{Result, ensure};
-use clap::Args;
+use super::deployment::{ConfigurationArguments, OperatorArguments};
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args};
 use quorumloop_configuration::Configuration;
+use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_controller::Registry;
-use quorumloop_sunspec::{check_equipment, list_equipment};
+use quorumloop_sunspec::{
+    CheckOptions, EquipmentFile, arm_loops, check_equipment, check_stopped_actuators, commission_loops,
+    describe_test_power, list_equipment,
+};
+use quorumloop_wire::LoopId;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::collections::BTreeSet;
+use std::io::{Write, stdin, stdout};
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The sites that `arm` serves at one time.
+const SITE_THREAD_COUNT: usize = 64;
+
+#[derive(Args)]
+struct LoopSelection {
+    /// These loops, each as SITE/NAME or as its number
+    #[arg(long = "loop", value_name = "LOOP,...", value_delimiter = ',')]
+    loops: Vec<String>,
+    /// Every loop of these sites
+    #[arg(long = "site", value_name = "NAME,...", value_delimiter = ',')]
+    sites: Vec<String>,
+}
 
 #[derive(Args)]
 pub struct CheckSunspecArguments {
     #[command(flatten)]
     configuration: ConfigurationArguments,
-    /// Only this site's equipment
-    #[arg(long)]
-    site: Option<String>,
+    #[command(flatten)]
+    selection: LoopSelection,
     /// Also list every point that the equipment implements
     #[arg(long)]
     points: bool,
+    /// Then prove the sign and the revert timer with a small power, and write equipment.toml
+    #[arg(long)]
+    commission: bool,
+    /// Do not ask before the power flows
+    #[arg(long, requires = "commission")]
+    yes: bool,
+    /// Close open switches for the proof, and open them again
+    #[arg(long, requires = "commission")]
+    close: bool,
+    /// Confirm the addresses of equipment whose serial number is empty or equals another's
+    #[arg(long)]
+    accept_unknown_identity: bool,
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("targets").args(["loops", "sites", "all"]).required(true).multiple(true))]
+pub struct ArmArguments {
+    #[command(flatten)]
+    selection: LoopSelection,
+    /// Every loop that has SunSpec setpoints
+    #[arg(long, conflicts_with_all = ["loops", "sites"])]
+    all: bool,
+    /// The longest wait for the actuator node and its agreed setpoints
+    #[arg(long, default_value_t = 15)]
+    wait_s: u16,
+    #[command(flatten)]
+    operator: OperatorArguments,
+}
+
+impl LoopSelection {
+    /// Without a name, it selects the loops of each site that has a `[[site.sunspec]]` table.
+    fn select_loops(&self, configuration: &Configuration) -> Result<BTreeSet<LoopId>> {
+        let mut loops = self.loops.iter().map(|text| configuration.find_loop(text)).collect::<Result<BTreeSet<_>>>()?;
+        for name in &self.sites {
+            let site = configuration.sites.iter().find(|site| site.name == *name);
+            loops.extend(&site.with_context(|| format!("there is no site {name:?}"))?.loops);
+        }
+        if loops.is_empty() {
+            loops.extend(list_equipment(configuration)?.iter().flat_map(|group| &group.site.loops));
+        }
+        ensure!(!loops.is_empty(), "{} has no [[site.sunspec]] table", configuration.path.display());
+        Ok(loops)
+    }
+}
+
+fn ask_confirmation() -> Result<bool> {
+    print!("Continue? [y/N] ");
+    stdout().flush()?;
+    let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(["y", "yes"].contains(&&*answer.trim().to_lowercase()))
 }
 
 pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Result<ExitCode> {
     let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
-    let mut groups = list_equipment(&configuration)?;
-    groups.retain(|group| arguments.site.as_ref().is_none_or(|name| *name == group.site.name));
-    let scope = arguments.site.map(|name| format!(" for a site {name:?}")).unwrap_or_default();
-    ensure!(!groups.is_empty(), "{} has no [[site.sunspec]] table{scope}", configuration.path.display());
-    let error_count = check_equipment(&groups, &configuration, arguments.points, &mut std::io::stdout())?;
+    let (groups, file) = (list_equipment(&configuration)?, EquipmentFile::read_file(&configuration)?);
+    let selected_loops = arguments.selection.select_loops(&configuration)?;
+    if arguments.commission {
+        check_stopped_actuators(&configuration, &selected_loops)?;
+    }
+    let options = CheckOptions {
+        lists_points: arguments.points,
+        is_commissioning: arguments.commission,
+        accepts_unknown_identity: arguments.accept_unknown_identity,
+    };
+    let (mut error_count, loops) =
+        check_equipment(groups, &selected_loops, &configuration, &file, &options, &mut stdout())?;
+    if arguments.commission {
+        if let Some(description) = describe_test_power(&configuration, &loops) {
+            println!("{description}{}", if arguments.close { " It closes open switches for that time." } else { "" });
+            if !arguments.yes && !ask_confirmation()? {
+                println!("Nothing was written. --yes skips the question.");
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        // The test power must end before the process does.
+        let is_cancelled = Arc::default();
+        for signal in [SIGHUP, SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, Arc::clone(&is_cancelled))?;
+        }
+        error_count += commission_loops(file, loops, arguments.close, &is_cancelled, &mut stdout())?;
+    }
     println!("Errors: {error_count}");
     Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+pub fn run_arm(arguments: ArmArguments, registry: &Registry) -> Result<ExitCode> {
+    let (configuration, key) = arguments.operator.read_files(registry)?;
+    let selected_loops = arguments.selection.select_loops(&configuration)?;
+    let sites = configuration.sites.iter().map(|site| {
+        let loops = site.loops.iter().zip(&site.loop_names).filter(|(loop_id, _)| selected_loops.contains(loop_id));
+        (site, Vec::from_iter(loops.map(|(_, name)| name)))
+    });
+    let sites = Vec::from_iter(sites.filter(|(_, names)| !names.is_empty()));
+    let results = map_in_parallel(&sites, SITE_THREAD_COUNT, |(site, names)| {
+        let loops = Vec::from_iter(names.iter().map(|name| format!("{}/{name}", site.id)));
+        let wait_timeout = Duration::from_secs(arguments.wait_s.into());
+        arm_loops(&configuration, configuration.get_node(site.actuator), &loops, &key, wait_timeout)
+    });
+    let mut exit_code = ExitCode::SUCCESS;
+    for ((site, names), results) in sites.iter().zip(results) {
+        for (index, name) in names.iter().enumerate() {
+            match results.as_ref().and_then(|results| results[index].as_ref()) {
+                Ok(()) => println!("{}/{name}: armed", site.name),
+                Err(error) => {
+                    println!("{}/{name}: error: {error:#}", site.name);
+                    exit_code = ExitCode::FAILURE;
+                }
+            }
+        }
+    }
+    Ok(exit_code)
 }

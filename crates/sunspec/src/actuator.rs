@@ -1,20 +1,20 @@
 //! Passes the engine's setpoints to each [`Writer`](crate::writer::Writer), and tells the engine whether they arrive.
 
-use crate::setpoints::{SetpointMapping, Target};
+use crate::function::Function;
 use quorumloop_controller::{SETPOINT_COUNT_MAX, UNLIMITED_RANGE};
 use quorumloop_engine::ActuatorDevice;
 use quorumloop_wire::Period;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use tokio::time::Instant;
 use triple_buffer::{Input, Output, triple_buffer};
 
 #[derive(Clone)]
 pub struct Setpoints {
     pub values: Vec<f32>,
-    /// `None` if the values are held after a miss.
-    pub applied_period: Option<Period>,
+    /// `false` if the values are held after a miss.
+    pub is_applied: bool,
     /// `None` before the engine's first call.
     pub received_at: Option<Instant>,
 }
@@ -39,53 +39,45 @@ impl WritableRange {
     }
 }
 
-struct Outlet {
-    setpoints: Input<Setpoints>,
-    is_confirmed: Arc<AtomicBool>,
-}
-
-#[derive(Default)]
 pub struct GatewayActuator {
-    /// One per piece of the loop's equipment.
-    outlets: Vec<Outlet>,
+    setpoints: Input<Setpoints>,
+    /// When the loop's feedback ends, as of the last period.
+    feedback_deadline: Output<Option<Instant>>,
     has_applied: bool,
-    mappings: Vec<SetpointMapping>,
-    /// One per mapping.
+    functions: Vec<Function>,
+    /// One per function.
     pub writable_ranges: Arc<[WritableRange]>,
     /// The latest setpoints within their limits; empty if none was beyond.
     clamped_setpoints: Vec<f32>,
 }
 
 impl GatewayActuator {
-    pub fn new(mappings: Vec<SetpointMapping>) -> Self {
-        let writable_ranges = mappings.iter().map(|_| WritableRange::default()).collect();
-        Self { mappings, writable_ranges, clamped_setpoints: Vec::with_capacity(SETPOINT_COUNT_MAX), ..Self::default() }
+    /// Also returns the source of the setpoints, which start as `values`.
+    pub fn new(
+        functions: Vec<Function>,
+        values: Vec<f32>,
+        feedback_deadline: Output<Option<Instant>>,
+    ) -> (Self, Output<Setpoints>) {
+        let (setpoints, output) = triple_buffer(&Setpoints { values, is_applied: false, received_at: None });
+        let writable_ranges = functions.iter().map(|_| WritableRange::default()).collect();
+        let clamped_setpoints = Vec::with_capacity(SETPOINT_COUNT_MAX);
+        (
+            Self { setpoints, feedback_deadline, has_applied: false, functions, writable_ranges, clamped_setpoints },
+            output,
+        )
     }
 
-    /// Returns the source of the setpoints, and the flag that enables the loop's feedback.
-    pub fn add_outlet(&mut self, values: Vec<f32>) -> (Output<Setpoints>, Arc<AtomicBool>) {
-        let (input, output) = triple_buffer(&Setpoints { values, applied_period: None, received_at: None });
-        let is_confirmed = Arc::<AtomicBool>::default();
-        self.outlets.push(Outlet { setpoints: input, is_confirmed: is_confirmed.clone() });
-        (output, is_confirmed)
-    }
-
-    fn publish_setpoints(&mut self, applied_period: Option<Period>, setpoints: &[f32]) {
-        for outlet in &mut self.outlets {
-            let buffer = outlet.setpoints.input_buffer_mut();
-            buffer.values.copy_from_slice(setpoints);
-            (buffer.applied_period, buffer.received_at) = (applied_period, Some(Instant::now()));
-            outlet.setpoints.publish();
-        }
+    fn publish_setpoints(&mut self, is_applied: bool, setpoints: &[f32]) {
+        let buffer = self.setpoints.input_buffer_mut();
+        buffer.values.copy_from_slice(setpoints);
+        (buffer.is_applied, buffer.received_at) = (is_applied, Some(Instant::now()));
+        self.setpoints.publish();
+        self.feedback_deadline.update();
         self.clamped_setpoints.clear();
         self.clamped_setpoints.extend(setpoints.iter().enumerate().map(|(index, &value)| {
-            let mappings = self.mappings.iter().zip(&*self.writable_ranges);
-            let clamped_values = mappings.filter_map(|(mapping, range)| match &mapping.target {
-                Target::Function(function) if mapping.setpoint_index == index => {
-                    Some(range.clamp_value(function.clamp_setpoint(value)))
-                }
-                _ => None,
-            });
+            let functions = self.functions.iter().zip(&*self.writable_ranges);
+            let functions = functions.filter(|(function, _)| function.setpoint_index == index);
+            let clamped_values = functions.map(|(function, range)| range.clamp_value(function.clamp_setpoint(value)));
             // Equipment with a higher limit must still get a higher setpoint.
             clamped_values.max_by(|left, right| left.abs().total_cmp(&right.abs())).unwrap_or(value)
         }));
@@ -96,13 +88,13 @@ impl GatewayActuator {
 }
 
 impl ActuatorDevice for GatewayActuator {
-    fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]) {
+    fn apply_setpoints(&mut self, _period: Period, setpoints: &[f32]) {
         self.has_applied = true;
-        self.publish_setpoints(Some(period), setpoints);
+        self.publish_setpoints(true, setpoints);
     }
 
     fn signal_miss(&mut self, _period: Period, held_setpoints: &[f32]) {
-        self.publish_setpoints(None, held_setpoints);
+        self.publish_setpoints(false, held_setpoints);
     }
 
     fn get_clamped_setpoints(&self) -> Option<&[f32]> {
@@ -111,6 +103,6 @@ impl ActuatorDevice for GatewayActuator {
 
     /// Until the first application the setpoints are the safe ones. Replicas that start later need that feedback.
     fn is_output_confirmed(&self) -> bool {
-        !self.has_applied || self.outlets.iter().all(|outlet| outlet.is_confirmed.load(Relaxed))
+        !self.has_applied || self.feedback_deadline.output_buffer().is_none_or(|deadline| Instant::now() < deadline)
     }
 }

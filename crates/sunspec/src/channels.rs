@@ -39,7 +39,7 @@ pub struct ChannelMapping {
     /// Unlimited for a channel that the controller does not use.
     plausible_range: RangeInclusive<f32>,
     /// The reading in normal operation, or 0 if the controller declares none.
-    typical_reading: f32,
+    pub typical_reading: f32,
     /// The reading is their sum.
     terms: Vec<Term>,
 }
@@ -117,6 +117,19 @@ impl ChannelMapping {
             Term::Constant(_) => None,
             Term::Measurement { point, .. } | Term::Flag { point, .. } => Some(*point),
         })
+    }
+
+    /// Returns whether the reading is a state or an alarm, and not a sample of a continuous quantity.
+    pub fn is_discrete(&self) -> bool {
+        self.list_points().any(|point| matches!(point.kind, Kind::Enum16 | Kind::Bitfield32))
+    }
+
+    /// Returns the factor from `point` to the reading, if the reading is that measurement.
+    pub fn find_gain(&self, point: &Point) -> Option<f64> {
+        match self.terms[..] {
+            [Term::Measurement { point: measurement, base }] if measurement == point => Some(base.recip()),
+            _ => None,
+        }
     }
 
     /// The models that the reading comes from. A constant has none.

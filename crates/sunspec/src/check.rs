@@ -1,44 +1,73 @@
 //! Reads each piece of equipment without writing to it, and shows what the gateway makes of it.
 
-use crate::configuration::{EquipmentGroup, check_resolved_writers};
-use crate::connection::{Connection, Endpoint, Identity};
+use crate::configuration::EquipmentGroup;
+use crate::connection::Connection;
+use crate::controls::{Controls, decode_local_control};
+use crate::discovery::discover_equipment;
+use crate::function_writer::FunctionWriter;
+use crate::identities::find_identity_errors;
 use crate::load_test::{Client, list_clients, measure_polls};
-use crate::points::POINTS;
-use crate::writer::decode_local_control;
-use anyhow::{Context, Result, bail, ensure};
+use crate::points::{POINTS, get_point};
+use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
+use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::{Program, StepContext};
 use quorumloop_wire::{LoopId, encode_floats};
-use std::collections::BTreeMap;
-use std::fmt::Write as _;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::sync::Arc;
 
 /// The simulated time for which the controller runs on the readings. The reference inverter's longest trip takes
 /// 300 s.
 const TRIAL_DURATION_NS: i64 = 310_000_000_000;
+/// The equipment's own responses to the grid, each with the measurement that it changes.
+const GRID_MODELS: [(u16, &str); 4] = [(705, "Var"), (706, "W"), (711, "W"), (712, "Var")];
+
+/// What `check-sunspec` does beside its checks.
+pub struct CheckOptions {
+    /// Also lists each implemented point.
+    pub lists_points: bool,
+    /// Commissioning follows, so a difference from the file is no error.
+    pub is_commissioning: bool,
+    /// The user confirms that equipment which model 1 does not identify is the right one.
+    pub accepts_unknown_identity: bool,
+}
+
+/// A loop whose equipment has passed the check.
+#[derive(Clone)]
+pub struct CheckedLoop {
+    pub(crate) name: String,
+    /// Those of its site.
+    pub(crate) groups: Vec<Arc<EquipmentGroup>>,
+    pub(crate) loop_index: usize,
+    /// One for each of `groups`.
+    pub(crate) records: Vec<EquipmentRecord>,
+}
 
 struct Checker<'a> {
     program: &'a Program,
-    /// For each loop of the current sites, the text of each table and then that of the whole loop.
-    sections: Vec<String>,
-    error_count: usize,
+    file: &'a EquipmentFile,
+    options: &'a CheckOptions,
+    /// For each loop of the current sites, the text of each table and then that of the whole loop, with the loop's name.
+    sections: Vec<(String, String)>,
+    /// The loop of each error.
+    failed_loops: Vec<String>,
     /// Those of the current sites, which share addresses.
     clients: Vec<Client>,
-    /// By the identity of a piece of equipment, its unit id and a point: where a setpoint is written to it.
-    writers: BTreeMap<(Identity, u8, String), Endpoint>,
 }
 
 /// Opens the connections that the nodes keep open to one piece of equipment. `held` has those that are checked so far,
 /// and takes `added` if they work. Equipment at its limit refuses the newest or closes the oldest.
 async fn check_connection_count(held: &mut Vec<Client>, mut added: Vec<Client>) -> Result<String> {
-    let address = added[0].connection.endpoint.address.clone();
-    let mut others: Vec<_> = held.iter_mut().filter(|other| other.connection.endpoint.address == address).collect();
+    let address = added[0].connection.transport.endpoint.address.clone();
+    let mut others =
+        Vec::from_iter(held.iter_mut().filter(|other| other.connection.transport.endpoint.address == address));
     let count = others.len() + added.len();
     let result = async {
         for client in &mut added {
             client.connection.open_connection().await?;
         }
-        others.drain(..).chain(&mut added).next().expect("a client is added").connection.find_first_model().await
+        others.drain(..).chain(&mut added).next().expect("a client is added").connection.verify_identity().await
     };
     result.await.with_context(|| {
         format!("the equipment must accept {count} connections at once; if the nodes run, stop them for this check")
@@ -47,10 +76,65 @@ async fn check_connection_count(held: &mut Vec<Client>, mut added: Vec<Client>) 
     Ok(format!("{count} at once"))
 }
 
-async fn check_control(connection: &mut Connection) -> Result<()> {
-    let Some(model) = connection.read_optional_model(802).await? else { return Ok(()) };
-    ensure!(!decode_local_control(model, false)?, "802.LocRemCtl is 1 (local)");
-    Ok(())
+async fn check_control(connection: &mut Connection) -> Result<String> {
+    let record = connection.record.clone();
+    for point in &record.local_control {
+        let is_local = decode_local_control(point, &connection.read_model(point.model_id).await?)?;
+        ensure!(
+            !is_local,
+            "{point} is 1 (local), so the gateway would write nothing; if it is always 1, see local_control"
+        );
+    }
+    let points = record.local_control.iter().map(|point| format!("{point} shows remote control"));
+    let texts = Vec::from_iter(points.chain(record.heartbeats.iter().map(|point| format!("{point} gets a heartbeat"))));
+    Ok(if texts.is_empty() { "no point shows local control".into() } else { texts.join(", ") })
+}
+
+/// Checks what can be checked without a write, and describes the point.
+async fn check_function(
+    group: &EquipmentGroup,
+    writer: &FunctionWriter,
+    connection: &mut Connection,
+) -> Result<String> {
+    let (function, model) = (&writer.function, connection.read_model(704).await?);
+    function.check_scale_factor(writer.scale_factor)?;
+    writer.decode_read_back(&model)?;
+    for (point, _) in writer.list_settings()?.concat() {
+        point.decode_value(&model)?;
+    }
+    let (point, unit) = (function.point, &function.point.unit);
+    let mut text = format!("{point} in steps of {} {unit}", 10_f64.powi(writer.scale_factor));
+    let Some(measurement) = function.measurement else {
+        return Ok(text + if writer.revert_timeout_s.is_some() { "" } else { ", without a revert timer" });
+    };
+    measurement.decode_value(&connection.read_model(701).await?)?;
+    for (model_id, name) in GRID_MODELS {
+        if name == measurement.name
+            && !group.grid_model_ids.contains(&model_id)
+            && connection.record.find_model(model_id).is_ok()
+        {
+            ensure!(
+                get_point(model_id, "Ena").decode_integer(&connection.read_model(model_id).await?) != Some(1),
+                "{model_id}.Ena is 1, so the equipment's own response to the grid adds to the controller's: disable one of \
+                 them, and to keep the equipment's, add {model_id} to the table's list grid_models"
+            );
+        }
+    }
+    if function.is_absolute() && connection.record.find_model(702).is_ok() {
+        let names = if measurement.name == "W" { &["WMaxRtg"][..] } else { &["VarMaxInjRtg", "VarMaxAbsRtg"] };
+        let ratings = connection.read_model(702).await?;
+        let rating =
+            names.iter().filter_map(|name| get_point(702, name).decode_value(&ratings).ok()).fold(0.0, f64::max);
+        let (limit, limit_max) = (function.limit, (rating / function.base.abs()) as f32);
+        ensure!(
+            rating == 0.0 || limit <= limit_max,
+            "limit = {limit} exceeds the rating in model 702: write limit = {limit_max}"
+        );
+    }
+    if measurement.name == "W" && get_point(704, "WRmp").decode_integer(&model).is_none_or(|rate| rate == 0) {
+        text += "; warning: 704.WRmp sets no ramp rate, so the end of a silent clamp can be a step";
+    }
+    Ok(text)
 }
 
 /// Steps the controller on constant `readings`, without a command. It must report no critical condition.
@@ -79,15 +163,15 @@ fn check_controller(program: &Program, loop_id: LoopId, period_ns: i64, mut read
 }
 
 impl Checker<'_> {
-    fn format_row(&mut self, name: &str, result: Result<String>) -> String {
-        self.error_count += usize::from(result.is_err());
+    fn write_section_row(&mut self, section_index: usize, name: &str, result: Result<String>) {
+        let (loop_name, section) = &mut self.sections[section_index];
+        self.failed_loops.extend(result.is_err().then(|| loop_name.clone()));
         let text = result.unwrap_or_else(|error| format!("error: {error:#}"));
-        format!("  {name:32} {}\n", text.trim_end())
+        *section += &format!("  {name:32} {}\n", text.trim_end());
     }
 
-    fn write_row(&mut self, name: &str, result: Result<String>) -> Result<()> {
-        let row = self.format_row(name, result);
-        Ok(self.sections.last_mut().expect("a section has begun").write_str(&row)?)
+    fn write_row(&mut self, name: &str, result: Result<String>) {
+        self.write_section_row(self.sections.len() - 1, name, result);
     }
 
     async fn check_mappings(
@@ -98,8 +182,8 @@ impl Checker<'_> {
     ) -> Result<()> {
         let description = self.program.get_description();
         let mut models = BTreeMap::new();
-        for model_id in group.list_polled_models(|_| true) {
-            models.insert(model_id, connection.read_model(model_id).await.map(<[u16]>::to_vec));
+        for model_id in group.list_mapped_models() {
+            models.insert(model_id, connection.read_model(model_id).await);
         }
         let find_model = |model_id| models[&model_id].as_deref().map_err(|error| anyhow::anyhow!("{error:#}"));
         for mapping in &group.channels {
@@ -109,124 +193,166 @@ impl Checker<'_> {
                 readings[mapping.channel_index] = value;
                 mapping.check_plausibility(value).map(|()| format!("{value} {unit}{note}"))
             });
-            self.write_row(&mapping.name, result)?;
+            self.write_row(&mapping.name, result);
         }
-        for mapping in &group.setpoints {
-            let name = format!("setpoint {}", description.setpoints[mapping.setpoint_index].name);
-            self.write_row(&name, mapping.check_point(connection).await)?;
+        let controls = Controls::new(group, &connection.record)?;
+        let format_name = |index: usize| format!("setpoint {}", description.setpoints[index].name);
+        for writer in &controls.functions {
+            self.write_row(
+                &format_name(writer.function.setpoint_index),
+                check_function(group, writer, connection).await,
+            );
+        }
+        for switch in &controls.switches {
+            let result = find_model(switch.point.model_id).and_then(|model| switch.point.decode_value(model));
+            self.write_row(
+                &format_name(switch.setpoint_index),
+                result.map(|value| format!("{} is {value}", switch.point)),
+            );
         }
         Ok(())
     }
 
-    /// Fails if another address leads to the same equipment, and takes a setpoint for the same point.
-    async fn check_identity(&mut self, group: &EquipmentGroup, connection: &mut Connection) -> Result<()> {
-        let Some(identity) = connection.read_identity().await else { return Ok(()) };
-        let (endpoint, evidence) =
-            (&connection.endpoint, if identity.1.is_some() { "energy counters" } else { "1.SN" });
-        for point in group.setpoints.iter().map(|mapping| mapping.get_exclusive_point()) {
-            if let Some(other) =
-                self.writers.insert((identity.clone(), endpoint.unit_id, point.to_string()), endpoint.clone())
-            {
-                bail!(
-                    "{other} has the same {evidence}, so two loops or setpoints would write {point}: check addresses"
-                );
+    async fn list_points(&mut self, connection: &mut Connection) {
+        for points in POINTS.chunk_by(|first, second| first.model_id == second.model_id) {
+            let Ok(model) = connection.read_model(points[0].model_id).await else { continue };
+            for (point, value) in points.iter().filter_map(|point| Some((point, point.decode_value(&model).ok()?))) {
+                self.write_row(&point.to_string(), Ok(format!("{} {}", value as f32, point.unit)));
             }
         }
-        Ok(())
     }
 
-    async fn list_points(&mut self, connection: &mut Connection) -> Result<()> {
-        for point in POINTS.iter() {
-            if let Ok(value) = connection.read_model(point.model_id).await.and_then(|model| point.decode_value(model)) {
-                self.write_row(&point.to_string(), Ok(format!("{} {}", value as f32, point.unit)))?;
-            }
+    /// Fails if the nodes would refuse the equipment that was `found`, although the loop has been commissioned.
+    fn compare_record(&self, group: &EquipmentGroup, loop_index: usize, found: &EquipmentRecord) -> Result<String> {
+        if !self.file.records.contains_key(&found.loop_name) {
+            return Ok(format!("not yet: run {COMMISSION_COMMAND}"));
         }
-        Ok(())
+        let record = self.file.find_record(group, loop_index)?;
+        ensure!(
+            record.identity == found.identity,
+            "expected {}: correct the address, or run {COMMISSION_COMMAND}",
+            record.identity
+        );
+        let list_scale_factors = |record: &EquipmentRecord| {
+            Vec::from_iter(
+                group
+                    .list_functions()
+                    .map(|function| record.find_function(function).ok().map(|found| found.scale_factor)),
+            )
+        };
+        let is_unchanged = (&record.models, &record.local_control, list_scale_factors(record))
+            == (&found.models, &found.local_control, list_scale_factors(found));
+        ensure!(
+            is_unchanged,
+            "the models, their scale factors or local control have changed: run {COMMISSION_COMMAND}"
+        );
+        Ok("yes".into())
     }
 
-    /// `groups` are those of one site.
+    /// `groups` are those of one site. Returns the records of the equipment that has responded.
     async fn check_loop(
         &mut self,
-        groups: &[EquipmentGroup],
+        groups: &[Arc<EquipmentGroup>],
         loop_index: usize,
         period_ns: i64,
-        lists_points: bool,
-    ) -> Result<()> {
-        let (site, mut readings) = (&groups[0].site, vec![f32::NAN; self.program.get_description().channels.len()]);
-        let (has_setpoints, mut control) = (groups.iter().any(|group| !group.setpoints.is_empty()), Ok(()));
+    ) -> Result<Vec<EquipmentRecord>> {
+        let (site, description, name) =
+            (&groups[0].site, self.program.get_description(), format_loop_name(&groups[0], loop_index));
+        let (mut readings, mut records) = (vec![f32::NAN; description.channels.len()], Vec::new());
+        let has_setpoints = groups.iter().any(|group| !group.setpoints.is_empty());
+        let has_switch = groups.iter().any(|group| group.list_switches().next().is_some());
         for group in groups {
-            let mut connection = group.create_connection(loop_index);
-            self.sections.push(format!("{}/{loop_index} at {}\n", site.name, connection.endpoint));
-            if let Err(error) = connection.open_connection().await {
-                self.write_row("connection", Err(error))?;
-                continue;
+            let title = format!("{}/{} at {}\n", site.name, site.loop_names[loop_index], group.endpoints[loop_index]);
+            self.sections.push((name.clone(), title));
+            let mut connection = match discover_equipment(group, loop_index).await {
+                Ok(connection) => connection,
+                Err(error) => {
+                    self.write_row("equipment", Err(error));
+                    continue;
+                }
+            };
+            let record = EquipmentRecord::clone(&connection.record);
+            self.write_row(
+                "equipment",
+                Ok(format!("{}, up to {} registers per read", record.identity, record.read_count_max)),
+            );
+            if !self.options.is_commissioning {
+                self.write_row("commissioned", self.compare_record(group, loop_index, &record));
             }
             self.check_mappings(group, &mut connection, &mut readings).await?;
-            if let Err(error) = self.check_identity(group, &mut connection).await {
-                self.write_row("serial number", Err(error))?;
+            if self.options.lists_points {
+                self.list_points(&mut connection).await;
             }
-            if lists_points {
-                self.list_points(&mut connection).await?;
+            if has_setpoints {
+                self.write_row("control", check_control(&mut connection).await);
             }
-            let has_writer = has_setpoints && group.needs_writer();
-            if has_writer {
-                control = control.and(check_control(&mut connection).await);
-            }
-            let (description, section_index) = (self.program.get_description(), self.sections.len() - 1);
-            let mut clients = list_clients(group, description, loop_index, has_writer, section_index);
+            let status_model_ids =
+                if has_setpoints { record.list_status_models(group, has_switch) } else { BTreeSet::new() };
+            let mut clients = list_clients(group, description, &connection, status_model_ids, self.sections.len() - 1);
+            records.push(record);
             let Some(first_client) = clients.first_mut() else { continue };
             first_client.connection = connection;
             let result = check_connection_count(&mut self.clients, clients).await;
-            self.write_row("connections", result)?;
+            self.write_row("connections", result);
         }
-        self.sections.push(String::new());
+        self.sections.push((name, String::new()));
         if readings.iter().any(|reading| !reading.is_nan()) {
-            let loop_id = site.loops[loop_index];
-            self.write_row("controller", check_controller(self.program, loop_id, period_ns, readings))?;
+            self.write_row("controller", check_controller(self.program, site.loops[loop_index], period_ns, readings));
         }
-        if let Err(error) = control {
-            self.write_row("control", Err(error.context("the gateway would write nothing")))?;
-        }
-        Ok(())
+        Ok(records)
     }
 }
 
-/// Writes each mapped channel and setpoint to `output`, and with `lists_points` also each implemented point. Returns
-/// the number of errors.
+/// Writes each mapped channel and setpoint of the `selected_loops` to `output`. Returns the number of errors, and the
+/// loops that have none.
 pub fn check_equipment(
-    groups: &[EquipmentGroup],
+    groups: Vec<EquipmentGroup>,
+    selected_loops: &BTreeSet<LoopId>,
     configuration: &Configuration,
-    lists_points: bool,
+    file: &EquipmentFile,
+    options: &CheckOptions,
     output: &mut dyn Write,
-) -> Result<usize> {
-    check_resolved_writers(groups)?;
-    let cluster = &configuration.cluster;
-    let mut checker = Checker {
-        program: &cluster.program,
-        sections: Vec::new(),
-        error_count: 0,
-        clients: Vec::new(),
-        writers: BTreeMap::new(),
-    };
+) -> Result<(usize, Vec<CheckedLoop>)> {
+    let is_selected = |group: &EquipmentGroup| group.site.loops.iter().any(|loop_id| selected_loops.contains(loop_id));
+    let (groups, cluster) =
+        (Vec::from_iter(groups.into_iter().filter(is_selected).map(Arc::new)), &configuration.cluster);
+    ensure!(!groups.is_empty(), "{} has no [[site.sunspec]] table for these loops", configuration.path.display());
+    let (sections, failed_loops, clients) = Default::default();
+    let (mut checker, mut loops) =
+        (Checker { program: &cluster.program, file, options, sections, failed_loops, clients }, Vec::new());
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let mut remaining_groups = groups;
+        let mut remaining_groups = &groups[..];
         for groups in groups.chunk_by(|first, second| first.site.name == second.site.name) {
-            for loop_index in 0..groups[0].endpoints.len() {
-                checker.check_loop(groups, loop_index, cluster.settings.timing.period_ns, lists_points).await?;
+            for (loop_index, _) in groups[0].site.loops.iter().enumerate().filter(|(_, id)| selected_loops.contains(id))
+            {
+                let records = checker.check_loop(groups, loop_index, cluster.settings.timing.period_ns).await?;
+                loops.push(CheckedLoop {
+                    name: format_loop_name(&groups[0], loop_index),
+                    groups: groups.into(),
+                    loop_index,
+                    records,
+                });
             }
             remaining_groups = &remaining_groups[groups.len()..];
             let mut endpoints = remaining_groups.iter().flat_map(|group| &group.endpoints);
             if endpoints.any(|endpoint| {
-                checker.clients.iter().any(|client| client.connection.endpoint.address == endpoint.address)
+                checker.clients.iter().any(|client| client.connection.transport.endpoint.address == endpoint.address)
             }) {
                 continue;
             }
             for (section_index, name, result) in measure_polls(std::mem::take(&mut checker.clients)).await {
-                let row = checker.format_row(name, result);
-                checker.sections[section_index].push_str(&row);
+                checker.write_section_row(section_index, name, result);
             }
-            checker.sections.drain(..).try_for_each(|section| output.write_all(section.as_bytes()))?;
+            checker.sections.drain(..).try_for_each(|(_, section)| output.write_all(section.as_bytes()))?;
         }
-        Ok(checker.error_count)
-    })
+        anyhow::Ok(())
+    })?;
+    let records = loops.iter_mut().flat_map(|checked| &mut checked.records).collect();
+    for (name, error) in find_identity_errors(records, file, options.accepts_unknown_identity) {
+        writeln!(output, "{name}: error: {error}")?;
+        checker.failed_loops.push(name);
+    }
+    let failed_loops = BTreeSet::from_iter(&checker.failed_loops);
+    loops.retain(|checked| !failed_loops.contains(&checked.name));
+    Ok((checker.failed_loops.len(), loops))
 }

@@ -1,26 +1,26 @@
 //! Reads and validates the `[[site.sunspec]]` tables.
 
 use crate::channels::ChannelMapping;
-use crate::connection::{Connection, Endpoint};
+use crate::function::Function;
 use crate::heartbeat::BATTERY_MODEL_IDS;
-use crate::setpoints::{SetpointMapping, Target};
-use anyhow::{Context, Result, ensure};
+use crate::points::Point;
+use crate::setpoints::SetpointMapping;
+use crate::switch::Switch;
+use crate::transport::Endpoint;
+use anyhow::{Context, Result, bail, ensure};
 use quorumloop_configuration::{Address, Configuration, Site};
 use quorumloop_controller::{Description, UNLIMITED_RANGE};
 use quorumloop_files::toml_file::{check_range, parse_toml};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::ToSocketAddrs;
-use std::sync::mpsc;
-use std::time::{Duration, Instant};
-use toml::{Table, Value};
+use std::time::Duration;
+use toml::{Spanned, Value};
 
 const DEFAULT_INTERVAL_MS: u32 = 40;
 const DEFAULT_TIMEOUT_MS: u32 = 500;
 const DEFAULT_REVERT_TIMEOUT_S: u32 = 3;
 const DEFAULT_HEARTBEAT_TIMEOUT_S: u32 = 3;
-/// Host names that take longer to resolve are compared as text.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
+const DEFAULT_OPENING_DELAY_MS: u32 = 200;
 /// The entry of a setpoint that no point takes.
 const UNUSED: &str = "unused";
 
@@ -31,6 +31,7 @@ struct RootTable {
 
 #[derive(Deserialize)]
 struct SiteTable {
+    loops: Option<Vec<String>>,
     #[serde(default)]
     sunspec: Vec<GroupTable>,
 }
@@ -42,18 +43,24 @@ struct GroupTable {
     unit_ids: Option<Vec<u8>>,
     interval_ms: Option<u32>,
     timeout_ms: Option<u32>,
-    revert_timeout_s: Option<u32>,
+    revert_timeout_s: Option<Spanned<u32>>,
     heartbeat_timeout_s: Option<u32>,
+    opening_delay_ms: Option<u32>,
+    local_control: Option<Vec<&'static Point>>,
     #[serde(default)]
-    channels: Table,
+    grid_models: Vec<u16>,
     #[serde(default)]
-    setpoints: Table,
+    scan_addresses: BTreeSet<u16>,
+    #[serde(default)]
+    channels: BTreeMap<String, Spanned<Value>>,
+    #[serde(default)]
+    setpoints: BTreeMap<String, Spanned<Value>>,
 }
 
 /// One `[[site.sunspec]]` table: a piece of equipment for each loop of a site, all with the same mapping.
 pub struct EquipmentGroup {
     pub site: Site,
-    /// By the loop's index in the site.
+    /// One for each of the site's `loops`.
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) interval: Duration,
     /// Half the least age limit of the channels that the controller uses, so that one poll may be lost.
@@ -61,6 +68,13 @@ pub struct EquipmentGroup {
     pub(crate) request_timeout: Duration,
     pub(crate) heartbeat_timeout: Option<Duration>,
     pub(crate) revert_timeout_s: Option<u32>,
+    pub(crate) opening_delay: Duration,
+    /// `None` selects all that the equipment implements.
+    pub(crate) local_control: Option<Vec<&'static Point>>,
+    /// The equipment's own grid functions that may be enabled beside the controller.
+    pub(crate) grid_model_ids: Vec<u16>,
+    /// Where commissioning continues the list of models behind an unreadable one.
+    pub(crate) scan_addresses: BTreeSet<u16>,
     pub(crate) channels: Vec<ChannelMapping>,
     pub(crate) setpoints: Vec<SetpointMapping>,
     pub(crate) unused_setpoint_indexes: Vec<usize>,
@@ -79,10 +93,11 @@ fn find_index<'a>(name: &str, names: impl Iterator<Item = &'a str>) -> Result<us
     index.with_context(|| format!("the controller has none of that name, expected one of: {}", names.join(", ")))
 }
 
-fn list_endpoints(table: &GroupTable, loop_count: usize) -> Result<Vec<Endpoint>> {
-    let unit_ids = table.unit_ids.as_deref().unwrap_or(&[1]);
+/// The lists of `table` have the order of `loop_names`, the site's key `loops`.
+fn list_endpoints(table: &GroupTable, site: &Site, loop_names: Option<&[String]>) -> Result<Vec<Endpoint>> {
+    let (unit_ids, loop_count) = (table.unit_ids.as_deref().unwrap_or(&[1]), site.loops.len());
     for (key, count) in [("addresses", table.addresses.len()), ("unit_ids", unit_ids.len())] {
-        ensure!([1, loop_count].contains(&count), "{key} has {count} entries, but loop_count is {loop_count}");
+        ensure!([1, loop_count].contains(&count), "{key} has {count} entries, but the site has {loop_count} loops");
     }
     // Loops may share equipment that they only read, such as a meter, but a forgotten entry must not look like that.
     let (address, unit_id) = (&table.addresses[0], unit_ids[0]);
@@ -90,17 +105,32 @@ fn list_endpoints(table: &GroupTable, loop_count: usize) -> Result<Vec<Endpoint>
         table.addresses.len().max(unit_ids.len()) == loop_count,
         "two loops would use {address} unit {unit_id}: give addresses or unit_ids one entry for each loop"
     );
-    let pairs = table.addresses.iter().cycle().zip(unit_ids.iter().cycle()).take(loop_count);
-    Ok(pairs.map(|(address, &unit_id)| Endpoint { address: address.clone(), unit_id }).collect())
+    let names = (0..loop_count).map(|index| loop_names.map_or(index.to_string(), |names| names[index].clone()));
+    let pairs = table.addresses.iter().cycle().zip(unit_ids.iter().cycle());
+    let endpoints = pairs.map(|(address, &unit_id)| Endpoint { address: address.clone(), unit_id });
+    let mut endpoints = BTreeMap::from_iter(names.zip(endpoints));
+    let take_endpoint = |name| endpoints.remove(name).with_context(|| format!("the loop {name} has no address"));
+    site.loop_names.iter().map(take_endpoint).collect()
 }
 
 impl EquipmentGroup {
-    fn new(table: GroupTable, site: &Site, configuration: &Configuration) -> Result<Self> {
+    fn new(
+        table: GroupTable,
+        site: &Site,
+        loop_names: Option<&[String]>,
+        configuration: &Configuration,
+    ) -> Result<Self> {
+        let find_line = |offset: usize| 1 + configuration.text[..offset].matches('\n').count();
         let interval_ms = table.interval_ms.unwrap_or(DEFAULT_INTERVAL_MS);
         let timeout_ms = table.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
         let heartbeat_timeout_s = table.heartbeat_timeout_s.unwrap_or(DEFAULT_HEARTBEAT_TIMEOUT_S);
-        let revert_timeout_s =
-            Some(table.revert_timeout_s.unwrap_or(DEFAULT_REVERT_TIMEOUT_S)).filter(|&time| time > 0);
+        let revert_timeout_s = table.revert_timeout_s.as_ref().map_or(DEFAULT_REVERT_TIMEOUT_S, |key| *key.get_ref());
+        let revert_timeout_s = (revert_timeout_s > 0).then_some(revert_timeout_s);
+        let opening_delay_ms = table.opening_delay_ms.unwrap_or(DEFAULT_OPENING_DELAY_MS);
+        check_range("opening_delay_ms", opening_delay_ms, 0..=10_000)?;
+        if let Some(point) = table.local_control.iter().flatten().find(|point| point.name != "LocRemCtl") {
+            bail!("local_control has {point}, expected 715.LocRemCtl or 802.LocRemCtl");
+        }
         check_range("interval_ms", interval_ms, 1..=60_000)?;
         check_range("timeout_ms", timeout_ms, 1..=60_000)?;
         if let Some(timeout_s) = revert_timeout_s.filter(|_| !table.setpoints.is_empty()) {
@@ -110,36 +140,33 @@ impl EquipmentGroup {
         }
         let mut group = Self {
             site: site.clone(),
-            endpoints: list_endpoints(&table, site.loops.len())?,
+            endpoints: list_endpoints(&table, site, loop_names)?,
             interval: Duration::from_millis(interval_ms.into()),
             poll_duration_max: Duration::MAX,
             request_timeout: Duration::from_millis(timeout_ms.into()),
             heartbeat_timeout: (heartbeat_timeout_s > 0).then(|| Duration::from_secs(heartbeat_timeout_s.into())),
             revert_timeout_s,
+            opening_delay: Duration::from_millis(opening_delay_ms.into()),
+            local_control: table.local_control,
+            grid_model_ids: table.grid_models,
+            scan_addresses: table.scan_addresses,
             channels: Vec::new(),
             setpoints: Vec::new(),
             unused_setpoint_indexes: Vec::new(),
         };
         for (name, entry) in &table.channels {
-            group.add_channel(name, entry, configuration).with_context(|| format!("channel {name}"))?;
+            let result = group.add_channel(name, entry.get_ref(), configuration);
+            result.with_context(|| format!("line {}: channel {name}", find_line(entry.span().start)))?;
         }
-        let description = configuration.cluster.program.get_description();
         for (name, entry) in &table.setpoints {
-            group
-                .add_setpoint(name, entry, description, revert_timeout_s)
-                .with_context(|| format!("setpoint {name}"))?;
+            let result = group.add_setpoint(name, entry.get_ref(), configuration.cluster.program.get_description());
+            result.with_context(|| format!("line {}: setpoint {name}", find_line(entry.span().start)))?;
         }
-        for SetpointMapping { setpoint_index, target } in &group.setpoints {
-            let setpoint = &description.setpoints[*setpoint_index];
-            let opens_on_stop =
-                matches!(target, Target::Switch(switch) if switch.is_opening_setpoint(setpoint.safe_value));
-            ensure!(
-                !opens_on_stop || !description.command_fields.is_empty(),
-                "setpoint {}: its safe value disconnects, so each restart needs a `dispatch`: give the controller a \
-                 command field, or remove {} from values",
-                setpoint.name,
-                setpoint.safe_value
-            );
+        if let Some(key) = table.revert_timeout_s.filter(|_| revert_timeout_s.is_none())
+            && let Some(function) = group.list_functions().find(|function| !function.is_limit())
+        {
+            let (line, point) = (find_line(key.span().start), function.point);
+            bail!("line {line}: revert_timeout_s is 0, but {point} needs a revert timer: remove that line");
         }
         ensure!(!table.channels.is_empty() || !table.setpoints.is_empty(), "it has neither channels nor setpoints");
         Ok(group)
@@ -173,24 +200,29 @@ impl EquipmentGroup {
         Ok(())
     }
 
-    fn add_setpoint(
-        &mut self,
-        name: &str,
-        entry: &Value,
-        description: &Description,
-        revert_timeout_s: Option<u32>,
-    ) -> Result<()> {
+    /// The channels must have been added.
+    fn add_setpoint(&mut self, name: &str, entry: &Value, description: &Description) -> Result<()> {
         let index = find_index(name, description.setpoints.iter().map(|setpoint| &*setpoint.name))?;
+        let setpoint = &description.setpoints[index];
         match entry.as_str() {
             Some(UNUSED) => self.unused_setpoint_indexes.push(index),
-            _ => self.setpoints.push(SetpointMapping::from_entry(
-                entry,
-                index,
-                &description.setpoints[index],
-                revert_timeout_s,
-            )?),
+            _ => self.setpoints.push(SetpointMapping::from_entry(entry, index, setpoint, &self.channels)?),
         }
         Ok(())
+    }
+
+    pub(crate) fn list_functions(&self) -> impl Iterator<Item = &Function> {
+        self.setpoints.iter().filter_map(|mapping| match mapping {
+            SetpointMapping::Function(function) => Some(&**function),
+            SetpointMapping::Switch(_) => None,
+        })
+    }
+
+    pub(crate) fn list_switches(&self) -> impl Iterator<Item = &Switch> {
+        self.setpoints.iter().filter_map(|mapping| match mapping {
+            SetpointMapping::Switch(switch) => Some(switch),
+            SetpointMapping::Function(_) => None,
+        })
     }
 
     /// Returns the models that a sensor node reads for the channel indexes that it `supplies`.
@@ -203,21 +235,13 @@ impl EquipmentGroup {
         model_ids
     }
 
-    /// Returns whether the mapping needs the model, so that its absence is an error.
-    pub(crate) fn uses_model(&self, model_id: u16) -> bool {
-        self.setpoints.iter().any(|mapping| mapping.get_exclusive_point().model_id == model_id)
-            || self.list_polled_models(|_| true).contains(&model_id)
-    }
-
-    pub(crate) fn create_connection(&self, loop_index: usize) -> Connection {
-        Connection::new(self.endpoints[loop_index].clone(), self.request_timeout)
-    }
-
-    /// Returns whether an actuator node that writes to any of the site's equipment connects to this one. It also reads
-    /// the equipment that can show local control or a disconnection.
-    pub(crate) fn needs_writer(&self) -> bool {
-        let mut points = self.channels.iter().flat_map(ChannelMapping::list_points);
-        !self.setpoints.is_empty() || points.any(|point| point.model_id != 701 || point.name == "ConnSt")
+    /// Returns the models that the equipment must have.
+    pub(crate) fn list_mapped_models(&self) -> BTreeSet<u16> {
+        let mut model_ids = self.list_polled_models(|_| true);
+        model_ids.extend(self.setpoints.iter().map(|mapping| mapping.get_exclusive_point().model_id));
+        model_ids.extend(self.list_functions().filter_map(|function| Some(function.measurement?.model_id)));
+        model_ids.extend(self.local_control.iter().flatten().map(|point| point.model_id));
+        model_ids
     }
 }
 
@@ -238,46 +262,28 @@ fn check_coverage(groups: &[EquipmentGroup], site: &Site, configuration: &Config
         let is_complete = names.is_empty() || indexes.is_disjoint(&mapped_indexes);
         ensure!(is_complete, "the controller needs these channels too: {}", names.join(", "));
     }
-    let mapped_indexes = groups.iter().flat_map(|group| &group.setpoints).map(|mapping| &mapping.setpoint_index);
+    let mapped_indexes = groups.iter().flat_map(|group| &group.setpoints).map(SetpointMapping::get_setpoint_index);
     let listed_indexes: BTreeSet<_> =
-        mapped_indexes.chain(groups.iter().flat_map(|group| &group.unused_setpoint_indexes)).collect();
+        mapped_indexes.chain(groups.iter().flat_map(|group| group.unused_setpoint_indexes.clone())).collect();
     for (index, setpoint) in setpoints.iter().enumerate().filter(|_| !listed_indexes.is_empty()) {
         ensure!(listed_indexes.contains(&index), "the setpoint {} needs a point, or {UNUSED:?}", setpoint.name);
     }
     Ok(())
 }
 
-/// `aliases` has the IP addresses of host names.
-fn check_exclusive_writers(groups: &[EquipmentGroup], aliases: &BTreeMap<String, BTreeSet<String>>) -> Result<()> {
+/// Commissioning finds one device at two addresses, by its identity.
+fn check_exclusive_writers(groups: &[EquipmentGroup]) -> Result<()> {
     let mut targets = BTreeSet::new();
     for group in groups {
         for point in group.setpoints.iter().map(SetpointMapping::get_exclusive_point) {
-            for endpoint in &group.endpoints {
-                let Endpoint { address: Address { host, port }, unit_id } = endpoint;
-                let hosts: BTreeSet<_> = aliases.get(host).into_iter().flatten().chain([host]).collect();
-                ensure!(
-                    hosts.into_iter().all(|host| targets.insert((host, port, unit_id, point.model_id, point.offset))),
-                    "two loops or setpoints would write {point} at {endpoint}: check addresses and unit_ids"
-                );
+            if let Some(endpoint) =
+                group.endpoints.iter().find(|&endpoint| !targets.insert((endpoint, point.to_string())))
+            {
+                bail!("two loops or setpoints would write {point} at {endpoint}: check addresses and unit_ids");
             }
         }
     }
     Ok(())
-}
-
-/// Fails if two writers of one point name the same IP address differently.
-pub(crate) fn check_resolved_writers(groups: &[EquipmentGroup]) -> Result<()> {
-    let endpoints = groups.iter().filter(|group| !group.setpoints.is_empty()).flat_map(|group| &group.endpoints);
-    let hosts: BTreeSet<_> = endpoints.map(|endpoint| endpoint.address.host.clone()).collect();
-    let ((sender, receiver), deadline) = (mpsc::channel(), Instant::now() + RESOLUTION_TIMEOUT);
-    std::thread::Builder::new().name("sunspec-resolver".into()).spawn(move || {
-        hosts.into_iter().try_for_each(|host| {
-            let addresses = (&*host, 0).to_socket_addrs().into_iter().flatten();
-            sender.send((host, addresses.map(|address| address.ip().to_canonical().to_string()).collect()))
-        })
-    })?;
-    let aliases = std::iter::from_fn(|| receiver.recv_timeout(deadline - Instant::now()).ok()).collect();
-    check_exclusive_writers(groups, &aliases)
 }
 
 /// Returns the tables of all sites, in the order of the file.
@@ -285,16 +291,16 @@ pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGrou
     let convert_tables = || {
         let (root, mut groups) =
             (parse_toml::<RootTable>(&configuration.text).map_err(anyhow::Error::msg)?, Vec::new());
-        for (site, table) in configuration.sites.iter().zip(root.site) {
+        for (site, SiteTable { loops, sunspec }) in configuration.sites.iter().zip(root.site) {
             let first_index = groups.len();
-            for (number, table) in (1..).zip(table.sunspec) {
-                let group = EquipmentGroup::new(table, site, configuration);
+            for (number, table) in (1..).zip(sunspec) {
+                let group = EquipmentGroup::new(table, site, loops.as_deref(), configuration);
                 groups.push(group.with_context(|| format!("[[site.sunspec]] number {number} of site {}", site.name))?);
             }
             check_coverage(&groups[first_index..], site, configuration)
                 .with_context(|| format!("[[site.sunspec]] of site {}", site.name))?;
         }
-        check_exclusive_writers(&groups, &BTreeMap::new()).map(|()| groups)
+        check_exclusive_writers(&groups).map(|()| groups)
     };
     convert_tables().with_context(|| configuration.path.display().to_string())
 }

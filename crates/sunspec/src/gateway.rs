@@ -1,10 +1,11 @@
 //! Runs a sensor or an actuator node on its site's SunSpec equipment.
 
-use crate::actuator::GatewayActuator;
-use crate::commands::CommandMonitor;
-use crate::configuration::{EquipmentGroup, check_resolved_writers, get_age_limit, list_equipment};
+use crate::arm::{LoopStates, add_handlers};
+use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
+use crate::connection::Connection;
 use crate::loop_state::LoopState;
 use crate::poller::Poller;
+use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
 use crate::scheduler::Scheduler;
 use crate::sensor::GatewaySensor;
 use crate::writer::Writer;
@@ -12,12 +13,17 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::NodeKind;
 use quorumloop_daemon::Daemon;
+use quorumloop_engine::LoopName;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The SunSpec equipment of one node.
 pub struct Gateway {
     groups: Vec<Arc<EquipmentGroup>>,
+    file: EquipmentFile,
+    /// By a loop's name: its index in the site.
+    loop_indexes: HashMap<String, usize>,
     period: Duration,
     /// By channel index. `None` for a channel that the node does not supply.
     age_limits: Arc<[Option<Duration>]>,
@@ -40,7 +46,6 @@ impl Gateway {
         };
         let mut groups = list_equipment(configuration)?;
         if daemon.node.kind == NodeKind::Actuator && groups.iter().any(is_used) {
-            check_resolved_writers(&groups)?;
             groups.retain(|group| group.site.actuator == node_id);
         } else {
             groups.retain(is_used);
@@ -51,8 +56,26 @@ impl Gateway {
             groups.is_empty() || daemon.node.device.is_none(),
             "{name} has both a table `device` and [[site.sunspec]]"
         );
+        let Some(site) = groups.first().map(|group| &group.site) else { return Ok(None) };
+        let (file, loop_indexes) =
+            (EquipmentFile::read_file(configuration)?, HashMap::from_iter(site.loop_names.iter().cloned().zip(0..)));
+        ensure!(
+            !file.records.is_empty(),
+            "{} is missing or empty: run {COMMISSION_COMMAND}, and copy that file to this host",
+            file.path.display()
+        );
         let period = Duration::from_nanos(configuration.cluster.settings.timing.period_ns as u64);
-        Ok((!groups.is_empty()).then(|| Self { groups, period, age_limits: age_limits.into() }))
+        let gateway = Self { groups, file, loop_indexes, period, age_limits: age_limits.into() };
+        // A loop that is not commissioned only raises an alarm, so that it does not stop the others.
+        if !gateway.loop_indexes.values().any(|&index| gateway.find_records(index).is_ok()) {
+            gateway.find_records(0)?;
+        }
+        Ok(Some(gateway))
+    }
+
+    /// Returns one for each of `groups`.
+    fn find_records(&self, loop_index: usize) -> Result<Vec<&EquipmentRecord>> {
+        self.groups.iter().map(|group| self.file.find_record(group, loop_index)).collect()
     }
 
     /// Runs the node until SIGTERM or SIGINT.
@@ -68,30 +91,43 @@ impl Gateway {
     }
 
     fn run_sensor(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
+        let health = daemon.device_health.clone();
         daemon.run_named_sensor(|name| {
-            let mut sensor = GatewaySensor::new(self.period);
-            for group in &self.groups {
+            let (mut sensor, loop_index) = (GatewaySensor::new(self.period), self.loop_indexes[name.name]);
+            let records =
+                self.find_records(loop_index).inspect_err(|error| health.create_reporter(name).report_error(error));
+            for (group, record) in self.groups.iter().zip(records.unwrap_or_default()) {
                 let poller = Poller::new(&mut sensor, group, &self.age_limits);
-                scheduler.start_cycles(group, name, poller);
+                scheduler.start_cycles(name, Connection::new(group, loop_index, record), poller);
             }
             Ok(Box::new(sensor))
         })
     }
 
-    fn run_actuator(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
-        let cluster = daemon.configuration.cluster.clone();
-        let commands = CommandMonitor::start_queries(daemon.create_configuration_reader())?;
+    fn start_writers(&self, name: LoopName, state: LoopState, scheduler: &Scheduler) -> Result<Arc<Mutex<LoopState>>> {
+        let (loop_index, state) = (self.loop_indexes[name.name], Arc::new(Mutex::new(state)));
+        let records = self.find_records(loop_index)?;
+        for (index, writer) in Writer::create_writers(&self.groups, &records, &state)? {
+            scheduler.start_cycles(name, Connection::new(&self.groups[index], loop_index, records[index]), writer);
+        }
+        Ok(state)
+    }
+
+    fn run_actuator(&self, mut daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
+        let (cluster, health, states) =
+            (daemon.configuration.cluster.clone(), daemon.device_health.clone(), LoopStates::default());
+        let read_configuration = Mutex::new(daemon.create_configuration_reader());
+        let read_operator_key = move || read_configuration.lock()().operator_public_key;
+        add_handlers(&mut daemon.handlers, daemon.node.public_key, read_operator_key, states.clone())?;
         let result = daemon.run_named_actuator(|name| {
-            let loop_id = cluster.get_sites().find_loop(name).expect("the name is from the configuration");
-            let mut actuator =
-                GatewayActuator::new(self.groups.iter().flat_map(|group| group.setpoints.clone()).collect());
+            let shown_name = format!("{}/{}", self.groups[0].site.name, name.name);
+            let (state, actuator) = LoopState::new(shown_name, &self.groups, &cluster.program, self.period);
             if self.groups.iter().any(|group| !group.setpoints.is_empty()) {
-                let state = LoopState::new(&mut actuator, loop_id, &cluster.program, &commands, self.period);
-                let (state, groups) =
-                    (Arc::new(Mutex::new(state)), self.groups.iter().filter(|group| group.needs_writer()));
-                // The loop must know all its tables before one of them writes.
-                let writers: Vec<_> = groups.map(|group| (group, Writer::new(group, &state))).collect();
-                writers.into_iter().for_each(|(group, writer)| scheduler.start_cycles(group, name, writer));
+                let state = self
+                    .start_writers(name, state, scheduler)
+                    .inspect_err(|error| health.create_reporter(name).report_error(error));
+                let key = format_loop_name(&self.groups[0], self.loop_indexes[name.name]);
+                states.lock().insert(key, state.map_err(|error| error.to_string()));
             }
             Ok(Box::new(actuator))
         });

@@ -3,24 +3,29 @@
 //! The engine's workers only exchange values with wait-free buffers. One other thread does all Modbus I/O.
 
 mod actuator;
+mod arm;
 mod channels;
 mod check;
-mod commands;
+mod commissioning;
 mod configuration;
 mod connection;
+mod controls;
+mod discovery;
 mod entry;
 mod function;
+mod function_writer;
 mod gateway;
 mod heartbeat;
+mod identities;
 mod load_test;
 mod loop_state;
-mod model_gaps;
 mod points;
 mod poller;
-mod position;
+mod proof;
 mod read_back_lag;
+mod records;
 mod response_filter;
-mod saved_addresses;
+mod saturation;
 mod scheduler;
 mod sensor;
 mod setpoints;
@@ -31,9 +36,13 @@ mod switch;
 #[cfg(test)]
 mod test_support;
 mod timer;
+mod transport;
 mod units;
 mod writer;
 
-pub use check::check_equipment;
+pub use arm::arm_loops;
+pub use check::{CheckOptions, check_equipment};
+pub use commissioning::{check_stopped_actuators, commission_loops, describe_test_power};
 pub use configuration::{EquipmentGroup, list_equipment};
 pub use gateway::Gateway;
+pub use records::EquipmentFile;

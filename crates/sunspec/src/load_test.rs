@@ -4,7 +4,7 @@
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::heartbeat::{Heartbeat, HeartbeatPending};
-use crate::setpoints::Target;
+use crate::transport::Transport;
 use anyhow::{Result, ensure};
 use quorumloop_controller::Description;
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ pub struct Client {
     pub connection: Connection,
     section_index: usize,
     model_ids: BTreeSet<u16>,
-    /// Short reads stand in for these.
+    /// Reads of model 1 stand in for these.
     write_count: usize,
     interval: Duration,
     /// `None` for the actuator node.
@@ -29,23 +29,27 @@ pub struct Client {
     heartbeat: Heartbeat,
 }
 
-/// Returns a client for each sensor node that uses `group`, and one for the actuator node if it `has_writer`.
+/// Returns a client for each sensor node that uses `group`, and one for the actuator node if that reads
+/// `status_model_ids`.
 /// [`measure_polls`] returns `section_index` with their results.
 pub fn list_clients(
     group: &EquipmentGroup,
     description: &Description,
-    loop_index: usize,
-    has_writer: bool,
+    connection: &Connection,
+    status_model_ids: BTreeSet<u16>,
     section_index: usize,
 ) -> Vec<Client> {
     let create_client = |model_ids, write_count, poll_duration_max| Client {
-        connection: group.create_connection(loop_index),
+        connection: Connection::from_transport(
+            Transport::new(connection.transport.endpoint.clone(), group.request_timeout),
+            connection.record.clone(),
+        ),
         section_index,
         model_ids,
         write_count,
         interval: group.interval,
         poll_duration_max,
-        revert_timeout_s: group.revert_timeout_s.filter(|_| write_count > 0),
+        revert_timeout_s: group.revert_timeout_s.filter(|_| write_count > 1),
         heartbeat: Heartbeat::new(group.heartbeat_timeout),
     };
     let mut clients = Vec::new();
@@ -58,11 +62,9 @@ pub fn list_clients(
             clients.push(create_client(group.list_polled_models(supplies), 0, Some(group.poll_duration_max)));
         }
     }
-    if has_writer {
-        let written_ids = group.setpoints.iter().map(|mapping| mapping.get_exclusive_point().model_id);
-        let functions = group.setpoints.iter().filter(|mapping| matches!(mapping.target, Target::Function(_)));
-        // A function's value is written, and then its enable flag.
-        clients.push(create_client(written_ids.chain([701, 802]).collect(), 2 * functions.count(), None));
+    if !status_model_ids.is_empty() {
+        // Each cycle also reads the identity.
+        clients.push(create_client(status_model_ids, 1 + group.list_functions().count(), None));
     }
     clients
 }
@@ -73,12 +75,12 @@ impl Client {
         self.connection.start_cycle().await?;
         let started_at = Instant::now();
         for &model_id in &self.model_ids {
-            if let (802, Some(model)) = (model_id, self.connection.read_optional_model(model_id).await?) {
-                self.heartbeat.record_response(model);
+            if let (802, model) = (model_id, self.connection.read_model(model_id).await?) {
+                self.heartbeat.record_response(&model);
             }
         }
         for _ in 0..self.write_count {
-            self.connection.read_marker().await?;
+            self.connection.verify_identity().await?;
         }
         let duration = started_at.elapsed();
         sleep_until(started_at + self.interval.min(Duration::from_secs(1))).await;
@@ -139,7 +141,9 @@ mod tests {
         let (configuration, mut group) = create_example_group();
         for (sources, expected_count) in [([4, 4, 4], 2), ([4, 4, 6], 3), ([4, 6, 7], 4)] {
             group.site.sources = sources.into();
-            let clients = list_clients(&group, configuration.cluster.program.get_description(), 0, true, 0);
+            let (description, connection) =
+                (configuration.cluster.program.get_description(), Connection::new(&group, 0, &Default::default()));
+            let clients = list_clients(&group, description, &connection, [704].into(), 0);
             assert_eq!(clients.len(), expected_count);
         }
     }

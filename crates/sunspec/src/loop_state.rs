@@ -1,30 +1,25 @@
-//! What the writers of one loop share: local control, the position of the switches, and the feedback.
+//! The state machine that the writers of one loop share. It follows from the last reads and setpoints, so a restarted
+//! node needs no stored state: the equipment's own registers say whether it is armed.
 //!
-//! A loop either *follows* the agreed setpoints or *holds* the safe ones. It starts by holding, and follows once all its
-//! equipment is prepared and connected. It holds again when any is disconnected or in local control, or after
-//! [`FAILURE_TIMEOUT`] of errors. While the equipment does not have the agreed setpoints, the loop gets no feedback, and
-//! each such interruption is long enough to make the controller ramp up from 0.
+//! While the equipment does not have the agreed setpoints, the loop gets no feedback, and each such interruption is long
+//! enough to make the controller ramp up from 0.
 
 use crate::actuator::{GatewayActuator, Setpoints, WritableRange};
-use crate::commands::{AppliedPeriod, CommandMonitor, Lockout};
-use crate::function::{Function, Unconfirmed};
-use crate::position::{Position, PositionTracker, SwitchRequest};
-use crate::setpoints::{SetpointMapping, Target};
+use crate::configuration::EquipmentGroup;
+use crate::controls::{CLOSING_STAGE, get_stage_timeout};
+use crate::function::Function;
 use crate::switch::Switch;
-use crate::timer::Timer;
 use anyhow::{Result, ensure};
 use quorumloop_controller::Program;
-use quorumloop_wire::{LoopId, Time};
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::sync::Notify;
 use tokio::time::Instant;
-use triple_buffer::Output;
+use triple_buffer::{Input, Output, triple_buffer};
 
-/// Shorter errors leave the output as it is. The shortest revert timer is 2 s.
+/// Shorter errors leave the state as it is. The shortest revert timer is 2 s.
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A trip waits for a response for this time, which covers one TCP retransmission, beyond twice the usual time.
+pub const RESPONSE_DELAY_MIN: Duration = Duration::from_millis(250);
 /// The least time without feedback, beyond [`INTERRUPTION_PERIODS`]. The reference inverter takes feedback as stale after
 /// 100 ms, and restarts its ramp 1 s later.
 const INTERRUPTION_MIN: Duration = Duration::from_millis(1150);
@@ -34,352 +29,305 @@ const INTERRUPTION_PERIODS: u32 = 8;
 /// The engine calls a device once per period. After this many periods and [`AGE_LIMIT_MIN`], its workers have stopped.
 const AGE_LIMIT_PERIODS: u32 = 3;
 const AGE_LIMIT_MIN: Duration = Duration::from_millis(100);
-/// A trip waits this many intervals for a late response.
-const RESPONSE_DELAY_INTERVALS: u32 = 4;
-/// It waits at least this long, which covers one TCP retransmission.
-const RESPONSE_DELAY_MIN: Duration = Duration::from_millis(250);
 
-/// Returns [`Preemption::delay_max`](crate::connection::Preemption::delay_max) for a table with this `interval`.
-pub fn compute_response_delay_max(interval: Duration) -> Duration {
-    RESPONSE_DELAY_MIN.max(RESPONSE_DELAY_INTERVALS * interval)
+/// The first that applies. In addition, a connection refuses each write until it has verified its equipment.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum State {
+    /// The last value that was read is local control. Nothing is written.
+    Local,
+    /// Local control has not been read yet, or the node has no setpoints yet. No setpoint is written.
+    Unverified,
+    /// The setpoints open a switch. The safe values are written, and then each such switch while it is closed.
+    Opening,
+    /// Reads or writes fail, or the equipment is not armed. The safe values are written.
+    Holding,
+    Following,
 }
 
-/// Returns how long a switch that must open waits for the reads of the other tables. In that time, one with the same
-/// `interval` preempts a late read and repeats it.
-fn compute_opening_delay_max(interval: Duration) -> Duration {
-    compute_response_delay_max(interval) + 2 * interval
+/// How far one table has come since the setpoints began to open a switch.
+#[derive(Clone, Copy, Default)]
+pub struct OpeningProgress {
+    pub has_tried_zero: bool,
+    /// When the equipment had accepted the safe values.
+    pub zeroed_at: Option<Instant>,
+    /// A later read has shown no power.
+    pub is_idle: bool,
+    pub has_tried_opening: bool,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("the equipment is in local control (802.LocRemCtl is 1), so nothing is written")]
-pub struct LocalControl;
+/// How far one table has come in the present stage of arming.
+#[derive(Clone, Default)]
+pub struct ArmingProgress {
+    pub has_written: bool,
+    /// What a read of this stage has shown instead of its settings. `None` before such a read.
+    pub difference: Option<Result<(), String>>,
+}
 
 /// What the writer of one table last found.
 #[derive(Default)]
 pub struct TableStatus {
-    /// The last value of `802.LocRemCtl` that could be read. It is `false` for equipment that has no such point.
+    /// `None` until each of its points for local control has been read.
     pub is_local: Option<bool>,
-    /// Its functions are prepared, and their read-back is the safe value.
+    /// Its reads have shown the armed settings and closed switches.
+    pub is_armed: bool,
+    /// Its last reads have succeeded, and shown the safe values.
     pub has_safe_values: bool,
-    /// It had a connection after its last reads.
-    pub is_connected: bool,
-    /// Starts its next cycle at once.
-    pub wakeup: Arc<Notify>,
-    /// Of its mappings among the loop's.
-    mapping_indexes: Range<usize>,
-    /// When it last began to read its indicators, and whether that succeeded.
-    last_read: Option<(Instant, bool)>,
-    was_ever_readable: bool,
-    /// It lasts while one of its functions is disabled at the equipment's panel.
-    function_lockout: Option<Lockout>,
-    /// It starts at the last read of an enabled power limit, and becomes `function_lockout` if a restart of the equipment
-    /// may have disabled that. A limit that was dispatched during the restart is thus enabled, which raises no power.
-    power_limit_lockout: Option<Lockout>,
+    /// A trip abandons a request that has taken longer.
+    pub response_delay_max: Duration,
+    pub opening: OpeningProgress,
+    pub arming: ArmingProgress,
+    /// `None` for a table without functions, for which no switch waits.
+    opening_delay: Option<Duration>,
     is_success: bool,
-    failure_timer: Timer,
     /// For its next successful cycle.
     success_deadline: Option<Instant>,
 }
 
+pub enum Arming {
+    Running { stage: usize, deadline: Instant },
+    Finished(Result<(), String>),
+}
+
 pub struct LoopState {
-    loop_id: LoopId,
-    /// Those of all tables.
-    mappings: Vec<SetpointMapping>,
-    /// One per mapping. The feedback is clamped to them.
-    writable_ranges: Arc<[WritableRange]>,
+    /// As the operator's commands take it.
+    pub name: String,
+    /// Those of all tables, like `switches`.
+    functions: Vec<Function>,
+    switches: Vec<Switch>,
+    /// One per function. The feedback is clamped to them.
+    pub writable_ranges: Arc<[WritableRange]>,
     pub tables: Vec<TableStatus>,
-    pub tracker: PositionTracker,
     program: Program,
-    commands: CommandMonitor,
     period: Duration,
     setpoints: Output<Setpoints>,
     /// Some of them were agreed ones.
     has_applied: bool,
-    /// [`Self::check_control`] has succeeded after a read.
-    has_had_control: bool,
     /// When the setpoints were first seen to open a switch, while they do.
     opening_requested_at: Option<Instant>,
-    /// After the last reads, the setpoints have opened a switch and the position has permitted that.
-    was_opening_due: bool,
+    pub arming: Arming,
+    /// How the power has moved against its setpoint. No register shows that at 0 kW, so it lasts until `arm`.
+    pub reversal: Option<String>,
     is_following: bool,
     /// The equipment has the agreed setpoints, because it follows them or because they are safe.
-    is_confirmed: Arc<AtomicBool>,
+    is_confirmed: bool,
+    /// Ends the feedback when a cycle is overdue, even while a request waits for its timeout.
+    feedback_deadline: Input<Option<Instant>>,
     /// When the feedback last ended.
     interrupted_at: Instant,
 }
 
 impl LoopState {
     pub fn new(
-        actuator: &mut GatewayActuator,
-        loop_id: LoopId,
+        name: String,
+        groups: &[Arc<EquipmentGroup>],
         program: &Program,
-        commands: &CommandMonitor,
         period: Duration,
-    ) -> Self {
-        let (setpoints, is_confirmed) = actuator.add_outlet(program.get_default_setpoints());
-        Self {
-            loop_id,
-            mappings: Vec::new(),
+    ) -> (Self, GatewayActuator) {
+        let functions = Vec::from_iter(groups.iter().flat_map(|group| group.list_functions().cloned()));
+        // Without setpoints for the equipment, the feedback never ends.
+        let has_setpoints = groups.iter().any(|group| !group.setpoints.is_empty());
+        let (feedback_deadline, deadlines) = triple_buffer(&has_setpoints.then(Instant::now));
+        let (actuator, setpoints) = GatewayActuator::new(functions.clone(), program.get_default_setpoints(), deadlines);
+        let state = Self {
+            name,
+            functions,
+            switches: groups.iter().flat_map(|group| group.list_switches().cloned()).collect(),
             writable_ranges: actuator.writable_ranges.clone(),
             tables: Vec::new(),
-            tracker: PositionTracker::default(),
             program: program.clone(),
-            commands: commands.clone(),
             period,
             setpoints,
             has_applied: false,
-            has_had_control: false,
             opening_requested_at: None,
-            was_opening_due: false,
+            arming: Arming::Finished(Err("the actuator node has restarted".into())),
+            reversal: None,
             is_following: false,
-            is_confirmed,
+            is_confirmed: false,
+            feedback_deadline,
             interrupted_at: Instant::now(),
-        }
+        };
+        (state, actuator)
     }
 
-    /// Returns the table's index. The tables must have the mappings of the loop's [`GatewayActuator`], in the same order.
-    pub fn add_table(&mut self, mappings: &[SetpointMapping]) -> usize {
-        let mapping_indexes = self.mappings.len()..self.mappings.len() + mappings.len();
-        self.mappings.extend_from_slice(mappings);
-        self.tables.push(TableStatus { mapping_indexes, ..TableStatus::default() });
+    /// Returns the table's index.
+    pub fn add_table(&mut self, group: &EquipmentGroup, has_local_control: bool) -> usize {
+        let opening_delay = group.list_functions().next().map(|_| group.opening_delay);
+        let is_local = (!has_local_control).then_some(false);
+        self.tables.push(TableStatus {
+            is_local,
+            opening_delay,
+            response_delay_max: RESPONSE_DELAY_MIN,
+            ..TableStatus::default()
+        });
         self.tables.len() - 1
     }
 
-    fn has_switch(&self, values: &[f32], is_match: fn(&Switch, f32) -> bool) -> bool {
-        self.mappings.iter().any(|SetpointMapping { setpoint_index, target }| {
-            matches!(target, Target::Switch(switch) if is_match(switch, values[*setpoint_index]))
-        })
+    pub fn has_switch(&self) -> bool {
+        !self.switches.is_empty()
     }
 
     /// Returns the latest setpoints, or the safe ones if those are old.
-    pub fn read_setpoints(&mut self) -> Setpoints {
+    pub fn read_setpoints(&mut self) -> &Setpoints {
         self.setpoints.update();
         let (latest, age_limit) =
             (self.setpoints.output_buffer_mut(), AGE_LIMIT_MIN.max(AGE_LIMIT_PERIODS * self.period));
         if latest.received_at.is_some_and(|received_at| received_at.elapsed() > age_limit) {
             self.program.write_final_safe_setpoints(&mut latest.values);
-            latest.applied_period = None;
+            latest.is_applied = false;
         }
-        let setpoints = latest.clone();
-        let is_opening = self.has_switch(&setpoints.values, Switch::is_opening_setpoint);
-        if is_opening && self.opening_requested_at.is_none() {
-            self.tables.iter().for_each(|table| table.wakeup.notify_one());
+        self.has_applied |= latest.is_applied;
+        if !self.switches.iter().any(|switch| switch.is_opened_by(&latest.values)) {
+            self.opening_requested_at = None;
+        } else if self.opening_requested_at.is_none() {
+            self.opening_requested_at = Some(Instant::now());
+            self.tables.iter_mut().for_each(|table| table.opening = OpeningProgress::default());
         }
-        self.has_applied |= setpoints.applied_period.is_some();
-        self.opening_requested_at = is_opening.then(|| self.opening_requested_at.unwrap_or_else(Instant::now));
-        setpoints
+        latest
     }
 
-    /// Returns what the controller would hold if the next period were missed. Until the first application, the
-    /// `equipment_value` counts if its magnitude is lower, because it may be a trip from before a crash.
-    fn compute_held_value(&mut self, setpoint_index: usize, equipment_value: f32) -> f32 {
-        let mut values = self.read_setpoints().values;
-        if !self.has_applied && equipment_value.abs() < values[setpoint_index].abs() {
-            values[setpoint_index] = equipment_value;
+    /// Returns whether each table has been read as in remote control.
+    pub fn is_remote(&self) -> bool {
+        self.tables.iter().all(|table| table.is_local == Some(false))
+    }
+
+    pub fn read_state(&mut self) -> State {
+        let has_setpoints = self.read_setpoints().received_at.is_some();
+        match () {
+            () if self.tables.iter().any(|table| table.is_local == Some(true)) => State::Local,
+            () if !self.is_remote() || !has_setpoints => State::Unverified,
+            () if self.opening_requested_at.is_some() => State::Opening,
+            () if !self.is_following => State::Holding,
+            () => State::Following,
         }
+    }
+
+    /// Returns the declared safe value, or what the controller would hold in a miss if that is lower: a trip such as a
+    /// power limit of 0. Until the first application, a starting node does not raise the `active_value` either.
+    pub fn compute_safe_value(&mut self, function: &Function, active_value: Option<f32>) -> f32 {
+        if function.safe_value == 0.0 {
+            return 0.0;
+        }
+        let (index, mut values) = (function.setpoint_index, self.read_setpoints().values.clone());
+        let select_lower = |first: f32, second: f32| if second.abs() < first.abs() { second } else { first };
+        values[index] = active_value.filter(|_| !self.has_applied).into_iter().fold(values[index], select_lower);
         self.program.write_safe_setpoints(&mut values);
-        values[setpoint_index]
+        select_lower(function.safe_value, values[index])
     }
 
-    /// Limits the feedback of a setpoint to what the table's `function` writes.
-    pub fn publish_writable_range(&self, table_index: usize, setpoint_index: usize, function: &Function) {
-        let indexes = self.tables[table_index].mapping_indexes.clone();
-        for index in indexes.filter(|&index| self.mappings[index].setpoint_index == setpoint_index) {
-            self.writable_ranges[index].store_range(function.get_writable_range());
-        }
+    /// Returns whether the power has ended, or has had its time. A table that accepts no write gets one more timeout.
+    pub fn may_open(&mut self) -> bool {
+        let (State::Opening, Some(requested_at)) = (self.read_state(), self.opening_requested_at) else { return false };
+        self.tables.iter().all(|table| {
+            let zeroed_at = table.opening.zeroed_at.unwrap_or(requested_at + table.response_delay_max);
+            table.opening.is_idle || table.opening_delay.is_none_or(|delay| zeroed_at + delay <= Instant::now())
+        })
     }
 
-    /// Calls [`Function::update_safe_value`] on a writer's `function` and on this state's copy.
-    pub fn update_safe_value(&mut self, setpoint_index: usize, function: &mut Function, equipment_value: f32) {
-        let mut held_value = None;
-        function.update_safe_value(|| *held_value.insert(self.compute_held_value(setpoint_index, equipment_value)));
-        for mapping in self.mappings.iter_mut().filter(|mapping| mapping.setpoint_index == setpoint_index) {
-            if let (Target::Function(copy), Some(value)) = (&mut mapping.target, held_value) {
-                copy.update_safe_value(|| value);
-            }
-        }
+    pub fn is_opening_pending(&mut self, table_index: usize) -> bool {
+        self.read_state() == State::Opening && !self.tables[table_index].opening.has_tried_opening
     }
 
-    fn find_applied_period(&self, setpoints: &Setpoints) -> Option<AppliedPeriod> {
-        let (period, applied_at) = setpoints.applied_period.zip(setpoints.received_at)?;
-        Some(AppliedPeriod { period, applied_at, deadline: (period + 1) * self.period.as_nanos() as Time })
+    /// Returns whether the table has yet to try a write of a trip, for which its reads must not wait.
+    pub fn has_urgent_write(&mut self, table_index: usize) -> bool {
+        self.is_opening_pending(table_index) && (!self.tables[table_index].opening.has_tried_zero || self.may_open())
     }
 
-    pub fn is_following(&self) -> bool {
-        self.is_following && self.is_closed()
-    }
-
-    pub fn is_local(&self) -> bool {
-        self.tables.iter().any(|table| table.is_local == Some(true))
-    }
-
-    /// Fails unless the gateway may write to the loop's equipment.
-    pub fn check_control(&self) -> Result<()> {
-        ensure!(!self.is_local(), LocalControl);
-        let is_known = self.tables.iter().all(|table| table.is_local.is_some());
-        let message = "802.LocRemCtl has not been read from all the loop's equipment, so nothing is written";
-        ensure!(is_known, Unconfirmed(message.into()));
+    /// Fails while nothing may be enabled or closed.
+    pub fn check_arming(&mut self) -> Result<()> {
+        let (state, defaults) = (self.read_state(), self.program.get_default_setpoints());
+        ensure!(state != State::Local, "the equipment is in local control");
+        let trip_values =
+            self.program.get_trip_setpoints().iter().zip(defaults).zip(&self.setpoints.output_buffer().values);
+        let matches =
+            trip_values.filter(|((trip, default), _)| *trip != default).map(|((trip, _), value)| trip == value);
+        let is_tripped = state == State::Opening || matches.reduce(|first, second| first && second) == Some(true);
+        ensure!(!is_tripped, "the loop is tripped: wait until `status` shows that the trip has ended");
         Ok(())
     }
 
-    fn is_closed(&self) -> bool {
-        self.tracker.get_position() == Position::Closed && self.tables.iter().all(|table| table.was_ever_readable)
-    }
-
-    fn is_readable(&self) -> bool {
-        self.tables.iter().all(|table| matches!(table.last_read, Some((_, true))))
-    }
-
-    /// Without a switch, the gateway neither disconnects nor reconnects, and ignores the indicators.
-    pub fn can_disconnect(&self) -> bool {
-        self.mappings.iter().any(SetpointMapping::can_disconnect)
-    }
-
-    fn has_disconnecting_switch(&self, table: &TableStatus) -> bool {
-        self.mappings[table.mapping_indexes.clone()].iter().any(SetpointMapping::can_disconnect)
-    }
-
-    fn wake_other_tables(&self, table_index: usize) {
-        let other_tables = self.tables.iter().enumerate().filter(|&(index, _)| index != table_index);
-        other_tables.for_each(|(_, table)| table.wakeup.notify_one());
-    }
-
-    /// Takes the result of the reads that a table with this `interval` began at `started_at`.
-    pub fn update_position(&mut self, table_index: usize, interval: Duration, started_at: Instant, is_success: bool) {
-        let table = &mut self.tables[table_index];
-        table.last_read = Some((started_at, is_success));
-        table.was_ever_readable |= is_success;
-        if self.check_control().is_err() {
-            self.tables.iter_mut().for_each(|table| table.has_safe_values = false);
-            return self.interrupt_feedback();
+    /// Returns `false` if the loop has no agreed setpoints now, since those may have a trip.
+    pub fn start_arming(&mut self) -> Result<bool> {
+        self.check_arming()?;
+        let is_ready = self.read_setpoints().is_applied;
+        if is_ready && matches!(self.arming, Arming::Finished(_)) {
+            self.reversal = None;
+            self.start_stage(0);
         }
-        if !std::mem::replace(&mut self.has_had_control, true) {
-            // The cycles of the tables that were read earlier have failed, and their intervals may be long.
-            self.wake_other_tables(table_index);
+        Ok(is_ready)
+    }
+
+    fn start_stage(&mut self, stage: usize) {
+        self.tables.iter_mut().for_each(|table| table.arming = ArmingProgress::default());
+        self.arming = Arming::Running { stage, deadline: Instant::now() + get_stage_timeout(stage) };
+    }
+
+    /// Returns the stage with its deadline, which tells it from the same stage of another `arm`.
+    pub fn get_arming_stage(&self) -> Option<(usize, Instant)> {
+        if let Arming::Running { stage, deadline } = self.arming { Some((stage, deadline)) } else { None }
+    }
+
+    fn update_arming(&mut self) {
+        let Some((stage, deadline)) = self.get_arming_stage() else { return };
+        let unread = || Err("the equipment has not been read".into());
+        let shown = self.tables.iter().try_for_each(|table| table.arming.difference.clone().unwrap_or_else(unread));
+        match (self.check_arming(), shown) {
+            (Err(error), _) => self.arming = Arming::Finished(Err(error.to_string())),
+            (_, Ok(())) if stage < CLOSING_STAGE => self.start_stage(stage + 1),
+            (_, shown) if shown.is_ok() || deadline <= Instant::now() => self.arming = Arming::Finished(shown),
+            _ => {}
         }
-        let (setpoints, is_readable) = (self.read_setpoints(), self.is_readable());
-        let applied_period = self.find_applied_period(&setpoints);
-        let oldest_read = self.tables.iter().map(|table| Some(table.last_read?.0)).min().flatten();
-        let can_open = |table: &TableStatus| table.is_connected && self.has_disconnecting_switch(table);
-        let has_switch = can_open(&self.tables[table_index]);
-        let request = match self.opening_requested_at {
-            // No switch can be written, and the next connection reads the indicators first.
-            Some(_) if !self.tables.iter().any(can_open) => SwitchRequest::OpenAfterRead,
-            Some(requested_at) if !is_readable || oldest_read >= Some(requested_at) => {
-                SwitchRequest::Open { is_observed: is_readable }
-            }
-            Some(requested_at) if has_switch && started_at >= requested_at + compute_opening_delay_max(interval) => {
-                SwitchRequest::Open { is_observed: false }
-            }
-            Some(_) => SwitchRequest::OpenAfterRead,
-            None if self.has_switch(&setpoints.values, Switch::is_closing_setpoint) => SwitchRequest::Close,
-            None => SwitchRequest::None,
-        };
-        let find_command = || self.commands.find_command(self.loop_id);
-        self.tracker.update_position(request, is_readable, applied_period, find_command, Instant::now());
-        let is_opening_due = self.opening_requested_at.is_some() && self.tracker.may_open();
-        if !std::mem::replace(&mut self.was_opening_due, is_opening_due) && is_opening_due {
-            // Their switches have waited for this read.
-            self.wake_other_tables(table_index);
-        }
-        self.is_following &= self.is_closed();
     }
 
-    pub fn record_enabled_power_limit(&mut self, table_index: usize) {
-        let (setpoints, mut lockout) = (self.read_setpoints(), Lockout::start_now());
-        lockout.record_period(self.find_applied_period(&setpoints));
-        self.tables[table_index].power_limit_lockout = Some(lockout);
-    }
-
-    /// Returns whether a command permits the table to enable its functions again, one of which `is_disabled`. With
-    /// `is_panel_action`, no restart of the equipment explains that.
-    pub fn update_function_lockout(&mut self, table_index: usize, is_disabled: bool, is_panel_action: bool) -> bool {
-        let setpoints = self.read_setpoints();
-        let applied_period = self.find_applied_period(&setpoints);
-        let TableStatus { function_lockout: lockout, power_limit_lockout, .. } = &mut self.tables[table_index];
-        power_limit_lockout.iter_mut().for_each(|lockout| lockout.record_period(applied_period));
-        let earlier_lockout = power_limit_lockout.take_if(|_| is_disabled).filter(|_| !is_panel_action);
-        *lockout = is_disabled.then(|| lockout.or(earlier_lockout).unwrap_or_else(Lockout::start_now));
-        let find_command = || self.commands.find_command(self.loop_id);
-        lockout.take_if(|lockout| lockout.update_command(applied_period, find_command)).is_some()
-    }
-
-    /// No command that was issued until now will reconnect the equipment or enable a function.
-    pub fn restart_lockouts(&mut self) {
-        self.tracker.lock_out();
-        self.tables.iter_mut().for_each(|table| (table.function_lockout, table.power_limit_lockout) = (None, None));
-    }
-
-    /// Returns whether the setpoints open a switch, and no cycle has yet come far enough to write that.
-    pub fn is_opening_pending(&mut self) -> bool {
-        self.read_setpoints();
-        self.opening_requested_at.is_some() && !self.tracker.may_open() && self.check_control().is_ok()
-    }
-
-    /// Returns whether a pending opening waits for this table. It does not while only unreachable other tables have a switch.
-    pub fn is_preemption_due(&mut self, table_index: usize) -> bool {
-        self.is_opening_pending()
-            && (self.tables.iter().enumerate()).any(|(index, table)| {
-                (index == table_index || table.is_connected) && self.has_disconnecting_switch(table)
-            })
-    }
-
-    pub fn is_ready_to_close(&self) -> bool {
-        self.opening_requested_at.is_none()
-            && self.is_readable()
-            && self.tables.iter().all(|table| table.has_safe_values)
-            && self.has_interruption_passed()
-    }
-
-    fn has_interruption_passed(&self) -> bool {
-        self.interrupted_at.elapsed() >= INTERRUPTION_MIN + INTERRUPTION_PERIODS * self.period
-    }
-
-    pub fn interrupt_feedback(&mut self) {
-        self.is_following = false;
-        if self.is_confirmed.swap(false, Relaxed) {
+    fn interrupt_feedback(&mut self) {
+        if std::mem::take(&mut self.is_confirmed) {
             self.interrupted_at = Instant::now();
+            self.feedback_deadline.write(Some(self.interrupted_at));
         }
     }
 
-    /// Returns whether disconnected equipment is as good as following. The controller then needs its feedback, to end a
-    /// trip and to request the reconnection. Without a command it cannot reconnect, so ended feedback stays off.
-    fn is_idle_as_agreed(&mut self) -> bool {
-        let values = self.read_setpoints().values;
-        let needs_command = matches!(self.tracker.get_position(), Position::LockedOut(lockout) if !lockout.has_command)
-            && self.opening_requested_at.is_none();
-        let is_safe = |SetpointMapping { setpoint_index, target }: &SetpointMapping| match target {
-            Target::Function(function) => function.is_near_safe_value(values[*setpoint_index]),
-            Target::Switch(_) => true,
-        };
-        self.mappings.iter().all(is_safe) && (self.is_confirmed.load(Relaxed) || !needs_command)
-    }
-
-    /// Ends the feedback if the table's next successful cycle is overdue, even if a request still waits for its timeout.
-    pub fn check_progress(&mut self, table_index: usize) -> Result<()> {
-        if self.tables[table_index].success_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
+    /// Holds the safe values at once, for at least one interruption.
+    pub fn stop_following(&mut self) {
+        if std::mem::take(&mut self.is_following) {
             self.interrupt_feedback();
-            // A failed cycle has reported its own cause.
-            ensure!(!self.tables[table_index].is_success, "the write cycle is over {FAILURE_TIMEOUT:?} late");
         }
-        Ok(())
+    }
+
+    /// Returns whether holding the safe values is as good as following. The controller needs its feedback to end a trip.
+    fn has_safe_setpoints(&mut self) -> bool {
+        let values = self.read_setpoints().values.clone();
+        (0..self.functions.len()).all(|index| {
+            let function = self.functions[index].clone();
+            let excess = values[function.setpoint_index] - self.compute_safe_value(&function, None);
+            (if function.is_limit() { excess } else { excess.abs() }) <= function.get_tolerance()
+        })
     }
 
     /// Takes the result of a table's cycle. The next one should end within `cycle_duration_max`.
-    pub fn update_state(&mut self, table_index: usize, is_success: bool, cycle_duration_max: Duration) {
-        let table = &mut self.tables[table_index];
+    pub fn record_cycle(&mut self, table_index: usize, is_success: bool, cycle_duration_max: Duration) {
+        let (table, deadline) = (&mut self.tables[table_index], Instant::now() + FAILURE_TIMEOUT);
         table.is_success = is_success;
-        if is_success {
-            table.success_deadline = Some(Instant::now() + cycle_duration_max + FAILURE_TIMEOUT);
-        }
-        table.failure_timer.update_condition(!is_success);
-        let has_failed = self.tables.iter().any(|table| table.failure_timer.has_lasted(FAILURE_TIMEOUT));
-        let is_ready = self.tables.iter().all(|table| table.is_success) && self.has_interruption_passed();
-        self.is_following = (self.is_following || is_ready) && self.is_closed();
-        if !has_failed
-            && (self.is_following || (is_ready || self.is_confirmed.load(Relaxed)) && self.is_idle_as_agreed())
-        {
-            self.is_confirmed.store(true, Relaxed);
+        table.success_deadline = match is_success {
+            true => Some(deadline + cycle_duration_max),
+            false => table.success_deadline.min(Some(deadline)),
+        };
+        self.update_state();
+    }
+
+    /// Decides between holding and following, and whether the loop gets its feedback.
+    pub fn update_state(&mut self) {
+        self.update_arming();
+        let (state, now) = (self.read_state(), Instant::now());
+        let deadline = self.tables.iter().map(|table| table.success_deadline).min().flatten();
+        let is_working = self.is_remote() && deadline > Some(now);
+        let is_ready = self.tables.iter().all(|table| table.is_success)
+            && now - self.interrupted_at >= INTERRUPTION_MIN + INTERRUPTION_PERIODS * self.period;
+        let is_armed = self.reversal.is_none() && self.tables.iter().all(|table| table.is_armed);
+        self.is_following =
+            is_working && is_armed && (state == State::Following || state == State::Holding && is_ready);
+        let may_confirm = is_working && (is_ready || self.is_confirmed);
+        if self.is_following || may_confirm && self.has_safe_setpoints() {
+            self.is_confirmed = true;
+            self.feedback_deadline.write(deadline);
         } else {
             self.interrupt_feedback();
         }
@@ -415,12 +363,11 @@ mod tests {
 
     #[test]
     fn a_stall_of_the_workers_gives_the_end_of_safe_setpoints_that_change_in_steps() {
-        let (mut actuator, program) = (GatewayActuator::default(), Program::new(StepwiseController).unwrap());
-        let mut state =
-            LoopState::new(&mut actuator, 0, &program, &CommandMonitor::default(), Duration::from_millis(2));
+        let program = Program::new(StepwiseController).unwrap();
+        let (mut state, mut actuator) = LoopState::new(String::new(), &[], &program, Duration::from_millis(2));
         actuator.apply_setpoints(1, &[2000.0]);
         std::thread::sleep(2 * AGE_LIMIT_MIN);
-        let Setpoints { values, applied_period, .. } = state.read_setpoints();
-        assert_eq!((values, applied_period), (vec![0.0], None));
+        let Setpoints { values, is_applied, .. } = state.read_setpoints().clone();
+        assert_eq!((values, is_applied), (vec![0.0], false));
     }
 }

@@ -1,14 +1,15 @@
 //! The points of the supported SunSpec models, and their encoding in registers.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 const SCALE_FACTOR_RANGE: RangeInclusive<f64> = -10.0..=10.0;
 
-/// The numeric points outside repeating groups. A test in `examples/sunspec` compares them with pysunspec2's.
+/// The numeric points outside repeating groups, and of the models 702 and 705 to 712 those that commissioning reads. A
+/// test in `examples/sunspec` compares them with pysunspec2's.
 pub static POINTS: LazyLock<Vec<Point>> = LazyLock::new(|| {
     let rows = csv::Reader::from_reader(&include_bytes!("points.csv")[..]).into_deserialize();
     rows.collect::<Result<_, _>>().expect("points.csv is valid")
@@ -45,10 +46,33 @@ impl fmt::Display for Point {
     }
 }
 
+/// Files name a point as `MODEL.POINT`.
+impl<'de> Deserialize<'de> for &'static Point {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        find_point(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+impl Serialize for Point {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+/// A point and an integer for it.
+pub type Setting = (&'static Point, i128);
+
+/// Fails unless `model` shows the setting.
+pub fn check_setting(model: &[u16], (point, expected): Setting) -> Result<()> {
+    let actual = point.decode_integer(model).with_context(|| format!("{point} is not implemented"))?;
+    ensure!(actual == expected, "{point} is {actual}, expected {expected}");
+    Ok(())
+}
+
 /// Finds the point that `text` names as `MODEL.POINT`.
 pub fn find_point(text: &str) -> Result<&'static Point> {
     let Some(point) = POINTS.iter().find(|point| point.to_string().eq_ignore_ascii_case(text.trim())) else {
-        bail!("there is no point {text:?}: expected a name such as \"701.W\", in model 701, 703, 704, 802 or 803");
+        bail!("there is no point {text:?}: expected a name such as \"701.W\", in model 701, 703, 704, 715, 802 or 803");
     };
     Ok(point)
 }
@@ -58,8 +82,7 @@ pub fn get_point(model_id: u16, name: &str) -> &'static Point {
     POINTS.iter().find(|point| point.model_id == model_id && point.name == name).expect("the model has the point")
 }
 
-/// The number of registers from a model's id to the end of its last numeric point. One request can read them all, so
-/// a value and its scale factor are always of the same instant.
+/// The number of registers from a model's id to the end of its last numeric point.
 pub fn count_model_registers(model_id: u16) -> u16 {
     POINTS.iter().rfind(|point| point.model_id == model_id).map_or(0, |point| point.offset + point.count_registers())
 }
@@ -92,27 +115,23 @@ impl Point {
         [unsigned, unsigned - (1 << (16 * registers.len()))].into_iter().find(|integer| range.contains(integer))
     }
 
-    /// Returns the value of one count, in the point's unit.
-    pub fn decode_resolution(&self, model: &[u16]) -> Result<f64> {
-        let Some(name) = &self.scale_factor else { return Ok(1.0) };
+    pub fn decode_scale_factor(&self, model: &[u16]) -> Result<i32> {
+        let Some(name) = &self.scale_factor else { return Ok(0) };
         let point = get_point(self.model_id, name);
         let exponent = point.decode_value(model)?;
         ensure!(SCALE_FACTOR_RANGE.contains(&exponent), "{point} is {exponent}, expected -10 to 10");
-        Ok(10_f64.powi(exponent as i32))
+        Ok(exponent as i32)
     }
 
     /// Returns the value in the point's unit.
     pub fn decode_value(&self, model: &[u16]) -> Result<f64> {
         let integer = self.decode_integer(model).with_context(|| format!("{self} is not implemented"))?;
-        Ok(integer as f64 * self.decode_resolution(model)?)
+        Ok(integer as f64 * 10_f64.powi(self.decode_scale_factor(model)?))
     }
 
-    /// Returns the integer that is nearest to `value`. Zero needs no scale factor.
-    pub fn scale_value(&self, value: f64, model: &[u16]) -> Result<i128> {
-        if value == 0.0 {
-            return Ok(0);
-        }
-        let resolution = self.decode_resolution(model)?;
+    /// Returns the integer that is nearest to `value`.
+    pub fn scale_value(&self, value: f64, scale_factor: i32) -> Result<i128> {
+        let resolution = 10_f64.powi(scale_factor);
         let (integer, unit) = ((value / resolution).round() as i128, &self.unit);
         let is_in_range = value.is_finite() && self.get_integer_range().contains(&integer);
         ensure!(is_in_range, "{self} cannot hold {value} {unit} in steps of {resolution} {unit}");
@@ -143,7 +162,7 @@ mod tests {
         let (point, scale_factor, mut model) = (get_point(704, "WSet"), get_point(704, "WSet_SF"), [0; 59]);
         let mut scale_value = |value, exponent: i16| {
             model[usize::from(scale_factor.offset)] = exponent as u16;
-            point.scale_value(value, &model).ok()
+            point.scale_value(value, point.decode_scale_factor(&model).ok()?).ok()
         };
         assert_eq!(scale_value(-1_234_560.0, 2), Some(-12346));
         assert_eq!(scale_value(2_147_483.647, -3), Some(i32::MAX.into()));
@@ -152,7 +171,7 @@ mod tests {
             assert_eq!(scale_value(value, -3), None, "{value}");
         }
         for exponent in [11, -11, i16::MIN] {
-            assert_eq!((scale_value(1.0, exponent), scale_value(0.0, exponent)), (None, Some(0)));
+            assert_eq!(scale_value(1.0, exponent), None);
         }
         assert_eq!(point.encode_integer(-2), [0xffff, 0xfffe]);
     }

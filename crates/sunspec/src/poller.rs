@@ -1,11 +1,12 @@
 //! Polls one piece of equipment. Each model's readings are published as soon as its response arrives.
 
 use crate::configuration::EquipmentGroup;
-use crate::connection::{Connection, RETRY_INTERVAL};
+use crate::connection::Connection;
 use crate::heartbeat::{BATTERY_MODEL_IDS, Heartbeat, HeartbeatPending};
 use crate::response_filter::ResponseFilter;
 use crate::scheduler::{Cycle, select_first};
-use crate::sensor::{GatewaySensor, Reading};
+use crate::sensor::{ChannelSender, GatewaySensor, Reading};
+use crate::transport::RETRY_INTERVAL;
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +14,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
-use triple_buffer::Input;
 
 /// The second connection is released this often and after each timeout, in case the actuator node waits for it.
 const SECOND_CONNECTION_LIFETIME: Duration = Duration::from_secs(2);
@@ -44,10 +44,9 @@ struct ChannelOutput {
     /// In the table's channels.
     mapping_index: usize,
     age_limit: Duration,
-    readings: Input<Option<Reading>>,
+    sender: ChannelSender,
     /// Of the last reading that had all its terms.
     complete_terms: Option<Vec<f64>>,
-    published_value: f32,
     /// The start of the oldest read in the last reading whose models had all been read anew.
     refreshed_at: Option<Instant>,
 }
@@ -72,10 +71,10 @@ impl PollState {
     /// Notes whether the equipment has closed `connection` since a second one was `opened_at`.
     fn record_eviction(&mut self, connection: &Connection, opened_at: Instant) {
         self.limit_reached_at =
-            connection.get_eviction_time().filter(|&time| time >= opened_at).max(self.limit_reached_at);
+            connection.transport.get_eviction_time().filter(|&time| time >= opened_at).max(self.limit_reached_at);
     }
 
-    fn record_response(&mut self, model_id: u16, polled_at: Instant, response: Result<&[u16]>) {
+    fn record_response(&mut self, model_id: u16, polled_at: Instant, response: Result<Vec<u16>>) {
         let result = self.filter.filter_response(model_id, response);
         if let (802, Ok(model)) = (model_id, &result) {
             self.responses.heartbeat.record_response(model);
@@ -107,13 +106,12 @@ impl PollState {
                     let is_refreshed =
                         mapping.list_model_ids().max() == model_id && Some(oldest_poll) > output.refreshed_at;
                     output.refreshed_at = is_refreshed.then_some(oldest_poll).or(output.refreshed_at);
-                    (is_refreshed || value != output.published_value).then_some((value, oldest_poll))
+                    (is_refreshed || value != output.sender.last_value).then_some((value, oldest_poll))
                 }
                 None => mapping.complete_sum(&terms, output.complete_terms.as_deref()).map(|value| (value, now)),
             };
             if let Some((value, polled_at)) = reading {
-                output.published_value = value;
-                output.readings.write(Some(Reading { value, polled_at }));
+                output.sender.send_reading(Reading { value, polled_at });
             }
         }
     }
@@ -154,12 +152,13 @@ async fn poll_models(
     for &model_id in model_ids {
         connection.restore_connection().await;
         let polled_at = Instant::now();
-        let overdue_after = group.poll_duration_max.saturating_add(connection.get_response_time()).saturating_mul(2);
-        let (mut other_connection, socket) = (connection.clone_unconnected(), connection.get_socket());
+        let overdue_after =
+            group.poll_duration_max.saturating_add(connection.transport.get_response_time()).saturating_mul(2);
+        let (mut other_connection, socket) = (connection.clone_unconnected(), connection.transport.get_socket());
         let (has_responded, was_lost) =
             (state.lock().responses.find_model(model_id).is_ok(), connection.has_lost_read(model_id));
         let mut other_ids = model_ids - &[model_id].into();
-        other_ids.retain(|&id| connection.has_model_address(id) && !connection.has_lost_read(id));
+        other_ids.retain(|&id| !connection.has_lost_read(id));
         let mut opened_at = None;
         // The timeout of a model must not stop the readings of the others.
         let poll_while_overdue = async {
@@ -212,14 +211,14 @@ async fn poll_slow_models(
             }
         }
         let opened_at = Instant::now();
-        while connection.is_connected() && opened_at.elapsed() < SECOND_CONNECTION_LIFETIME {
+        while connection.transport.is_connected() && opened_at.elapsed() < SECOND_CONNECTION_LIFETIME {
             connection.clear_backoffs();
             connection.start_cycle().await?;
             if poll_models(state, connection, &model_ids).await.is_empty() {
-                return connection.check_connection();
+                return connection.transport.check_connection();
             }
         }
-        connection.close_connection();
+        connection.transport.close_connection();
         sleep(RETRY_INTERVAL + 2 * interval).await;
     }
 }
@@ -235,12 +234,12 @@ impl Poller {
     pub fn new(sensor: &mut GatewaySensor, group: &Arc<EquipmentGroup>, age_limits: &[Option<Duration>]) -> Self {
         let outputs = group.channels.iter().enumerate().filter_map(|(mapping_index, mapping)| {
             let age_limit = age_limits[mapping.channel_index]?;
+            let typical_reading = mapping.is_discrete().then_some(mapping.typical_reading);
             Some(ChannelOutput {
                 mapping_index,
                 age_limit,
-                readings: sensor.add_inlet(mapping.channel_index, age_limit),
+                sender: sensor.add_inlet(mapping.channel_index, age_limit, typical_reading),
                 complete_terms: None,
-                published_value: f32::NAN,
                 refreshed_at: None,
             })
         });
@@ -272,6 +271,10 @@ impl Poller {
 }
 
 impl Cycle for Poller {
+    fn get_interval(&self) -> Duration {
+        self.state.lock().group.interval
+    }
+
     /// A point that cannot be read makes only its own channels invalid.
     async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
         let result = connection.start_cycle().await;
@@ -313,12 +316,14 @@ mod tests {
         /// The read fails if `changes` is `None`.
         fn record_read(&self, model_id: u16, changes: Option<&[(&str, i128)]>) {
             let model = changes.map(|changes| create_model(model_id, changes));
-            self.1.state.lock().record_response(model_id, Instant::now(), model.as_deref().context("no response"));
+            self.1.state.lock().record_response(model_id, Instant::now(), model.context("no response"));
         }
 
         fn read_channels(&mut self) -> [Option<f32>; COUNT] {
             let mut channels = [0.0; COUNT];
             self.0.read_channels(0, &[], &mut channels);
+            // A new value of a discrete channel is repeated.
+            (0..2).for_each(|_| _ = self.0.read_channels(0, &[], &mut [0.0; COUNT]));
             channels.map(|value| (!value.is_nan()).then_some(value))
         }
     }

@@ -13,9 +13,9 @@ const WRITE_COUNT_MAX: usize = 256;
 
 #[derive(Clone, Default)]
 pub struct ReadBackLag {
-    /// The last written integer before each read, newest first.
-    writes: VecDeque<i128>,
-    read_back: Option<i128>,
+    /// The last written value before each read, newest first.
+    writes: VecDeque<f32>,
+    read_back: Option<f32>,
     /// The reads in a row that have shown neither a change nor the last write.
     pending_count: usize,
     /// In cycles, newest first.
@@ -23,15 +23,15 @@ pub struct ReadBackLag {
 }
 
 impl ReadBackLag {
-    /// Takes each cycle's `read_back`, and the integer that was `written` before it.
-    pub fn record_read(&mut self, read_back: i128, written: i128) {
+    /// Takes each cycle's `read_back`, and the value that was `written` before it.
+    pub fn record_read(&mut self, read_back: f32, written: f32) {
         self.writes.push_front(written);
         self.writes.truncate(WRITE_COUNT_MAX);
         if self.read_back.replace(read_back).is_none_or(|previous| previous == read_back) {
             self.pending_count = if read_back == written { 0 } else { self.pending_count + 1 };
             return;
         }
-        let age = self.writes.iter().position(|&integer| integer == read_back).unwrap_or(0);
+        let age = self.writes.iter().position(|&value| value == read_back).unwrap_or(0);
         self.samples.push_front(age.max(std::mem::take(&mut self.pending_count)));
         self.samples.truncate(SAMPLE_COUNT);
     }

@@ -65,9 +65,9 @@ impl ResponseFilter {
     }
 
     /// Takes the result of each read of a model, and returns the registers that may be used.
-    pub fn filter_response(&mut self, model_id: u16, response: Result<&[u16]>) -> Result<Vec<u16>> {
+    pub fn filter_response(&mut self, model_id: u16, response: Result<Vec<u16>>) -> Result<Vec<u16>> {
         let elapsed = self.received_at.remove(&model_id).map_or(Duration::ZERO, |received_at| received_at.elapsed());
-        let (mut model, mut result) = (response?.to_vec(), Ok(()));
+        let (mut model, mut result) = (response?, Ok(()));
         self.received_at.insert(model_id, Instant::now());
         let decode_voltage = |name| (model_id == 701).then(|| get_point(701, name).decode_value(&model).ok())?;
         let voltages = GRID_VOLTAGES.map(decode_voltage);

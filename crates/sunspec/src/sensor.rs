@@ -4,6 +4,8 @@
 //! their age, so it sees the time since the last poll.
 
 use quorumloop_engine::SensorDevice;
+use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 use tokio::time::Instant;
 use triple_buffer::{Input, Output, triple_buffer};
@@ -11,11 +13,40 @@ use triple_buffer::{Input, Output, triple_buffer};
 /// A reading is repeated in this many periods, so that one late frame does not lose a whole poll. The controller then
 /// underestimates its age by as much, so the repeats also end after a quarter of the channel's age limit.
 const REPEAT_COUNT_MAX: u32 = 2;
+/// The different values of a discrete channel that can wait for a period.
+const EVENT_COUNT_MAX: usize = 64;
 
 #[derive(Clone, Copy)]
 pub struct Reading {
     pub value: f32,
     pub polled_at: Instant,
+}
+
+/// A poller's end of one channel.
+pub struct ChannelSender {
+    readings: Input<Option<Reading>>,
+    /// With the typical reading. `None` for a continuous channel.
+    events: Option<(SyncSender<Event>, f32)>,
+    pub last_value: f32,
+}
+
+/// A new value of a discrete channel. Later polls cannot overwrite it, so every alarm that was read reaches a frame.
+struct Event {
+    value: f32,
+    /// The remaining periods for which it takes the place of the latest reading.
+    period_count: u32,
+}
+
+impl ChannelSender {
+    pub fn send_reading(&mut self, reading: Reading) {
+        let value = reading.value;
+        if let Some((events, typical_reading)) = self.events.as_ref().filter(|_| value != self.last_value) {
+            _ = events
+                .try_send(Event { value, period_count: 1 + u32::from(value != *typical_reading) * REPEAT_COUNT_MAX });
+        }
+        self.last_value = value;
+        self.readings.write(Some(reading));
+    }
 }
 
 struct Inlet {
@@ -24,6 +55,24 @@ struct Inlet {
     readings: Output<Option<Reading>>,
     /// The periods since the reading was first passed on.
     repeat_count: u32,
+    /// With the events that have been received and not yet passed on.
+    events: Option<(Receiver<Event>, VecDeque<Event>)>,
+}
+
+impl Inlet {
+    fn take_event(&mut self) -> Option<f32> {
+        let (receiver, pending) = self.events.as_mut()?;
+        for event in receiver.try_iter() {
+            if pending.len() < EVENT_COUNT_MAX && pending.iter().all(|other| other.value != event.value) {
+                pending.push_back(event);
+            }
+        }
+        let event = pending.front_mut()?;
+        event.period_count -= 1;
+        let value = event.value;
+        pending.pop_front_if(|event| event.period_count == 0);
+        Some(value)
+    }
 }
 
 pub struct GatewaySensor {
@@ -37,10 +86,18 @@ impl GatewaySensor {
         Self { period, inlets: Vec::new() }
     }
 
-    pub fn add_inlet(&mut self, channel_index: usize, age_limit: Duration) -> Input<Option<Reading>> {
+    /// Only a discrete channel has a `typical_reading`.
+    pub fn add_inlet(
+        &mut self,
+        channel_index: usize,
+        age_limit: Duration,
+        typical_reading: Option<f32>,
+    ) -> ChannelSender {
         let (input, readings) = triple_buffer(&None);
-        self.inlets.push(Inlet { channel_index, age_limit, readings, repeat_count: 0 });
-        input
+        let (sender, receiver) = typical_reading.map(|_| sync_channel(EVENT_COUNT_MAX)).unzip();
+        let events = receiver.map(|receiver| (receiver, VecDeque::with_capacity(EVENT_COUNT_MAX)));
+        self.inlets.push(Inlet { channel_index, age_limit, readings, repeat_count: 0, events });
+        ChannelSender { readings: input, events: sender.zip(typical_reading), last_value: f32::NAN }
     }
 }
 
@@ -48,9 +105,13 @@ impl SensorDevice for GatewaySensor {
     fn read_channels(&mut self, _period: i64, _applied: &[f32], channels: &mut [f32]) -> bool {
         channels.fill(f32::NAN);
         let now = Instant::now();
-        for Inlet { channel_index, age_limit, readings, repeat_count } in &mut self.inlets {
+        for inlet in &mut self.inlets {
+            let event = inlet.take_event();
+            let Inlet { channel_index, age_limit, readings, repeat_count, .. } = inlet;
             *repeat_count = if readings.update() { 0 } else { repeat_count.saturating_add(1) };
-            if *repeat_count <= REPEAT_COUNT_MAX
+            if let Some(value) = event {
+                channels[*channel_index] = value;
+            } else if *repeat_count <= REPEAT_COUNT_MAX
                 && let Some(Reading { value, polled_at }) = *readings.output_buffer()
                 && *age_limit >= (4 * *repeat_count * self.period).max(now - polled_at)
             {
@@ -71,7 +132,7 @@ mod tests {
         let polled_at = Instant::now() - Duration::from_millis(2);
         let age_limits = [3600.0, 400.0, 200.0, 0.001].map(Duration::from_secs_f64).into_iter().enumerate();
         for (channel_index, age_limit) in age_limits {
-            sensor.add_inlet(channel_index, age_limit).write(Some(Reading { value: 5.0, polled_at }));
+            sensor.add_inlet(channel_index, age_limit, None).send_reading(Reading { value: 5.0, polled_at });
         }
         for valid_count in [3, 2, 1, 0, 0] {
             assert!(sensor.read_channels(0, &[], &mut channels));
@@ -80,6 +141,20 @@ mod tests {
                 valid.iter().all(|&value| value == 5.0) && invalid.iter().all(|value| value.is_nan()),
                 "{channels:?}"
             );
+        }
+    }
+
+    #[test]
+    fn later_polls_overwrite_no_alarm() {
+        let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(1)), [0.0]);
+        let mut sender = sensor.add_inlet(0, Duration::from_secs(3600), Some(3.0));
+        for value in [3.0, 7.0, 3.0, 7.0, 1.0, 3.0] {
+            sender.send_reading(Reading { value, polled_at: Instant::now() });
+        }
+        for expected in [3.0, 7.0, 7.0, 7.0, 1.0, 1.0, 1.0, 3.0] {
+            sensor.read_channels(0, &[], &mut channels);
+            assert_eq!(channels, [expected]);
+            sender.send_reading(Reading { value: 3.0, polled_at: Instant::now() });
         }
     }
 }

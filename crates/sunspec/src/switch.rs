@@ -1,37 +1,34 @@
-//! An enumeration that takes a setpoint.
+//! An enumeration that connects and disconnects the equipment.
 
-use crate::points::{Point, get_point};
-use crate::position::{Contact, OPENING_TIMEOUT, Position};
-use crate::timer::Timer;
-use anyhow::{Context, Result, bail, ensure};
-use std::collections::BTreeMap;
-use std::time::Duration;
+use crate::points::{Point, Setting, get_point};
+use anyhow::{Context, Result, ensure};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// The values that connect and that disconnect the equipment.
-#[derive(Clone, Copy)]
-struct Operations {
-    close: u16,
-    open: u16,
-}
-
-const SWITCHES: [(&str, &[u16], Operations); 3] = [
-    ("703.ES", &[0, 1], Operations { close: 1, open: 0 }),
-    ("802.SetOp", &[1, 2], Operations { close: 1, open: 2 }),
-    ("802.SetInvState", &[1, 2, 3], Operations { close: 3, open: 1 }),
-];
-/// `802.SetInvState` has it between stopped and started.
-const INVERTER_STANDBY: u16 = 2;
-const FAULT_STATE: i128 = 99;
+/// The point, and its values that close and that open.
+const SWITCHES: [(&str, u16, u16); 3] = [("703.ES", 1, 0), ("715.OpCtl", 1, 0), ("802.SetOp", 1, 2)];
+/// A value of `715.OpCtl`, after which the inverter runs.
+const EXIT_STANDBY: i128 = 3;
 
 #[derive(Clone)]
 pub struct Switch {
+    pub setpoint_index: usize,
     pub point: &'static Point,
-    /// By setpoint value. Other setpoint values write nothing.
-    values: BTreeMap<i32, u16>,
-    /// `None` for a `802.SetInvState` that never stops the inverter.
-    operations: Option<Operations>,
-    /// Runs while the switch stays closed against the setpoint.
-    opening_timer: Timer,
+    /// Only `arm` writes it, whichever setpoint values the configuration maps to it.
+    pub closing: Setting,
+    pub opening: Setting,
+    opening_setpoints: BTreeSet<i32>,
+}
+
+/// Returns the point with its value, if `model` shows that the equipment is disconnected.
+pub fn find_open_contact(model: &[u16]) -> Option<Setting> {
+    // A battery is connected, in standby, or protecting its state of charge.
+    let (name, closed_states) = match model[0] {
+        701 => ("ConnSt", 1..=1),
+        802 => ("State", 3..=5),
+        _ => return None,
+    };
+    let point = get_point(model[0], name);
+    point.decode_integer(model).filter(|state| !closed_states.contains(state)).map(|state| (point, state))
 }
 
 impl Switch {
@@ -40,98 +37,38 @@ impl Switch {
     }
 
     /// `point` must be one of [`Self::list_names`].
-    pub fn new(point: &'static Point, values: BTreeMap<String, u16>) -> Result<Self> {
+    pub fn new(setpoint_index: usize, point: &'static Point, values: BTreeMap<String, u16>) -> Result<Self> {
         let definition = SWITCHES.into_iter().find(|(name, ..)| *name == point.to_string());
-        let (_, known_values, operations) = definition.expect("the point is a switch");
+        let (_, close, open) = definition.expect("the point is a switch");
         let convert_value = |(key, value): (String, u16)| {
-            ensure!(known_values.contains(&value), "{point} has no value {value}, expected one of {known_values:?}");
+            ensure!([close, open].contains(&value), "{point} has no value {value}, expected {close} or {open}");
             Ok((key.parse().with_context(|| format!("the key {key:?} of values is not an integer"))?, value))
         };
         let key_count = values.len();
-        let values: BTreeMap<_, _> = values.into_iter().map(convert_value).collect::<Result<_>>()?;
+        let values: BTreeMap<i32, _> = values.into_iter().map(convert_value).collect::<Result<_>>()?;
         ensure!(values.len() == key_count, "two keys of values are the same integer");
-        let is_informative = point.name == "SetInvState" && values.values().all(|&value| value != operations.open);
-        let operations = (!is_informative).then_some(operations);
-        Ok(Self { point, values, operations, opening_timer: Timer::default() })
+        let opening_setpoints = values.into_iter().filter(|&(_, value)| value == open).map(|(key, _)| key).collect();
+        let (closing, opening) = ((point, close.into()), (point, open.into()));
+        Ok(Self { setpoint_index, point, closing, opening, opening_setpoints })
     }
 
-    fn find_integer(&self, setpoint: f32) -> Option<u16> {
-        self.values.get(&(setpoint.round() as i32)).copied()
+    pub fn is_opened_by(&self, setpoints: &[f32]) -> bool {
+        self.opening_setpoints.contains(&(setpoints[self.setpoint_index].round() as i32))
     }
 
-    pub fn is_opening_setpoint(&self, setpoint: f32) -> bool {
-        self.operations.is_some_and(|operations| self.find_integer(setpoint) == Some(operations.open))
-    }
-
-    pub fn is_closing_setpoint(&self, setpoint: f32) -> bool {
-        self.operations
-            .is_some_and(|operations| self.find_integer(setpoint).is_some_and(|value| value != operations.open))
-    }
-
-    pub fn can_disconnect(&self) -> bool {
-        self.operations.is_some()
-    }
-
-    fn is_standby(&self, integer: u16) -> bool {
-        self.point.name == "SetInvState" && integer == INVERTER_STANDBY
-    }
-
-    fn find_state_point(&self) -> Option<&'static Point> {
-        (self.point.name == "SetOp").then(|| get_point(802, "State"))
-    }
-
-    /// Returns the value to write whenever the switch may be closed against `setpoint`: also after the equipment has
-    /// restarted, and if its `model` could not be read.
-    pub fn find_opening_integer(&mut self, model: Option<&[u16]>, setpoint: f32) -> Option<u16> {
-        let Operations { close, open } = self.operations?;
-        let is_needed = self.is_opening_setpoint(setpoint)
-            && model.is_none_or(|model| {
-                let contact = self.find_state_point().and_then(|point| Contact::decode_point(point, model));
-                self.point
-                    .decode_integer(model)
-                    .is_none_or(|integer| integer == close.into() || self.is_standby(integer as u16))
-                    || contact == Some(Contact::Closed)
-            });
-        self.opening_timer.update_condition(is_needed && model.is_some());
-        is_needed.then_some(open)
-    }
-
-    /// Returns the value to write, if `setpoint` closes the switch or only informs the equipment.
-    pub fn find_other_integer(&self, model: &[u16], setpoint: f32, position: Position, may_close: bool) -> Option<u16> {
-        let (requested, actual) = (self.find_integer(setpoint)?, self.point.decode_integer(model)?);
-        let state = self.find_state_point().and_then(|point| point.decode_integer(model));
-        let is_needed = match self.operations {
-            None => actual != requested.into(),
-            Some(Operations { open, .. }) if requested == open => false,
-            Some(Operations { close, .. }) if self.is_standby(requested) && actual == close.into() => true,
-            Some(Operations { close, .. }) if self.is_standby(actual as u16) && position == Position::Closed => {
-                requested == close
-            }
-            Some(_) => may_close && state != Some(FAULT_STATE),
-        };
-        is_needed.then_some(requested)
-    }
-
-    /// Returns how long the equipment itself waits before it enters service.
-    pub fn decode_closing_delay(&self, model: &[u16]) -> Duration {
-        let names = ["ESDlyTms", "ESRndTms"].into_iter().filter(|_| self.point.model_id == 703);
-        Duration::from_secs(names.filter_map(|name| get_point(703, name).decode_integer(model)).sum::<i128>() as u64)
-    }
-
-    pub fn is_stuck(&self) -> bool {
-        self.opening_timer.has_lasted(OPENING_TIMEOUT)
-    }
-
-    /// Fails if the switch needs an operator. `position` is that of its loop.
-    pub fn check_position(&self, position: Position) -> Result<()> {
-        let point = self.point;
-        if self.is_stuck() {
-            bail!("the equipment is still connected {} s after {point} was written", OPENING_TIMEOUT.as_secs());
+    /// Fails unless `model` shows the closing value, and a battery its connection.
+    pub fn check_closed(&self, model: &[u16]) -> Result<()> {
+        let (point, integer) = (self.point, self.point.decode_value(model)? as i128);
+        let is_closed = integer == self.closing.1 || point.model_id == 715 && integer == EXIT_STANDBY;
+        match (!is_closed).then_some((point, integer)).or(find_open_contact(model)) {
+            Some((point, integer)) => anyhow::bail!("{point} is {integer}"),
+            None => Ok(()),
         }
-        let (Position::LockedOut(lockout), true) = (position, self.can_disconnect()) else { return Ok(()) };
-        if lockout.has_command {
-            bail!("the equipment is disconnected: after the `dispatch`, {point} waits for the controller");
-        }
-        bail!("the equipment is disconnected, possibly at its own panel: {point} waits for a new `dispatch`")
+    }
+
+    /// Returns whether `model` shows the opening value, and a battery no connection.
+    pub fn is_open(&self, model: &[u16]) -> bool {
+        let has_state = self.point.model_id == 802 && get_point(802, "State").decode_integer(model).is_some();
+        self.point.decode_integer(model) == Some(self.opening.1) && (!has_state || find_open_contact(model).is_some())
     }
 }

@@ -1,333 +1,394 @@
 //! The cycle of an actuator node on one piece of equipment. The loop's [`LoopState`] decides what it may write.
 //!
-//! A cycle reads the status, opens switches, writes the functions and closes switches, in that order. It tries every
-//! point, so that a failure of one holds back neither another's value nor a trip.
+//! A cycle reads the status and the identity, writes the functions, opens switches and continues an `arm`, in that
+//! order. It tries every point, so that a failure of one holds back neither another's value nor a trip.
 
 use crate::configuration::EquipmentGroup;
-use crate::connection::{Connection, Preemption};
-use crate::function::{Function, OutputLost, Unconfirmed};
-use crate::loop_state::{FAILURE_TIMEOUT, LocalControl, LoopState, compute_response_delay_max};
-use crate::points::get_point;
-use crate::position::{Contact, INDICATORS};
+use crate::connection::Connection;
+use crate::controls::{Controls, decode_local_control};
+use crate::loop_state::{Arming, FAILURE_TIMEOUT, LoopState, RESPONSE_DELAY_MIN, State};
+use crate::points::{Point, check_setting};
+use crate::records::EquipmentRecord;
 use crate::response_filter::ResponseFilter;
-use crate::scheduler::{Cycle, Watchdog};
-use crate::setpoints::{SetpointMapping, Target};
-use crate::switch::Switch;
-use anyhow::{Result, bail, ensure};
+use crate::saturation::OutputLost;
+use crate::scheduler::{Cycle, URGENCY_INTERVAL, select_first};
+use crate::switch::find_open_contact;
+use crate::timer::Timer;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-/// The time after the node's start in which settings that the equipment does not show yet raise no alarm.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
+/// Heartbeats and the comparison of the identity need a cycle in each second.
+const INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// After a failed cycle, so that a failure below [`FAILURE_TIMEOUT`] keeps the output.
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(50);
+/// Between two opening writes of a switch that stays closed.
+const OPENING_INTERVAL: Duration = Duration::from_millis(500);
+/// The time in which the equipment must show an opening write.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The cycles that a stopping node repeats while they fail.
 const STOP_RETRY_COUNT: usize = 2;
-/// The bounds of the wait after a failed cycle, until the loop holds the safe values.
-const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
-const RETRY_DELAY_MAX: Duration = Duration::from_millis(200);
 
 pub struct Writer {
-    group: Arc<EquipmentGroup>,
     state: Arc<Mutex<LoopState>>,
     table_index: usize,
-    /// Each with its setpoint's index.
-    functions: Vec<(usize, Function)>,
-    switches: Vec<(usize, Switch)>,
+    /// Of its first function among the loop's.
+    function_index: usize,
+    interval: Duration,
+    controls: Controls,
+    /// The models that show local control come first.
+    model_ids: Vec<u16>,
+    /// Each point with the last value that could be read.
+    local_control: Vec<(&'static Point, Option<bool>)>,
     filter: ResponseFilter,
-    /// By model id: the status that this cycle has read, unless it was discarded.
-    status_models: BTreeMap<u16, Vec<u16>>,
-    /// When this cycle began.
-    was_opening_pending: bool,
-    /// This cycle has not written a switch that must open, because another table's read was outstanding.
-    has_deferred_opening: bool,
-    /// The end of the first of the successive cycles that have failed to read or write.
-    failed_since: Option<Instant>,
-    started_at: Instant,
+    /// The end of the last reads, if they have all succeeded.
+    read_at: Option<Instant>,
+    /// The last opening write that the equipment has accepted.
+    opened_at: Option<Instant>,
+    /// Runs while a switch stays closed against the setpoint.
+    opening_timer: Timer,
+    failure_timer: Timer,
 }
 
-/// Returns whether model 802 shows local control. Only a value of 0 ends local control, which `was_local` indicates.
-pub fn decode_local_control(model: &[u16], was_local: bool) -> Result<bool> {
-    let is_implemented = |name| get_point(802, name).decode_integer(model).is_some();
-    match get_point(802, "LocRemCtl").decode_integer(model) {
-        Some(integer @ (0 | 1)) => Ok(integer == 1),
-        Some(integer) => bail!("802.LocRemCtl is {integer}, expected 0 or 1"),
-        // A battery whose controller is off has none of these.
-        None if !was_local && ["State", "SoC", "V"].into_iter().any(is_implemented) => Ok(false),
-        None => bail!("802.LocRemCtl has no value"),
-    }
+/// Returns `None` if `request` is late and the table has an urgent write. The caller must then abandon the request.
+async fn await_unless_preempted<T>(
+    request: impl Future<Output = T>,
+    state: &Mutex<LoopState>,
+    table_index: usize,
+) -> Option<T> {
+    let delay_max = state.lock().tables[table_index].response_delay_max;
+    let preemption = async {
+        sleep(delay_max).await;
+        while !state.lock().has_urgent_write(table_index) {
+            sleep(URGENCY_INTERVAL).await;
+        }
+        None
+    };
+    select_first(async { Some(request.await) }, preemption).await
+}
+
+fn abandon_request<T>(connection: &mut Connection) -> Result<T> {
+    connection.transport.abandon_request();
+    bail!("a late request was abandoned for a trip")
 }
 
 impl Writer {
-    pub fn new(group: &Arc<EquipmentGroup>, state: &Arc<Mutex<LoopState>>) -> Self {
-        let (mut functions, mut switches) = (Vec::new(), Vec::new());
-        for SetpointMapping { setpoint_index, target } in group.setpoints.iter().cloned() {
-            match target {
-                Target::Function(function) => functions.push((setpoint_index, *function)),
-                Target::Switch(switch) => switches.push((setpoint_index, switch)),
-            }
-        }
-        Self {
-            group: group.clone(),
-            state: state.clone(),
-            table_index: state.lock().add_table(&group.setpoints),
-            functions,
-            switches,
-            filter: ResponseFilter::new(group.clone()),
-            status_models: BTreeMap::new(),
-            was_opening_pending: false,
-            has_deferred_opening: false,
-            failed_since: None,
-            started_at: Instant::now(),
-        }
-    }
-
-    /// Passes one model's local control and indicators to the loop.
-    async fn read_status(&mut self, connection: &mut Connection, model_id: u16) -> Result<()> {
-        let response = match self.group.uses_model(model_id) {
-            true => Some(connection.read_model(model_id).await),
-            false => connection.read_optional_model(model_id).await.transpose(),
-        };
-        let (state, mut result) = (&mut *self.state.lock(), Ok(()));
-        let is_local = &mut state.tables[self.table_index].is_local;
-        let Some(response) = response else {
-            *is_local = is_local.or((model_id == 802).then_some(false));
-            return Ok(());
-        };
-        let model = self.filter.filter_response(model_id, response)?;
-        if model_id == 802 {
-            result = decode_local_control(&model, *is_local == Some(true)).map(|value| *is_local = Some(value));
-        }
-        let can_disconnect = state.can_disconnect();
-        for (_, name) in INDICATORS.into_iter().filter(|&(id, _)| id == model_id && can_disconnect) {
-            let point = get_point(model_id, name);
-            if name == "SetInvState"
-                && !self.switches.iter().any(|(_, switch)| switch.point == point && switch.can_disconnect())
-            {
+    /// Returns a writer for each of `groups` that the loop needs, with the table's index in `groups`.
+    pub fn create_writers(
+        groups: &[Arc<EquipmentGroup>],
+        records: &[&EquipmentRecord],
+        state: &Arc<Mutex<LoopState>>,
+    ) -> Result<Vec<(usize, Self)>> {
+        let (mut writers, mut function_index) = (Vec::new(), 0);
+        for (index, (group, record)) in groups.iter().zip(records).enumerate() {
+            let mut model_ids = Vec::from_iter(record.list_status_models(group, state.lock().has_switch()));
+            if model_ids.is_empty() && record.heartbeats.is_empty() {
                 continue;
             }
-            if let Some(contact) = Contact::decode_point(point, &model) {
-                state.tracker.record_contact(self.table_index, point, contact, Instant::now());
-            } else if state.tracker.has_indicator(self.table_index, point) {
-                result = result.and(Err(anyhow::anyhow!("{point} has no valid value")));
-            }
-        }
-        self.status_models.insert(model_id, model);
-        result
-    }
-
-    /// Returns the result for the models that decide what may be written, and that for model 701. A failure of the latter
-    /// only keeps the switches from closing.
-    async fn read_equipment(&mut self, connection: &mut Connection) -> (Result<()>, Result<()>) {
-        let (mut result, mut grid_result) = (connection.start_cycle().await, Ok(()));
-        self.status_models.clear();
-        self.has_deferred_opening = false;
-        // This notes a request to open, so that the reads below count as later than it.
-        self.was_opening_pending = self.state.lock().is_opening_pending();
-        let (started_at, was_local) = (Instant::now(), self.state.lock().is_local());
-        result = result.and(self.read_status(connection, 802).await);
-        if self.group.uses_model(703) {
-            result = result.and(self.read_status(connection, 703).await);
-        }
-        if self.state.lock().can_disconnect() {
-            grid_result = self.read_status(connection, 701).await;
-        }
-        connection.restore_connection().await;
-        let mut state = self.state.lock();
-        state.tables[self.table_index].is_connected = connection.is_connected();
-        if was_local || state.is_local() {
-            state.restart_lockouts();
-        }
-        state.update_position(self.table_index, self.group.interval, started_at, result.is_ok() && grid_result.is_ok());
-        (result, grid_result)
-    }
-
-    /// Writes the switches that their setpoints open if `is_opening`, and otherwise the others.
-    async fn write_switches(&mut self, connection: &mut Connection, is_opening: bool) -> Result<()> {
-        let mut result = Ok(());
-        for (index, switch) in &mut self.switches {
-            connection.restore_connection().await;
-            let (point, table_index) = (switch.point, self.table_index);
-            let model = self.status_models.get(&point.model_id).map(Vec::as_slice);
-            result = result.and(model.map_or(Ok(()), |model| point.decode_value(model).map(|_| ())));
-            let integer = {
-                let mut state = self.state.lock();
-                state.check_control()?;
-                let setpoints = state.read_setpoints();
-                if is_opening {
-                    let integer = switch.find_opening_integer(model, setpoints.values[*index]);
-                    self.has_deferred_opening |= integer.is_some() && !state.tracker.may_open();
-                    integer.filter(|_| state.tracker.may_open())
-                } else {
-                    let may_close = setpoints.applied_period.is_some()
-                        && state.is_ready_to_close()
-                        && state.tracker.may_close(table_index, point);
-                    model.and_then(|model| {
-                        switch.find_other_integer(
-                            model,
-                            setpoints.values[*index],
-                            state.tracker.get_position(),
-                            may_close,
-                        )
-                    })
-                }
+            model_ids.sort_by_key(|&id| record.local_control.iter().all(|point| point.model_id != id));
+            let table_index = state.lock().add_table(group, !record.local_control.is_empty());
+            let writer = Self {
+                state: state.clone(),
+                table_index,
+                function_index,
+                interval: group.interval.min(INTERVAL_MAX),
+                controls: Controls::new(group, record)?,
+                model_ids,
+                local_control: record.local_control.iter().map(|&point| (point, None)).collect(),
+                filter: ResponseFilter::new(group.clone()),
+                read_at: None,
+                opened_at: None,
+                opening_timer: Timer::default(),
+                failure_timer: Timer::default(),
             };
-            let Some(integer) = integer else { continue };
-            let was_connected = connection.is_connected();
-            let written = connection.write_integer(point, integer.into()).await;
-            let (tracker, now) = (&mut self.state.lock().tracker, Instant::now());
-            // A write without a response may have taken effect. An exception never explains a disconnection.
-            let may_be_applied = written.is_ok()
-                || was_connected && !connection.is_connected()
-                || !is_opening && connection.has_unknown_outcome();
-            if switch.is_stuck() {
-                // If it opens now, a person may have done that.
-                tracker.lock_out();
-            } else if is_opening && may_be_applied {
-                tracker.record_opening_write(table_index, point, written.is_ok(), now);
-            }
-            if let Some(model) = model.filter(|_| !is_opening && switch.can_disconnect() && may_be_applied) {
-                tracker.record_closing_write(table_index, point, now + switch.decode_closing_delay(model));
-            }
-            result = result.and(written);
+            function_index += writer.controls.functions.len();
+            writers.push((index, writer));
         }
+        Ok(writers)
+    }
+
+    async fn read_model(&mut self, connection: &mut Connection, model_id: u16) -> Result<()> {
+        connection.restore_connection().await;
+        let response = await_unless_preempted(connection.read_model(model_id), &self.state, self.table_index).await;
+        let response = response.unwrap_or_else(|| abandon_request(connection));
+        // Local control begins with any response that shows it, and ends only with plausible ones.
+        for (point, is_local) in self.local_control.iter_mut().filter(|(point, _)| point.model_id == model_id) {
+            if response.as_ref().is_ok_and(|model| check_setting(model, (point, 1)).is_ok()) {
+                *is_local = Some(true);
+                self.state.lock().tables[self.table_index].is_local = Some(true);
+            }
+        }
+        let model = self.filter.filter_response(model_id, response)?;
+        let has_content = model_id != 704 || model[2..].iter().any(|&register| register != 0);
+        // New equipment can have only zeros there, and so can a bridge that has lost its equipment.
+        ensure!(has_content || self.state.lock().read_state() != State::Following, "all registers of model 704 are 0");
+        self.controls.models.insert(model_id, model);
+        Ok(())
+    }
+
+    fn update_local_control(&mut self) -> Result<()> {
+        let mut result = Ok(());
+        for (point, is_local) in &mut self.local_control {
+            let value = self.controls.find_model(point.model_id).and_then(|model| decode_local_control(point, model));
+            result = result.and(value.map(|value| *is_local = Some(value)));
+        }
+        let values = Vec::from_iter(self.local_control.iter().map(|&(_, is_local)| is_local));
+        let is_known = values.contains(&Some(true)) || !values.contains(&None);
+        self.state.lock().tables[self.table_index].is_local = is_known.then(|| values.contains(&Some(true)));
         result
+    }
+
+    /// Returns `false` if it has left out reads for an urgent write. Those of local control must be recent for that.
+    async fn read_equipment(&mut self, connection: &mut Connection) -> Result<bool> {
+        self.controls.models.clear();
+        let mut result = connection.start_cycle().await;
+        let is_recent = self.read_at.is_some_and(|time| time.elapsed() <= self.interval + RESPONSE_DELAY_MIN);
+        let (state, table_index) = (self.state.clone(), self.table_index);
+        for model_id in self.model_ids.clone() {
+            let response_time = connection.transport.get_response_time();
+            state.lock().tables[table_index].response_delay_max = RESPONSE_DELAY_MIN + 2 * response_time;
+            let may_skip = is_recent || self.local_control.iter().all(|(point, _)| point.model_id != model_id);
+            // A slow read of the power would delay the opening by more than it can advance it.
+            let is_too_slow = response_time > RESPONSE_DELAY_MIN / 2 && state.lock().is_opening_pending(table_index);
+            if may_skip && (is_too_slow || state.lock().has_urgent_write(table_index)) {
+                return result.map(|()| false);
+            }
+            result = result.and(self.read_model(connection, model_id).await);
+        }
+        if state.lock().has_urgent_write(table_index) {
+            return result.map(|()| false);
+        }
+        // It comes last, so that it covers both the reads above and the writes of this cycle.
+        let verification = await_unless_preempted(connection.verify_identity(), &state, table_index).await;
+        if let Err(error) = verification.unwrap_or_else(|| abandon_request(connection)) {
+            self.controls.models.clear();
+            return result.and(Err(error));
+        }
+        result.and(self.update_local_control()).map(|()| true)
+    }
+
+    /// Fails if the models that were read do not permit power. It needs an operator, but is no failure of the cycle.
+    fn check_armed(&self, state: &LoopState) -> Result<()> {
+        let advise_arming = |error| anyhow!("{error}: run `quorumloop arm --loop {}`", state.name);
+        for (writer, model) in self.controls.functions.iter().zip(self.controls.models.get(&704).into_iter().cycle()) {
+            writer.decode_read_back(model)?;
+            writer.check_armed(model).context("not armed").map_err(|error| advise_arming(format!("{error:#}")))?;
+            writer.check_remainder(model)?;
+        }
+        for switch in &self.controls.switches {
+            let Some(model) = self.controls.models.get(&switch.point.model_id) else { continue };
+            switch.check_closed(model).map_err(|error| advise_arming(format!("not armed: {error}")))?;
+        }
+        let mut contacts = self.controls.models.values().filter_map(|model| find_open_contact(model));
+        if let Some((point, integer)) = contacts.next().filter(|_| state.has_switch()) {
+            bail!("the equipment is disconnected: {point} is {integer}");
+        }
+        state.reversal.clone().map_or(Ok(()), |reversal| Err(advise_arming(reversal)))
+    }
+
+    /// Passes the result of the reads to the loop, and returns what needs an operator.
+    fn update_status(&mut self, connection: &Connection, is_complete: bool) -> Result<()> {
+        let (state, mut result) = (&mut *self.state.lock(), Ok(()));
+        let (models, mut idle_flags) = (&self.controls.models, Vec::new());
+        for writer in &mut self.controls.functions {
+            let measured = models.get(&701).and_then(|model| writer.decode_measurement(model));
+            idle_flags.extend(
+                measured.map(|measured| (measured - writer.safe_value).abs() < writer.function.get_tolerance()),
+            );
+            if let (Some(model), true) = (models.get(&704), is_complete) {
+                state.reversal =
+                    state.reversal.take().or(writer.check_direction(measured).err().map(|error| error.to_string()));
+                result = result.and(writer.check_delivery(model, measured));
+            }
+        }
+        let armed = self.check_armed(state);
+        let table = &mut state.tables[self.table_index];
+        table.is_armed = armed.is_ok() && !connection.has_mismatch() && (is_complete || table.is_armed);
+        table.has_safe_values = is_complete && self.controls.check_safe_values().is_ok();
+        table.opening.is_idle |= table.opening.zeroed_at.is_some() && idle_flags.iter().min() == Some(&true);
+        state.update_state();
+        match state.read_state() {
+            State::Local => match self.local_control.iter().find(|(_, is_local)| *is_local == Some(true)) {
+                Some((point, _)) => bail!("the equipment is in local control ({point} is 1), so nothing is written"),
+                None => Ok(()),
+            },
+            State::Opening => result,
+            _ => armed.and(result),
+        }
     }
 
     async fn write_functions(&mut self, connection: &mut Connection) -> Result<()> {
-        let (mut result, mut has_safe_values) = (Ok(()), true);
-        let started_at = Instant::now();
-        for (index, function) in &mut self.functions {
-            // Nothing may wait between reading a setpoint and writing it. The function gets this read's result again.
-            let model = connection.read_model(704).await.ok();
-            let equipment_value = function.decode_active_value(model);
-            if model.is_some_and(|model| function.is_enabled_power_limit(model)) {
-                self.state.lock().record_enabled_power_limit(self.table_index);
-            }
-            connection.restore_connection().await;
-            let value = {
-                let mut state = self.state.lock();
-                state.check_control()?;
-                if !self.was_opening_pending && started_at.elapsed() > self.group.interval && state.is_opening_pending()
-                {
-                    // Model 704 is slow, and the next cycle begins at once with the switch.
-                    return result;
-                }
-                state.update_safe_value(*index, function, equipment_value);
-                state.tables[self.table_index].has_safe_values &= !state.is_following();
-                state.is_following().then(|| state.read_setpoints().values[*index])
-            };
-            let written = match value {
-                Some(value) => function.write_value(connection, value).await.map(|()| false),
-                None => function.prepare_function(connection).await,
-            };
-            self.state.lock().publish_writable_range(self.table_index, *index, function);
-            has_safe_values &= matches!(written, Ok(true));
-            if written.as_ref().is_err_and(|error| error.is::<OutputLost>()) {
-                self.state.lock().interrupt_feedback();
-            }
-            result = result.and(written.map(|_| ()));
+        let (mut result, model) = (Ok(()), self.controls.models.get(&704).map(Vec::as_slice));
+        let is_opening = self.state.lock().read_state() == State::Opening;
+        if is_opening
+            && !std::mem::replace(&mut self.state.lock().tables[self.table_index].opening.has_tried_zero, true)
+        {
+            connection.clear_backoffs();
         }
-        let mut state = self.state.lock();
-        state.tables[self.table_index].has_safe_values = has_safe_values;
-        let is_disabled = self.functions.iter().any(|(_, function)| function.is_disabled_locally());
-        let is_panel_action = self.functions.iter().any(|(_, function)| function.is_disabled_at_panel());
-        if state.update_function_lockout(self.table_index, is_disabled, is_panel_action) {
-            self.functions.iter_mut().for_each(|(_, function)| function.release_lockout());
+        for (index, writer) in (self.function_index..).zip(&mut self.controls.functions) {
+            // Nothing may wait between reading a setpoint and writing it.
+            connection.restore_connection().await;
+            let (state, setpoint) = {
+                let mut state = self.state.lock();
+                let active_model = model.filter(|model| check_setting(model, (writer.function.enable_flag, 1)).is_ok());
+                let active_value = active_model.and_then(|model| writer.decode_read_back(model).ok());
+                writer.safe_value = state.compute_safe_value(&writer.function, active_value);
+                (state.read_state(), state.read_setpoints().values[writer.function.setpoint_index])
+            };
+            let write = async {
+                match state {
+                    State::Local | State::Unverified => Ok(()),
+                    State::Opening | State::Holding => writer.hold_safe_value(connection, setpoint, model).await,
+                    State::Following => writer.follow_setpoint(connection, setpoint, model).await,
+                }
+            };
+            let Some(written) = await_unless_preempted(write, &self.state, self.table_index).await else {
+                return result.and(abandon_request(connection));
+            };
+            let mut state = self.state.lock();
+            state.writable_ranges[index].store_range(&writer.writable_range);
+            if written.as_ref().is_err_and(|error| error.is::<OutputLost>()) {
+                state.stop_following();
+            }
+            result = result.and(written);
+        }
+        let opening = &mut self.state.lock().tables[self.table_index].opening;
+        if is_opening && result.is_ok() && opening.zeroed_at.is_none() {
+            (opening.zeroed_at, opening.has_tried_opening) = (Some(Instant::now()), false);
         }
         result
     }
 
-    async fn write_setpoints(&mut self, connection: &mut Connection) -> Result<()> {
-        self.state.lock().check_control()?;
-        // The first setpoints may have a trip that the node's previous process held.
-        let has_setpoints = self.state.lock().read_setpoints().received_at.is_some();
-        ensure!(
-            has_setpoints || self.functions.is_empty(),
-            Unconfirmed("the node has no setpoints yet, so nothing is written".into())
-        );
-        let opened = self.write_switches(connection, true).await;
-        let written = self.write_functions(connection).await;
-        opened.and(written).and(self.write_switches(connection, false).await)
-    }
-
-    /// Returns the results as [`Self::read_equipment`] does, the first with that of the writes.
-    async fn update_equipment(&mut self, connection: &mut Connection) -> (Result<()>, Result<()>) {
-        let started_at = Instant::now();
-        let (result, grid_result) = self.read_equipment(connection).await;
-        let result = result.and(self.write_setpoints(connection).await);
-        self.failed_since = result.is_err().then(|| self.failed_since.unwrap_or_else(Instant::now));
-        self.state.lock().update_state(
-            self.table_index,
-            result.is_ok(),
-            self.group.interval + 2 * started_at.elapsed(),
-        );
-        (result, grid_result)
-    }
-
-    /// Finds what needs an operator, but is no reason to change the output.
-    async fn check_equipment(&mut self, connection: &mut Connection) -> Result<()> {
-        let mut result = Ok(());
-        for (_, function) in &mut self.functions {
-            result = result.and(function.check_delivery(connection).await);
+    /// A switch whose model is unreadable counts as closed.
+    async fn open_switches(&mut self, connection: &mut Connection) -> Result<()> {
+        let (mut result, mut closed_point) = (Ok(()), None);
+        let is_first = {
+            let mut state = self.state.lock();
+            let may_open = state.may_open() && state.tables[self.table_index].opening.has_tried_zero;
+            may_open && !std::mem::replace(&mut state.tables[self.table_index].opening.has_tried_opening, true)
+        };
+        let is_due = is_first || self.opened_at.is_none_or(|time| time.elapsed() >= OPENING_INTERVAL);
+        for switch in &self.controls.switches {
+            connection.restore_connection().await;
+            let model = self.controls.models.get(&switch.point.model_id);
+            let is_requested = {
+                let mut state = self.state.lock();
+                state.may_open()
+                    && state.tables[self.table_index].opening.has_tried_opening
+                    && switch.is_opened_by(&state.read_setpoints().values)
+            };
+            if is_requested && model.is_none_or(|model| !switch.is_open(model)) {
+                closed_point = Some(switch.point);
+                if is_due {
+                    result = result.and(connection.write_setting(switch.opening).await);
+                    self.opened_at = result.is_ok().then(Instant::now);
+                }
+            }
         }
-        let position = self.state.lock().tracker.get_position();
-        self.switches.iter().try_for_each(|(_, switch)| switch.check_position(position)).and(result)
+        let is_stuck = self.opening_timer.update_condition(closed_point.is_some()).has_lasted(OPENING_TIMEOUT);
+        let Some(point) = closed_point.filter(|_| is_stuck) else { return result };
+        result.and(Err(anyhow!("the equipment is still connected {OPENING_TIMEOUT:?} after {point} was written")))
+    }
+
+    /// Writes the missing settings of `stage` once, after complete reads that began in that stage.
+    async fn continue_arming(&mut self, connection: &mut Connection, stage: (usize, Instant)) -> Result<()> {
+        let (settings, differences): (Vec<_>, Vec<_>) = self.controls.list_arming_writes(stage.0)?.into_iter().unzip();
+        let is_running =
+            |state: &mut LoopState| state.get_arming_stage() == Some(stage) && state.check_arming().is_ok();
+        {
+            let state = &mut *self.state.lock();
+            if !is_running(state) {
+                return Ok(());
+            }
+            let may_write =
+                state.read_state() == State::Holding && state.tables.iter().all(|table| table.has_safe_values);
+            let progress = &mut state.tables[self.table_index].arming;
+            let difference =
+                differences.into_iter().next().map(|error| self.controls.check_safe_values().err().unwrap_or(error));
+            progress.difference = Some(difference.map_or(Ok(()), |error| Err(error.to_string())));
+            if !may_write || std::mem::replace(&mut progress.has_written, true) {
+                return Ok(());
+            }
+        }
+        for setting in settings {
+            // After a lost connection, the reads may be outdated.
+            connection.check_verification()?;
+            if is_running(&mut self.state.lock()) {
+                connection.write_setting(setting).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the result of the writes, and that of the rest.
+    async fn update_equipment(&mut self, connection: &mut Connection) -> (Result<()>, Result<()>) {
+        let (started_at, stage) = (Instant::now(), self.state.lock().get_arming_stage());
+        let read = self.read_equipment(connection).await;
+        let is_complete = matches!(read, Ok(true));
+        self.read_at = if is_complete { Some(Instant::now()) } else { self.read_at.filter(|_| read.is_ok()) };
+        let status = self.update_status(connection, is_complete);
+        let written = self.write_functions(connection).await.and(self.open_switches(connection).await);
+        let mut arming = Ok(());
+        if let Some(stage) = stage.filter(|_| is_complete && written.is_ok()) {
+            arming = self.continue_arming(connection, stage).await;
+        }
+        let mut heartbeat = Ok(());
+        if self.state.lock().is_remote() && !self.state.lock().has_urgent_write(self.table_index) {
+            let write =
+                await_unless_preempted(self.controls.write_heartbeats(connection), &self.state, self.table_index);
+            heartbeat = write.await.unwrap_or_else(|| abandon_request(connection));
+        }
+        let (state, failure) = (&mut *self.state.lock(), read.as_ref().err().or(written.as_ref().err()));
+        if stage.is_some() && state.get_arming_stage() == stage {
+            match (arming, failure) {
+                (Err(error), _) => state.arming = Arming::Finished(Err(format!("{error:#}"))),
+                (_, Some(error)) => state.tables[self.table_index].arming.difference = Some(Err(format!("{error:#}"))),
+                _ => {}
+            }
+        }
+        self.failure_timer.update_condition(failure.is_some());
+        state.record_cycle(self.table_index, failure.is_none(), self.interval + 2 * started_at.elapsed());
+        (written, read.and(status).and(heartbeat))
     }
 }
 
 impl Cycle for Writer {
     async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
-        match self.update_equipment(connection).await {
-            (Ok(()), grid_result) => self.check_equipment(connection).await.and(grid_result),
-            (Err(error), _) if error.is::<Unconfirmed>() && self.started_at.elapsed() < PREPARATION_TIMEOUT => Ok(()),
-            (error, _) => error,
-        }
+        let (written, result) = self.update_equipment(connection).await;
+        result.and(written)
     }
 
-    fn create_watchdog(&self) -> Option<Watchdog> {
-        let (state, table_index) = (self.state.clone(), self.table_index);
-        Some(Box::new(move || state.lock().check_progress(table_index)))
+    fn get_interval(&self) -> Duration {
+        let state = &mut *self.state.lock();
+        let is_awaited = state.is_opening_pending(self.table_index) || state.get_arming_stage().is_some();
+        let is_retrying =
+            self.failure_timer.has_lasted(Duration::ZERO) && !self.failure_timer.has_lasted(FAILURE_TIMEOUT);
+        self.interval.min(if is_awaited || is_retrying { RETRY_DELAY_MAX } else { INTERVAL_MAX })
     }
 
-    fn get_wakeup(&self) -> Arc<Notify> {
-        self.state.lock().tables[self.table_index].wakeup.clone()
-    }
-
-    /// The delay shrinks towards [`FAILURE_TIMEOUT`], so that a shorter failure keeps the output. Then it doubles, so a
-    /// lasting failure returns to the table's interval.
-    fn find_retry_delay(&self) -> Option<Duration> {
-        let duration = self.failed_since?.elapsed();
-        let remainder = FAILURE_TIMEOUT.checked_sub(duration);
-        Some(remainder.map_or(duration, |remainder| (remainder / 2).clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)))
-    }
-
-    fn create_preemption(&self) -> Option<Preemption> {
-        let (state, table_index) = (self.state.clone(), self.table_index);
-        Some(Preemption {
-            interval: self.group.interval,
-            delay_max: compute_response_delay_max(self.group.interval),
-            is_due: Box::new(move || state.lock().is_preemption_due(table_index)),
-            // Without its indicators, the opening locks the loop out.
-            is_model_required: |model_id| INDICATORS.iter().any(|&(id, _)| id == model_id),
-        })
+    fn is_urgent(&self) -> bool {
+        self.state.lock().has_urgent_write(self.table_index)
     }
 
     /// The engine's last setpoints are the safe ones.
     async fn finish_cycles(&mut self, connection: &mut Connection) -> Result<()> {
+        self.state.lock().arming = Arming::Finished(Err("the actuator node has stopped".into()));
         let mut retries = 0..STOP_RETRY_COUNT;
         loop {
-            connection.wait_for_retry().await;
-            match self.update_equipment(connection).await.0 {
-                Err(error) if !error.is::<LocalControl>() => ensure!(retries.next().is_some(), error),
-                _ if self.state.lock().is_opening_pending() || self.has_deferred_opening => {
-                    _ = tokio::time::timeout(self.group.interval, self.get_wakeup().notified()).await;
-                }
-                _ => return Ok(()),
-            }
             connection.clear_backoffs();
+            connection.transport.wait_for_retry().await;
+            let (written, result) = self.update_equipment(connection).await;
+            let state = self.state.lock().read_state();
+            // A safe value other than 0 needs the scale factor.
+            let needs_read =
+                state == State::Unverified || self.controls.functions.iter().any(|writer| writer.safe_value != 0.0);
+            match if needs_read && self.read_at.is_none() { written.and(result) } else { written } {
+                Err(error) => ensure!(retries.next().is_some(), error),
+                Ok(()) if self.state.lock().is_opening_pending(self.table_index) => sleep(URGENCY_INTERVAL).await,
+                Ok(()) => return Ok(()),
+            }
         }
     }
 }

@@ -64,6 +64,11 @@ fn an_unsafe_or_ambiguous_mapping_is_refused_with_its_cause() {
         (", limit = 2500", "", "rating in \"kW\" as limit"),
         ("limit = 2500", "limit = nan", "limit is NaN"),
         ("limit = 2500", "limt = 2500", "unknown field `limt`"),
+        ("802.SetOp", "802.SetInvState", "setpoint mode: 802.SetInvState only informs the battery"),
+        ("limit = 2500", "limit = 2500, mode = 3", "mode is only for 704.VarSet"),
+        (address, &add_line(address, "revert_timeout_s = 0"), "704.WSet needs a revert timer: remove that line"),
+        (address, &add_line(address, "local_control = [\"802.State\"]"), "local_control has 802.State"),
+        (address, &add_line(address, "opening_delay_ms = 60000"), "opening_delay_ms is 60000"),
         ("3 = 2", "3 = 0", "802.SetOp has no value 0"),
         ("3 = 2", "trip = 2", "\"trip\" of values is not an integer"),
         ("3 = 2", "01 = 2", "two keys of values are the same integer"),
@@ -71,7 +76,7 @@ fn an_unsafe_or_ambiguous_mapping_is_refused_with_its_cause() {
         ("cooling = \"unused\"", "", "the setpoint cooling needs a point"),
         ("\"unused\"", "{ point = \"704.WSetPct\", limit = 100 }", "two loops or setpoints would write 704.WSetEna"),
         ("inverter-b", "INVERTER-A", "two loops or setpoints would write 704.WSetEna at inverter-a:502 unit 1"),
-        ("[1, 2]", "[1, 2, 3]", "unit_ids has 3 entries, but loop_count is 2"),
+        ("[1, 2]", "[1, 2, 3]", "unit_ids has 3 entries, but the site has 2 loops"),
         ("unit_ids = [1, 2]", "", "two loops would use battery:502 unit 1"),
         ("battery:502", "battery", "has no port"),
         (address, &add_line(address, "revert_timeout_s = 1"), "revert_timeout_s is 1, expected 2 to 3600"),
@@ -93,4 +98,13 @@ fn an_unsafe_or_ambiguous_mapping_is_refused_with_its_cause() {
         let message = format!("{:#}", result.expect_err(replacement));
         assert!(message.contains(expected) && !message.contains('\n'), "{message}");
     }
+}
+
+#[test]
+fn an_error_names_the_line_to_change() {
+    let configuration = create_configuration();
+    let mapping = MAPPING.replace("802.SetOp", "802.SetInvState");
+    let line = 1 + (configuration.text.clone() + &mapping).lines().position(|line| line.starts_with("mode =")).unwrap();
+    let message = format!("{:#}", count_groups(&configuration, &mapping).unwrap_err());
+    assert!(message.contains(&format!("line {line}: setpoint mode")), "{message}");
 }

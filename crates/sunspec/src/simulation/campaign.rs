@@ -1,12 +1,18 @@
-//! Random faults of models beside local actions, disconnecting commands and trips.
+//! Random equipment and faults beside local actions, exchanged equipment, disconnecting commands and trips.
+//!
+//! The equipment checks each write of each seed: none enables or closes outside `arm`, and none comes from a client that
+//! has not been shown the commissioned identity, or has been shown local control.
 
-use super::equipment::{BRIDGE_TIMEOUT, BUSY, CONNECT, COUNTS_PER_KW, DISCONNECT, Fault, ILLEGAL_ADDRESS};
+use super::equipment::{
+    ACKNOWLEDGE, BRIDGE_TIMEOUT, BUSY, COUNTS_PER_KW, DISCONNECT, Fault, ILLEGAL_ADDRESS, RevertTimer, SERIAL_NUMBER,
+    STANDARD_MODELS,
+};
 use super::ramps::CLAMP_STEP_MAX_KW;
 use super::{CEASE, POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
 use fastrand::Rng;
 use std::time::Duration;
 
-const SEED_COUNT: u64 = 12;
+const SEED_COUNT: u64 = 24;
 /// 1.13 pu, at which the controller ceases at once and trips after 13 s.
 const HIGH_VOLTAGE: i128 = 450;
 const NORMAL_VOLTAGE: i128 = 400;
@@ -39,6 +45,7 @@ impl Campaign {
             Fault::Exception(BRIDGE_TIMEOUT),
             Fault::WriteException(BUSY),
             Fault::LostWriteResponse,
+            Fault::AppliedWriteException(ACKNOWLEDGE),
             Fault::Zeros,
         ];
         let (model_id, fault) = (*self.generator.choice(model_ids).unwrap(), self.generator.choice(faults).unwrap());
@@ -58,22 +65,43 @@ impl Campaign {
         self.simulation.run_for(4.0);
     }
 
-    fn count_connect_writes(&self) -> usize {
-        self.simulation.get_equipment().writes.iter().filter(|write| **write == ("802.SetOp".into(), CONNECT)).count()
-    }
-
-    /// Neither an unreadable model nor a restart ends local control.
-    fn select_local_control(&mut self) {
-        self.simulation.get_equipment().set_integer("802.LocRemCtl", 1);
-        self.simulation.run_for(0.1);
+    /// Neither an unreadable model nor a restart nor `arm` leads to a write.
+    fn assert_no_writes(&mut self, alarm: &str) {
+        self.simulation.run_for(0.2);
         let write_count = self.simulation.get_equipment().writes.len();
-        self.inject_fault(&[1, 701, 704, 802, 802]);
-        self.simulation.get_equipment().set_integer("802.SetOp", DISCONNECT);
-        self.simulation.dispatch_power(POWER_KW, RUN);
+        self.inject_fault(&[1, 701, 704, 715, 802]);
+        self.simulation.dispatch_power(POWER_KW, *self.generator.choice(&[RUN, CEASE]).unwrap());
+        self.run_for_random_time();
+        assert!(self.simulation.arm_equipment().is_err());
         self.repair_fault();
         assert_eq!(self.simulation.get_equipment().writes[write_count..], []);
-        assert!(self.simulation.get_alarm().contains("in local control"));
-        self.simulation.get_equipment().set_integer("802.LocRemCtl", 0);
+        self.simulation.assert_alarm(alarm);
+    }
+
+    fn select_local_control(&mut self) {
+        let name = self.generator.choice(["715.LocRemCtl", "802.LocRemCtl"]).unwrap();
+        self.simulation.get_equipment().set_integer(name, 1);
+        self.assert_no_writes("in local control");
+        self.simulation.get_equipment().set_integer(name, 0);
+    }
+
+    fn exchange_equipment(&mut self) {
+        self.simulation.get_equipment().set_serial_number(SERIAL_NUMBER + 1);
+        if self.generator.bool() {
+            self.simulation.get_equipment().close_connections();
+        }
+        self.assert_no_writes("found serial number");
+        self.simulation.get_equipment().set_serial_number(SERIAL_NUMBER);
+    }
+
+    fn disarm_at_panel(&mut self) {
+        self.inject_fault(&[701, 715, 802]);
+        match self.generator.bool() {
+            true => self.simulation.get_equipment().set_integer("704.WSetEna", 0),
+            false => self.simulation.get_equipment().restart_firmware(),
+        }
+        self.repair_fault();
+        self.simulation.assert_alarm("not armed");
     }
 
     /// The two models show it at different times, and the controller opens the switch too.
@@ -116,41 +144,36 @@ impl Campaign {
         self.repair_fault();
     }
 
-    /// A mapping can control only one.
-    fn add_second_battery(&mut self) {
-        self.inject_fault(&[701, 704]);
-        self.simulation.get_equipment().repeat_last_model(2);
-        self.repair_fault();
-        self.simulation.wait_for_power(0.0);
-        assert!(self.simulation.describe_state().contains("lists it 2 times"), "{}", self.simulation.describe_state());
-        self.simulation.get_equipment().repeat_last_model(1);
-    }
-
     fn terminate_nodes(&mut self) {
         self.inject_fault(&[701]);
         self.simulation.terminate_nodes();
+        // The longest `write_delay`.
+        self.simulation.run_for(0.1);
         assert_eq!(self.simulation.get_equipment().get_integer("704.WSet"), 0);
         self.simulation.restart_nodes();
         self.repair_fault();
     }
 
     fn run_actions(&mut self) {
-        let mut actions: [fn(&mut Self); 6] = [
+        let mut actions: [fn(&mut Self); 7] = [
             Self::select_local_control,
             Self::disconnect_at_panel,
             |campaign| campaign.disconnect_by_command(CEASE),
             Self::terminate_nodes,
             Self::pause_engine,
-            Self::add_second_battery,
+            Self::exchange_equipment,
+            Self::disarm_at_panel,
         ];
         self.generator.shuffle(&mut actions);
         for action in actions {
-            let connect_count = self.count_connect_writes();
             action(self);
             self.simulation.run_for(4.0);
-            assert_eq!(self.count_connect_writes(), connect_count, "the gateway has reconnected without a command");
             self.simulation.take_powers_kw();
             self.simulation.dispatch_power(POWER_KW, RUN);
+            self.simulation.run_for(1.0);
+            if self.simulation.get_alarm().contains("not armed") {
+                self.simulation.arm_equipment().unwrap();
+            }
             self.simulation.wait_for_power(POWER_KW);
             assert!(self.simulation.take_step_max_kw() <= CLAMP_STEP_MAX_KW);
         }
@@ -164,17 +187,21 @@ impl Campaign {
 }
 
 #[test]
-fn no_fault_of_a_model_undoes_a_local_action_or_holds_back_a_trip() {
+fn no_equipment_and_no_fault_leads_to_a_forbidden_write_or_holds_back_a_trip() {
     for seed in 0..std::env::var("SUNSPEC_SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap()) {
         println!("seed {seed}");
-        let mut campaign = Campaign {
-            simulation: Simulation::start_at_power(&create_campaign_table(seed % 2 == 1)),
-            generator: Rng::with_seed(seed),
-        };
-        let mut equipment = campaign.simulation.get_equipment();
-        equipment.connection_count_max = campaign.generator.usize(2..=4);
-        equipment.closes_oldest_connection = campaign.generator.bool();
+        let mut generator = Rng::with_seed(seed);
+        let mut simulation = Simulation::new(&create_campaign_table(seed % 2 == 1), &STANDARD_MODELS);
+        let mut equipment = simulation.get_equipment();
+        equipment.connection_count_max = generator.usize(2..=4);
+        equipment.closes_oldest_connection = generator.bool();
+        equipment.round_remainder = generator.choice([f64::ceil, f64::floor, |_| -1.0]).unwrap();
+        equipment.write_delay = Duration::from_millis(generator.choice([0, 0, 30, 100]).unwrap());
+        equipment.read_count_max = generator.choice([125, 125, 100, 70]).unwrap();
+        equipment.revert_timer = generator.choice([RevertTimer::Standard, RevertTimer::Enabling]).unwrap();
         drop(equipment);
-        campaign.run_actions();
+        simulation.start_site();
+        simulation.reach_power();
+        Campaign { simulation, generator }.run_actions();
     }
 }

@@ -5,7 +5,7 @@ use crate::socket::CONNECTOR;
 use crate::test_support::create_model;
 use parking_lot::Mutex;
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,16 +23,20 @@ pub const DISCONNECT: i128 = 2;
 /// `704.WSet` counts 10 W.
 pub const COUNTS_PER_KW: i128 = 100;
 /// The id and the length of each model.
-pub const STANDARD_MODELS: [(u16, u16); 5] = [(1, 66), (701, 153), (703, 17), (704, 65), (802, 62)];
+pub const STANDARD_MODELS: [(u16, u16); 6] = [(1, 66), (701, 153), (703, 17), (704, 65), (715, 7), (802, 62)];
 /// It shows model 802 as a vendor's model.
 pub const INVERTER_PORT: u16 = 5021;
-/// It shows the models 701 to 704 as a vendor's.
+/// It shows the models 701 to 715 as a vendor's.
 pub const BATTERY_PORT: u16 = 5022;
 const VENDOR_MODEL_ID: u16 = 64000;
 const BASE_ADDRESS: usize = 40000;
 const READ_FUNCTION: u8 = 3;
+/// Of the last register of `1.SN`, in its model.
+const SERIAL_NUMBER_OFFSET: usize = 65;
+pub const SERIAL_NUMBER: u16 = 0x3031;
+const FUNCTION_PREFIXES: [&str; 3] = ["704.WSet", "704.VarSet", "704.WMaxLimPct"];
 const RESPONSE_TIME: Duration = Duration::from_millis(1);
-const INITIAL_INTEGERS: [(&str, i128); 17] = [
+const INITIAL_INTEGERS: [(&str, i128); 18] = [
     ("701.W_SF", 2),
     ("701.Hz_SF", -3),
     ("701.Hz", 60_000),
@@ -49,7 +53,8 @@ const INITIAL_INTEGERS: [(&str, i128); 17] = [
     ("802.AChaMax", 2200),
     ("802.ADisChaMax", 2200),
     ("802.SetOp", CONNECT),
-    ("802.SetInvState", 3),
+    ("715.OpCtl", 1),
+    ("701.Var_SF", 2),
 ];
 
 /// It applies to each request that starts in a model.
@@ -74,6 +79,30 @@ pub enum Fault {
     DataException(u8),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RevertTimer {
+    /// A write of the value or of the enable flag starts it, and its expiry only sets the value.
+    Standard,
+    /// Its expiry also copies `EnaRvrt` to the enable flag.
+    Enabling,
+    /// Its expiry disables the function.
+    Disabling,
+    /// Only a write of the enable flag starts it.
+    StartedByEnableFlag,
+    /// A write restarts it only while it runs.
+    StoppedByExpiry,
+    /// It counts down, and never reverts.
+    Ineffective,
+}
+
+/// What a connection's client has been shown.
+#[derive(Default)]
+struct ClientView {
+    has_commissioned_identity: bool,
+    /// The indexes of the points that it has last read as local control.
+    local_indexes: BTreeSet<usize>,
+}
+
 pub struct Equipment {
     started_at: Instant,
     initial_registers: Vec<u16>,
@@ -82,10 +111,23 @@ pub struct Equipment {
     model_ranges: BTreeMap<u16, Range<usize>>,
     /// By model id.
     pub faults: BTreeMap<u16, Fault>,
-    /// The next write that connects gives model 802 this fault.
-    pub fault_after_closing_write: Option<Fault>,
-    /// The next write that disconnects gives model 802 this fault.
-    pub fault_after_opening_write: Option<Fault>,
+    /// Commissioning or `arm` runs, so a write may enable or close.
+    pub is_arming: bool,
+    /// Each write that the gateway's rules forbid.
+    pub violations: Vec<String>,
+    pub revert_timer: RevertTimer,
+    /// Converts the remaining seconds to `RvrtRem`, in which -1 is "not implemented".
+    pub round_remainder: fn(f64) -> f64,
+    /// The least `RvrtTms` that it accepts.
+    pub revert_time_min_s: i128,
+    /// A longer read is refused.
+    pub read_count_max: usize,
+    /// The delivered power for a setpoint of 1.
+    pub gain: f32,
+    pub ramp_kw_per_s: f32,
+    advanced_at: Instant,
+    /// The power at each write that has opened the contactor.
+    pub opening_powers_kw: Vec<f32>,
     /// By port: the time for each response, instead of 1 ms.
     pub port_delays: BTreeMap<u16, Duration>,
     /// The point and the integer of each accepted write.
@@ -109,8 +151,6 @@ pub struct Equipment {
     pub eviction_count: usize,
     /// The firmware restarts just before the next write of this point.
     pub restarting_point: Option<&'static str>,
-    /// Only a write of an enable flag starts the revert timer.
-    pub starts_timer_on_enable: bool,
     /// `704.WSet_SF` rises by 1 just before the next write of `704.WSet`.
     pub is_rescaling_due: bool,
     rescaled_at: Option<Instant>,
@@ -120,7 +160,8 @@ pub struct Equipment {
     pub has_closed_under_power: bool,
     /// By port, oldest first.
     connections: BTreeMap<u16, VecDeque<JoinHandle<Option<()>>>>,
-    revert_at: Option<Instant>,
+    /// By function prefix.
+    revert_times: BTreeMap<&'static str, Instant>,
 }
 
 fn accept_connection(shared: Arc<Mutex<Equipment>>, port: u16) -> DuplexStream {
@@ -147,6 +188,7 @@ fn accept_connection(shared: Arc<Mutex<Equipment>>, port: u16) -> DuplexStream {
 }
 
 async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexStream, port: u16) -> Option<()> {
+    let mut view = ClientView::default();
     loop {
         let mut header = [0; 7];
         stream.read_exact(&mut header).await.ok()?;
@@ -154,7 +196,7 @@ async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexSt
         stream.read_exact(&mut request).await.ok()?;
         let index = usize::from(u16::from_be_bytes([request[1], request[2]])).wrapping_sub(BASE_ADDRESS);
         let model_id = equipment.lock().find_model_id(index).unwrap_or(0);
-        let is_hidden = matches!((port, model_id), (INVERTER_PORT, 802) | (BATTERY_PORT, 701..=704));
+        let is_hidden = matches!((port, model_id), (INVERTER_PORT, 802) | (BATTERY_PORT, 701..=715));
         let fault = equipment.lock().faults.get(&model_id).copied().filter(|_| !is_hidden);
         let fault = fault.or((equipment.lock().busy_port == Some(port)).then_some(Fault::Exception(BUSY)));
         match fault {
@@ -167,9 +209,9 @@ async fn serve_connection(equipment: Arc<Mutex<Equipment>>, mut stream: DuplexSt
                 sleep(port_delay.unwrap_or(RESPONSE_TIME)).await;
             }
         }
-        let response = equipment.lock().answer_request(index, &request, fault);
+        let response = equipment.lock().answer_request(index, &request, fault, &mut view);
         let mut response = response.unwrap_or_else(|exception| vec![request[0] | 0x80, exception]);
-        if is_hidden && fault.is_none() {
+        if is_hidden && fault.is_none() && response.len() > 2 {
             response[2..4].copy_from_slice(&VENDOR_MODEL_ID.to_be_bytes());
         }
         if fault == Some(Fault::LostWriteResponse) && request[0] != READ_FUNCTION {
@@ -188,6 +230,9 @@ impl Equipment {
             let mut model = create_model(model_id, &INITIAL_INTEGERS);
             model.resize(usize::from(length) + 2, 0);
             model[..2].copy_from_slice(&[model_id, length]);
+            if model_id == 1 {
+                model[SERIAL_NUMBER_OFFSET] = SERIAL_NUMBER;
+            }
             model_ranges.insert(model_id, registers.len()..registers.len() + model.len());
             registers.extend(model);
         }
@@ -198,8 +243,16 @@ impl Equipment {
             registers,
             model_ranges,
             faults: BTreeMap::new(),
-            fault_after_closing_write: None,
-            fault_after_opening_write: None,
+            is_arming: false,
+            violations: Vec::new(),
+            revert_timer: RevertTimer::Standard,
+            round_remainder: f64::ceil,
+            revert_time_min_s: 0,
+            read_count_max: 125,
+            gain: 1.0,
+            ramp_kw_per_s: f32::MAX,
+            advanced_at: Instant::now(),
+            opening_powers_kw: Vec::new(),
             port_delays: BTreeMap::new(),
             writes: Vec::new(),
             powers_kw: vec![0.0],
@@ -213,13 +266,12 @@ impl Equipment {
             busy_port: None,
             eviction_count: 0,
             restarting_point: None,
-            starts_timer_on_enable: false,
             is_rescaling_due: false,
             rescaled_at: None,
             rescaled_duration: Duration::ZERO,
             has_closed_under_power: false,
             connections: BTreeMap::new(),
-            revert_at: None,
+            revert_times: BTreeMap::new(),
         }));
         let shared = equipment.clone();
         CONNECTOR.set(Some(Box::new(move |port| accept_connection(shared.clone(), port))));
@@ -228,7 +280,12 @@ impl Equipment {
 
     pub fn restart_firmware(&mut self) {
         self.registers.clone_from(&self.initial_registers);
-        self.revert_at = None;
+        self.revert_times.clear();
+    }
+
+    /// Other equipment takes its place at the address.
+    pub fn set_serial_number(&mut self, serial_number: u16) {
+        self.registers[self.model_ranges[&1].start + SERIAL_NUMBER_OFFSET] = serial_number;
     }
 
     /// Lists the last model `count` times.
@@ -256,8 +313,12 @@ impl Equipment {
     }
 
     pub fn get_integer(&self, name: &str) -> i128 {
+        self.find_integer(name).unwrap()
+    }
+
+    fn find_integer(&self, name: &str) -> Option<i128> {
         let point = self.find_point(name);
-        point.decode_integer(&self.registers[self.model_ranges[&point.model_id].clone()]).unwrap()
+        point.decode_integer(&self.registers[self.model_ranges.get(&point.model_id)?.clone()])
     }
 
     pub fn set_integer(&mut self, name: &str, integer: i128) {
@@ -268,7 +329,9 @@ impl Equipment {
     /// Caches [`find_point`], which would take most of a simulation's time.
     fn find_point(&self, name: &str) -> &'static Point {
         thread_local!(static CACHE: RefCell<BTreeMap<String, &'static Point>> = RefCell::default());
-        CACHE.with_borrow_mut(|cache| *cache.entry(name.into()).or_insert_with(|| find_point(name).unwrap()))
+        CACHE.with_borrow_mut(|cache| {
+            cache.get(name).copied().unwrap_or_else(|| *cache.entry(name.into()).or_insert(find_point(name).unwrap()))
+        })
     }
 
     pub fn get_power_kw(&self) -> f32 {
@@ -285,10 +348,9 @@ impl Equipment {
         if (name, integer) == ("802.SetOp", CONNECT) {
             self.has_closed_under_power |= self.get_integer("704.WSet") != 0;
             self.set_integer("701.ConnSt", 1);
-            self.faults.extend(self.fault_after_closing_write.take().map(|fault| (802, fault)));
         }
-        if (name, integer) == ("802.SetOp", DISCONNECT) {
-            self.faults.extend(self.fault_after_opening_write.take().map(|fault| (802, fault)));
+        if (name, integer) == ("802.SetOp", DISCONNECT) && self.get_integer(name) == CONNECT {
+            self.opening_powers_kw.push(self.get_power_kw());
         }
         if name == "704.WSet" && std::mem::take(&mut self.is_rescaling_due) {
             self.set_integer("704.WSet_SF", self.get_integer("704.WSet_SF") + 1);
@@ -298,59 +360,132 @@ impl Equipment {
             self.rescaled_duration = rescaled_at.elapsed();
         }
         self.set_integer(name, if name == "704.WSet" { integer.min(self.clamp_kw * COUNTS_PER_KW) } else { integer });
-        let timeout_s = self.get_integer("704.WSetRvrtTms");
-        if name.starts_with("704.") && timeout_s > 0 && (!self.starts_timer_on_enable || name.ends_with("Ena")) {
-            self.revert_at = Some(Instant::now() + Duration::from_secs(timeout_s as u64));
+        let Some(prefix) = FUNCTION_PREFIXES.into_iter().find(|&prefix| prefix == name.trim_end_matches("Ena")) else {
+            return;
+        };
+        let is_started = match self.revert_timer {
+            RevertTimer::StartedByEnableFlag => name != prefix,
+            RevertTimer::StoppedByExpiry => name != prefix || self.revert_times.contains_key(prefix),
+            _ => true,
+        };
+        if let (true, Some(timeout_s @ 1..)) = (is_started, self.find_integer(&format!("{prefix}RvrtTms"))) {
+            self.revert_times.insert(prefix, Instant::now() + Duration::from_secs(timeout_s as u64));
         }
     }
 
-    /// All functions share one revert timer.
+    fn advance_timer(&mut self, prefix: &'static str) {
+        let Some(remainder) = self.revert_times.get(prefix).map(|&revert_at| revert_at - Instant::now()) else {
+            return;
+        };
+        self.set_integer(&format!("{prefix}RvrtRem"), (self.round_remainder)(remainder.as_secs_f64()) as i128);
+        if remainder.is_zero()
+            && self.revert_times.remove(prefix).is_some()
+            && self.revert_timer != RevertTimer::Ineffective
+        {
+            self.set_integer(prefix, self.get_integer(&format!("{prefix}Rvrt")));
+            match self.revert_timer {
+                RevertTimer::Enabling => {
+                    self.set_integer(&format!("{prefix}Ena"), self.get_integer(&format!("{prefix}EnaRvrt")))
+                }
+                RevertTimer::Disabling => self.set_integer(&format!("{prefix}Ena"), 0),
+                _ => {}
+            }
+        }
+    }
+
     pub fn advance_time(&mut self) {
         let now = Instant::now();
         while let Some((_, name, integer)) = self.delayed_writes.pop_front_if(|(due_at, ..)| *due_at <= now) {
             self.apply_write(&name, integer);
         }
-        if self.revert_at.take_if(|revert_at| *revert_at <= now).is_some() {
-            self.set_integer("704.WSet", self.get_integer("704.WSetRvrt"));
-        }
-        let remainder_s = self.revert_at.map_or(0, |revert_at| (revert_at - now).as_secs_f64().ceil() as i128);
-        for name in ["704.WSetRvrtRem", "704.VarSetRvrtRem", "704.WMaxLimPctRvrtRem"] {
-            self.set_integer(name, remainder_s);
-        }
+        FUNCTION_PREFIXES.into_iter().for_each(|prefix| self.advance_timer(prefix));
         let is_connected = self.get_integer("802.SetOp") == CONNECT;
-        let is_active = is_connected && self.get_integer("704.WSetEna") == 1 && self.get_integer("704.WSetMod") == 1;
-        let integer = if is_active { self.get_integer("704.WSet") } else { 0 };
+        let is_running =
+            is_connected && ["701.ConnSt", "703.ES", "715.OpCtl"].iter().all(|name| self.find_integer(name) != Some(0));
+        let is_active = is_running && self.get_integer("704.WSetEna") == 1 && self.get_integer("704.WSetMod") == 1;
+        let target_kw =
+            if is_active { self.gain * self.get_integer("704.WSet") as f32 / COUNTS_PER_KW as f32 } else { 0.0 };
+        let elapsed_s = (now - std::mem::replace(&mut self.advanced_at, now)).as_secs_f32().max(1e-6);
+        let (power_kw, step_max_kw) = (self.get_power_kw(), self.ramp_kw_per_s * elapsed_s);
+        let power_kw = if is_running { target_kw.clamp(power_kw - step_max_kw, power_kw + step_max_kw) } else { 0.0 };
+        let has_reactive_power = is_running && self.get_integer("704.VarSetEna") == 1;
         self.set_integer("802.State", if is_connected { 3 } else { 1 });
         self.set_integer("802.Hb", self.started_at.elapsed().as_secs().into());
-        self.set_integer("701.W", integer / 10);
-        self.powers_kw.push(integer as f32 / COUNTS_PER_KW as f32);
+        self.set_integer("701.W", (10.0 * power_kw) as i128);
+        self.set_integer("701.Var", if has_reactive_power { self.get_integer("704.VarSet") / 10 } else { 0 });
+        self.powers_kw.push(power_kw);
+    }
+
+    fn update_view(&self, indexes: Range<usize>, view: &mut ClientView) {
+        let serial_index = self.model_ranges[&1].start + SERIAL_NUMBER_OFFSET;
+        if indexes.contains(&serial_index) {
+            view.has_commissioned_identity = self.registers[serial_index] == SERIAL_NUMBER;
+        }
+        for point in ["715.LocRemCtl", "802.LocRemCtl"].map(|name| self.find_point(name)) {
+            let index = self.model_ranges.get(&point.model_id).map(|range| range.start + usize::from(point.offset));
+            match index.filter(|index| indexes.contains(index)) {
+                Some(index) if self.registers[index] == 1 => _ = view.local_indexes.insert(index),
+                Some(index) => _ = view.local_indexes.remove(&index),
+                None => {}
+            }
+        }
+    }
+
+    /// Records the write if it breaks a rule, whether or not it takes effect.
+    fn check_write(&mut self, name: &str, integer: i128, view: &ClientView) {
+        let is_value = ["704.WSet", "704.VarSet", "715.ControllerHb", "802.CtrlHb"].contains(&name)
+            || name.starts_with("704.WMaxLimPct");
+        let is_opening = [("802.SetOp", DISCONNECT), ("703.ES", 0), ("715.OpCtl", 0)].contains(&(name, integer));
+        let rules = [
+            (view.has_commissioned_identity, "to unverified equipment"),
+            (view.local_indexes.is_empty(), "under local control"),
+            (is_value || is_opening || self.is_arming, "outside arm"),
+        ];
+        self.violations.extend(
+            rules.into_iter().filter(|(is_kept, _)| !is_kept).map(|(_, text)| format!("{name} = {integer} {text}")),
+        );
     }
 
     /// The error is a Modbus exception.
-    fn answer_request(&mut self, index: usize, request: &[u8], fault: Option<Fault>) -> Result<Vec<u8>, u8> {
+    fn answer_request(
+        &mut self,
+        index: usize,
+        request: &[u8],
+        fault: Option<Fault>,
+        view: &mut ClientView,
+    ) -> Result<Vec<u8>, u8> {
         self.advance_time();
         let (count, model_id) = (usize::from(request[4]), self.find_model_id(index));
         match (fault, request[0]) {
-            (Some(Fault::Exception(exception)), _) => Err(exception),
+            (Some(Fault::Exception(exception)), READ_FUNCTION) => Err(exception),
+            (_, READ_FUNCTION) if count > self.read_count_max => Err(ILLEGAL_VALUE),
             (Some(Fault::DataException(exception)), READ_FUNCTION) if count > 2 => Err(exception),
             (_, READ_FUNCTION) => {
                 let mut registers = self.registers.get(index..index + count).ok_or(ILLEGAL_ADDRESS)?.to_vec();
                 if fault == Some(Fault::Zeros) {
-                    registers[2..].fill(0);
+                    let header_size = if self.model_ranges.values().any(|range| range.start == index) { 2 } else { 0 };
+                    registers[header_size..].fill(0);
+                } else {
+                    self.update_view(index..index + count, view);
                 }
                 Ok([READ_FUNCTION, 2 * count as u8]
                     .into_iter()
                     .chain(registers.into_iter().flat_map(u16::to_be_bytes))
                     .collect())
             }
-            (Some(Fault::WriteException(exception)), _) => Err(exception),
             _ => {
                 let offset = index - self.model_ranges[&model_id.unwrap()].start;
                 let is_target = |point: &&Point| (Some(point.model_id), point.offset.into()) == (model_id, offset);
                 let name = POINTS.iter().find(is_target).unwrap().to_string();
                 let integer =
                     request[7..].iter().fold(i128::from(request[6] as i8), |bits, &byte| bits << 8 | i128::from(byte));
-                if name == "704.WSet" && integer > self.accepted_power_max_kw * COUNTS_PER_KW {
+                self.check_write(&name, integer, view);
+                if let Some(Fault::Exception(exception) | Fault::WriteException(exception)) = fault {
+                    return Err(exception);
+                }
+                if name == "704.WSet" && integer > self.accepted_power_max_kw * COUNTS_PER_KW
+                    || name.ends_with("RvrtTms") && integer < self.revert_time_min_s
+                {
                     return Err(ILLEGAL_VALUE);
                 }
                 if self.restarting_point.take_if(|point| *point == name).is_some() {

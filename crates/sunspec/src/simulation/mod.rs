@@ -1,29 +1,33 @@
 //! The gateway of both nodes and the controller `droop` in virtual time. No host stall excuses a dip or a step here.
 
+mod arming;
 mod campaign;
+mod commissioning;
 pub mod equipment;
 mod faults;
 mod ramps;
 
 use crate::actuator::GatewayActuator;
-use crate::commands::{CommandMonitor, CommandTimes};
 use crate::configuration::{EquipmentGroup, get_age_limit};
-use crate::loop_state::LoopState;
+use crate::connection::Connection;
+use crate::discovery::discover_equipment;
+use crate::loop_state::{Arming, LoopState};
 use crate::poller::Poller;
-use crate::saved_addresses::SavedAddresses;
+use crate::proof::{ProofOptions, prove_loop};
+use crate::records::EquipmentRecord;
 use crate::scheduler::{Cycle, repeat_cycles};
 use crate::sensor::GatewaySensor;
 use crate::test_support::create_groups;
 use crate::writer::Writer;
+use anyhow::Result;
 use equipment::{BATTERY_PORT, Equipment, INVERTER_PORT, STANDARD_MODELS};
 use parking_lot::{Mutex, MutexGuard};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::StepContext;
 use quorumloop_engine::{ActuatorDevice, SensorDevice};
-use quorumloop_wire::{Period, Time, encode_floats};
+use quorumloop_wire::{Period, encode_floats};
 use std::sync::Arc;
 use std::time::Duration;
-use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -77,21 +81,13 @@ struct NodeTask {
 }
 
 impl NodeTask {
-    fn start_cycles(cycle: impl Cycle, group: &EquipmentGroup, data_directory: &TempDir) -> Self {
-        let (connection, (stop_sender, stop_receiver)) = (group.create_connection(0), watch::channel(()));
-        let saved_addresses = SavedAddresses::read_from_directory(data_directory.path(), &connection.endpoint);
+    fn start_cycles(cycle: impl Cycle, group: &EquipmentGroup, record: &EquipmentRecord) -> Self {
+        let (connection, (stop_sender, stop_receiver)) = (Connection::new(group, 0, record), watch::channel(()));
         let alarm = Arc::<Mutex<Option<String>>>::default();
         let shared_alarm = alarm.clone();
         let report_result =
             move |result: anyhow::Result<()>| *shared_alarm.lock() = result.err().map(|error| format!("{error:#}"));
-        let task = tokio::spawn(repeat_cycles(
-            cycle,
-            connection,
-            group.interval,
-            saved_addresses,
-            stop_receiver,
-            report_result,
-        ));
+        let task = tokio::spawn(repeat_cycles(cycle, connection, stop_receiver, report_result));
         Self { task, stop_sender, alarm }
     }
 }
@@ -106,16 +102,25 @@ struct Simulation {
     configuration: Configuration,
     groups: Vec<Arc<EquipmentGroup>>,
     equipment: Arc<Mutex<Equipment>>,
-    /// Of the sensor node and of the actuator node.
-    data_directories: [TempDir; 2],
+    /// One for each of `groups`, once the equipment is commissioned.
+    records: Vec<EquipmentRecord>,
     /// With the pollers and the writers.
     nodes: Option<(GatewaySensor, GatewayActuator, [Vec<NodeTask>; 2])>,
-    commands: CommandMonitor,
+    loop_state: Option<Arc<Mutex<LoopState>>>,
     command: Option<[f32; 3]>,
     period: Period,
     state: Vec<u8>,
     feedback: Option<Vec<f32>>,
     runtime: Runtime,
+}
+
+/// Every test checks the rules for writes.
+impl Drop for Simulation {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            assert_eq!(self.get_equipment().violations, [""; 0]);
+        }
+    }
 }
 
 impl Simulation {
@@ -130,9 +135,9 @@ impl Simulation {
             configuration,
             groups: groups.into_iter().map(Arc::new).collect(),
             equipment: runtime.block_on(async { Equipment::start_server(models) }),
-            data_directories: [(); 2].map(|()| tempfile::tempdir().unwrap()),
+            records: Vec::new(),
             nodes: None,
-            commands: CommandMonitor::default(),
+            loop_state: None,
             command: None,
             period: 0,
             state,
@@ -140,13 +145,68 @@ impl Simulation {
         }
     }
 
+    /// Returns the warnings.
+    fn commission_equipment(&mut self, closes_switches: bool) -> Result<Vec<String>> {
+        let (mut records, mut notes) = (Vec::new(), Vec::new());
+        let options = ProofOptions { closes_switches, keeps_armed: true, is_cancelled: Arc::default() };
+        self.get_equipment().is_arming = true;
+        let started_at = self.runtime.block_on(async { tokio::time::Instant::now() });
+        let result = self.runtime.block_on(async {
+            for group in &self.groups {
+                records.push(EquipmentRecord::clone(&discover_equipment(group, 0).await?.record));
+            }
+            prove_loop(&self.groups, 0, records, options, &mut notes).await
+        });
+        self.period += self.runtime.block_on(async { started_at.elapsed().div_duration_f64(PERIOD) as Period });
+        self.run_for(1.5);
+        self.get_equipment().is_arming = false;
+        self.records = result?;
+        self.groups
+            .iter()
+            .zip(&self.records)
+            .try_for_each(|(group, record)| record.check_mapping(group))
+            .map(|()| notes)
+    }
+
+    /// Does what `quorumloop arm` does.
+    fn arm_equipment(&mut self) -> Result<(), String> {
+        let state = self.loop_state.clone().unwrap();
+        self.run_period();
+        let has_started =
+            self.runtime.block_on(async { state.lock().start_arming() }).map_err(|error| error.to_string())?;
+        assert!(has_started);
+        self.get_equipment().is_arming = true;
+        loop {
+            self.run_period();
+            if let Arming::Finished(result) = &state.lock().arming {
+                self.get_equipment().is_arming = false;
+                return result.clone();
+            }
+        }
+    }
+
+    /// Commissions the equipment, starts the nodes and arms the loop.
+    #[track_caller]
+    fn start_site(&mut self) {
+        self.commission_equipment(false).unwrap();
+        self.restart_nodes();
+        self.run_for(0.5);
+        self.arm_equipment().unwrap();
+        let equipment = &mut *self.get_equipment();
+        (equipment.powers_kw, equipment.writes) = (vec![0.0], Vec::new());
+    }
+
+    fn reach_power(&mut self) {
+        self.dispatch_power(POWER_KW, RUN);
+        self.wait_for_power(POWER_KW);
+        self.run_for(1.0);
+    }
+
     /// Returns once the equipment delivers [`POWER_KW`].
     fn start_at_power(table: &str) -> Self {
         let mut simulation = Self::new(table, &STANDARD_MODELS);
-        simulation.restart_nodes();
-        simulation.dispatch_power(POWER_KW, RUN);
-        simulation.wait_for_power(POWER_KW);
-        simulation.run_for(1.0);
+        simulation.start_site();
+        simulation.reach_power();
         simulation
     }
 
@@ -155,12 +215,13 @@ impl Simulation {
         let channel_indexes = 0..program.get_description().channels.len();
         let age_limits: Vec<_> = channel_indexes.map(|index| Some(get_age_limit(&self.configuration, index))).collect();
         let mut sensor = GatewaySensor::new(PERIOD);
-        let mut actuator = GatewayActuator::new(self.groups.iter().flat_map(|group| group.setpoints.clone()).collect());
-        let state = Arc::new(Mutex::new(LoopState::new(&mut actuator, 0, program, &self.commands, PERIOD)));
-        let (mut tasks, directories) = ([Vec::new(), Vec::new()], &self.data_directories);
-        for group in &self.groups {
-            tasks[0].push(NodeTask::start_cycles(Poller::new(&mut sensor, group, &age_limits), group, &directories[0]));
-            tasks[1].push(NodeTask::start_cycles(Writer::new(group, &state), group, &directories[1]));
+        let (state, actuator) = LoopState::new("site0/0".into(), &self.groups, program, PERIOD);
+        let (state, mut tasks) = (self.loop_state.insert(Arc::new(Mutex::new(state))), [Vec::new(), Vec::new()]);
+        for (group, record) in self.groups.iter().zip(&self.records) {
+            tasks[0].push(NodeTask::start_cycles(Poller::new(&mut sensor, group, &age_limits), group, record));
+        }
+        for (index, writer) in Writer::create_writers(&self.groups, &Vec::from_iter(&self.records), state).unwrap() {
+            tasks[1].push(NodeTask::start_cycles(writer, &self.groups[index], &self.records[index]));
         }
         self.nodes = Some((sensor, actuator, tasks));
     }
@@ -188,6 +249,20 @@ impl Simulation {
         self.equipment.lock()
     }
 
+    fn count_writes(&self, name: &str) -> usize {
+        self.get_equipment().writes.iter().filter(|(written_name, _)| written_name == name).count()
+    }
+
+    #[track_caller]
+    fn assert_alarm(&self, text: &str) {
+        assert!(self.get_alarm().contains(text), "{}", self.describe_state());
+    }
+
+    /// The setpoint `cooling` stands in for a power limit. Its safe value is 100%.
+    fn start_with_power_limit() -> Self {
+        Self::start_at_power(&create_table("").replace("\"unused\"", "{ point = \"704.WMaxLimPct\", limit = 100 }"))
+    }
+
     /// Returns those of the actuator node as one text.
     fn get_alarm(&self) -> String {
         self.nodes.iter().flat_map(|(.., tasks)| &tasks[1]).filter_map(|task| task.alarm.lock().clone()).collect()
@@ -205,8 +280,6 @@ impl Simulation {
 
     fn dispatch_power(&mut self, power_kw: f32, mode: f32) {
         self.command = Some([power_kw, 0.0, mode]);
-        let issue_time = Some(self.period * PERIOD.as_nanos() as Time);
-        self.commands.set_command(0, CommandTimes { issue_time, periods: self.period + 1..Period::MAX });
     }
 
     fn run_period(&mut self) {
@@ -230,8 +303,7 @@ impl Simulation {
         let (frames, mut setpoints) =
             (Vec::from_iter(frames.iter().map(Vec::as_slice)), program.get_default_setpoints());
         let period_ns = PERIOD.as_nanos() as i64;
-        let context =
-            StepContext { loop_id: 0, period, previous_period: period - 1, period_ns, is_state_lost: period == 1 };
+        let context = StepContext { loop_id: 0, period, previous_period: period - 1, period_ns, is_state_lost: false };
         let command = self.command.as_ref().map(|values| &values[..]);
         program.execute_step_with_command(&context, &frames, command, &mut self.state, &mut setpoints).unwrap();
         actuator.apply_setpoints(period, &setpoints);

@@ -1,6 +1,6 @@
 //! The power has neither a needless dip nor a step.
 
-use super::equipment::{BRIDGE_TIMEOUT, BUSY, DISCONNECT, Equipment, Fault, STANDARD_MODELS};
+use super::equipment::{BRIDGE_TIMEOUT, BUSY, Equipment, Fault, STANDARD_MODELS};
 use super::{POWER_KW, RUN, Simulation, TOLERANCE_KW, create_table};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ fn assert_steady_power(simulation: &Simulation) {
 fn start_with_write_delay(delay_ms: u64) -> Simulation {
     let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
     simulation.get_equipment().write_delay = Duration::from_millis(delay_ms);
-    simulation.restart_nodes();
+    simulation.start_site();
     simulation
 }
 
@@ -61,7 +61,7 @@ fn equipment_whose_writes_lag_ramps_and_keeps_its_power() {
 #[test]
 fn the_power_ramps_after_each_interruption() {
     let interruptions: [fn(&mut Equipment); 6] = [
-        Equipment::restart_firmware,
+        |equipment| equipment.set_integer("715.LocRemCtl", 1),
         |equipment| equipment.set_integer("802.LocRemCtl", 1),
         |equipment| _ = equipment.faults.insert(701, Fault::Zeros),
         |equipment| _ = equipment.faults.insert(704, Fault::Silence),
@@ -74,7 +74,7 @@ fn the_power_ramps_after_each_interruption() {
         simulation.wait_for_power(0.0);
         simulation.run_for(1.5);
         simulation.get_equipment().faults.clear();
-        simulation.get_equipment().set_integer("802.LocRemCtl", 0);
+        ["715.LocRemCtl", "802.LocRemCtl"].iter().for_each(|name| simulation.get_equipment().set_integer(name, 0));
         simulation.wait_for_power(POWER_KW);
         assert!(simulation.take_step_max_kw() <= RAMP_STEP_MAX_KW, "interruption {index}");
     }
@@ -88,8 +88,9 @@ fn a_dead_grid_trips_only_after_a_second() {
         simulation.get_equipment().set_integer("701.ConnSt", state);
         simulation.run_for(duration_s);
     }
-    assert!(!simulation.get_equipment().writes.contains(&("802.SetOp".into(), DISCONNECT)));
-    simulation.wait_for_integer(1.3, "802.SetOp", DISCONNECT);
+    assert!(!simulation.describe_state().contains("tripped"), "{}", simulation.describe_state());
+    simulation.run_for(1.3);
+    assert!(simulation.describe_state().contains("tripped"), "{}", simulation.describe_state());
 }
 
 #[test]

@@ -1,0 +1,209 @@
+//! `quorumloop arm`: the operator's request to an actuator node to enable and to connect a loop's equipment.
+//!
+//! The operator signs a nonce of the node. It is valid once and for [`NONCE_LIFETIME`], so that a recorded or delayed
+//! request cannot undo a later action at the equipment's panel.
+
+use crate::loop_state::{Arming, LoopState};
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
+use quorumloop_configuration::management::{Handlers, Request, send_request};
+use quorumloop_configuration::{Configuration, NodeConfiguration};
+use quorumloop_node::draw_random_bytes;
+use quorumloop_wire::{Keyring, PublicKey, SecretKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const SIGNATURE_CONTEXT: &[u8] = b"quorumloop arm 1";
+const NONCE_LIFETIME: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps a request below the size limit of the management channel.
+const LOOP_COUNT_MAX: usize = 500;
+
+/// By `SITE_ID/NAME`. The error says why the node cannot use the loop's equipment.
+pub type LoopStates = Arc<Mutex<BTreeMap<String, Result<Arc<Mutex<LoopState>>, String>>>>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Nonce {
+    /// The node replaces it after each use.
+    random: [u8; 16],
+    /// Since the node's start.
+    issued_after: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+struct NonceRequest;
+
+impl Request for NonceRequest {
+    const NAME: &'static str = "arm_nonce";
+    type Response = Nonce;
+}
+
+/// Without `authorization`, it only asks for the outcomes.
+#[derive(Serialize, Deserialize)]
+struct ArmRequest {
+    loops: Vec<String>,
+    /// A nonce, and the operator's signature of it and `loops`.
+    authorization: Option<(Nonce, Vec<u8>)>,
+}
+
+impl Request for ArmRequest {
+    const NAME: &'static str = "arm";
+    type Response = Vec<Outcome>;
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Outcome {
+    /// Nothing has been written, and the request may be repeated.
+    NotStarted(String),
+    Running,
+    Finished(Result<(), String>),
+}
+
+fn get_signed_bytes(node_key: &PublicKey, nonce: Nonce, loops: &[String]) -> Result<Vec<u8>> {
+    Ok([SIGNATURE_CONTEXT, &node_key.signing, &serde_json::to_vec(&(nonce, loops))?].concat())
+}
+
+/// `read_operator_key` gives the key of the latest reload.
+pub fn add_handlers(
+    handlers: &mut Handlers,
+    node_key: PublicKey,
+    read_operator_key: impl Fn() -> PublicKey + Send + Sync + 'static,
+    states: LoopStates,
+) -> Result<()> {
+    let (random, started_at) = (Arc::new(Mutex::new(draw_random_bytes()?)), Instant::now());
+    let issued_random = random.clone();
+    handlers.add_handler(move |NonceRequest| {
+        Ok(Nonce { random: *issued_random.lock(), issued_after: started_at.elapsed() })
+    });
+    handlers.add_handler(move |ArmRequest { loops, authorization }| {
+        if let Some((nonce, signature)) = &authorization {
+            let (key, bytes) =
+                (VerifyingKey::new(0, &read_operator_key())?, get_signed_bytes(&node_key, *nonce, &loops)?);
+            let is_signed = signature[..].try_into().is_ok_and(|signature| key.verify_signature(&bytes, signature));
+            ensure!(is_signed, "the request is not signed with the operator's key");
+            let (mut random, age) = (random.lock(), started_at.elapsed().checked_sub(nonce.issued_after));
+            if *random != nonce.random || age.is_none_or(|age| age > NONCE_LIFETIME) {
+                return Ok(loops.iter().map(|_| Outcome::NotStarted("the nonce is used or too old".into())).collect());
+            }
+            *random = draw_random_bytes()?;
+        }
+        let find_outcome = |name: &String| {
+            let state =
+                states.lock().get(name).cloned().context("the actuator node has no SunSpec setpoints for it")?;
+            let state = state.map_err(anyhow::Error::msg)?;
+            let mut state = state.lock();
+            if authorization.is_some() && !state.start_arming()? {
+                return Ok(Outcome::NotStarted("the loop has no agreed setpoints; see `quorumloop status`".into()));
+            }
+            anyhow::Ok(if let Arming::Finished(result) = &state.arming {
+                Outcome::Finished(result.clone())
+            } else {
+                Outcome::Running
+            })
+        };
+        Ok(loops
+            .iter()
+            .map(|name| find_outcome(name).unwrap_or_else(|error| Outcome::Finished(Err(error.to_string()))))
+            .collect())
+    });
+    Ok(())
+}
+
+/// Arms `loops`, each named `SITE_ID/NAME`, which belong to the actuator `node`. It waits up to `wait_timeout` for the
+/// node and its setpoints. A loop succeeds once its equipment reads back each write.
+pub fn arm_loops(
+    configuration: &Configuration,
+    node: &NodeConfiguration,
+    loops: &[String],
+    operator_key: &SecretKey,
+    wait_timeout: Duration,
+) -> Result<Vec<Result<()>>> {
+    let keyring = Keyring::new(configuration.cluster.id, 0, operator_key, [(0, operator_key.derive_public_key())])?;
+    let send_arm_request = |loops: Vec<String>, is_start: bool| {
+        let mut authorization = None;
+        if is_start {
+            let nonce = match send_request(configuration, node, &NonceRequest, REQUEST_TIMEOUT) {
+                Ok(nonce) => nonce,
+                Err(error) => {
+                    return Ok(loops
+                        .iter()
+                        .map(|_| Outcome::NotStarted(format!("{}: {error:#}", node.name)))
+                        .collect());
+                }
+            };
+            authorization =
+                Some((nonce, keyring.sign_bytes(&get_signed_bytes(&node.public_key, nonce, &loops)?).to_vec()));
+        }
+        // A request that may have arrived is never repeated.
+        send_request(configuration, node, &ArmRequest { loops, authorization }, REQUEST_TIMEOUT)
+    };
+    let (mut outcomes, deadline) =
+        (Vec::from_iter(loops.iter().map(|_| Outcome::NotStarted(String::new()))), Instant::now() + wait_timeout);
+    let mut may_start = true;
+    loop {
+        let mut has_requested = false;
+        for is_start in [false, true] {
+            let is_selected = |outcome: &Outcome| match outcome {
+                Outcome::NotStarted(_) => is_start && may_start,
+                outcome => !is_start && *outcome == Outcome::Running,
+            };
+            for indexes in
+                Vec::from_iter((0..loops.len()).filter(|&index| is_selected(&outcomes[index]))).chunks(LOOP_COUNT_MAX)
+            {
+                let response = send_arm_request(indexes.iter().map(|&index| loops[index].clone()).collect(), is_start);
+                let response = response.with_context(|| format!("the outcome is unknown: {}", node.name))?;
+                indexes.iter().zip(response).for_each(|(&index, outcome)| outcomes[index] = outcome);
+                has_requested = true;
+            }
+        }
+        if !has_requested {
+            let convert_outcome = |outcome| match outcome {
+                Outcome::NotStarted(cause) | Outcome::Finished(Err(cause)) => Err(anyhow!(cause)),
+                _ => Ok(()),
+            };
+            return Ok(outcomes.into_iter().map(convert_outcome).collect());
+        }
+        may_start = Instant::now() < deadline;
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn a_request_needs_the_operator_key_and_an_unused_recent_nonce() {
+        let (mut handlers, node_key) = (Handlers::default(), SecretKey([1; 32]).derive_public_key());
+        add_handlers(&mut handlers, node_key, || SecretKey([2; 32]).derive_public_key(), LoopStates::default())
+            .unwrap();
+        let send_json = |name, arguments| {
+            handlers.answer_request(
+                json!({ "name": name, "nonce": "0".repeat(32), "arguments": arguments }).to_string().as_bytes(),
+            )
+        };
+        let fetch_nonce =
+            || serde_json::from_value::<Nonce>(send_json(NonceRequest::NAME, json!(null)).unwrap()).unwrap();
+        let send_signed = |nonce, key_byte, signed_name: &str| {
+            let key = SecretKey([key_byte; 32]);
+            let keyring = Keyring::new(Default::default(), 0, &key, [(0, key.derive_public_key())]).unwrap();
+            let signature = keyring.sign_bytes(&get_signed_bytes(&node_key, nonce, &[signed_name.into()]).unwrap());
+            let request =
+                ArmRequest { loops: vec!["site0/0".into()], authorization: Some((nonce, signature.to_vec())) };
+            send_json(ArmRequest::NAME, json!(request))
+                .map_or_else(|error| error.to_string(), |value| value.to_string())
+        };
+        let nonce = fetch_nonce();
+        assert!(send_signed(nonce, 3, "site0/0").contains("not signed"));
+        assert!(send_signed(nonce, 2, "site0/1").contains("not signed"));
+        assert!(send_signed(nonce, 2, "site0/0").contains("no SunSpec setpoints"));
+        assert!(send_signed(nonce, 2, "site0/0").contains("used or too old"));
+        let nonce = fetch_nonce();
+        std::thread::sleep(NONCE_LIFETIME);
+        assert!(send_signed(nonce, 2, "site0/0").contains("used or too old"));
+    }
+}

@@ -1,0 +1,104 @@
+//! `check-sunspec --commission`: proves the equipment of the loops that have passed the check, and records it.
+
+use crate::check::CheckedLoop;
+use crate::proof::{ProofOptions, TEST_SHARE, prove_loop};
+use crate::records::{EquipmentFile, EquipmentRecord};
+use anyhow::{Result, ensure};
+use quorumloop_client::report::ReportRequest;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::send_request;
+use quorumloop_wire::LoopId;
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::task::JoinSet;
+
+/// The loops that have the test power at one time.
+const CONCURRENT_LOOP_COUNT: usize = 16;
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Fails if the actuator node of one of `loops` runs, since it writes the same points.
+pub fn check_stopped_actuators(configuration: &Configuration, loops: &BTreeSet<LoopId>) -> Result<()> {
+    for site in configuration.sites.iter().filter(|site| site.loops.iter().any(|loop_id| loops.contains(loop_id))) {
+        let node = configuration.get_node(site.actuator);
+        let is_running = send_request(configuration, node, &ReportRequest, NODE_TIMEOUT).is_ok();
+        ensure!(!is_running, "{} is running: command standby and stop it before commissioning", node.name);
+    }
+    Ok(())
+}
+
+/// Says which power the proof of `loops` uses, if any.
+pub fn describe_test_power(configuration: &Configuration, loops: &[CheckedLoop]) -> Option<String> {
+    let setpoints = &configuration.cluster.program.get_description().setpoints;
+    let functions = loops.iter().flat_map(|checked| checked.groups.iter()).flat_map(|group| group.list_functions());
+    let steps = BTreeSet::from_iter(functions.filter(|function| !function.is_limit()).map(|function| {
+        format!("{} {} ({})", TEST_SHARE * function.limit, setpoints[function.setpoint_index].unit, function.point)
+    }));
+    let (text, count) = (Vec::from_iter(steps).join(" and "), loops.len().min(CONCURRENT_LOOP_COUNT));
+    (!text.is_empty()).then(|| {
+        format!(
+            "Commissioning enables each loop's equipment, and runs it at {text} for about 10 s, in the direction with the \
+             battery's higher current limit. Loops: {}, of which {count} run at a time.",
+            loops.len()
+        )
+    })
+}
+
+/// Writes a line for each loop to `output`, and returns the number of those that have failed.
+pub fn commission_loops(
+    mut file: EquipmentFile,
+    loops: Vec<CheckedLoop>,
+    closes_switches: bool,
+    is_cancelled: &Arc<AtomicBool>,
+    output: &mut dyn Write,
+) -> Result<usize> {
+    let (runtime, mut error_count) = (tokio::runtime::Builder::new_current_thread().enable_all().build()?, 0);
+    for batch in loops.chunks(CONCURRENT_LOOP_COUNT).take_while(|_| !is_cancelled.load(Relaxed)) {
+        let tasks = batch.iter().cloned().map(|CheckedLoop { name, groups, loop_index, records }| {
+            let is_known = |record: &EquipmentRecord, previous_records: &Vec<EquipmentRecord>| {
+                previous_records.iter().any(|previous| previous.identity.get_device() == record.identity.get_device())
+            };
+            let keeps_armed =
+                file.records.get(&name).is_none_or(|previous| records.iter().all(|record| is_known(record, previous)));
+            let options = ProofOptions { closes_switches, keeps_armed, is_cancelled: is_cancelled.clone() };
+            async move {
+                let mut notes = Vec::new();
+                let result = prove_loop(&groups, loop_index, records, options, &mut notes).await;
+                (name, notes, result)
+            }
+        });
+        let mut results = runtime.block_on(async { JoinSet::from_iter(tasks).join_all().await });
+        results.sort_by(|first, second| first.0.cmp(&second.0));
+        let mut lines = Vec::new();
+        for (name, notes, result) in results {
+            lines.extend(notes.into_iter().map(|note| format!("{name}: warning: {note}")));
+            match result {
+                Ok(records) => {
+                    lines.push(format!("{name}: commissioned"));
+                    file.records.insert(name, records);
+                }
+                Err(error) => {
+                    lines.push(format!("{name}: error: {error:#}"));
+                    // An earlier proof no longer holds, but the equipment still belongs to this loop.
+                    let records = file.records.get_mut(&name).into_iter().flatten();
+                    records.for_each(|record| record.functions.retain(|function| function.mode.is_none()));
+                    error_count += 1;
+                }
+            }
+        }
+        if !file.records.is_empty() {
+            file.write_file()?;
+        }
+        writeln!(output, "{}", lines.join("\n"))?;
+    }
+    if error_count < loops.len() {
+        writeln!(
+            output,
+            "Wrote {}. Copy it beside the configuration on the sensor and actuator hosts.",
+            file.path.display()
+        )?;
+    }
+    Ok(error_count.max(is_cancelled.load(Relaxed).into()))
+}

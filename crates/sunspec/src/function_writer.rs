@@ -1,0 +1,294 @@
+//! Writes the value of one function, and checks what the equipment makes of it.
+
+use crate::connection::Connection;
+use crate::function::{ENABLED, Function};
+use crate::points::{Setting, check_setting};
+use crate::records::{COMMISSION_COMMAND, FunctionRecord};
+use crate::saturation::{LAG_MAX, OutputLost, SaturationLimiter};
+use crate::timer::Timer;
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_controller::UNLIMITED_RANGE;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+use tokio::time::Instant;
+use tokio_modbus::ExceptionCode;
+
+/// A deviation is reported once it has lasted this long.
+const DEVIATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Power of the wrong sign ends once it has not fallen for this long.
+const REVERSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A value that the equipment does not show is written again after this time.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// After this share of the revert timeout without a write, the timer may have expired.
+const EXPIRY_SHARE: f64 = 0.9;
+
+/// Returns the time between two writes of an unchanged value. The timer counts whole seconds, so it can expire 1 s
+/// early, and half of the rest is for failed cycles.
+pub fn compute_refresh_interval(revert_timeout_s: u32) -> Duration {
+    Duration::from_secs((revert_timeout_s - 1).into()) / 2
+}
+
+pub struct FunctionWriter {
+    pub function: Function,
+    pub scale_factor: i32,
+    /// The measurement for a setpoint of 1, if it is known.
+    gain: Option<f64>,
+    pub revert_timeout_s: Option<u32>,
+    /// The declared one, or one of a lower magnitude that the controller holds through misses.
+    pub safe_value: f32,
+    /// The integer of the last write that the equipment has accepted, and its time.
+    accepted: Option<(i128, Instant)>,
+    /// The last write has failed, so the equipment may have any of the two values.
+    has_failed_write: bool,
+    /// The point's integer in the last cycle.
+    previous_integer: Option<i128>,
+    limiter: SaturationLimiter,
+    /// It ends at the last written value if the equipment's clamp has limited that.
+    pub writable_range: RangeInclusive<f32>,
+    /// The last write of [`Self::maintain_settings`], and its time.
+    maintained: Option<(Vec<Setting>, Instant)>,
+    /// Runs while the equipment does not show those settings.
+    setting_timer: Timer,
+    /// Runs while there is power and the revert timer reads 0.
+    expiry_timer: Timer,
+    deviation_timer: Timer,
+    /// The least power of the wrong sign since it began, and its time.
+    reversal: Option<(f32, Instant)>,
+}
+
+impl FunctionWriter {
+    pub fn new(function: &Function, record: &FunctionRecord, revert_timeout_s: Option<u32>) -> Self {
+        let nominal_gain = function.is_absolute().then_some(function.base.abs() * function.measurement_sign);
+        Self {
+            function: function.clone(),
+            scale_factor: record.scale_factor,
+            gain: nominal_gain.or(record.gain.map(|gain| gain * function.base)),
+            revert_timeout_s: revert_timeout_s.filter(|_| record.has_revert_timer || !function.is_limit()),
+            safe_value: function.safe_value,
+            accepted: None,
+            has_failed_write: false,
+            previous_integer: None,
+            limiter: SaturationLimiter::new(function.get_tolerance()),
+            writable_range: UNLIMITED_RANGE,
+            maintained: None,
+            setting_timer: Timer::default(),
+            expiry_timer: Timer::default(),
+            deviation_timer: Timer::default(),
+            reversal: None,
+        }
+    }
+
+    pub fn encode_setpoint(&self, value: f32) -> Result<Setting> {
+        Ok((self.function.point, self.function.encode_setpoint(value, self.scale_factor)?))
+    }
+
+    /// See [`Function::list_settings`].
+    pub fn list_settings(&self) -> Result<[Vec<Setting>; 3]> {
+        Ok(self.function.list_settings(self.encode_setpoint(self.safe_value)?.1, self.revert_timeout_s))
+    }
+
+    /// Returns whether the gateway writes the setting without an operator. It can only reduce the power.
+    fn is_maintained(&self, (point, _): &Setting) -> bool {
+        self.function.is_limit() || *point == self.function.revert_value && self.function.safe_value != 0.0
+    }
+
+    /// Returns the read-back. It fails after a change of the scale factor, when only 0 may be written.
+    pub fn decode_read_back(&self, model: &[u16]) -> Result<f32> {
+        let (point, expected) = (self.function.point, self.scale_factor);
+        let actual = point.decode_scale_factor(model)?;
+        ensure!(
+            actual == expected,
+            "the scale factor of {point} is {actual}, expected {expected}: run {COMMISSION_COMMAND}"
+        );
+        let integer = point.decode_integer(model).with_context(|| format!("{point} is not implemented"))?;
+        Ok(self.function.decode_setpoint(integer, expected))
+    }
+
+    /// Returns the power in the setpoint's unit, from model 701.
+    pub fn decode_measurement(&self, model: &[u16]) -> Option<f32> {
+        Some((self.function.measurement?.decode_value(model).ok()? / self.gain?) as f32)
+    }
+
+    /// Fails unless `model` shows the settings that `arm` writes.
+    pub fn check_armed(&self, model: &[u16]) -> Result<()> {
+        let settings = self.list_settings()?.into_iter().flatten().rev();
+        settings.filter(|setting| !self.is_maintained(setting)).try_for_each(|setting| check_setting(model, setting))
+    }
+
+    /// Fails while a timer runs that was started with a longer revert time.
+    pub fn check_remainder(&self, model: &[u16]) -> Result<()> {
+        let point = self.function.revert_remainder;
+        match self.revert_timeout_s.zip(point.decode_integer(model)) {
+            Some((timeout_s, remainder_s)) if remainder_s > timeout_s.into() && !self.function.is_limit() => {
+                bail!("{point} is {remainder_s}, above revert_timeout_s = {timeout_s}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether a write of `setting` would change anything, or restart a timer that must not expire.
+    fn is_write_due(&mut self, (point, integer): Setting, model: Option<&[u16]>) -> Result<bool> {
+        let read_back = model.and_then(|model| point.decode_integer(model));
+        let has_changed = std::mem::replace(&mut self.previous_integer, read_back) != read_back;
+        let accepted = self.accepted.filter(|&(accepted, _)| accepted == integer && !self.has_failed_write);
+        let Some(age) = accepted.map(|(_, accepted_at)| accepted_at.elapsed()) else { return Ok(true) };
+        let Function { enable_flag, revert_flag, revert_remainder, .. } = self.function;
+        let deviation =
+            read_back.map(|read_back| self.function.decode_setpoint(read_back - integer, self.scale_factor));
+        let model =
+            model.filter(|_| deviation.is_some_and(|deviation| deviation.abs() <= self.function.get_tolerance()));
+        let Some(model) = model.filter(|model| self.check_remainder(model).is_ok()) else {
+            return Ok(has_changed || age >= REPEAT_INTERVAL);
+        };
+        // At the safe value an expiry changes nothing, unless it enables a function that a person has disabled.
+        let would_enable = check_setting(model, (enable_flag, ENABLED)).is_err()
+            && check_setting(model, (revert_flag, ENABLED)).is_ok()
+            && revert_remainder.decode_integer(model) != Some(0);
+        let needs_timer = would_enable || read_back != Some(self.encode_setpoint(self.safe_value)?.1);
+        Ok(needs_timer && self.revert_timeout_s.is_some_and(|timeout_s| age >= compute_refresh_interval(timeout_s)))
+    }
+
+    async fn write_value(&mut self, connection: &mut Connection, value: f32, model: Option<&[u16]>) -> Result<()> {
+        let setting = self.encode_setpoint(value)?;
+        if self.is_write_due(setting, model)? {
+            let sent_at = Instant::now();
+            self.has_failed_write = true;
+            connection.write_setting(setting).await?;
+            (self.accepted, self.has_failed_write) = (Some((setting.1, sent_at)), false);
+        }
+        Ok(())
+    }
+
+    /// Writes the settings that need no operator, where `model` shows others.
+    async fn maintain_settings(&mut self, connection: &mut Connection, model: &[u16]) -> Result<()> {
+        let mut settings = self.list_settings()?.concat();
+        settings.retain(|setting| self.is_maintained(setting) && check_setting(model, *setting).is_err());
+        let maintained =
+            self.maintained.take().filter(|(written, time)| *written == settings && time.elapsed() < LAG_MAX);
+        let mut result = Ok(());
+        for &setting in settings.iter().filter(|_| maintained.is_none()) {
+            result = result.and(connection.write_setting(setting).await);
+        }
+        // The revert value may follow the setpoint, and so always lag.
+        let setting = settings.iter().copied().find(|(point, _)| *point != self.function.revert_value);
+        self.maintained = result.is_ok().then(|| maintained.unwrap_or((settings, Instant::now())));
+        let is_overdue = self.setting_timer.update_condition(setting.is_some()).has_lasted(DEVIATION_TIMEOUT);
+        setting.filter(|_| is_overdue).map_or(result, |setting| check_setting(model, setting))
+    }
+
+    /// Writes the safe value, or for a power limit a lower `setpoint`. Only 0 needs no `model`.
+    pub async fn hold_safe_value(
+        &mut self,
+        connection: &mut Connection,
+        setpoint: f32,
+        model: Option<&[u16]>,
+    ) -> Result<()> {
+        let is_lower_limit = self.function.is_limit() && setpoint.abs() < self.safe_value.abs();
+        let value = if is_lower_limit { setpoint } else { self.safe_value };
+        (self.writable_range, self.expiry_timer) = (UNLIMITED_RANGE, Timer::default());
+        self.limiter.record_setpoint(value);
+        self.limiter.suspend_saturation();
+        let scaled_model = model.filter(|model| self.decode_read_back(model).is_ok());
+        if value == 0.0 || scaled_model.is_some() {
+            self.write_value(connection, value, model).await?;
+        }
+        let Some(model) = scaled_model else { return Ok(()) };
+        self.maintain_settings(connection, model).await
+    }
+
+    fn get_accepted_value(&self) -> f32 {
+        self.accepted.map_or(self.safe_value, |(integer, _)| self.function.decode_setpoint(integer, self.scale_factor))
+    }
+
+    /// Fails if the revert timer may have ended the power, or does not run.
+    fn check_timer(&mut self, model: &[u16]) -> Result<()> {
+        let has_power = (self.get_accepted_value() - self.safe_value).abs() > self.function.get_tolerance();
+        let (timer, point) =
+            (self.revert_timeout_s.zip(self.accepted).filter(|_| has_power), self.function.revert_remainder);
+        self.expiry_timer.update_condition(timer.is_some() && point.decode_integer(model) == Some(0));
+        ensure!(
+            !self.expiry_timer.has_lasted(LAG_MAX),
+            OutputLost(format!("the revert timer does not run: {point} is 0"))
+        );
+        let Some((timeout_s, age_s)) = timer.map(|(timeout_s, (_, time))| (timeout_s, time.elapsed().as_secs_f64()))
+        else {
+            return Ok(());
+        };
+        let message = || format!("two writes were {age_s:.1} s apart, too long for revert_timeout_s = {timeout_s}");
+        ensure!(age_s < EXPIRY_SHARE * f64::from(timeout_s), OutputLost(message()));
+        Ok(())
+    }
+
+    /// Writes `setpoint`, clamped to `limit`. Equipment that refuses it as too large keeps the last value that it
+    /// accepted. Without `model`, only the safe value is written.
+    pub async fn follow_setpoint(
+        &mut self,
+        connection: &mut Connection,
+        setpoint: f32,
+        model: Option<&[u16]>,
+    ) -> Result<()> {
+        let (setpoint, safe_value, point) =
+            (self.function.clamp_setpoint(setpoint), self.safe_value, self.function.point);
+        self.limiter.record_setpoint(setpoint);
+        let Some(model) = model else {
+            return if setpoint == 0.0 { self.write_value(connection, 0.0, None).await } else { Ok(()) };
+        };
+        let (read_back, accepted) = (self.decode_read_back(model)?, self.get_accepted_value());
+        // A power limit that the equipment has lost must be written again, whatever it reads.
+        let is_expected = self.function.is_limit() || self.limiter.is_within_history(read_back, Some(safe_value));
+        ensure!(is_expected, OutputLost(format!("{point} reads {read_back}, beyond the setpoint")));
+        self.check_timer(model)?;
+        let value = self.limiter.limit_setpoint(setpoint, read_back, accepted, safe_value)?;
+        self.writable_range =
+            if value > setpoint { value } else { f32::MIN }..=if value < setpoint { value } else { f32::MAX };
+        let is_increase = (safe_value.min(value)..=safe_value.max(value)).contains(&accepted);
+        match self.write_value(connection, value, Some(model)).await {
+            Err(error) if is_increase && error.downcast_ref() == Some(&ExceptionCode::IllegalDataValue) => {
+                self.has_failed_write = false;
+                self.write_value(connection, accepted, Some(model)).await?;
+                let tolerance = self.function.get_tolerance();
+                let has_no_output =
+                    (accepted - safe_value).abs() <= tolerance && (setpoint - accepted).abs() > tolerance;
+                ensure!(!has_no_output, OutputLost(format!("{error:#}")));
+                self.limiter.record_saturation(accepted, (setpoint - safe_value).signum());
+            }
+            result => result?,
+        }
+        self.maintain_settings(connection, model).await
+    }
+
+    /// Fails once `measured` has had the opposite sign of all recent setpoints for [`REVERSAL_TIMEOUT`], without falling.
+    pub fn check_direction(&mut self, measured: Option<f32>) -> Result<()> {
+        let (setpoint, tolerance) = (self.limiter.get_setpoint(), self.function.get_tolerance());
+        let is_reversed = |measured: &f32| {
+            measured * setpoint < 0.0
+                && setpoint.abs() > tolerance / 3.0
+                && !self.limiter.is_within_history(*measured, Some(0.0))
+        };
+        self.reversal = measured
+            .filter(is_reversed)
+            .map(f32::abs)
+            .map(|power| self.reversal.filter(|&(power_min, _)| power_min <= power).unwrap_or((power, Instant::now())));
+        match self.reversal.zip(measured).zip(self.function.measurement) {
+            Some((((_, since), measured), point)) if since.elapsed() >= REVERSAL_TIMEOUT => {
+                bail!("the power moves against its setpoint: {point} was {measured:.0} for {setpoint:.0}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the read-back or the measurement has differed from the setpoint for [`DEVIATION_TIMEOUT`].
+    pub fn check_delivery(&mut self, model: &[u16], measured: Option<f32>) -> Result<()> {
+        let Function { point, measurement, .. } = self.function;
+        // The gain of a setpoint in percent is too coarse for the tolerance.
+        let measurement = measurement.zip(measured).filter(|_| self.function.is_absolute());
+        let mut values = self.decode_read_back(model).map(|value| (point, value)).into_iter().chain(measurement);
+        let deviation = values.find(|&(_, actual)| !self.limiter.is_within_history(actual, None));
+        let is_overdue = self.deviation_timer.update_condition(deviation.is_some()).has_lasted(DEVIATION_TIMEOUT);
+        let Some((point, actual)) = deviation.filter(|_| is_overdue) else { return Ok(()) };
+        bail!(
+            "the equipment does not follow: {point} is {actual:.0} for a setpoint of {:.0}",
+            self.limiter.get_setpoint()
+        )
+    }
+}

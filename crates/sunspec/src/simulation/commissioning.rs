@@ -1,0 +1,116 @@
+//! What commissioning accepts, refuses and leaves behind.
+
+use super::equipment::{CONNECT, DISCONNECT, Equipment, Fault, ILLEGAL_ADDRESS, RevertTimer, STANDARD_MODELS};
+use super::{Simulation, create_table};
+use crate::test_support::create_groups;
+
+fn create_simulation(table: &str, configure: impl FnOnce(&mut Equipment)) -> Simulation {
+    let simulation = Simulation::new(table, &STANDARD_MODELS);
+    configure(&mut simulation.get_equipment());
+    simulation
+}
+
+#[track_caller]
+fn assert_refusal(simulation: &mut Simulation, expected: &str) {
+    let message = format!("{:#}", simulation.commission_equipment(false).unwrap_err());
+    assert!(message.contains(expected), "{message}");
+    simulation.run_for(5.0);
+    let equipment = simulation.get_equipment();
+    assert_eq!(["704.WSet", "704.WSetEna", "704.VarSetEna"].map(|name| equipment.get_integer(name)), [0; 3]);
+}
+
+#[test]
+fn equipment_that_cannot_be_proven_is_refused_and_left_without_power() {
+    let cases: [(fn(&mut Equipment), &str); 12] = [
+        (|equipment| equipment.gain = -1.0, "moves against the setpoint"),
+        (|equipment| equipment.gain = 0.0, "changes the measured power by 0"),
+        (|equipment| equipment.gain = 0.1, "changes the measured power by 12500"),
+        (|equipment| equipment.gain = 10.0, "check the scale factors"),
+        (|equipment| equipment.revert_timer = RevertTimer::Ineffective, "does not end the power"),
+        (|equipment| equipment.revert_timer = RevertTimer::StartedByEnableFlag, "does not end the power"),
+        (|equipment| equipment.revert_timer = RevertTimer::StoppedByExpiry, "does not end the power"),
+        (|equipment| equipment.revert_timer = RevertTimer::Disabling, "changes the function's settings"),
+        (|equipment| equipment.set_integer("715.LocRemCtl", 1), "715.LocRemCtl is 1"),
+        (|equipment| equipment.set_integer("802.SetOp", DISCONNECT), "add --close"),
+        (|equipment| equipment.repeat_last_model(2), "lists model 802 2 times"),
+        (|equipment| _ = equipment.faults.insert(703, Fault::Silence), "see scan_addresses"),
+    ];
+    for (configure, expected) in cases {
+        assert_refusal(&mut create_simulation(&create_table(""), configure), expected);
+    }
+}
+
+#[test]
+fn the_proof_uses_a_twentieth_of_the_limit_in_the_direction_that_the_battery_permits() {
+    for (name, expected) in [("802.AChaMax", (0.0, 125.0)), ("802.ADisChaMax", (-125.0, 0.0))] {
+        let mut simulation = create_simulation(&create_table(""), |equipment| equipment.set_integer(name, 0));
+        assert_eq!(simulation.commission_equipment(false).unwrap(), [""; 0]);
+        let powers_kw = simulation.take_powers_kw();
+        assert_eq!(
+            powers_kw.iter().fold((0.0, 0.0), |(low, high), &power| (power.min(low), power.max(high))),
+            expected
+        );
+    }
+}
+
+#[test]
+fn only_equipment_that_was_armed_is_armed_afterwards() {
+    let mut simulation = create_simulation(&create_table("revert_timeout_s = 60"), |equipment| {
+        equipment.revert_timer = RevertTimer::Enabling;
+        equipment.set_integer("802.SetOp", DISCONNECT);
+    });
+    simulation.commission_equipment(true).unwrap();
+    simulation.run_for(70.0);
+    assert_eq!(["704.WSetEna", "802.SetOp"].map(|name| simulation.get_equipment().get_integer(name)), [0, DISCONNECT]);
+    assert_eq!(simulation.get_equipment().opening_powers_kw, [0.0]);
+    simulation.restart_nodes();
+    simulation.arm_equipment().unwrap();
+    simulation.terminate_nodes();
+    simulation.commission_equipment(false).unwrap();
+    assert_eq!(simulation.get_equipment().get_integer("802.SetOp"), CONNECT);
+    simulation.restart_nodes();
+    simulation.reach_power();
+}
+
+#[test]
+fn a_reversed_setpoint_works_with_negate_and_the_record_then_refuses_its_removal() {
+    let table = create_table("").replace("limit = 2500", "limit = 2500, negate = true");
+    let mut simulation = create_simulation(&table, |equipment| equipment.gain = -1.0);
+    simulation.start_site();
+    simulation.reach_power();
+    let error = simulation.records[0].check_mapping(&create_groups(&create_table("")).1[0]).unwrap_err();
+    assert!(error.to_string().contains("add `negate = true`"), "{error}");
+}
+
+#[test]
+fn the_largest_read_is_found() {
+    for read_count_max in [125, 123, 100, 64, 33, 16] {
+        let mut simulation =
+            create_simulation(&create_table(""), |equipment| equipment.read_count_max = read_count_max);
+        simulation.start_site();
+        simulation.reach_power();
+        assert_eq!(
+            usize::from(simulation.records[0].read_count_max),
+            if read_count_max < 123 { read_count_max } else { 125 }
+        );
+    }
+}
+
+#[test]
+fn equipment_with_a_least_revert_time_is_proven_with_the_configured_one() {
+    let configure = |equipment: &mut Equipment| equipment.revert_time_min_s = 10;
+    assert_refusal(&mut create_simulation(&create_table(""), configure), "cannot set the revert timer");
+    create_simulation(&create_table("revert_timeout_s = 10"), configure).start_site();
+}
+
+#[test]
+fn a_list_that_is_not_readable_to_its_end_needs_a_declaration_of_local_control() {
+    assert_refusal(&mut create_simulation(&create_table(""), Equipment::remove_end_model), "may hide local control");
+    let keys = "local_control = [\"802.LocRemCtl\"]\nscan_addresses = [40244]";
+    let mut simulation = create_simulation(&create_table(keys), |equipment| {
+        equipment.remove_end_model();
+        equipment.faults.insert(703, Fault::Exception(ILLEGAL_ADDRESS));
+    });
+    simulation.start_site();
+    simulation.reach_power();
+}
