@@ -81,9 +81,9 @@ fn stated_limit_a_restart_beside_a_partition_loses_an_uncertified_slot() {
     run_schedule(&get_scenario("moving-partition"), 621, false).unwrap();
 }
 
+/// A replica lacks one decision of a loop, while other loops occupy its window of large requests.
 #[test]
-#[should_panic(expected = "bounded misses")]
-fn known_issue_a_wide_shard_misses_over_11_periods_after_asynchrony_beside_a_liar() {
+fn a_loop_that_is_one_slot_behind_does_not_wait_for_the_certificate_window() {
     run_schedule(&get_scenario("wide-async"), 4, false).unwrap();
 }
 

@@ -5,8 +5,11 @@ use super::statuses::VersionId;
 use super::tally::{
     OBSERVED_ID, ReplicaSlots, Tally, Vote, get_peer_indexes, group_recipients, select_majority, unite_slots,
 };
-use super::{Agreement, Context, MessageSink};
-use crate::{BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LONG_TIMEOUT_PERIODS, SlotSet};
+use super::{Agreement, Context, MessageSink, get_loop_index};
+use crate::{
+    BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LATE_BALLOT_LOOP_COUNT, LONG_TIMEOUT_PERIODS,
+    SlotSet,
+};
 use quorumloop_wire::{
     Ballot, Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins,
 };
@@ -86,6 +89,18 @@ impl Agreement {
             .select_members(|slot| (self.period - self.ids[slot].previous_period) % EARLY_BALLOT_INTERVAL != 0)
     }
 
+    /// The part of `slots` that skips this period's ballot. If too many have missed their deadline, their ballots would outlast
+    /// the period, and the next tick would supersede all of them. So groups of loops take turns, which the clock selects.
+    fn get_unadmitted_slots(&self, slots: SlotSet) -> SlotSet {
+        let late = slots - self.masks.observed_now - self.statuses.long;
+        if late.to_loops().count_members() <= LATE_BALLOT_LOOP_COUNT {
+            return SlotSet::EMPTY;
+        }
+        let group_count = self.loop_count.div_ceil(LATE_BALLOT_LOOP_COUNT);
+        let (group_size, group_index) = (self.loop_count.div_ceil(group_count), self.period as usize % group_count);
+        late.select_members(|slot| get_loop_index(slot) / group_size != group_index)
+    }
+
     /// Rule S.
     fn send_statuses(&mut self, slots: SlotSet, now: Time, send: &mut impl MessageSink) -> SlotSet {
         let own = self.replica_index;
@@ -93,7 +108,9 @@ impl Agreement {
         if pending.is_empty() {
             return pending;
         }
-        let waiting = self.get_waiting_slots(pending, now) | self.get_finishing_slots(pending, now);
+        let waiting = self.get_waiting_slots(pending, now)
+            | self.get_finishing_slots(pending, now)
+            | self.get_unadmitted_slots(slots);
         let started = (pending - waiting).select_members(|slot| {
             let ballot = self.statuses.get_due_ballot(slot);
             let is_enabled = ballot > self.slots[slot].ballot && ballot >= self.get_value_period(slot, OBSERVED_ID);

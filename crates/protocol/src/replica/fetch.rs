@@ -5,8 +5,8 @@ use crate::agreement::{get_loop_index, get_other_slot};
 use crate::deferred::get_reply_slot_count;
 use crate::transfer::split_certificate;
 use crate::{
-    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, FRAME_PERIODS, LOG_LENGTH, LOG_REPLY_SLOT_COUNT,
-    LoopSet, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LATE_FETCH_LOOP_COUNT, LOG_LENGTH,
+    LOG_REPLY_SLOT_COUNT, LoopSet, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -134,9 +134,9 @@ impl Replica {
         let overtaken_loops = self.undecided_loops & self.fetch_window.get_overtaken_loops();
         let awaiting_loops = (self.undecided_loops - (self.voting_loops - self.minimal_quorum_loops))
             .select_members(|index| self.awaits_reported_certificate(index));
-        let windowed_loops = awaiting_loops
-            | outdated_loops
-            | overtaken_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);
+        let late_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);
+        let windowed_loops = awaiting_loops | outdated_loops | (overtaken_loops & late_loops);
+        let interval_min = if late_loops.count_members() > LATE_FETCH_LOOP_COUNT { timing.period_ns } else { 0 };
         self.fetch_window.release_loops(self.loops - windowed_loops);
         let (loops, waiting_loops) =
             (self.undecided_loops | outdated_loops, windowed_loops - self.fetch_window.admitted_loops);
@@ -155,6 +155,9 @@ impl Replica {
                     continue;
                 }
                 let (progress, recovery) = (&mut self.progress[index], &self.recoveries[index]);
+                if !windowed_loops.contains(index) {
+                    progress.fetch_interval = progress.fetch_interval.max(interval_min);
+                }
                 progress.fetch_at = clock.monotonic + progress.fetch_interval;
                 progress.fetch_interval =
                     (2 * progress.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * timing.period_ns);
@@ -163,7 +166,7 @@ impl Replica {
                 let (certified, stored_votes) =
                     (recovery.checkpoints.certified.id, self.agreement.get_stored_votes(slot));
                 let is_current = !windowed_loops.contains(index)
-                    && (self.is_voting(index) && self.period - head.period <= FRAME_PERIODS
+                    && (self.is_voting(index) && self.period - head.period < LOG_LENGTH
                         || self.fetch_window.is_congested())
                     || !(awaiting_loops | outdated_loops).contains(index)
                         && self.fetch_window.prefers_log(self.period - head.period);

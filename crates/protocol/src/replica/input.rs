@@ -59,13 +59,23 @@ impl Replica {
         let slots = self.agreement.find_slots(loops, id);
         let unknown_loops = loops - slots.to_loops();
         let early_loops = unknown_loops.select_members(|index| id > self.log.heads[index].get_open_slot_id());
-        self.fetch_window.note_later_votes(sender, early_loops);
+        let leading_loops = early_loops.select_members(|index| !self.is_next_slot(index, id));
+        self.fetch_window.note_later_votes(sender, leading_loops);
         if unknown_loops != early_loops {
             *result = Err(Rejection::OutOfRange);
         }
         *result = self.agreement.store_group(sender, slots, group).and(*result);
         self.needs_agreement = true;
         early_loops.get_mask(first_index)
+    }
+
+    /// True if `id` follows the loop's open slot, provided that this decides the next period or that of its observation. A peer
+    /// in that slot has only one decision to send.
+    fn is_next_slot(&self, index: usize, id: SlotId) -> bool {
+        let (open_id, open_slot) = (self.log.heads[index].get_open_slot_id(), self.agreement.get_open_slot(index));
+        id.epoch == open_id.epoch
+            && (id.previous_period == open_id.previous_period + 1
+                || self.agreement.find_observed_period(self.replica_index, open_slot) == Some(id.previous_period))
     }
 
     /// Stores the deferred messages of `loops` that `is_due` selects, if their slots are open now.

@@ -140,7 +140,8 @@ fn statuses_of_the_largest_size_from_a_liar_delay_no_loop() {
         node.receive_message(&[1, 2], 1, Body::Status(ballot, status));
         node.receive_message(&[1, 2], 1, Body::Relay(ballot, [Some(status), Some(lie)]));
         node.apply_rules();
-        assert_eq!(node.get_prepares(), [value; 100], "ballot={ballot}");
+        // Two groups of late loops take turns.
+        assert_eq!(node.get_prepares(), [value; 50], "ballot={ballot}");
         assert!(node.has_sent(1, |body| body == Body::Relay(ballot, [Some(status), Some(lie)])));
     }
 }

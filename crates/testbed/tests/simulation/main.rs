@@ -16,6 +16,7 @@ mod fixture;
 mod isolation;
 mod large_shards;
 mod late_faults;
+mod late_loops;
 mod lies;
 mod moving_faults;
 mod outages;
