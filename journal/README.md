@@ -83,6 +83,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [durable-commands](durable-commands.md): a command is confirmed once three replicas have saved it.
 - [pending-commands-and-stops](pending-commands-and-stops.md): no pending command evicts another, and `--safe-to-stop` counts lateness.
 - [loop-identity](loop-identity.md): stored state is bound to a loop, a controller and a period.
+- [descriptors](descriptors.md): ids are stable, and the operator signs each change instead of nodes inferring it.
 - [flight-recorder](flight-recorder.md): nodes keep their records in memory, and save only incidents.
 - [incident-retention](incident-retention.md): incidents are limited by bytes, and the more severe one stays.
 - [missing-evidence](missing-evidence.md): a missing record or vote is reported as missing, not as an event.

@@ -122,6 +122,20 @@ fn a_second_apply_reaches_the_node_that_the_first_has_missed() {
 }
 
 #[test]
+fn a_file_from_before_a_replacement_does_not_bring_back_the_revoked_key() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let former_text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    site.stop_node("replica3", Signal::KILL);
+    site.run_command("replace replica3", 0);
+    site.reload_nodes();
+    NODE_NAMES[2..5].iter().for_each(|name| site.wait_for_log(name, "reloaded"));
+    fs::write(site.get_path("former.toml"), former_text.replace("loop_count = 1", "loop_count = 2")).unwrap();
+    let refusal = site.run_command("apply --config former.toml --supersede", 2);
+    assert!(refusal.contains("the replicas have another public_key for replica3"), "{refusal}");
+}
+
+#[test]
 fn of_two_concurrent_changes_exactly_one_reaches_the_nodes() {
     let site = Site::install_hosts(1);
     let text = fs::read_to_string(site.get_path(HOST_FILE)).unwrap();

@@ -2,9 +2,8 @@
 
 use crate::configuration::plan::SignatureScope;
 use crate::configuration::stored::AppliedFile;
-use crate::keys::OperatorKey;
 use crate::management::{Handlers, Request};
-use crate::{Configuration, NodeConfiguration};
+use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_engine::{Node, Shard, hash_state};
@@ -38,6 +37,8 @@ pub struct GenerationReport {
     pub digest: String,
     /// The generation of each running shard of which the replica has saved a new certificate for every loop.
     pub settled_shards: BTreeMap<ShardId, u32>,
+    /// By node name: [`hash_key`] of the key that a replica accepts, reloads included.
+    pub key_hashes: BTreeMap<String, u64>,
 }
 
 /// The response has the node's newest configuration file from `offset`, and is empty at its end.
@@ -83,6 +84,10 @@ impl SignedOrder {
         let sign = SignatureScope { context: SIGNATURE_CONTEXT, cluster_id }.create_signer(operator_key)?;
         Ok(Self { signature: sign(&json), json })
     }
+}
+
+pub fn hash_key(node: &NodeConfiguration) -> u64 {
+    hash_state(&node.public_key.signing)
 }
 
 pub fn hash_file(path: &Path) -> Result<u64> {
@@ -178,14 +183,29 @@ impl ConfigurationStore {
         Ok(BTreeMap::new())
     }
 
-    pub fn add_handlers(self: Arc<Self>, handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
-        let (store, own_node) = (self.clone(), node.clone());
+    /// `configuration` is that of the latest reload.
+    pub fn add_handlers(
+        self: Arc<Self>,
+        handlers: &mut Handlers,
+        node: &Node,
+        configuration: Arc<Mutex<Arc<Configuration>>>,
+    ) {
+        let (store, own_node, current) = (self.clone(), node.clone(), configuration.clone());
         handlers.add_handler(move |GenerationRequest| {
             let is_settled = |shard: &&Shard| shard.loops.clone().all(|id| own_node.start_conditions.is_settled(id));
             let settled_shards = own_node.get_shards().filter(is_settled).map(|shard| (shard.id, shard.generation));
             let file = store.get_newest_file()?;
             let (generation, digest) = (file.plan.generation, file.table.compute_digest());
-            Ok(GenerationReport { generation, digest, settled_shards: settled_shards.collect() })
+            let current = current.lock().clone();
+            let is_replica = current.get_node(own_node.get_id()).kind == NodeKind::Replica;
+            let key_hashes =
+                current.nodes.iter().filter(|_| is_replica).map(|node| (node.name.clone(), hash_key(node)));
+            Ok(GenerationReport {
+                generation,
+                digest,
+                settled_shards: settled_shards.collect(),
+                key_hashes: key_hashes.collect(),
+            })
         });
         let store = self.clone();
         handlers.add_handler(move |DownloadRequest { offset }| {
@@ -195,7 +215,7 @@ impl ConfigurationStore {
         let node = node.clone();
         handlers.add_handler(move |SignedOrder { json, signature }| {
             let scope = SignatureScope { context: SIGNATURE_CONTEXT, cluster_id: &node.cluster.id };
-            let key = *operator_key.lock();
+            let key = configuration.lock().operator_public_key;
             ensure!(scope.create_verifier(&key)?(&json, &signature), "the node has another operator_public_key");
             self.execute_order(serde_json::from_str(&json)?, &node)
         });

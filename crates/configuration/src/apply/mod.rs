@@ -234,6 +234,7 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
 
     let survey = &Survey::new(nodes, &table.cluster_id, &table.get_data_directory(path));
     let base = &select_base(file.as_ref(), table, survey, options, registry)?;
+    survey.check_keys()?;
     let settled_shards = &survey.list_settled_shards(base);
     let planner = Planner { base, settled_shards, table, requests, program, options: &options.revision };
     let mut plan = planner.plan_revision(compute_source_hash(&text)?)?;
@@ -272,7 +273,9 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
         check_libraries(table, path, survey, operator_key)?;
     }
     if options.is_dry_run {
-        writeln!(output, "This was a dry run, and nothing has changed.")?;
+        let note =
+            if removed_loops.is_empty() || options.allows_removal { "" } else { " The change needs --allow-removal." };
+        writeln!(output, "This was a dry run, and nothing has changed.{note}")?;
         return Ok(true);
     }
 

@@ -1,7 +1,8 @@
 //! Finds out which generation the nodes have, and what their replicas have saved.
 
 use super::messages::{
-    Bytes, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest, Order, SignedOrder, read_certificates,
+    Bytes, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest, Order, SignedOrder, hash_key,
+    read_certificates,
 };
 use crate::configuration::plan::{Descriptor, Plan};
 use crate::configuration::stored::AppliedFile;
@@ -143,6 +144,22 @@ impl<'a> Survey<'a> {
         let mut files = views.iter().filter_map(|view| view.download_file().ok());
         let file = files.find(|file| file.table.compute_digest() == *digest);
         file.map(|file| file.plan).with_context(|| format!("no replica has sent its configuration. {remedy}"))
+    }
+
+    /// Refuses a file from before a `replace`, which would make a revoked key valid again.
+    pub fn check_keys(&self) -> Result<()> {
+        let replicas = self.views.iter().filter(|view| view.node.kind == NodeKind::Replica);
+        let reports = Vec::from_iter(replicas.filter_map(|view| view.report.as_ref()));
+        for NodeView { node, .. } in &self.views {
+            let hashes = reports.iter().filter_map(|report| report.key_hashes.get(&node.name));
+            ensure!(
+                hashes.filter(|&&hash| hash != hash_key(node)).count() < WEAK_QUORUM_SIZE,
+                "the replicas have another public_key for {} than this file. If theirs is the newer one, put it into the \
+                 file. Otherwise finish the replacement of that host first",
+                node.name
+            );
+        }
+        Ok(())
     }
 
     /// Returns the shards of `plan` of which 3 members have saved a new certificate for every loop.

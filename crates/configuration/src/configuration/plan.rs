@@ -171,7 +171,7 @@ impl AppliedTable {
             plan.descriptors = self.shard.iter().map(|it| serde_json::from_str(&it.json)).collect::<Result<_, _>>()?;
             plan.check_descriptors().map(|()| plan)
         };
-        parse_tables().context("the table `applied` is damaged; a node's `applied.toml` has a copy")
+        parse_tables().context("the table `applied` is damaged, so delete it and run `quorumloop apply --supersede`")
     }
 
     /// Returns `text` with this table in place of any that it has.

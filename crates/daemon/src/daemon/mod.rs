@@ -348,7 +348,11 @@ impl Daemon {
             Ok(NodeReport { commands: list_commands(&engine_node), ..observer.create_report() })
         });
         telemetry.notices.add_handlers(&mut handlers);
-        self.reloader.store.clone().add_handlers(&mut handlers, host.get_node(), self.reloader.operator_key.clone());
+        self.reloader.store.clone().add_handlers(
+            &mut handlers,
+            host.get_node(),
+            self.reloader.current_configuration.clone(),
+        );
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
