@@ -32,6 +32,7 @@ verifies a certificate under such a *predecessor*, and converts it, until it has
 - **A binding looked like an identity.** A loop that is removed and added again has the same name and binding, so a predecessor accepted the removed loop's certificate. It now needs the id too.
 - **Refusing older descriptors did not stop the undo by copy,** because the old checkpoint file is valid under a predecessor. `saved_generation` tells it apart.
 - **An earlier file has earlier keys.** `replace` makes no generation, so applying such a file would have made a revoked key valid. `apply` compares the keys with the replicas'.
+- **The applied file cannot command the running loops.** It has other shard ids and bindings until the restart, so `trip` failed. The commands now take the running file from 2 members.
 
 ## Size and time
 

@@ -50,7 +50,15 @@ pub fn read_operator_configuration(path: &std::path::Path, registry: &Registry) 
 
 impl OperatorArguments {
     pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
-        let configuration = read_operator_configuration(&self.configuration.path, registry)?;
+        let mut configuration = read_operator_configuration(&self.configuration.path, registry)?;
+        if let Some(running) = configuration.find_running_configuration(registry) {
+            _ = writeln!(
+                stderr(),
+                "Using generation {}, which the nodes run until they restart.",
+                running.plan.generation
+            );
+            configuration = running;
+        }
         let key_path = self.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
         read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key).map(|key| (configuration, key))
     }

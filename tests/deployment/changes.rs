@@ -104,6 +104,20 @@ fn no_undo_of_a_change_replaces_a_later_trip() {
 }
 
 #[test]
+fn a_trip_between_apply_and_the_restart_outlasts_a_controller_that_keeps_nothing() {
+    let mut site = Site::install_hosts(2);
+    site.command_loop("site0/0,site0/1", 1500, 1);
+    site.edit_configuration("controller = \"inverter\"", "controller = 'droop-50hz'");
+    assert!(site.run_command("apply", 2).contains("the stored state cannot be converted"));
+    site.run_command("apply --keep nothing", 0);
+    assert!(site.run_command("trip --loop site0/0", 0).contains("Using generation 0"));
+    site.restart_hosts();
+    assert_eq!(site.fetch_loop_commands(["site0/1"]), [None]);
+    let refusal = site.run_command("dispatch --loop 0 active_power_kw=5 reactive_power_kvar=0 mode=1", 1);
+    assert!(refusal.contains("trip"), "{refusal}");
+}
+
+#[test]
 fn a_second_apply_reaches_the_node_that_the_first_has_missed() {
     let mut site = Site::install_hosts(1);
     site.stop_node("sensor0", Signal::KILL);

@@ -134,15 +134,10 @@ impl Deployment {
 
     /// Applies `edit` while the nodes run, and restarts them. A command between the two must stay in force.
     fn apply_edit(&mut self, signal: Signal, options: &str, edit: impl FnOnce(&mut Table)) {
-        let former_text = fs::read(self.site.get_path("quorumloop.toml")).unwrap();
         self.edit_settings(edit);
         self.site.run_command(format!("apply {options}").trim_end(), 0);
-        let path = self.site.get_path("quorumloop.toml");
-        let text = fs::read(&path).unwrap();
-        fs::write(&path, former_text).unwrap();
         self.dispatch_commands();
         self.site.stop_all_nodes(signal);
-        fs::write(&path, text).unwrap();
         self.start_nodes();
     }
 

@@ -190,6 +190,7 @@ impl ConfigurationStore {
         node: &Node,
         configuration: Arc<Mutex<Arc<Configuration>>>,
     ) {
+        super::running::add_running_handler(handlers, configuration.clone());
         let (store, own_node, current) = (self.clone(), node.clone(), configuration.clone());
         handlers.add_handler(move |GenerationRequest| {
             let is_settled = |shard: &&Shard| shard.loops.clone().all(|id| own_node.start_conditions.is_settled(id));

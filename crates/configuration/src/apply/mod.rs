@@ -3,6 +3,7 @@
 //! The nodes keep running with their former descriptors, so commands and trips up to their stop are in their stored state.
 
 mod messages;
+mod running;
 mod summary;
 mod survey;
 

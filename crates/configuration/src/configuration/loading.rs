@@ -24,7 +24,7 @@ impl Configuration {
         configuration.check_descriptors().map(|()| configuration)
     }
 
-    fn load_text(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
+    pub(crate) fn load_text(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
         let convert_table = |table| {
             let registration = load_registration(&table, path, registry)?;
             Self::convert_table(table, text, path, &registration)
