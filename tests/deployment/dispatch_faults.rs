@@ -95,6 +95,20 @@ fn start_site_with_slow_table() -> Site {
 }
 
 #[test]
+#[should_panic(expected = "the trip has waited for the table")]
+fn known_issue_a_trip_that_first_needs_a_slow_table_takes_effect_in_its_period() {
+    let site = start_site_with_slow_table();
+    let period = quorumloop_node::read_system_clock().now / 20_000_000 + 100;
+    let arguments = format_dispatch(&format!("--all --activation-period {period}"), 14, TRIP);
+    let output = site.create_command(&arguments).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success() && parse_effect_period(&text) <= period + 10,
+        "the trip has waited for the table: period={period}, {output:?}"
+    );
+}
+
+#[test]
 fn a_command_whose_step_computes_a_table_takes_effect_once_that_is_complete() {
     for mode in [RUN, TRIP] {
         let site = start_site_with_slow_table();

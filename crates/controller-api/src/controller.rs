@@ -52,7 +52,7 @@ pub trait Controller: Send + Sync + 'static {
         DEFAULT_AGE_LIMIT_MS
     }
 
-    /// Returns true for command values, such as a trip, that never expire: only a later command ends them.
+    /// Returns true for command values that are an operator's trip: they never expire, and only `reset` ends them.
     fn is_latching_command(&self, _values: &[f32]) -> bool {
         false
     }

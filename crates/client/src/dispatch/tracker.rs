@@ -42,6 +42,8 @@ struct ReplicaView {
     state: Option<Box<LoopView>>,
     /// To the submission; `Some(None)` is an acceptance.
     answer: Option<Option<Refusal>>,
+    /// A submission that failed may have reached the replica, which may have refused only its repetition.
+    has_lost_response: bool,
     verdict: Option<Verdict>,
     saved_effect: Option<Effect>,
 }
@@ -157,7 +159,9 @@ impl Tracker {
     }
 
     pub fn store_failure(&mut self, replica: usize, failure: Failure) {
-        (self.views[replica].failure, self.views[replica].state) = (Some(failure), None);
+        let view = &mut self.views[replica];
+        view.has_lost_response |= !failure.is_port_closed;
+        (view.failure, view.state) = (Some(failure), None);
     }
 
     /// An effect stays known after later commands have evicted its receipt.
@@ -241,7 +245,7 @@ impl Tracker {
                 self.attempt = Some(Attempt { command, due_at, deadlines, save_deadline: None });
                 self.attempt_count += 1;
                 for view in &mut self.views {
-                    (view.answer, view.verdict, view.saved_effect) = (None, None, None);
+                    (view.answer, view.has_lost_response, view.verdict, view.saved_effect) = (None, false, None, None);
                 }
                 return;
             }
@@ -328,7 +332,8 @@ impl Tracker {
             view.answer.is_none() && view.failure.as_ref().is_some_and(|failure| failure.is_port_closed)
         };
         let refusal_count = refusals.count();
-        let is_complete = refusal_count + self.count_views(is_absent) == REPLICA_COUNT;
+        let is_complete = refusal_count + self.count_views(is_absent) == REPLICA_COUNT
+            && self.count_views(|view| view.has_lost_response) == 0;
         if (refusal_count >= QUORUM_SIZE && (is_complete || is_invalid))
             || (is_invalid && (is_complete || now >= entry_deadline))
         {

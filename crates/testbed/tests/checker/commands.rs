@@ -279,3 +279,21 @@ fn a_trip_and_a_fallback_outlast_an_outage_of_400_periods() {
         assert_eq!(list_applied_modes(&trace, 420).last(), Some(if command == timed { &STANDBY } else { &TRIP }));
     }
 }
+
+#[test]
+fn a_trip_removes_a_pending_command_and_outlasts_a_power_loss_until_its_reset() {
+    let commands = [
+        "at_ms = 10, delay_ms = 50, values = [900, 0, 1]",
+        "at_ms = 80, values = [800, 0, 1]",
+        "at_ms = 600, values = [700, 0, 1]",
+        "at_ms = 720, values = [600, 0, 1]",
+    ];
+    let faults = Vec::from_iter(format_power_loss(100, ["intact", "empty", "intact", "intact"]));
+    let text = format_commands(900, &Vec::from_iter(faults.iter().map(String::as_str)), &commands);
+    let tables = "trip = [{ at_ms = 40 }]\nreset = [{ at_ms = 700 }]\nparameters = { enter_service_delay_s = 0 }";
+    let trace = Trace::simulate_text(&(text + tables));
+    trace.expect_clean();
+    let modes = list_applied_modes(&trace, 20);
+    let run_count = modes.iter().rev().take_while(|&&mode| mode == RUN).count();
+    assert!((1..=90).contains(&run_count) && modes[..modes.len() - 90].iter().all(|&mode| mode == TRIP), "{modes:?}");
+}

@@ -1,1 +1,161 @@
+use super::*;
+use crate::dispatch::request;
+use quorumloop_controller::LoopTime;
+use quorumloop_controller::commands::CommandState;
 
+const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
+const PERIOD: Period = 1_000_000;
+/// The first period of an attempt that is signed in [`PERIOD`].
+const FIRST_PERIOD: Period = PERIOD + 125;
+const LATER: Duration = Duration::from_secs(60);
+
+fn create_view(certified: &CommandState, saved: &CommandState, period: Period) -> Option<LoopView> {
+    Some(LoopView {
+        period,
+        time: LoopTime::default(),
+        certified: certified.clone(),
+        saved: Some(saved.clone().into()),
+    })
+}
+
+fn create_request() -> Request {
+    Request::Command(request::Command { values: [1.0].into_iter().collect(), ..request::Command::default() })
+}
+
+fn start_attempt(tracker: &mut Tracker, now: Instant) {
+    let loop_time = TIMING.get_tick(PERIOD);
+    let time = SigningTime { timing: TIMING, started_at: now, now, loop_time, is_precise: true, utc: None };
+    tracker.start_attempt(&time, 1, false);
+}
+
+/// Returns a tracker whose first attempt is for the default state, and that attempt.
+fn create_tracker(request: Request, now: Instant) -> (Tracker, Command) {
+    let mut tracker = Tracker::new(request, 7, TIMING, Default::default(), now);
+    store_states(&mut tracker, 0..4, &CommandState::default(), PERIOD, now);
+    start_attempt(&mut tracker, now);
+    let command = tracker.find_submission(0).unwrap().clone();
+    (tracker, command)
+}
+
+fn store_states(
+    tracker: &mut Tracker,
+    replicas: std::ops::Range<usize>,
+    state: &CommandState,
+    period: Period,
+    now: Instant,
+) {
+    replicas.for_each(|replica| tracker.store_state(replica, create_view(state, state, period), now));
+}
+
+fn apply_command(state: &mut CommandState, command: &Command) {
+    let step = StepTime { period: FIRST_PERIOD, period_ns: TIMING.period_ns };
+    state.apply_command(command, &mut LoopTime::default(), step).unwrap();
+}
+
+/// Returns the state after other clients' commands with `actions`.
+fn apply_actions(mut state: CommandState, actions: &[Action]) -> CommandState {
+    for (action, id) in actions.iter().cloned().zip(100..) {
+        let command =
+            Command { id, signer: 1, base: Some(state.get_base()), periods: FIRST_PERIOD..=FIRST_PERIOD, action };
+        apply_command(&mut state, &command);
+    }
+    state
+}
+
+fn find_outcome(tracker: &mut Tracker, now: Instant) -> Option<Outcome> {
+    tracker.update_result(now);
+    tracker.result.clone().map(|result| result.outcome)
+}
+
+#[test]
+fn success_needs_three_replicas_that_have_saved_the_effect() {
+    for (certified_count, saved_count) in [(1, 1), (2, 2), (4, 2), (3, 3)] {
+        let now = Instant::now();
+        let ((mut tracker, command), mut state) = (create_tracker(create_request(), now), CommandState::default());
+        apply_command(&mut state, &command);
+        for replica in 0..certified_count {
+            let saved = if replica < saved_count { &state } else { &CommandState::default() };
+            tracker.store_state(replica, create_view(&state, saved, FIRST_PERIOD), now);
+        }
+        match (saved_count, [now, now + LATER].map(|now| find_outcome(&mut tracker, now))) {
+            (1, [None, Some(Outcome::Unconfirmed { .. })])
+            | (2, [None, Some(Outcome::Unsaved { period: FIRST_PERIOD, .. })])
+            | (3, [Some(Outcome::InEffect { period: FIRST_PERIOD }), _]) => {}
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn an_attempt_is_repeated_only_if_two_replicas_prove_that_no_step_accepts_it() {
+    let cancellations = vec![Action::CancelPending; 9];
+    for (action_count, period, replica_count, is_repeated) in [
+        (1, FIRST_PERIOD, 1, false),
+        (1, FIRST_PERIOD, 2, true),
+        (8, FIRST_PERIOD, 2, true),
+        (9, FIRST_PERIOD + 5000, 4, false),
+        (0, FIRST_PERIOD + 998, 4, false),
+        (0, FIRST_PERIOD + 999, 2, true),
+    ] {
+        let now = Instant::now();
+        let (mut tracker, _) = create_tracker(create_request(), now);
+        let state = apply_actions(CommandState::default(), &cancellations[..action_count]);
+        store_states(&mut tracker, 0..replica_count, &state, period, now);
+        assert_eq!(
+            (find_outcome(&mut tracker, now), tracker.is_reading()),
+            (None, is_repeated),
+            "{action_count}, {period}"
+        );
+        assert!(is_repeated || matches!(find_outcome(&mut tracker, now + LATER), Some(Outcome::Unconfirmed { .. })));
+    }
+}
+
+#[test]
+fn only_a_trip_is_repeated_after_another_trip() {
+    for (request, actions) in [
+        (create_request(), &[Action::Trip, Action::Reset][..]),
+        (Request::Reset, &[Action::Trip]),
+        (Request::Trip, &[Action::Trip, Action::Reset]),
+    ] {
+        let now = Instant::now();
+        let (mut tracker, _) = create_tracker(request.clone(), now);
+        store_states(&mut tracker, 0..4, &apply_actions(CommandState::default(), actions), FIRST_PERIOD, now);
+        tracker.update_result(now);
+        start_attempt(&mut tracker, now);
+        let expected = Outcome::Refused { replies: vec!["an operator's trip has intervened".into()] };
+        assert_eq!(find_outcome(&mut tracker, now), (request != Request::Trip).then_some(expected));
+    }
+}
+
+#[test]
+fn a_base_needs_three_replicas_at_once_or_two_after_a_timeout() {
+    for (replica_count, expected) in [(1, [false, false]), (2, [false, true]), (3, [true, true])] {
+        let now = Instant::now();
+        let mut tracker = Tracker::new(create_request(), 7, TIMING, Default::default(), now);
+        store_states(&mut tracker, 0..replica_count, &CommandState::default(), PERIOD, now);
+        store_states(&mut tracker, 3..4, &apply_actions(CommandState::default(), &[Action::Trip]), PERIOD + 9, now);
+        let bases =
+            [now, now + BATCHING_TIMEOUT].map(|now| tracker.find_base(now).map(|base| base.certified.is_tripped));
+        assert_eq!(bases, expected.map(|has_base| has_base.then_some(false)));
+    }
+}
+
+#[test]
+fn three_refusals_are_final_only_if_the_fourth_replica_cannot_put_the_command_in_force() {
+    for (is_invalid, is_port_closed, has_lost_response, is_refused) in [
+        (false, false, false, false),
+        (false, true, false, true),
+        (false, true, true, false),
+        (true, false, false, true),
+    ] {
+        let now = Instant::now();
+        let (mut tracker, _) = create_tracker(create_request(), now);
+        (0..3).for_each(|replica| tracker.store_answer(replica, Some(Refusal { is_invalid, ..Refusal::default() })));
+        if has_lost_response {
+            tracker.store_failure(0, Failure::default());
+            tracker.store_answer(0, Some(Refusal::default()));
+        }
+        tracker.store_failure(3, Failure { is_port_closed, ..Failure::default() });
+        assert_eq!(matches!(find_outcome(&mut tracker, now), Some(Outcome::Refused { .. })), is_refused);
+    }
+}
