@@ -2,7 +2,7 @@
 
 use crate::constants::SUBMITTED_COMMAND_COUNT_MAX;
 use crate::{Cluster, Role, Shard};
-use quorumloop_controller::commands::{Command, CommandState, NO_SIGNER, SignerId, Verdict};
+use quorumloop_controller::commands::{Command, CommandState, NO_SIGNER, SignerId, Verdict, get_state_size};
 use quorumloop_controller::{LoopTime, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
 use std::ops::Range;
@@ -93,10 +93,16 @@ pub(super) struct ShardMailbox {
 }
 
 impl ShardMailbox {
-    fn new(shard: &Shard) -> Self {
+    fn new(shard: &Shard, field_count: usize) -> Self {
+        // A worker copies each certified state into `bytes`, and must not allocate.
+        let create_status = |_| {
+            let certified =
+                CommandSnapshot { bytes: Vec::with_capacity(get_state_size(field_count)), ..Default::default() };
+            Mutex::new(CommandStatus { certified, ..Default::default() })
+        };
         Self {
             loops: shard.loops.clone(),
-            statuses: shard.loops.clone().map(|_| Mutex::default()).collect(),
+            statuses: shard.loops.clone().map(create_status).collect(),
             has_change: shard.loops.clone().map(|_| false.into()).collect(),
             has_any_change: false.into(),
             signer: NO_SIGNER.into(),
@@ -124,7 +130,11 @@ pub struct CommandMailbox {
 impl CommandMailbox {
     pub(crate) fn new(cluster: &Arc<Cluster>, node_id: NodeId) -> Self {
         let shards = cluster.shards.iter().filter(|shard| matches!(shard.find_role(node_id), Some(Role::Replica(_))));
-        Self { cluster: cluster.clone(), shards: shards.map(ShardMailbox::new).map(Arc::new).collect() }
+        let field_count = cluster.program.get_description().command_fields.len();
+        Self {
+            cluster: cluster.clone(),
+            shards: shards.map(|shard| ShardMailbox::new(shard, field_count).into()).collect(),
+        }
     }
 
     pub(super) fn find_shard(&self, loop_id: LoopId) -> Option<(&Arc<ShardMailbox>, usize)> {

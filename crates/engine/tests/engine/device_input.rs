@@ -483,8 +483,8 @@ fn input_beyond_a_share_waits_for_an_idle_worker_or_the_next_period() {
                 take(&mut host.verification_count)
             }
         });
-        // The last datagram exceeds the share, which is 65 datagrams for these sensors, and 50 us for a replica.
-        assert_eq!(served_counts, [if sender == SENSORS { 66 } else { 2 }; 2], "sender={sender}");
+        // The last datagram exceeds the share, which is 72 datagrams for these sensors, and 50 us for a replica.
+        assert_eq!(served_counts, [if sender == SENSORS { 73 } else { 2 }; 2], "sender={sender}");
         host.poll_until_idle(&mut *worker, host.now);
         assert_eq!(host.queues[&sender].len(), 0, "sender={sender}");
     }
