@@ -50,7 +50,7 @@ impl StartConditions {
     }
 
     /// Returns true if the replica may propose an epoch that starts from `base`. The initial state has period 0.
-    pub(crate) fn check_base(&self, base: &Checkpoint) -> bool {
+    pub fn check_base(&self, base: &Checkpoint) -> bool {
         let condition = &self.0[base.loop_id as usize];
         condition.is_blocked.store(base.period == 0 && condition.needs_stored_state.load(Relaxed), Relaxed);
         !self.is_blocked(base.loop_id)

@@ -202,7 +202,7 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
         predecessors,
         ..CheckpointFile::default()
     };
-    let (mut opener, mut invalid_count) = (CertificateOpener::default(), 0);
+    let (mut opener, mut invalid_count, mut unconverted_cause) = (CertificateOpener::default(), 0, None);
     let [state, initial_state] = &mut [(); 2].map(|()| vec![0; cluster.settings.state_size]);
     for (shard, loop_id) in node.get_shards().flat_map(|shard| shard.loops.clone().map(move |id| (shard, id))) {
         stored.file.initial_starts.extend(file.initial_starts.get(&loop_id).map(|&start| (loop_id, start)));
@@ -214,11 +214,16 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
         let result = opener.open_certificate(node, loop_id, bytes, state, &mut || true);
         if let (Err(OpenError::NotConverted(index, error)), Some(handover)) = (&result, &node.handover) {
             let Predecessor { layout, .. } = &handover.get_predecessors(shard.id)[*index];
-            // The peers have the state of a replica that has missed a whole generation.
+            let cause = describe_conversion_failure(layout, &cluster, loop_id, error);
             let is_declared = |declared: &Predecessor| declared.layout.has_same_program(layout);
             if file.generation == cluster.generation || cluster.predecessors.iter().any(is_declared) {
-                return Err(StorageError::Refused(describe_conversion_failure(layout, &cluster, loop_id, error)));
+                return Err(StorageError::Refused(cause));
             }
+            // The replica has missed a generation. Its peers have a later state, unless the loop has not run since.
+            node.start_conditions.require_stored_state(loop_id, true);
+            stored.file.certificates.insert(loop_id, bytes.into());
+            unconverted_cause.get_or_insert(cause);
+            continue;
         }
         if result.is_err() {
             stored.file.lost_loops.insert(loop_id);
@@ -228,6 +233,9 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
         cluster.program.write_initial_state(loop_id, initial_state);
         stored.started_loops.extend((state != initial_state).then_some(loop_id));
         stored.file.certificates.insert(loop_id, bytes.into());
+    }
+    if let Some(cause) = unconverted_cause {
+        tracing::warn!("some loops wait for a peer's state, because the stored one cannot be converted: {cause}");
     }
     stored.started_loops.extend(&stored.file.lost_loops);
     stored.loss = (invalid_count > 0).then_some(StateLoss::Invalid(invalid_count));

@@ -119,6 +119,25 @@ fn a_state_outlasts_generations_that_never_ran() {
 }
 
 #[test]
+fn a_state_that_no_descriptor_covers_is_kept_and_its_loop_does_not_start_without_one() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    // `apply` is told of a controller that the stored state does not have.
+    deployment.edit_configuration("\"droop\"", "\"inverter\"");
+    let base_path = deployment.configuration.path.with_file_name("former.toml");
+    fs::write(&base_path, deployment.read_text()).unwrap();
+    deployment.edit_configuration("\"inverter\"", "\"droop-50hz\"");
+    deployment
+        .apply_file(&ApplyOptions { base_path: Some(base_path), ..create_keep_options(Retention::Nothing) })
+        .unwrap();
+    let (node, stored) = deployment.start_replica("replica0").unwrap();
+    assert!(stored.file.certificates.contains_key(&0) && !node.start_conditions.check_base(&Checkpoint::default()));
+
+    deployment.edit_configuration("\"droop-50hz\"", "\"droop\"");
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    assert_eq!(deployment.list_markers("replica0"), ["site0/0 1"]);
+}
+
+#[test]
 fn a_replaced_key_counts_until_the_loop_has_a_new_certificate() {
     let mut deployment = Deployment::new(4, 1, 1);
     let [with_2_signers, with_3_signers] = [1..3, 1..4].map(|signers| deployment.sign_state(0, signers, PERIOD));
