@@ -193,8 +193,7 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
     let handover = Handover::new(node, &all_predecessors, &stored_keys, convert_state);
     node.handover = Some(handover.into());
 
-    let mut stored = StoredState::default();
-    stored.file = CheckpointFile {
+    let new_file = CheckpointFile {
         generation: cluster.generation,
         layout: Some(present),
         former_keys: &stored_keys - &signing_keys,
@@ -202,6 +201,7 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
         predecessors,
         ..CheckpointFile::default()
     };
+    let mut stored = StoredState { file: new_file, ..StoredState::default() };
     let (mut opener, mut invalid_count, mut unconverted_cause) = (CertificateOpener::default(), 0, None);
     let [state, initial_state] = &mut [(); 2].map(|()| vec![0; cluster.settings.state_size]);
     for (shard, loop_id) in node.get_shards().flat_map(|shard| shard.loops.clone().map(move |id| (shard, id))) {
