@@ -50,7 +50,13 @@ class Deployment:
     """Follows docs/sunspec.md."""
 
     def __init__(
-        self, directory: Path, period_ms: int, loop_count: int, settings: str = "", controller: str = "inverter"
+        self,
+        directory: Path,
+        period_ms: int,
+        loop_count: int,
+        settings: str = "",
+        controller: str = "inverter",
+        has_parameters: bool = True,
     ) -> None:
         self.directory, self.processes = directory, dict[str, subprocess.Popen[bytes]]()
         self.path = directory / "quorumloop.toml"
@@ -58,8 +64,14 @@ class Deployment:
         self.status_lock, self.last_status = threading.Lock(), (0.0, None)
         self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
         hosts = ["--replicas", ",".join([HOST] * 4), "--site", f"{HOST},{HOST}"]
+        ages = [f"--parameter=reading_age_max_ms={max(100, 2 * period_ms)}"] if has_parameters else []
         self.run_command(
-            "init", f"--period-us={period_ms}000", f"--loop-count={loop_count}", f"--controller={controller}", *hosts
+            "init",
+            *ages,
+            f"--period-us={period_ms}000",
+            f"--loop-count={loop_count}",
+            f"--controller={controller}",
+            *hosts,
         )
         addresses = json.dumps([f"{HOST}:{FIRST_PORT + index}" for index in range(loop_count)])
         mapping = (EXAMPLE_DIRECTORY / "inverter.toml").read_text()

@@ -19,7 +19,7 @@ from deployment import (
     run_coroutine,
     wait_until,
 )
-from field_equipment import FieldEquipment
+from field_equipment import CONNECT, DISCONNECT, FieldEquipment
 from test_field_equipment import PERIOD_MS, create_deployment, serve_equipment, set_phase_voltages
 
 # What each piece of equipment has, and the pattern of its error.
@@ -67,7 +67,9 @@ def test_check_sunspec_times_the_polls_behind_one_bridge_together(tmp_path: Path
 def test_check_sunspec_counts_the_connections_of_sites_that_share_a_bridge(tmp_path: Path) -> None:
     deployment = Deployment(tmp_path, PERIOD_MS, 1, controller="droop")
     sites = ["--site", f"{HOST}:8000,{HOST}:8100", "--site", f"{HOST}:8200,{HOST}:8300"]
-    deployment.run_command("init", "two-sites", "--controller=droop", "--period-us=1000000", *sites)
+    deployment.run_command(
+        "init", "two-sites", "--controller=droop", "--period-us=1000000", "--parameter=reading_age_max_ms=2000", *sites
+    )
     mapping = "[[site.sunspec]]" + deployment.path.read_text().rpartition("[[site.sunspec]]")[2]
     first, separator, second = (tmp_path / "two-sites/quorumloop.toml").read_text().rpartition("[[site]]")
     second_mapping = mapping.replace("addresses =", "unit_ids = [2]\naddresses =")
@@ -110,6 +112,17 @@ def test_commissioning_asks_first_and_ends_its_power_when_it_is_interrupted(tmp_
         assert [dict(equipment.writes)[name] for name in ["704.WSet", "704.WSetEna"]] == [0, 0]
     for name in ["sensor0", "actuator0"]:
         assert "check-sunspec --commission" in deployment.run_command(name[:-1], name, expected_status=2)
+
+
+def test_commissioning_closes_a_switch_only_on_request_and_opens_it_again(tmp_path: Path) -> None:
+    deployment = create_deployment(tmp_path, 1)
+    with serve_equipment(FieldEquipment()) as equipment:
+        equipment.set_integer("802.SetOp", DISCONNECT)
+        equipment.set_integer("701.ConnSt", 0)
+        assert "add --close" in deployment.commission_equipment(expected_status=1)
+        assert not equipment.writes
+        deployment.commission_equipment("--close")
+        assert [integer for name, integer in equipment.writes if name == "802.SetOp"] == [CONNECT, DISCONNECT]
 
 
 def test_equipment_does_not_pass_to_another_loop_when_an_address_is_removed(tmp_path: Path) -> None:

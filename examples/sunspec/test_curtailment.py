@@ -15,7 +15,8 @@ from test_field_equipment import PERIOD_MS, Loop, serve_equipment
 
 
 def create_curtailment_deployment(directory: Path) -> Deployment:
-    deployment = Deployment(directory, PERIOD_MS, loop_count=1)
+    deployment = Deployment(directory, 50, loop_count=1, has_parameters=False)
+    deployment.replace_text("period_us = 50000", f"period_us = {PERIOD_MS}000")
     options = ["-O2", "-shared", "-fPIC", f"-I{ROOT_DIRECTORY}/include"]
     subprocess.run(["cc", *options, EXAMPLE_DIRECTORY / "test_curtailment.c", "-o", directory / "law.so"], check=True)
     deployment.replace_text('controller = "inverter"', 'controller = "curtailment"\ncontroller_library = "law.so"')
@@ -58,8 +59,8 @@ def test_a_restart_of_the_actuator_node_does_not_end_a_held_trip(tmp_path: Path,
         for process in deployment.processes.values():
             process.send_signal(signal_number)
         deployment.processes["actuator0"].wait(TIMEOUT_S)
-        # After SIGTERM the node must know the trip without the read-back.
-        loop.set_integer("704.WMaxLimPct", 10_000 if signal_number == signal.SIGTERM else 0)
+        # The node must not depend on the read-back.
+        loop.set_integer("704.WMaxLimPct", 10_000)
         write_count = len(equipment.writes)
         deployment.start_node("actuator0")
         wait_until(lambda: "704.WMaxLimPct" in dict(equipment.writes[write_count:]), lambda: equipment.writes[-5:])

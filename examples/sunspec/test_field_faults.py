@@ -68,7 +68,7 @@ def an_emergency_stop_in_one_poll_trips(loop: Loop) -> None:
 
 def power_that_moves_against_its_setpoint_ends(loop: Loop) -> None:
     loop.equipment.compute_power_kw = lambda setpoint_kw: -setpoint_kw
-    loop.wait_for_alarm("against")
+    loop.wait_for_alarm("against its setpoint|opposite sign")
     with loop.expect_power(0):
         time.sleep(6)
 

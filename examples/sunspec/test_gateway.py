@@ -316,6 +316,7 @@ def test_check_sunspec_writes_nothing_and_reports_equipment_that_is_too_slow(tmp
     with serve_equipment() as equipment:
         assert re.search(r"frequency +60 Hz", deployment.run_command("check-sunspec"))
         text = deployment.path.read_text().replace("period_us = 1000000", "period_us = 2000")
+        text = re.sub("reading_age_max_ms = .*", "", text)
         deployment.path.write_text(text.replace("delay_bound_us = 100000", "delay_bound_us = 200"))
         equipment.delay_s = 0.03
         assert "age limits allow 50 ms" in deployment.run_command("check-sunspec", expected_status=1)

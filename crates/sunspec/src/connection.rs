@@ -226,11 +226,20 @@ impl Connection {
         result.await.with_context(|| format!("cannot read model {model_id}"))
     }
 
-    pub async fn write_setting(&mut self, (point, integer): Setting) -> Result<()> {
+    pub async fn write_setting(&mut self, setting: Setting) -> Result<()> {
+        self.write_point(setting, true).await
+    }
+
+    /// It is executed at most once, since a repeat could undo an action at the equipment's panel.
+    pub async fn write_arming_setting(&mut self, setting: Setting) -> Result<()> {
+        self.write_point(setting, false).await
+    }
+
+    async fn write_point(&mut self, (point, integer): Setting, is_repeatable: bool) -> Result<()> {
         let result = async {
             self.start_access(point.model_id, Access::Write).await?;
             let address = self.record.find_model(point.model_id)?.address + point.offset;
-            let result = self.transport.write_registers(address, &point.encode_integer(integer)).await;
+            let result = self.transport.write_registers(address, &point.encode_integer(integer), is_repeatable).await;
             self.finish_access(point.model_id, Access::Write);
             result
         };

@@ -5,7 +5,9 @@ use anyhow::{Result, ensure};
 
 /// The point that takes the setpoint, the prefix of the function's other points, and its mode with the point of model
 /// 701 that measures it. A power limit has neither.
-const FUNCTIONS: [(&str, &str, Option<(i128, &str)>); 5] = [
+type Definition = (&'static str, &'static str, Option<(i128, &'static str)>);
+
+const FUNCTIONS: [Definition; 5] = [
     ("WSet", "WSet", Some((1, "W"))),
     ("WSetPct", "WSet", Some((0, "W"))),
     ("VarSet", "VarSet", Some((4, "Var"))),

@@ -100,8 +100,6 @@ pub struct LoopState {
     program: Program,
     period: Duration,
     setpoints: Output<Setpoints>,
-    /// Some of them were agreed ones.
-    has_applied: bool,
     /// When the setpoints were first seen to open a switch, while they do.
     opening_requested_at: Option<Instant>,
     pub arming: Arming,
@@ -137,7 +135,6 @@ impl LoopState {
             program: program.clone(),
             period,
             setpoints,
-            has_applied: false,
             opening_requested_at: None,
             arming: Arming::Finished(Err("the actuator node has restarted".into())),
             reversal: None,
@@ -175,7 +172,6 @@ impl LoopState {
             self.program.write_final_safe_setpoints(&mut latest.values);
             latest.is_applied = false;
         }
-        self.has_applied |= latest.is_applied;
         if !self.switches.iter().any(|switch| switch.is_opened_by(&latest.values)) {
             self.opening_requested_at = None;
         } else if self.opening_requested_at.is_none() {
@@ -202,16 +198,16 @@ impl LoopState {
     }
 
     /// Returns the declared safe value, or what the controller would hold in a miss if that is lower: a trip such as a
-    /// power limit of 0. Until the first application, a starting node does not raise the `active_value` either.
-    pub fn compute_safe_value(&mut self, function: &Function, active_value: Option<f32>) -> f32 {
+    /// power limit of 0.
+    pub fn compute_safe_value(&mut self, function: &Function) -> f32 {
         if function.safe_value == 0.0 {
             return 0.0;
         }
-        let (index, mut values) = (function.setpoint_index, self.read_setpoints().values.clone());
-        let select_lower = |first: f32, second: f32| if second.abs() < first.abs() { second } else { first };
-        values[index] = active_value.filter(|_| !self.has_applied).into_iter().fold(values[index], select_lower);
+        let mut values = self.read_setpoints().values.clone();
         self.program.write_safe_setpoints(&mut values);
-        select_lower(function.safe_value, values[index])
+        Some(values[function.setpoint_index])
+            .filter(|held| held.abs() < function.safe_value.abs())
+            .unwrap_or(function.safe_value)
     }
 
     /// Returns whether the power has ended, or has had its time. A table that accepts no write gets one more timeout.
@@ -297,7 +293,7 @@ impl LoopState {
         let values = self.read_setpoints().values.clone();
         (0..self.functions.len()).all(|index| {
             let function = self.functions[index].clone();
-            let excess = values[function.setpoint_index] - self.compute_safe_value(&function, None);
+            let excess = values[function.setpoint_index] - self.compute_safe_value(&function);
             (if function.is_limit() { excess } else { excess.abs() }) <= function.get_tolerance()
         })
     }

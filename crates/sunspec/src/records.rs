@@ -61,11 +61,7 @@ impl Identity {
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { manufacturer, product, firmware, serial_number } = self;
-        write!(
-            formatter,
-            "serial number \"{serial_number}\" ({})",
-            format!("{manufacturer} {product} {firmware}").trim()
-        )
+        formatter.write_str(format!("serial number \"{serial_number}\" {manufacturer} {product} {firmware}").trim_end())
     }
 }
 

@@ -185,11 +185,14 @@ impl Transport {
         format!("no response within timeout_ms = {}", self.request_timeout.as_millis())
     }
 
-    /// Repeats `request` after an exception for which `may_repeat` holds.
-    async fn send_request(&mut self, request: Request<'_>, may_repeat: fn(&anyhow::Error) -> bool) -> Result<Response> {
+    async fn send_request(&mut self, request: Request<'_>, is_repeatable: bool) -> Result<Response> {
+        let may_repeat = |error: &anyhow::Error| match error.downcast_ref() {
+            Some(ExceptionCode::ServerDeviceBusy) => true,
+            exception => exception.is_some() && is_repeatable && !is_refusal(error),
+        };
         for delay in REPEAT_DELAYS {
             match self.send_request_once(request.clone()).await {
-                Err(error) if error.is::<ExceptionCode>() && may_repeat(&error) => sleep(delay).await,
+                Err(error) if may_repeat(&error) => sleep(delay).await,
                 result => return result,
             }
         }
@@ -228,16 +231,16 @@ impl Transport {
     }
 
     pub async fn read_registers(&mut self, address: u16, count: u16) -> Result<Vec<u16>> {
-        match self.send_request(Request::ReadHoldingRegisters(address, count), |error| !is_refusal(error)).await? {
+        match self.send_request(Request::ReadHoldingRegisters(address, count), true).await? {
             Response::ReadHoldingRegisters(registers) if registers.len() == usize::from(count) => Ok(registers),
             _ => bail!("the response does not have {count} registers"),
         }
     }
 
-    /// Only "busy" is repeated, since the equipment may have executed the write despite any other exception.
-    pub async fn write_registers(&mut self, address: u16, registers: &[u16]) -> Result<()> {
-        let is_busy = |error: &anyhow::Error| error.downcast_ref() == Some(&ExceptionCode::ServerDeviceBusy);
-        let response = self.send_request(Request::WriteMultipleRegisters(address, registers.into()), is_busy).await?;
+    /// Unless it `is_repeatable`, only "busy" is repeated: the equipment may have executed it despite another exception.
+    pub async fn write_registers(&mut self, address: u16, registers: &[u16], is_repeatable: bool) -> Result<()> {
+        let response =
+            self.send_request(Request::WriteMultipleRegisters(address, registers.into()), is_repeatable).await?;
         let count = registers.len() as u16;
         let is_echo = response == Response::WriteMultipleRegisters(address, count);
         ensure!(is_echo, "the response does not confirm {count} registers at {address}");

@@ -232,9 +232,7 @@ impl Writer {
             connection.restore_connection().await;
             let (state, setpoint) = {
                 let mut state = self.state.lock();
-                let active_model = model.filter(|model| check_setting(model, (writer.function.enable_flag, 1)).is_ok());
-                let active_value = active_model.and_then(|model| writer.decode_read_back(model).ok());
-                writer.safe_value = state.compute_safe_value(&writer.function, active_value);
+                writer.safe_value = state.compute_safe_value(&writer.function);
                 (state.read_state(), state.read_setpoints().values[writer.function.setpoint_index])
             };
             let write = async {
@@ -316,7 +314,7 @@ impl Writer {
             // After a lost connection, the reads may be outdated.
             connection.check_verification()?;
             if is_running(&mut self.state.lock()) {
-                connection.write_setting(setting).await?;
+                connection.write_arming_setting(setting).await?;
             }
         }
         Ok(())

@@ -4,6 +4,8 @@ use super::equipment::{CONNECT, DISCONNECT, Equipment, Fault, ILLEGAL_ADDRESS, R
 use super::{Simulation, create_table};
 use crate::test_support::create_groups;
 
+type Behavior = fn(&mut Equipment);
+
 fn create_simulation(table: &str, configure: impl FnOnce(&mut Equipment)) -> Simulation {
     let simulation = Simulation::new(table, &STANDARD_MODELS);
     configure(&mut simulation.get_equipment());
@@ -21,7 +23,7 @@ fn assert_refusal(simulation: &mut Simulation, expected: &str) {
 
 #[test]
 fn equipment_that_cannot_be_proven_is_refused_and_left_without_power() {
-    let cases: [(fn(&mut Equipment), &str); 12] = [
+    let cases: [(Behavior, &str); 12] = [
         (|equipment| equipment.gain = -1.0, "moves against the setpoint"),
         (|equipment| equipment.gain = 0.0, "changes the measured power by 0"),
         (|equipment| equipment.gain = 0.1, "changes the measured power by 12500"),

@@ -8,12 +8,12 @@ mod faults;
 mod ramps;
 
 use crate::actuator::GatewayActuator;
+use crate::commissioning::discovery::discover_equipment;
+use crate::commissioning::proof::{ProofOptions, prove_loop};
 use crate::configuration::{EquipmentGroup, get_age_limit};
 use crate::connection::Connection;
-use crate::discovery::discover_equipment;
 use crate::loop_state::{Arming, LoopState};
 use crate::poller::Poller;
-use crate::proof::{ProofOptions, prove_loop};
 use crate::records::EquipmentRecord;
 use crate::scheduler::{Cycle, repeat_cycles};
 use crate::sensor::GatewaySensor;

@@ -1,12 +1,12 @@
 //! Reads each piece of equipment without writing to it, and shows what the gateway makes of it.
 
+use crate::commissioning::discovery::discover_equipment;
+use crate::commissioning::identities::find_identity_errors;
+use crate::commissioning::load_test::{Client, list_clients, measure_polls};
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::controls::{Controls, decode_local_control};
-use crate::discovery::discover_equipment;
 use crate::function_writer::FunctionWriter;
-use crate::identities::find_identity_errors;
-use crate::load_test::{Client, list_clients, measure_polls};
 use crate::points::{POINTS, get_point};
 use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
 use anyhow::{Context, Result, ensure};

@@ -1,15 +1,21 @@
 //! `check-sunspec --commission`: proves the equipment of the loops that have passed the check, and records it.
+//! No node runs this code, so no node scans a list of models.
 
-use crate::check::CheckedLoop;
-use crate::proof::{ProofOptions, TEST_SHARE, prove_loop};
+pub mod check;
+pub mod discovery;
+mod identities;
+mod load_test;
+pub mod proof;
+
+use crate::commissioning::check::CheckedLoop;
+use crate::commissioning::proof::{ProofOptions, TEST_SHARE, prove_loop};
 use crate::records::{EquipmentFile, EquipmentRecord};
 use anyhow::{Result, ensure};
-use quorumloop_client::report::ReportRequest;
 use quorumloop_configuration::Configuration;
-use quorumloop_configuration::management::send_request;
 use quorumloop_wire::LoopId;
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -19,11 +25,13 @@ use tokio::task::JoinSet;
 const CONCURRENT_LOOP_COUNT: usize = 16;
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Fails if the actuator node of one of `loops` runs, since it writes the same points.
+/// Fails if the actuator node of one of `loops` runs, since it writes the same points. Its port shows that, whichever
+/// version it has.
 pub fn check_stopped_actuators(configuration: &Configuration, loops: &BTreeSet<LoopId>) -> Result<()> {
     for site in configuration.sites.iter().filter(|site| site.loops.iter().any(|loop_id| loops.contains(loop_id))) {
         let node = configuration.get_node(site.actuator);
-        let is_running = send_request(configuration, node, &ReportRequest, NODE_TIMEOUT).is_ok();
+        let address = node.address.resolve_host_within(NODE_TIMEOUT);
+        let is_running = address.is_ok_and(|address| TcpStream::connect_timeout(&address, NODE_TIMEOUT).is_ok());
         ensure!(!is_running, "{} is running: command standby and stop it before commissioning", node.name);
     }
     Ok(())

@@ -124,7 +124,7 @@ impl Proof {
     async fn arm_stage(&mut self, stage: usize) -> Result<()> {
         for Table { connection, controls, .. } in &mut self.tables {
             for (setting, _) in controls.list_arming_writes(stage)? {
-                connection.write_setting(setting).await?;
+                connection.write_arming_setting(setting).await?;
             }
         }
         self.wait_until(get_stage_timeout(stage), |proof| proof.check_stage(stage)).await
