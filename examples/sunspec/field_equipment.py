@@ -209,6 +209,8 @@ class FieldEquipment:
                 header = await asyncio.wait_for(reader.readexactly(7), self.idle_timeout_s)
                 transaction, protocol, length, unit = struct.unpack(">HHHB", header)
                 request = await reader.readexactly(length - 1)
+                if writer.is_closing():
+                    break
                 if time.monotonic() >= quiet_until and (response := await self.answer_request(request)):
                     writer.write(struct.pack(">HHHB", transaction, protocol, len(response) + 1, unit) + response)
         self.clients.remove(writer)

@@ -196,10 +196,7 @@ impl Connection {
     async fn fetch_model(&mut self, model_id: u16) -> Result<Vec<u16>> {
         let model @ ModelRecord { address, length, .. } = self.record.find_model(model_id)?;
         let registers = self.read_consistent_parts(model).await?;
-        // A bridge that has lost its equipment can send zeros. Controls can all be 0, and so can a blank identity.
-        let may_be_zero = [703, 704, 715].contains(&model_id)
-            || self.record.identity == Identity::default() && model_id == COMMON_MODEL_ID;
-        let checked_registers = &registers[if may_be_zero { 0 } else { 2 }..];
+        let checked_registers = &registers[if self.record.zero_models.contains(&model_id) { 0 } else { 2 }..];
         ensure!(checked_registers.iter().any(|&register| register != 0), "all its registers are 0");
         self.mismatches.remove(&model_id);
         if let [id, found_length] = registers[..2]
@@ -294,8 +291,12 @@ mod tests {
                 address: BASE_ADDRESS + offset,
                 length,
             });
-            let record =
-                EquipmentRecord { models: models.into(), read_count_max: READ_COUNT_MAX, ..Default::default() };
+            let record = EquipmentRecord {
+                models: models.into(),
+                zero_models: vec![1],
+                read_count_max: READ_COUNT_MAX,
+                ..Default::default()
+            };
             let transport = Transport::new(Endpoint { address, unit_id: 1 }, Duration::from_millis(100));
             let mut connection = Connection::from_transport(transport, record.into());
             let response = runtime.block_on(async {

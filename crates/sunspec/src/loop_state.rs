@@ -237,7 +237,7 @@ impl LoopState {
         let matches =
             trip_values.filter(|((trip, default), _)| *trip != default).map(|((trip, _), value)| trip == value);
         let is_tripped = state == State::Opening || matches.reduce(|first, second| first && second) == Some(true);
-        ensure!(!is_tripped, "the loop is tripped: wait until `status` shows that the trip has ended");
+        ensure!(!is_tripped, "the loop is tripped: `quorumloop status` gives the cause");
         Ok(())
     }
 

@@ -97,6 +97,8 @@ pub struct EquipmentRecord {
     pub read_count_max: u16,
     pub local_control: Vec<&'static Point>,
     pub heartbeats: Vec<&'static Point>,
+    /// The models whose points can all be 0. In others that is the response of a bridge that has lost its equipment.
+    pub zero_models: Vec<u16>,
     /// No other table may write these.
     pub written_points: Vec<&'static Point>,
     /// The user has confirmed that it is the right equipment, although `identity` does not show that.

@@ -9,6 +9,7 @@ use crate::controls::{Controls, decode_local_control};
 use crate::function_writer::FunctionWriter;
 use crate::points::{POINTS, get_point};
 use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
+use crate::switch::find_open_contact;
 use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::{Program, StepContext};
@@ -137,6 +138,13 @@ async fn check_function(
     Ok(text)
 }
 
+/// A battery's fault state (99) stays.
+fn assume_closed_contact(model: &mut [u16]) {
+    if let Some((point, ..99)) = find_open_contact(model) {
+        point.store_integer(if point.model_id == 701 { 1 } else { 3 }, model);
+    }
+}
+
 /// Steps the controller on constant `readings`, without a command. It must report no critical condition.
 fn check_controller(program: &Program, loop_id: LoopId, period_ns: i64, mut readings: Vec<f32>) -> Result<String> {
     let (description, mut state) = (program.get_description(), vec![0; program.get_state_size()]);
@@ -186,13 +194,21 @@ impl Checker<'_> {
             models.insert(model_id, connection.read_model(model_id).await);
         }
         let find_model = |model_id| models[&model_id].as_deref().map_err(|error| anyhow::anyhow!("{error:#}"));
+        // Only `arm` or `--close` connects the equipment, so a disconnection must not prevent commissioning.
+        let mut trial_models =
+            BTreeMap::from_iter(models.iter().filter_map(|(&id, model)| Some((id, model.as_ref().ok()?.clone()))));
+        trial_models
+            .values_mut()
+            .filter(|_| self.options.is_commissioning)
+            .for_each(|model| assume_closed_contact(model));
+        let find_trial_model = |model_id| trial_models.get(&model_id).map(Vec::as_slice).context("it is unreadable");
         for mapping in &group.channels {
             let unit = &description.channels[mapping.channel_index].unit;
             let note = if mapping.list_model_ids().next().is_none() { " (constant)" } else { "" };
-            let result = mapping.decode_value(find_model).and_then(|value| {
-                readings[mapping.channel_index] = value;
-                mapping.check_plausibility(value).map(|()| format!("{value} {unit}{note}"))
-            });
+            readings[mapping.channel_index] = mapping.decode_value(find_trial_model).unwrap_or(f32::NAN);
+            let result = mapping
+                .decode_value(find_model)
+                .and_then(|value| mapping.check_plausibility(value).map(|()| format!("{value} {unit}{note}")));
             self.write_row(&mapping.name, result);
         }
         let controls = Controls::new(group, &connection.record)?;

@@ -127,6 +127,8 @@ pub async fn discover_equipment(group: &EquipmentGroup, loop_index: usize) -> Re
     record.read_count_max = find_read_count_max(&mut transport, *longest_model.expect("there is model 1")).await?;
     record.identity =
         Identity::decode_model(&read_in_parts(&mut transport, common_model, record.read_count_max).await?);
+    record.zero_models = vec![703, 704, 705, 706, 711, 712, 715];
+    record.zero_models.extend((record.identity == Identity::default()).then_some(COMMON_MODEL_ID));
     let mut connection = Connection::from_transport(transport, Arc::new(record.clone()));
     connection.start_cycle().await?;
     for (model_id, heartbeat) in CONTROL_MODELS.into_iter().filter(|(id, _)| model_ids.contains(id)) {
@@ -134,6 +136,10 @@ pub async fn discover_equipment(group: &EquipmentGroup, loop_index: usize) -> Re
         let find_point = |name| Some(get_point(model_id, name)).filter(|point| point.decode_integer(&model).is_some());
         record.local_control.extend(find_point("LocRemCtl"));
         record.heartbeats.extend(find_point(heartbeat));
+        // Zeros would read as remote control. A heartbeat that counts, or is not implemented, rules them out.
+        if model_id == 715 && get_point(715, "DERHb").decode_integer(&model) != Some(0) {
+            record.zero_models.retain(|&id| id != 715);
+        }
     }
     record.local_control = group.local_control.clone().unwrap_or(record.local_control);
     for function in group.list_functions() {

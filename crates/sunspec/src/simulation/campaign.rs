@@ -188,7 +188,8 @@ impl Campaign {
 
 #[test]
 fn no_equipment_and_no_fault_leads_to_a_forbidden_write_or_holds_back_a_trip() {
-    for seed in 0..std::env::var("SUNSPEC_SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap()) {
+    let read_number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    for seed in (read_number("SUNSPEC_FIRST_SEED", 0)..).take(read_number("SUNSPEC_SEED_COUNT", SEED_COUNT) as usize) {
         println!("seed {seed}");
         let mut generator = Rng::with_seed(seed);
         let mut simulation = Simulation::new(&create_campaign_table(seed % 2 == 1), &STANDARD_MODELS);

@@ -36,7 +36,7 @@ const SERIAL_NUMBER_OFFSET: usize = 65;
 pub const SERIAL_NUMBER: u16 = 0x3031;
 const FUNCTION_PREFIXES: [&str; 3] = ["704.WSet", "704.VarSet", "704.WMaxLimPct"];
 const RESPONSE_TIME: Duration = Duration::from_millis(1);
-const INITIAL_INTEGERS: [(&str, i128); 18] = [
+const INITIAL_INTEGERS: [(&str, i128); 19] = [
     ("701.W_SF", 2),
     ("701.Hz_SF", -3),
     ("701.Hz", 60_000),
@@ -53,6 +53,7 @@ const INITIAL_INTEGERS: [(&str, i128); 18] = [
     ("802.AChaMax", 2200),
     ("802.ADisChaMax", 2200),
     ("802.SetOp", CONNECT),
+    ("715.DERHb", -1),
     ("715.OpCtl", 1),
     ("701.Var_SF", 2),
 ];

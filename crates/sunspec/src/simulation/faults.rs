@@ -95,6 +95,19 @@ fn other_equipment_at_the_address_gets_no_write_and_gives_no_reading() {
 }
 
 #[test]
+fn a_response_of_zeros_does_not_end_local_control() {
+    for (model_id, name) in [(715, "715.LocRemCtl"), (802, "802.LocRemCtl")] {
+        let mut simulation = Simulation::start_at_power(&create_table(""));
+        simulation.get_equipment().set_integer(name, 1);
+        simulation.run_for(0.1);
+        simulation.get_equipment().writes.clear();
+        simulation.get_equipment().faults.insert(model_id, Fault::Zeros);
+        simulation.run_for(3.0);
+        assert_eq!(simulation.get_equipment().writes, []);
+    }
+}
+
+#[test]
 fn a_moved_model_stops_all_writes() {
     let mut simulation = Simulation::start_at_power(&create_table(""));
     simulation.get_equipment().set_header(802, [802, 64]);
