@@ -34,6 +34,9 @@ mod hosts;
 mod incidents;
 #[path = "deployment/logs.rs"]
 mod logs;
+#[cfg(target_arch = "x86_64")]
+#[path = "deployment/loop_time.rs"]
+mod loop_time;
 #[path = "deployment/missing_records.rs"]
 mod missing_records;
 #[cfg(target_arch = "x86_64")]

@@ -1,8 +1,11 @@
-//! The command `wait-for-clock`.
+//! The commands `set-time` and `wait-for-clock`.
 
+use super::dispatch::RequestArguments;
 use anyhow::{Context, Result};
 use clap::Args;
-use quorumloop_node::read_clock_error_bound;
+use quorumloop_client::dispatch::Request;
+use quorumloop_controller::Registry;
+use quorumloop_node::{read_clock_error_bound, read_system_clock};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -13,6 +16,11 @@ pub struct WaitForClockArguments {
     /// How long to wait
     #[arg(long, default_value_t = 60)]
     wait_s: u32,
+}
+
+pub fn run_set_time(arguments: RequestArguments, registry: &Registry) -> Result<ExitCode> {
+    arguments
+        .send_request(registry, |_, _| Ok(Request::SetTime { utc: read_system_clock().now, instant: Instant::now() }))
 }
 
 pub fn wait_for_clock(arguments: WaitForClockArguments) -> Result<ExitCode> {

@@ -70,6 +70,8 @@ enum Command {
     Trip(dispatch::RequestArguments),
     /// End an operator's trip; the loops then have no command
     Reset(dispatch::RequestArguments),
+    /// Give loops the time of this host's clock, if their replicas have no synchronized clocks
+    SetTime(dispatch::RequestArguments),
     /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
     Preflight(operations::PreflightArguments),
     /// Show each channel of the configured SunSpec equipment, and with --commission prove and record it; exit with 1 after an error
@@ -112,6 +114,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Sensor(arguments) => deployment::run_sensor(arguments, registry, devices),
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
         Command::Trip(arguments) => dispatch::run_trip(arguments, &registry),
+        Command::SetTime(arguments) => clock::run_set_time(arguments, &registry),
         Command::Reset(arguments) => dispatch::run_reset(arguments, &registry),
         Command::Dispatch(arguments) => dispatch::run_dispatch(arguments, registry),
         Command::Preflight(arguments) => operations::check_host(arguments, registry),

@@ -18,6 +18,7 @@ fn start_site(outage_s: i64) -> (Site, Value) {
     site.prepare_virtual_hosts();
     let offset_ns = (STOP_TIME_S + outage_s) * 1_000_000_000 - quorumloop_node::read_system_clock().now;
     site.set_host_fault(HostFault::WallOffsetNs, offset_ns);
+    site.set_host_fault(HostFault::ClockErrorUs, 1000);
     NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
     let mut status = Value::Null;
     wait_until("all replicas vote with 4 commands in force", || {

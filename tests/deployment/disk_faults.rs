@@ -302,24 +302,3 @@ fn an_actuator_node_saves_its_applied_periods_but_not_those_of_an_outage() {
     let (saved_period, expected) = (read_saved_period(&site), expected_min..=expected_max);
     assert!(expected.contains(&saved_period), "saved_period={saved_period}, expected {expected:?}");
 }
-
-fn read_timeline_shift_s(site: &Site) -> f64 {
-    let metrics = site.scrape_metrics(1);
-    let sample = metrics.lines().find(|line| line.starts_with("quorumloop_timeline_shift_seconds")).unwrap();
-    sample.rsplit(' ').next().unwrap().parse().unwrap()
-}
-
-/// No node has kept running. Timed commands expire by the timeline, so they run longer by its lag.
-#[test]
-#[should_panic(expected = "the timeline lags behind the elapsed time")]
-fn known_issue_an_outage_before_a_boot_with_clocks_behind_counts_as_2_s() {
-    let mut site = create_site();
-    site.stop_all_nodes(Signal::KILL);
-    std::thread::sleep(std::time::Duration::from_secs(8));
-    site.set_host_fault(HostFault::WallOffsetNs, -3_600_000_000_000_i64);
-    NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
-    site.wait_for_log("replica0", "is running");
-    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
-    let lag_s = 3600.0 - read_timeline_shift_s(&site);
-    assert!(lag_s < 1.0, "the timeline lags behind the elapsed time by {lag_s} s");
-}

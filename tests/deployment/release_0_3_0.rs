@@ -19,7 +19,10 @@ fn commands_trips_and_an_expiry_survive_an_upgrade() {
     fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
     site.remove_enter_service_delay(&["0", "3"]);
     let expected = [("[0]", -2000.0), ("[1]", 0.0), ("[2]", 700.0), ("[3]", 100.0)];
-    assert_eq!(list_commands(&site.start_sites(1)), expected.map(|(loops, power_kw)| (loops.into(), power_kw)));
+    site.start_sites(1);
+    site.run_command("set-time --all", 0);
+    let status = serde_json::json!({ "commands": site.fetch_commands() });
+    assert_eq!(list_commands(&status), expected.map(|(loops, power_kw)| (loops.into(), power_kw)));
     site.run_command("dispatch --loop 0 --sequence 9 active_power_kw=5 reactive_power_kvar=0 mode=1", 1);
 
     let mut applications = Vec::new();

@@ -14,6 +14,8 @@ pub enum HostFault {
     SyncErrno = 3,
     CheckpointReadErrno = 5,
     WriteErrno = 6,
+    /// The kernel's bound on the clock's error; 0 if it has none.
+    ClockErrorUs = 7,
 }
 
 impl Site {

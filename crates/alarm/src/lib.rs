@@ -50,6 +50,7 @@ define_alarm_kinds! {
     ReloadIncomplete = "reload_incomplete", Configuration, "warning", "configuration not applied";
     StaleInput = "stale_input", Loops, "critical", "stale input";
     StateLost = "state_lost", Loops, "critical", "state lost";
+    TimeUnknown = "time_unknown", Loops, "critical", "time unknown";
     PeriodsReused = "periods_reused", Loops, "critical", "period numbers reused";
     Latched = "latched", Loops, "critical", "latched";
     LateOutput = "late_output", Loops, "warning", "late output";

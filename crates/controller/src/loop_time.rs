@@ -49,10 +49,15 @@ pub enum SetTimeError {
     #[error("the time is outside the years 1970 to 2116")]
     OutOfRange,
     /// The offset comes from [`TimeSource::Replicas`].
-    #[error("the loop has its time from replicas with synchronized clocks")]
+    #[error(
+        "the loop has its time from replicas with synchronized clocks, and this host's differs from it by over 2 s"
+    )]
     Synchronized,
     /// It would move the starts or expiries of timed entries.
-    #[error("the loop has a time and a timed command; dispatch a command without an expiry first")]
+    #[error(
+        "this host's clock differs from the loop's time by over 2 s, and the loop has a timed command; correct the clock, \
+         or dispatch a command without an expiry and with --cancel-pending first"
+    )]
     TimedEntries,
     /// It contradicts the lower bound, and would prolong timed entries.
     #[error(
@@ -156,6 +161,7 @@ impl LoopTime {
 
     /// Applies an operator's statement that the tick of `signed_period` is at `signed_utc`, in the step of `period`. Both
     /// periods must belong to one epoch. Returns the duration that the caller must add to every start and expiry.
+    /// An offset that it may not replace stays, without an error if the two agree within [`CLOCK_TOLERANCE`].
     pub fn set_time(
         &mut self,
         (signed_period, signed_utc): (i64, i64),
@@ -168,8 +174,11 @@ impl LoopTime {
         let lag = self.lower_bound.get().saturating_sub(utc);
         match self.get_source() {
             _ if ![signed_utc, utc].iter().all(|time| (0..=UTC_MAX).contains(time)) => Err(SetTimeError::OutOfRange),
+            source if !has_timed_entries && source != TimeSource::Replicas => {
+                Ok(self.set_offset(offset, utc, TimeSource::OperatorBeforeEntries))
+            }
+            _ if self.find_offset().is_some_and(|present| present.abs_diff(offset) <= CLOCK_TOLERANCE as u64) => Ok(0),
             TimeSource::Replicas => Err(SetTimeError::Synchronized),
-            _ if !has_timed_entries => Ok(self.set_offset(offset, utc, TimeSource::OperatorBeforeEntries)),
             TimeSource::Operator | TimeSource::OperatorBeforeEntries => Err(SetTimeError::TimedEntries),
             TimeSource::Unknown if lag > CLOCK_TOLERANCE => {
                 Err(SetTimeError::BeforeLowerBound { lag_s: lag / 1_000_000_000 })
@@ -228,8 +237,11 @@ mod tests {
 
     #[test]
     fn an_operator_cannot_replace_the_time_of_synchronized_replicas() {
-        let result = create_synchronized_time().set_time((PERIOD, TICK), PERIOD, PERIOD_NS, false);
-        assert_eq!(result, Err(SetTimeError::Synchronized));
+        for (error, expected) in [(CLOCK_TOLERANCE, Ok(0)), (CLOCK_TOLERANCE + 1, Err(SetTimeError::Synchronized))] {
+            let mut time = create_synchronized_time();
+            assert_eq!(time.set_time((PERIOD, TICK + HOUR + error), PERIOD, PERIOD_NS, false), expected);
+            assert_eq!(time, create_synchronized_time());
+        }
     }
 
     #[test]

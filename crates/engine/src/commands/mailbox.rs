@@ -147,6 +147,18 @@ impl CommandMailbox {
         self.find_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
     }
 
+    /// Returns the loops whose newest certified state gives no command, because that depends on a time which it lacks.
+    pub fn list_loops_without_time(&self) -> impl Iterator<Item = LoopId> {
+        let lacks_time = |CommandSnapshot { time, bytes, .. }: &CommandSnapshot| {
+            time.find_offset().is_none()
+                && CommandState::decode(bytes).is_some_and(|commands| commands.is_ambiguous(time.get_interval()))
+        };
+        self.shards.iter().flat_map(move |shard| {
+            let indexes = (0..shard.loops.len()).filter(move |&index| lacks_time(&shard.lock_status(index).certified));
+            indexes.map(|index| shard.loops.start + index as LoopId)
+        })
+    }
+
     /// Returns each loop on which a condition has started again while it was still published, with the last such time.
     pub fn read_condition_recurrences(&self) -> impl Iterator<Item = (LoopId, u64)> {
         let times = self.shards.iter().flat_map(|shard| shard.loops.clone().zip(&shard.condition_recurrence_times));

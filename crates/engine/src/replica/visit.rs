@@ -102,9 +102,9 @@ impl Visit {
         self.command_frames.clear();
     }
 
-    /// The choices are the clock's synchronization, the delay of the peers' datagrams, the sending time, two for each peer's reply allowance or each certificate to verify, the hash of the output, and those of the inbox.
+    /// The choices are the clock's synchronization and its error bound, the delay of the peers' datagrams, the sending time, two for each peer's reply allowance or each certificate to verify, the hash of the output, and those of the inbox.
     pub fn count_choices(inbox: &Inbox) -> usize {
-        3 + (2 * (REPLICA_COUNT - 1) + TRANSFER_COUNT_MAX) + 1 + inbox.count_choices()
+        4 + (2 * (REPLICA_COUNT - 1) + TRANSFER_COUNT_MAX) + 1 + inbox.count_choices()
     }
 
     pub fn write_entry(&mut self, inbox: &Inbox, writer: &mut EntryWriter) {
@@ -162,6 +162,7 @@ impl Visit {
         state.store_datagrams((lane, inbox), clock, effects, choices, host);
         state.store_commands(&self.command_frames, effects);
         self.command_frames.clear();
+        state.offer_time(node, (*wall, clock), effects, choices, host);
         state.set_conditions(self.is_stopping, self.suspended_loops);
         let sending_at = choices.choose_value(host.read_clock().monotonic as u64) as Time;
         if self.is_repeat {

@@ -4,6 +4,7 @@ mod estimates;
 mod failed_steps;
 mod input;
 mod tasks;
+mod time_offers;
 mod timeline;
 
 pub use failed_steps::{SuspendedLoops, Suspensions};
@@ -30,6 +31,8 @@ pub struct ReplicaShard {
     /// The timeline minus the wall clock.
     shift: Time,
     fence_guard: FenceGuard,
+    /// The last period of [`Self::offer_time`].
+    time_offer_period: Period,
     estimates: Vec<StepEstimate>,
     /// By their estimates. See [`Self::get_quick_loops`].
     quick_step_loops: LoopSet,
@@ -81,6 +84,7 @@ impl ReplicaShard {
             fence_guard: FenceGuard::new(&timeline.timeline, clock),
             timeline,
             shift: 0,
+            time_offer_period: Period::MIN,
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             quick_step_loops: (0..shard.loops.len()).collect(),
             early_start_loops: LoopSet::EMPTY,

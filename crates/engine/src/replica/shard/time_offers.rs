@@ -1,0 +1,81 @@
+//! Offers this replica's UTC to the loops that lack it. `crates/protocol/README.md` has the rules, under "Loop time".
+
+use super::ReplicaShard;
+use crate::replica::effects::VisitEffects;
+use crate::timeline::find_clock_error_bound;
+use crate::visit_log::Choices;
+use crate::{Host, Node};
+use quorumloop_controller::commands::Command;
+use quorumloop_controller::{COMMAND_SOURCE, OFFSET_TOLERANCE, TimeOffer};
+use quorumloop_protocol::{Clock, LoopSet};
+use quorumloop_wire::{LoopId, Period, Sample, Time};
+
+/// The time between the offers for one loop. An offer that the peers do not share costs that loop a recovery ballot.
+const OFFER_INTERVAL: Time = 1_000_000_000;
+/// The same in periods, at least.
+const OFFER_PERIOD_COUNT_MIN: Period = 4;
+/// The resolution of successive offers. Clocks that straddle a boundary of the first agree in the last, whose boundaries differ.
+const RESOLUTIONS: [Time; 4] = [100_000_000, 100_000_000, 100_000_000, 1_000_000_000];
+
+impl ReplicaShard {
+    /// Once per period, adds an offer to the local value of each loop that is due one and has no command in that period.
+    #[inline]
+    pub fn offer_time(
+        &mut self,
+        node: &Node,
+        (wall, clock): (Clock, Clock),
+        effects: &mut VisitEffects,
+        choices: &mut Choices,
+        host: &mut dyn Host,
+    ) {
+        let period = self.timing.get_period(clock.now);
+        if std::mem::replace(&mut self.time_offer_period, period) != period {
+            self.offer_time_in_period(node, (wall, clock), effects, choices, host);
+        }
+    }
+
+    fn offer_time_in_period(
+        &mut self,
+        node: &Node,
+        (wall, clock): (Clock, Clock),
+        effects: &mut VisitEffects,
+        choices: &mut Choices,
+        host: &mut dyn Host,
+    ) {
+        let (program, period, offset) = (&node.cluster.program, self.time_offer_period, wall.now - clock.now);
+        let field_count = program.get_description().command_fields.len();
+        if field_count == 0 || self.timeline.timeline.is_tentative() {
+            return;
+        }
+        let get_error = |index| {
+            let loop_offset = program.get_loop_time(self.replica.get_state(index)).find_offset();
+            loop_offset.map_or(u64::MAX, |loop_offset| loop_offset.abs_diff(offset))
+        };
+        // The loops take turns, so that a period has few recovery ballots.
+        let interval = self.timing.get_period(OFFER_INTERVAL).max(OFFER_PERIOD_COUNT_MIN);
+        let due_indexes = (period.rem_euclid(interval) as usize..self.estimates.len()).step_by(interval as usize);
+        let due_loops = LoopSet::from_iter(due_indexes.filter(|&index| get_error(index) > OFFSET_TOLERANCE as u64));
+        // The state of a starting loop still has the offset that its next step clears.
+        let starting_loops = self.replica.get_starting_loops();
+        if (due_loops | starting_loops).is_empty() {
+            return;
+        }
+        let error_bound = find_clock_error_bound(host, wall).unwrap_or(Time::MAX);
+        let error_bound = choices.choose_value(error_bound as u64);
+        if error_bound == Time::MAX as u64 {
+            return;
+        }
+        let due_loops = due_loops.select_members(|index| get_error(index) > OFFSET_TOLERANCE as u64 + error_bound);
+        for index in due_loops | starting_loops {
+            let round = if starting_loops.contains(index) { 0 } else { period.div_euclid(interval) as usize };
+            let offer = TimeOffer::new(offset, RESOLUTIONS[round % RESOLUTIONS.len()]);
+            let values = &Command::from_time_offer(offer).encode(field_count)[..];
+            let frame =
+                Sample { loop_id: self.first_loop_id + index as LoopId, period, source: COMMAND_SOURCE, values };
+            if !self.replica.has_local_frame(index, period, COMMAND_SOURCE) {
+                effects.record_command(frame);
+                self.replica.store_frame(&frame).expect("the frame has the size of a command, and the current period");
+            }
+        }
+    }
+}
