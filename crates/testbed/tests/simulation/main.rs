@@ -18,6 +18,7 @@ mod large_shards;
 mod late_faults;
 mod late_loops;
 mod lies;
+mod loop_time;
 mod moving_faults;
 mod outages;
 mod overload;
