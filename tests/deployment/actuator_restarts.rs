@@ -168,7 +168,7 @@ fn the_latch_passes_a_higher_trip_but_no_contactor() {
 /// The host loses power at the first application after an outage, so `periods` keeps its contents from just before that.
 #[test]
 #[should_panic(expected = "the node would apply periods again")]
-fn known_issue_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_power_loss() {
+fn stated_limit_an_actuator_node_forgets_the_first_periods_after_an_outage_at_a_power_loss() {
     // After a boot, a node refuses the periods up to 2 s after the saved one.
     const REFUSED_PERIOD_COUNT: i64 = 2_000_000_000 / PERIOD_NS;
     let mut site = create_site();

@@ -163,6 +163,20 @@ fn a_command_that_expired_in_an_outage_does_not_return_with_clocks_behind() {
     assert_eq!(site.list_powers(), [SAFE_KW, PERMANENT_KW]);
 }
 
+#[test]
+fn an_actuator_node_with_a_false_time_ends_no_timed_command() {
+    let mut site = TimedSite::start(0, false);
+    site.dispatch_timed_command(20);
+    site.site.stop_replicas(Signal::KILL);
+    site.site.set_host_fault(HostFault::BoottimeOffsetNs, HOUR_NS);
+    site.site.change_boot_id();
+    site.set_clocks(-HOUR_NS, false);
+    NODE_NAMES[2..].iter().for_each(|name| site.site.start_virtual_host(name));
+    site.wait_for_time_alarm();
+    site.site.run_command("set-time --all", 0);
+    site.expect_timely_expiry(-HOUR_NS);
+}
+
 /// Each such boot moves the timeline ahead by up to 2 s.
 #[test]
 fn a_timed_command_keeps_its_expiry_through_short_outages_with_synchronized_clocks() {

@@ -70,7 +70,7 @@ fn three_new_hosts_start_from_the_initial_state_once_the_fourth_has_deleted_its_
 /// To the three new hosts, this is a first installation in which replica3 has made up a state with keys of its own.
 #[test]
 #[should_panic(expected = "one replica keeps three correct ones from starting")]
-fn known_issue_a_false_claim_of_a_state_delays_the_first_start_of_a_site() {
+fn stated_limit_a_false_claim_of_a_state_delays_the_first_start_of_a_site() {
     let site = start_site_with_three_new_hosts();
     assert!(
         site.fetch_node_status("replica0")["state"] == "voting",

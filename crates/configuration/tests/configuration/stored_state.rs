@@ -207,7 +207,7 @@ fn a_directory_with_imports_of_an_earlier_release_is_refused() {
 
 #[test]
 #[should_panic(expected = "the node would apply periods again")]
-fn known_issue_an_actuator_node_forgets_the_periods_that_it_applied_beside_a_failed_disk_at_a_power_loss() {
+fn stated_limit_an_actuator_node_forgets_the_periods_that_it_applied_beside_a_failed_disk_at_a_power_loss() {
     let deployment = Deployment::new(4, 1, 1);
     let (node, directory) = (&mut deployment.create_node("actuator0"), &deployment.get_data_directory("actuator0"));
     fs::create_dir(directory).unwrap();
