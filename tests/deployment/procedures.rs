@@ -118,6 +118,8 @@ impl Deployment {
             self.site.start_virtual_host(name);
         }
         self.wait_until_voting();
+        // No host's clock is synchronized, and only the operator's is right.
+        self.site.run_command("set-time --all", 0);
     }
 
     fn fetch_status(&self) -> serde_json::Value {

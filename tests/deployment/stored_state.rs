@@ -7,6 +7,9 @@ mod commit_f191e5d;
 mod release_0_2_0;
 #[path = "release_0_3_0.rs"]
 mod release_0_3_0;
+#[cfg(target_arch = "x86_64")]
+#[path = "release_0_4_0.rs"]
+mod release_0_4_0;
 
 use super::{Site, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
