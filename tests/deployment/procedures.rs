@@ -1,5 +1,5 @@
-//! Sequences of the operator's procedures, clock steps and crashes. After each, every confirmed command is in force, the
-//! timeline has counted the elapsed time, and no file lists a revoked key.
+//! Sequences of the operator's procedures, clock steps and crashes. After each, every confirmed command is in force with
+//! its real expiry, no period has repeated, and no file lists a revoked key.
 
 use super::virtual_hosts::HostFault;
 use super::{Site, wait_until};
@@ -8,6 +8,7 @@ use quorumloop_wire::Certificate;
 use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::time::Instant;
 use toml::{Table, Value};
 
@@ -15,6 +16,7 @@ const REPLICA_NAMES: [&str; 8] =
     ["replica0", "replica1", "replica2", "replica3", "replica4", "replica5", "replica6", "replica7"];
 const DEVICE_NAMES: [&str; 4] = ["sensor0", "actuator0", "sensor1", "actuator1"];
 const LOOP_NAMES: [&str; 2] = ["site0/0", "site1/0"];
+const DURATION_S: f64 = 3000.0;
 const HOUR_NS: i64 = 3_600_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -50,24 +52,22 @@ struct Deployment {
     command_count: u32,
     /// By loop name: the time of the newest checkpoint at the last check.
     checked_times: BTreeMap<&'static str, i64>,
-    /// What the timelines may count beyond the elapsed time: each start without a saved offset can skip 2.5 s.
-    skipped_ns: i64,
-    started_at: (Instant, i64),
+    /// When the last `dispatch` began and ended.
+    dispatch_interval: Range<Instant>,
 }
 
 impl Deployment {
     fn new() -> Self {
         let site = Site::create_empty();
         let format_hosts =
-            |hosts: std::ops::Range<u8>| Vec::from_iter(hosts.map(|host| format!("{}.{host}", site.subnet))).join(",");
+            |hosts: Range<u8>| Vec::from_iter(hosts.map(|host| format!("{}.{host}", site.subnet))).join(",");
         let hosts =
             format!("--replicas {} --site {} --site {}", format_hosts(1..9), format_hosts(9..11), format_hosts(11..13));
         site.run_command(&format!("init {hosts} --loop-count 1 --period-us 20000 --delay-bound-us 2500"), 0);
         site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
         site.prepare_virtual_hosts();
-        let (replica_tables, wall_offset_ns, expected_powers_kw, command_count, checked_times, skipped_ns) =
-            Default::default();
-        let started_at = (Instant::now(), quorumloop_node::read_system_clock().now);
+        let (replica_tables, wall_offset_ns, expected_powers_kw, command_count, checked_times) = Default::default();
+        let dispatch_interval = Instant::now()..Instant::now();
         let mut deployment = Self {
             site,
             replica_tables,
@@ -75,8 +75,7 @@ impl Deployment {
             expected_powers_kw,
             command_count,
             checked_times,
-            skipped_ns,
-            started_at,
+            dispatch_interval,
         };
         deployment.replica_tables = deployment.read_settings()["replica"].as_array().unwrap().clone();
         deployment.edit_settings(|settings| {
@@ -113,7 +112,6 @@ impl Deployment {
     }
 
     fn start_nodes(&mut self) {
-        self.skipped_ns += 2_500_000_000;
         for &name in DEVICE_NAMES.iter().chain(self.list_replicas()) {
             self.site.start_virtual_host(name);
         }
@@ -226,7 +224,9 @@ impl Deployment {
     fn dispatch_commands(&mut self) {
         self.command_count += 1;
         let values = format!("active_power_kw={} reactive_power_kvar=0 mode=1", self.command_count);
-        self.site.run_command(&format!("dispatch --loop {} --duration-ms 3000000 {values}", LOOP_NAMES.join(",")), 0);
+        let (start, loops, duration_ms) = (Instant::now(), LOOP_NAMES.join(","), DURATION_S * 1e3);
+        self.site.run_command(&format!("dispatch --loop {loops} --duration-ms {duration_ms} {values}"), 0);
+        self.dispatch_interval = start..Instant::now();
         self.expected_powers_kw = LOOP_NAMES.map(|name| (name, self.command_count.into())).into();
     }
 
@@ -245,19 +245,25 @@ impl Deployment {
                 }));
                 times.len() == 4 && times.iter().min() > self.checked_times.get(name)
             });
-            let time = times.into_iter().max().unwrap();
-            let lead_ns = time - self.started_at.1 - self.started_at.0.elapsed().as_nanos() as i64;
-            assert!(lead_ns <= self.skipped_ns, "the timeline of {name} is {lead_ns} ns ahead of the elapsed time");
-            self.checked_times.insert(name, time);
+            self.checked_times.insert(name, times.into_iter().max().unwrap());
+            let (mut remaining_s, checked_at) = (None, Instant::now());
             wait_until("the confirmed command is in force", || {
                 let status = self.fetch_status();
                 let mut groups = status["commands"].as_array().unwrap().iter();
                 let group = groups.find(|group| group["loops"].as_array().unwrap().contains(&loop_id.into()));
+                remaining_s = group.and_then(|group| group["remaining_s"].as_f64());
                 group.is_some_and(|group| {
                     group["state"] != "unknown"
                         && group["values"][0][1].as_f64() == self.expected_powers_kw.get(name).copied()
                 })
             });
+            let Range { start, end } = self.dispatch_interval;
+            let expected =
+                DURATION_S - start.elapsed().as_secs_f64() - 3.0..DURATION_S - (checked_at - end).as_secs_f64() + 3.0;
+            assert!(
+                self.expected_powers_kw.is_empty() || remaining_s.is_some_and(|time_s| expected.contains(&time_s)),
+                "the command of {name} expires in {remaining_s:?} s, expected {expected:?}"
+            );
         }
     }
 }
@@ -284,7 +290,7 @@ fn a_timeline_behind_the_clocks_survives_new_keys_a_new_period_and_a_move() {
 }
 
 #[test]
-fn a_boot_with_wrong_clocks_does_not_move_the_timeline_at_the_next_boot() {
+fn a_boot_with_wrong_clocks_moves_no_expiry() {
     run_procedures([(BootTwice, Signal::KILL)]);
 }
 
