@@ -42,7 +42,7 @@ pub async fn read_in_parts(transport: &mut Transport, model: ModelRecord, count_
     {
         let end_max = start + count_max;
         let end = boundaries.clone().filter(|end| (start + 1..=end_max).contains(end)).max().unwrap_or(end_max);
-        registers.extend(transport.read_registers(model.address + start, end - start).await?);
+        registers.extend(transport.read_registers(model.address.saturating_add(start), end - start).await?);
     }
     Ok(registers)
 }
@@ -235,7 +235,7 @@ impl Connection {
     async fn write_point(&mut self, (point, integer): Setting, is_repeatable: bool) -> Result<()> {
         let result = async {
             self.start_access(point.model_id, Access::Write).await?;
-            let address = self.record.find_model(point.model_id)?.address + point.offset;
+            let address = self.record.find_model(point.model_id)?.address.saturating_add(point.offset);
             let result = self.transport.write_registers(address, &point.encode_integer(integer), is_repeatable).await;
             self.finish_access(point.model_id, Access::Write);
             result

@@ -130,7 +130,7 @@ impl EquipmentRecord {
         check_range("read_count_max", self.read_count_max, READ_COUNT_MIN..=READ_COUNT_MAX)?;
         let point_models = self.local_control.iter().chain(&self.heartbeats).map(|point| point.model_id);
         for model_id in point_models.chain(group.list_mapped_models()).chain([COMMON_MODEL_ID]) {
-            check_range("a model's address", self.find_model(model_id)?.address, 0..=u16::MAX - READ_COUNT_MAX)?;
+            self.find_model(model_id)?;
         }
         ensure!(
             group.local_control.as_ref().is_none_or(|points| *points == self.local_control),

@@ -116,3 +116,19 @@ fn a_list_that_is_not_readable_to_its_end_needs_a_declaration_of_local_control()
     simulation.start_site();
     simulation.reach_power();
 }
+
+#[test]
+fn a_setpoint_in_percent_is_proven_without_a_rating() {
+    // The setpoint `cooling` stands in for it. Its safe value is 100%.
+    let table = create_table("")
+        .replace("\"unused\"", "{ point = \"704.WSetPct\", limit = 100 }")
+        .replace("{ point = \"704.WSet\", limit = 2500 }", "\"unused\"");
+    assert_refusal(&mut create_simulation(&table, |equipment| equipment.gain = -1.0), "moves against the setpoint");
+    let configure = |equipment: &mut Equipment| equipment.revert_timer = RevertTimer::Ineffective;
+    assert_refusal(&mut create_simulation(&table, configure), "does not end the power");
+    let mut simulation = create_simulation(&table, |_| {});
+    simulation.start_site();
+    assert_eq!(simulation.records[0].functions[0].gain, Some(25_000.0));
+    simulation.run_for(5.0);
+    assert!(simulation.get_equipment().get_power_kw() < 2400.0, "{}", simulation.describe_state());
+}

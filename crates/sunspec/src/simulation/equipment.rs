@@ -36,13 +36,14 @@ const SERIAL_NUMBER_OFFSET: usize = 65;
 pub const SERIAL_NUMBER: u16 = 0x3031;
 const FUNCTION_PREFIXES: [&str; 3] = ["704.WSet", "704.VarSet", "704.WMaxLimPct"];
 const RESPONSE_TIME: Duration = Duration::from_millis(1);
-const INITIAL_INTEGERS: [(&str, i128); 19] = [
+const INITIAL_INTEGERS: [(&str, i128); 20] = [
     ("701.W_SF", 2),
     ("701.Hz_SF", -3),
     ("701.Hz", 60_000),
     ("701.TmpSnk", 36),
     ("703.ES", 1),
     ("704.WSet_SF", 1),
+    ("704.WSetPct_SF", -1),
     ("704.VarSet_SF", 1),
     ("704.WMaxLimPct_SF", -2),
     ("704.WMaxLimPct", 10_000),
@@ -361,7 +362,10 @@ impl Equipment {
             self.rescaled_duration = rescaled_at.elapsed();
         }
         self.set_integer(name, if name == "704.WSet" { integer.min(self.clamp_kw * COUNTS_PER_KW) } else { integer });
-        let Some(prefix) = FUNCTION_PREFIXES.into_iter().find(|&prefix| prefix == name.trim_end_matches("Ena")) else {
+        let Some(prefix) = FUNCTION_PREFIXES
+            .into_iter()
+            .find(|&prefix| [name.trim_end_matches("Ena"), name.trim_end_matches("Pct")].contains(&prefix))
+        else {
             return;
         };
         let is_started = match self.revert_timer {
@@ -384,6 +388,9 @@ impl Equipment {
             && self.revert_timer != RevertTimer::Ineffective
         {
             self.set_integer(prefix, self.get_integer(&format!("{prefix}Rvrt")));
+            if prefix == "704.WSet" {
+                self.set_integer("704.WSetPct", self.get_integer("704.WSetPctRvrt"));
+            }
             match self.revert_timer {
                 RevertTimer::Enabling => {
                     self.set_integer(&format!("{prefix}Ena"), self.get_integer(&format!("{prefix}EnaRvrt")))
@@ -403,9 +410,11 @@ impl Equipment {
         let is_connected = self.get_integer("802.SetOp") == CONNECT;
         let is_running =
             is_connected && ["701.ConnSt", "703.ES", "715.OpCtl"].iter().all(|name| self.find_integer(name) != Some(0));
-        let is_active = is_running && self.get_integer("704.WSetEna") == 1 && self.get_integer("704.WSetMod") == 1;
-        let target_kw =
-            if is_active { self.gain * self.get_integer("704.WSet") as f32 / COUNTS_PER_KW as f32 } else { 0.0 };
+        let setpoint_kw = match self.get_integer("704.WSetMod") {
+            0 => 2.5 * self.get_integer("704.WSetPct") as f32,
+            _ => self.get_integer("704.WSet") as f32 / COUNTS_PER_KW as f32,
+        };
+        let target_kw = if is_running && self.get_integer("704.WSetEna") == 1 { self.gain * setpoint_kw } else { 0.0 };
         let elapsed_s = (now - std::mem::replace(&mut self.advanced_at, now)).as_secs_f32().max(1e-6);
         let (power_kw, step_max_kw) = (self.get_power_kw(), self.ramp_kw_per_s * elapsed_s);
         let power_kw = if is_running { target_kw.clamp(power_kw - step_max_kw, power_kw + step_max_kw) } else { 0.0 };
@@ -434,7 +443,8 @@ impl Equipment {
 
     /// Records the write if it breaks a rule, whether or not it takes effect.
     fn check_write(&mut self, name: &str, integer: i128, view: &ClientView) {
-        let is_value = ["704.WSet", "704.VarSet", "715.ControllerHb", "802.CtrlHb"].contains(&name)
+        let is_value = ["704.WSet", "704.WSetPct", "704.WSetPctRvrt", "704.VarSet", "715.ControllerHb", "802.CtrlHb"]
+            .contains(&name)
             || name.starts_with("704.WMaxLimPct");
         let is_opening = [("802.SetOp", DISCONNECT), ("703.ES", 0), ("715.OpCtl", 0)].contains(&(name, integer));
         let rules = [
