@@ -40,6 +40,8 @@ mod loop_time;
 #[path = "deployment/missing_records.rs"]
 mod missing_records;
 #[cfg(target_arch = "x86_64")]
+#[path = "deployment/parameters.rs"]
+mod parameters;
 #[path = "deployment/procedures.rs"]
 mod procedures;
 #[path = "deployment/real_devices.rs"]

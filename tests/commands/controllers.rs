@@ -31,7 +31,7 @@ fn a_c_controller_runs_on_real_processes_with_a_lying_replica() {
     std::fs::create_dir(site).unwrap();
     compile_library(site, EXAMPLE);
     let scenario = "controller_library = 'libpressure.so'\nloop_count = 1\nduration_ms = 3000\nperiod_us = 20000\n\
-                    delay_bound_us = 2500\nworker_count = 1\npolling = 'sleep'\n";
+                    delay_bound_us = 2500\nworker_count = 1\npolling = 'sleep'\ncommand = [{ values = [4] }]\n";
     std::fs::write(site.join("scenario.toml"), format!("{scenario}{LYING_REPLICA}")).unwrap();
 
     run_binary(directory, "run site/scenario.toml --output-directory output", 0);

@@ -4,7 +4,6 @@ use super::virtual_hosts::HostFault;
 use super::{NODE_NAMES, Site, wait_until};
 use rustix::io::Errno;
 use rustix::process::Signal;
-use std::fs;
 use std::time::{Duration, Instant};
 
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;

@@ -56,6 +56,7 @@ fn check_names_a_replica_that_computes_wrong_results_and_finds_no_violation() {
     command.env("IS_FAULTY", "1").stderr(fs::File::create(site.get_path("replica1.log")).unwrap());
     site.processes.insert("replica1", command.spawn().unwrap());
     site.wait_for_recovery();
+    site.run_command("dispatch --loop 0 target_bar=4", 0);
     // `check` and `export` refuse recordings that share only a few periods.
     wait_until("10 periods are applied", || {
         let output = site.create_command("export data/actuator0 --controller-library libpressure.so").output().unwrap();

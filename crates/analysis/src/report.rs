@@ -165,7 +165,9 @@ impl MissCause {
             Self::ActuatorDown => "the actuator node was stopped or starting",
             Self::ClockStep => "the replicas' clocks had just stepped together",
             Self::ActuatorClock => "the actuator's clock differed from the replicas' by the delay bound or more",
-            Self::Latched => "the ride-through policy was latched, and waited for a reset",
+            Self::Latched => {
+                "the ride-through latch waited for a reset, or the controller for feedback after lost state"
+            }
             Self::StepFailed => "the control step panicked, crashed, timed out or gave a non-finite setpoint",
             Self::FaultLimit => "more replicas were faulty than the loop tolerates",
             Self::LinkFault => "links between correct nodes lost datagrams or exceeded the delay bound",

@@ -68,6 +68,10 @@ pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Re
         let plant = registration.create_plant(&PlantSettings { loop_id, seed: settings.seed, noise_scale: 1.0 });
         let mut closed_loop = ClosedLoop::new(registration.program.clone(), plant, loop_id, settings.period_ns);
         closed_loop.program = registration.program.with_isolation(true).with_period(settings.period_ns);
+        // A controller is safe without a command, so its control law may need one.
+        if loop_id == 1 || is_search {
+            closed_loop.command = draw_command(&closed_loop, &mut generator);
+        }
         for period in 0..settings.period_count {
             if loop_id >= 1 && generator.u32(..100) == 0 {
                 change_conditions(&mut closed_loop, &registration.event_kinds, &mut generator);
@@ -108,11 +112,15 @@ fn change_conditions(closed_loop: &mut ClosedLoop, event_kinds: &[String], gener
     if let Some(kind) = generator.choice(event_kinds) {
         closed_loop.plant.start_event(kind);
     }
+    closed_loop.command = draw_command(closed_loop, generator).filter(|_| generator.bool());
+}
+
+fn draw_command(closed_loop: &ClosedLoop, generator: &mut Rng) -> Option<Vec<f32>> {
     let fields = &closed_loop.program.get_description().command_fields;
-    closed_loop.command = (!fields.is_empty() && generator.bool()).then(|| {
+    (!fields.is_empty()).then(|| {
         let shares = fields.iter().map(|field| (field, generator.f32()));
         shares.map(|(field, share)| (1.0 - share) * field.range.start() + share * field.range.end()).collect()
-    });
+    })
 }
 
 fn inject_input_fault(closed_loop: &mut ClosedLoop, generator: &mut Rng) {
@@ -139,7 +147,8 @@ fn record_step(closed_loop: &mut ClosedLoop, settings: &CheckSettings) -> Record
         state: closed_loop.state.clone(),
     };
     let outcome = input.execute_timed(&closed_loop.program, settings.get_timeout()).0.inspect(|output| {
-        (closed_loop.state, closed_loop.applied) = (output.state.clone(), output.setpoints.clone());
+        closed_loop.state.clone_from(&output.state);
+        closed_loop.apply_setpoints(output.setpoints.clone());
         (closed_loop.context.previous_period, closed_loop.context.is_state_lost) = (input.context.period, false);
         closed_loop.finish_period();
     });

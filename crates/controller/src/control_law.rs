@@ -214,16 +214,10 @@ impl ControlLaw {
         let elapsed_periods = context.get_elapsed_periods();
         let (mut held, controller_state, failed_steps) = self.split_state(state);
         held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
-        let waiting_count = self.dated_channels.first().map_or(0.0, |&index| match is_state_lost {
-            true => FEEDBACK_AGE_MAX as f32,
-            false if held.ages[index] == AGE_UNKNOWN => held.values[index].get() - elapsed_periods as f32,
-            false => 0.0,
-        });
         let profile = self.profiles.get_profile(loop_id);
         profile.merge_plan.merge_frames(frames, &mut held);
-        if waiting_count > 0.0 && waiting_count <= FEEDBACK_AGE_MAX as f32 {
+        if period.saturating_sub(selection.epoch) < FEEDBACK_AGE_MAX {
             self.dated_channels.iter().for_each(|&index| held.ages[index].set(AGE_UNKNOWN));
-            held.values[self.dated_channels[0]].set(waiting_count);
         }
 
         let (values, ages) = (&*held.values, &*held.ages);

@@ -128,6 +128,11 @@ impl HeldSetpoints {
         }
     }
 
+    /// For a reader of a recording that starts later than the process: one that holds the safe setpoints, and no trip.
+    pub fn new_running(program: &Program, policy: Option<RideThrough>) -> Self {
+        Self { values: program.get_default_setpoints(), is_state_unknown: false, ..Self::new(program, policy) }
+    }
+
     /// Returns the setpoints that the actuator outputs.
     #[inline]
     pub fn get_values(&self) -> &[f32] {

@@ -68,8 +68,8 @@ struct ShardRings<'a> {
 }
 
 impl<'a> ShardRings<'a> {
-    fn new(shard: &Shard, rings: &'a [RecordRings]) -> Self {
-        let start_detector = StartDetector::new(std::slice::from_ref(shard));
+    fn new(cluster: &Cluster, shard: &Shard, rings: &'a [RecordRings]) -> Self {
+        let start_detector = StartDetector::new(std::slice::from_ref(shard), &cluster.program);
         Self { shard: shard.id, rings, cursors: Vec::new(), start_detector }
     }
 }
@@ -110,7 +110,7 @@ pub struct Collector<'a> {
 
 impl<'a> Collector<'a> {
     pub fn new(cluster: &Cluster, rings: &'a [RecordRings]) -> Self {
-        let mut shards: Vec<_> = cluster.shards.iter().map(|shard| ShardRings::new(shard, rings)).collect();
+        let mut shards: Vec<_> = cluster.shards.iter().map(|shard| ShardRings::new(cluster, shard, rings)).collect();
         for node in 0..rings.len() as NodeId {
             for (lane_index, shard) in cluster.get_shards_of(node).enumerate() {
                 let cursor = Cursor { node, lane_index, block: Vec::new(), block_time: None };

@@ -1,9 +1,10 @@
 //! What the simulator and the launcher both decide: when time 0 is, and what happens to which process when.
 
+use quorumloop_controller::Program;
 use quorumloop_engine::{Block, Record, Shard};
 use quorumloop_files::entry::Entry;
 use quorumloop_scenario::{Disk, FaultKind, Scenario};
-use quorumloop_wire::{LoopId, NodeId, Period, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, Time, encode_floats};
 use std::collections::HashSet;
 
 /// Periods that run past the end, so that the last ones are decided, applied or signalled, and recorded.
@@ -64,19 +65,23 @@ pub fn select_disk_contents(disk: Disk, current: Option<Vec<u8>>, old: Option<Ve
     }
 }
 
-/// Waits until every loop has applied a setpoint and all its replicas vote, so that a fault at time 0 is the only one.
+/// Waits until every loop has applied setpoints, other than those of the unknown state, and all its replicas vote, so that a
+/// fault at time 0 is the only one.
 pub struct StartDetector {
     waiting: HashSet<(NodeId, LoopId)>,
+    unknown_state_setpoints: Vec<u8>,
 }
 
 impl StartDetector {
-    pub fn new(shards: &[Shard]) -> Self {
+    pub fn new(shards: &[Shard], program: &Program) -> Self {
         let waiting = shards.iter().flat_map(|shard| {
             let replicas = shard.replicas.iter().map(|&node| (node, shard.loops.clone()));
             let nodes = replicas.chain(shard.devices.iter().map(|device| (device.actuator, device.loops.clone())));
             nodes.flat_map(|(node, loops)| loops.map(move |loop_id| (node, loop_id)))
         });
-        Self { waiting: waiting.collect() }
+        let mut unknown_state_setpoints = Vec::new();
+        encode_floats(program.get_unknown_state_setpoints().unwrap_or_default(), &mut unknown_state_setpoints);
+        Self { waiting: waiting.collect(), unknown_state_setpoints }
     }
 
     pub fn observe_entry(&mut self, entry: &Entry) {
@@ -84,8 +89,12 @@ impl StartDetector {
             && !self.is_ready()
         {
             for record in Block::parse(bytes).into_iter().flatten().flatten() {
-                if let Record::Applied { loop_id, .. } | Record::Rejoined { loop_id, .. } = record {
-                    self.waiting.remove(&(node, loop_id));
+                match record {
+                    Record::Applied { setpoints, .. } if setpoints == self.unknown_state_setpoints => {}
+                    Record::Applied { loop_id, .. } | Record::Rejoined { loop_id, .. } => {
+                        self.waiting.remove(&(node, loop_id));
+                    }
+                    _ => {}
                 }
             }
         }

@@ -6,7 +6,8 @@ use quorumloop::{Channel, CommandField, Controller, Description, Input, Plant, R
 const LEVEL: usize = 0;
 const APPLIED_VALVE: usize = 1;
 const VALVE: usize = 0;
-const DEFAULT_TARGET_M: f32 = 2.0;
+/// Only until the first command. Afterwards a loop without one, for example while its time is unknown, closes the valve.
+const INITIAL_TARGET_M: f32 = 2.0;
 const PROPORTIONAL_GAIN_PER_M: f32 = 0.75;
 const INTEGRAL_GAIN_PER_M_S: f32 = 1.0;
 const LEVEL_AGE_MAX: u16 = 5;
@@ -45,7 +46,11 @@ impl Controller for LevelController {
         if input.is_state_lost {
             state.integral = input.get_value(APPLIED_VALVE);
         }
-        let error_m = input.command.map_or(DEFAULT_TARGET_M, |command| command[0]) - level_m;
+        let error_m = match input.command {
+            Some(command) => command[0] - level_m,
+            None if input.has_had_command => return,
+            None => INITIAL_TARGET_M - level_m,
+        };
         let increment = INTEGRAL_GAIN_PER_M_S * error_m * input.get_period_s() as f32;
         state.integral = math::clamp(state.integral + increment, 0.0, 1.0);
         setpoints[VALVE] = math::clamp(state.integral + PROPORTIONAL_GAIN_PER_M * error_m, 0.0, 1.0);

@@ -74,6 +74,10 @@ impl Actuation {
     /// Call it before [`Self::check_miss`]. Returns whether the actuator is latched or refuses the agreed setpoints of
     /// `period`. It may hold a trip among those in `setpoints`.
     pub fn note_refusal(&mut self, period: Period, setpoints: &[u8], context: &Context) -> bool {
+        let is_assumed_unknown = !self.is_latch_known && self.held.is_state_unknown();
+        if is_assumed_unknown && !decode_floats(setpoints).eq(self.held.get_values().iter().copied()) {
+            self.held = HeldSetpoints::new_running(&context.cluster.program, context.cluster.ride_through);
+        }
         if std::mem::take(&mut self.has_recorded_latch) && !self.is_latch_known {
             // The misses that closed the latch are not in the recording.
             self.note_new_process(context.cluster);

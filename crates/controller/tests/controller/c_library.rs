@@ -70,6 +70,8 @@ fn the_example_controls_its_plant_and_passes_the_check() {
     assert_eq!(registration.event_kinds, ["leak"]);
 
     let mut closed_loop = create_loop(&registration);
+    assert_settles(&mut closed_loop, 0.0, 0.0);
+    closed_loop.command = Some(vec![4.0]);
     assert_settles(&mut closed_loop, 4.0, 0.5);
     closed_loop.plant.start_event("leak");
     assert_settles(&mut closed_loop, 4.0, 0.8);
@@ -77,6 +79,8 @@ fn the_example_controls_its_plant_and_passes_the_check() {
     assert_settles(&mut closed_loop, 2.0, 0.4);
     closed_loop.skip_period();
     assert_eq!(closed_loop.applied, [0.0]);
+    closed_loop.command = None;
+    assert_settles(&mut closed_loop, 0.0, 0.0);
     assert_eq!(check_controller(&registration, &create_short_settings()).findings, []);
 }
 

@@ -10,6 +10,7 @@ mod host_failures;
 mod identity;
 mod isolation;
 mod optional_items;
+mod parameters;
 mod preemption;
 mod program;
 mod ride_through;

@@ -1,18 +1,34 @@
-//! Turns what a loop's state reports into alarms: the controller's conditions, and an unknown time.
+//! Turns what a loop's state reports into alarms: the controller's conditions, an unknown time and a clamped command.
 
 use quorumloop_alarm::{AlarmKind, Alarms};
 use quorumloop_engine::Node;
+use quorumloop_wire::LoopId;
+
+/// Describes the first value of the loop's command in force that a step clamps to the range of its field.
+fn describe_clamped_command(node: &Node, loop_id: LoopId) -> Option<String> {
+    let snapshot = node.command_mailbox.read_status(loop_id)?.certified;
+    let commands = snapshot.decode_commands()?;
+    let values = &commands.find_entry_in_force(snapshot.time.get_interval())?.target.values;
+    let mut fields = node.cluster.program.get_command_fields(loop_id).iter().zip(values);
+    let (field, _) = fields.find(|(field, value)| !field.range.contains(value))?;
+    let (minimum, maximum) = (field.range.start(), field.range.end());
+    Some(format!("command clamped: its {} is outside the present range of {minimum} to {maximum}", field.name))
+}
 
 const TIME_UNKNOWN_CAUSE: &str = "the controller gets no command, because one has a start or an expiry and no 2 replicas \
     have synchronized clocks. Repair their time service, or run `quorumloop set-time` on a host whose clock is right";
 
 /// Returns `alarms` with the conditions in the recent certified states of each loop of which `node` is a replica.
 pub fn add_condition_alarms(node: &Node, mut alarms: Alarms) -> Alarms {
-    for (loop_id, mask) in node.command_mailbox.read_condition_masks().filter(|&(_, mask)| mask != 0) {
+    for (loop_id, mask) in node.command_mailbox.read_condition_masks() {
+        let clamp = describe_clamped_command(node, loop_id);
+        if mask == 0 && clamp.is_none() {
+            continue;
+        }
         for (kind, is_critical) in [(AlarmKind::ControllerFault, true), (AlarmKind::ControllerWarning, false)] {
             let conditions = node.cluster.program.get_conditions().list_conditions(mask);
-            let texts: Vec<_> =
-                conditions.filter(|condition| condition.is_critical == is_critical).map(ToString::to_string).collect();
+            let texts = conditions.filter(|condition| condition.is_critical == is_critical).map(ToString::to_string);
+            let texts = Vec::from_iter(texts.chain(clamp.clone().filter(|_| !is_critical)));
             alarms.set_loop_alarm(kind, loop_id, (!texts.is_empty()).then(|| texts.join("; ")));
         }
     }

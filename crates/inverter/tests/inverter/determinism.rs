@@ -57,7 +57,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["53c3ff5a9ff41467", "286e83de1c3bbc58", "32449314b6f3e20d"]);
+    assert_eq!(digests, ["bb753231d53997bd", "e96b72b31889f16a", "0194d24770ec5e39"]);
 }
 
 #[test]

@@ -100,7 +100,7 @@ impl Simulator {
             Manifest::new(Driver::Simulate, scenario, cluster_id, &secret_keys, shard_count, Some(CLOCK_OFFSET));
         let setup = Setup::new_trusted(manifest, registry)?;
         Ok(Self {
-            start_detector: StartDetector::new(&setup.cluster.shards),
+            start_detector: StartDetector::new(&setup.cluster.shards, &setup.cluster.program),
             machines: secret_keys.iter().map(|_| Machine::default()).collect(),
             setup,
             secret_keys,

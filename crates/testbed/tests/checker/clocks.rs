@@ -4,7 +4,7 @@ use crate::fixture::{PERIOD_NS, Trace, create_registry};
 use quorumloop_analysis::export::export_directory;
 use quorumloop_analysis::manifest::Driver;
 use quorumloop_analysis::replay::{Request, replay_directory};
-use quorumloop_analysis::report::{Check, Violation};
+use quorumloop_analysis::report::{Check, MissCause, Violation};
 use quorumloop_engine::{Clock, Record};
 use quorumloop_scenario::{ACTUATOR_NODE, get_node_name};
 use serde_json::Value;
@@ -65,7 +65,9 @@ fn replay_and_export_count_elapsed_periods_across_a_jump() {
     let (directory, report) = (trace.write_directory(), trace.expect_clean());
     let request = Request { loop_id: 0, period: Some(150), csv_path: None };
     let replay = replay_directory(directory.path(), &create_registry(), request).unwrap();
-    assert!(replay.summary.reproduced_count.abs_diff(report.applied_count) <= 2, "{}\n{report}", replay.summary);
+    // The steps that wait for feedback are executed, but not applied.
+    let step_count = report.applied_count + report.miss_causes[&MissCause::Latched];
+    assert!(replay.summary.reproduced_count.abs_diff(step_count) <= 2, "{}\n{report}", replay.summary);
     let explanation = replay.explanation.unwrap();
     assert!(explanation.contains("applied after 2") && explanation.contains("decided slot"), "{explanation}");
 

@@ -6,6 +6,7 @@ use std::ops::{Range, RangeInclusive};
 const STANDBY: f32 = 0.0;
 const RUN: f32 = 1.0;
 const TRIP: f32 = 3.0;
+const GRID_TRIP: f32 = 4.0;
 /// The MPC leads a ramp of 250 kW/s by the inverter's 20 ms, and amplifies 2 kW of sensor noise.
 const NOISE_KW: f32 = 5.0 + 3.0;
 
@@ -96,11 +97,12 @@ fn a_partition_does_not_count_towards_the_reconnection_delay() {
     let setpoints = Setpoints::simulate(&format!(
         "duration_ms = 640000
         period_us = 250000
+        parameters.reading_age_max_ms = 500
         delay_bound_us = 20000
         event = [{{ kind = 'trace', file = {path:?} }}]
         fault = [{{ kind = 'partition', sides = {sides}, at_ms = 10000, duration_ms = 310000 }}]"
     ));
-    setpoints.expect(2.5..619.7, TRIP, 0.0..=0.0);
+    setpoints.expect(2.5..619.7, GRID_TRIP, 0.0..=0.0);
     setpoints.expect(635.0..640.0, RUN, 0.0..=170.0);
 }
 
@@ -109,6 +111,7 @@ fn an_operator_trip_outlasts_its_duration_and_ends_300_s_after_a_reset() {
     let setpoints = Setpoints::simulate(
         "duration_ms = 720000
         period_us = 500000
+        parameters.reading_age_max_ms = 1000
         command = [
             { at_ms = 1000, values = [500, 0, 1] },
             { at_ms = 5000, values = [0, 0, 3], duration_ms = 2000 },

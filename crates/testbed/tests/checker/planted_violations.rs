@@ -152,9 +152,11 @@ fn promise_2_rejects_an_epoch_from_a_state_that_the_loop_never_had() {
         Record::Frame { .. } => origin.period < 600,
         _ => false,
     });
-    let entries = trace.get_entries().into_iter().map(|entry| match entry {
-        Entry::Start { first_period } => Entry::Start { first_period: first_period + 600 },
-        entry => entry,
+    let entries = trace.get_entries().into_iter().filter_map(|entry| match entry {
+        Entry::Start { first_period } => Some(Entry::Start { first_period: first_period + 600 }),
+        // A new process without those applications would hold the unknown-state setpoints.
+        Entry::Process { node: quorumloop_scenario::ACTUATOR_NODE, .. } => None,
+        entry => Some(entry),
     });
     let trace =
         trace.replace_entries(entries).edit_manifest(|manifest| manifest.scenario = format_scenario(300, 1, &[]));

@@ -146,7 +146,9 @@ fn malformed_entries_never_cause_a_panic() {
 
 #[test]
 fn a_state_is_recorded_every_20_s_at_a_long_period() {
-    let trace = Trace::simulate_text(&(format_scenario(100_000, 1, &[]) + "period_us = 100000\n"));
+    let trace = Trace::simulate_text(
+        &(format_scenario(100_000, 1, &[]) + "period_us = 100000\nparameters.reading_age_max_ms = 200\n"),
+    );
     let mut times_s = Vec::new();
     trace.edit_records(|origin, record| {
         let is_state = matches!(record, quorumloop_engine::Record::Certified { .. });
@@ -158,7 +160,9 @@ fn a_state_is_recorded_every_20_s_at_a_long_period() {
 
 #[test]
 fn reexecution_starts_at_the_first_recorded_state_at_a_long_period() {
-    let trace = Trace::simulate_text(&(format_scenario(40_000, 1, &[]) + "period_us = 1000000\n"));
+    let trace = Trace::simulate_text(
+        &(format_scenario(40_000, 1, &[]) + "period_us = 1000000\nparameters.reading_age_max_ms = 2000\n"),
+    );
     let incident = trace
         .remove_records(|origin, _| origin.clock.now / 1_000_000_000 < trace.first_period + 10)
         .edit_manifest(|manifest| manifest.monotonic_offset = None);

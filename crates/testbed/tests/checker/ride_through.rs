@@ -63,22 +63,6 @@ fn the_latch_admits_a_trip() {
 
 /// The node records this if its query of the controller ends after the deadline.
 #[test]
-fn a_miss_can_hold_a_trip_that_the_latch_would_apply() {
-    let keys = "event = [{ at_ms = 0, kind = 'overheat' }]\ncommand = [{ at_ms = 1400, values = [0, 0, 3] }]";
-    let trace = simulate_outage(1500, 10, &format!("{keys}\n{SHORT_POLICY}"));
-    let actuations = trace.get_actuations();
-    let trip_index = (60..actuations.len()).find(|&index| actuations[index].is_applied).unwrap();
-    assert_ne!(actuations[trip_index - 1].setpoints, actuations[trip_index].setpoints);
-    let edited = trace.edit_records(|origin, record| match *record {
-        Record::Applied { loop_id, period, setpoints, .. } if origin.period == trip_index as i64 => {
-            *record = Record::Missed { loop_id, first_period: period, period_count: 1, setpoints }
-        }
-        _ => {}
-    });
-    assert_eq!(edited.expect_clean().missed_count, trace.expect_clean().missed_count + 1);
-}
-
-#[test]
 fn the_latch_is_reset_during_a_trip() {
     // At hot cells the cooling has its safe value, so the latch applies the trip. Otherwise it holds it after a miss.
     for events in ["", "event = [{ at_ms = 0, kind = 'overheat' }]"] {

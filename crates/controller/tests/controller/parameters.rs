@@ -1,0 +1,93 @@
+//! How a C controller declares parameters, and how its steps, its plant and its limits get their values.
+
+use crate::c_library::{EXAMPLE, load_source};
+use quorumloop_controller::*;
+use std::collections::BTreeMap;
+use zerocopy::IntoBytes;
+
+const PERIOD_NS: i64 = 2_000_000;
+
+fn create_values(values: &[(&str, f64)]) -> ParameterValues {
+    values.iter().map(|&(name, value)| (name.into(), value)).collect()
+}
+
+/// Gives loops 0 to 2 `parameters`, and loop 1 also `overrides`.
+fn build_program(program: &Program, parameters: &[(&str, f64)], overrides: &[(&str, f64)]) -> Result<Program, String> {
+    let mut builder = ProfileBuilder::new(program, PERIOD_NS);
+    let loop_parameters = BTreeMap::from([("b".into(), create_values(overrides))]);
+    let loops = [("a", Some(0)), ("b", Some(1)), ("c", Some(2))].into_iter();
+    builder.add_site(&create_values(parameters), &loop_parameters, loops).map_err(|error| error.to_string())?;
+    Ok(builder.build_program())
+}
+
+#[test]
+fn a_step_process_the_plant_and_the_command_range_get_the_values_of_their_loop() {
+    let mut registration = load_source(EXAMPLE).unwrap();
+    let fingerprint = registration.program.get_fingerprint();
+    let parameters = [("speed_max", 0.5)];
+    registration.program = build_program(&registration.program, &parameters, &[("pump_pressure_bar", 16.0)]).unwrap();
+    assert_eq!(registration.program.get_fingerprint(), fingerprint);
+    // The command is clamped to the range, and the pressure is 2 bar.
+    for (loop_id, target_max_bar, expected_speed, full_pressure_bar) in [(0, 3.0, 0.2016, 8.0), (1, 6.0, 0.5, 16.0)] {
+        let program = &registration.program;
+        assert_eq!(program.get_command_fields(loop_id)[0].range, 1.0..=target_max_bar);
+        let mut plant = registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale: 0.0 });
+        let (mut state, mut setpoints, mut readings) = (vec![0; program.get_state_size()], [0.0], [0.0; 2]);
+        program.write_initial_state(loop_id, &mut state);
+        let context = StepContext { loop_id, period_ns: PERIOD_NS, is_state_lost: true, ..Default::default() };
+        let step = Step::new(context, [[2.0_f32, 0.0].as_bytes(), &[], &[], &[], &[]], &mut state, &mut setpoints);
+        program.finish_step_with_command(1_000_000_000, step, Some(&[9.0])).0.unwrap();
+        assert!((setpoints[0] - expected_speed).abs() < 1e-6, "loop_id={loop_id}: {setpoints:?}");
+        plant.advance(1e9, &[1.0]);
+        plant.sample(&mut readings);
+        assert_eq!(readings[0], full_pressure_bar);
+    }
+}
+
+#[test]
+fn equal_values_give_one_hash_however_they_were_set() {
+    let program = load_source(EXAMPLE).unwrap().program;
+    let get_hashes = |parameters, overrides| {
+        let program = build_program(&program, parameters, overrides).unwrap();
+        [0, 1].map(|loop_id| program.get_profile(loop_id).parameter_set.get_hash())
+    };
+    let [default_hash, changed_hash] = get_hashes(&[], &[("speed_max", 0.5)]);
+    assert_ne!(default_hash, changed_hash);
+    assert_eq!(get_hashes(&[("speed_max", 0.5)], &[("speed_max", 1.0)]), [changed_hash, default_hash]);
+}
+
+#[test]
+fn a_refusal_names_the_table_and_the_parameter() {
+    let program = load_source(EXAMPLE).unwrap().program;
+    for (parameters, overrides, expected) in [
+        (&[("gain", 1.0)][..], &[][..], "parameters: unknown parameter \"gain\"; expected one of: speed_max, "),
+        (
+            &[],
+            &[("pump_pressure_bar", 1.0)],
+            "loop_parameters.b: pump_pressure_bar = 1 is out of range: expected 2 to 40 bar",
+        ),
+        (&[("speed_max", 0.5)], &[("pump_pressure_bar", 2.0)], "loop_parameters.b: pump_pressure_bar times speed_max"),
+    ] {
+        let error = build_program(&program, parameters, overrides).unwrap_err();
+        assert!(error.starts_with(expected), "{error}");
+    }
+    let loop_parameters = BTreeMap::from([("b".into(), ParameterValues::new())]);
+    let result = ProfileBuilder::new(&program, PERIOD_NS).add_site(
+        &create_values(&[]),
+        &loop_parameters,
+        [("a", None)].into_iter(),
+    );
+    assert_eq!(result.unwrap_err().to_string(), "loop_parameters names the loop \"b\", which does not exist");
+}
+
+#[test]
+fn an_invalid_declaration_is_refused() {
+    for (old, new, expected) in [
+        ("\"pump_pressure_bar\"", "\"speed_max\"", "parameter name \"speed_max\" is used twice"),
+        ("\"speed_max\"", "\"speed max\"", "expected ASCII letters, digits and _"),
+        ("40.0, 8.0", "4.0, 8.0", "parameter \"pump_pressure_bar\" has the default 8"),
+    ] {
+        let error = load_source(&EXAMPLE.replace(old, new)).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
