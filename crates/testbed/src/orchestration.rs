@@ -3,6 +3,7 @@
 use quorumloop_controller::Program;
 use quorumloop_engine::{Block, Record, Shard};
 use quorumloop_files::entry::Entry;
+use quorumloop_protocol::CHECKPOINT_PERIODS;
 use quorumloop_scenario::{Disk, FaultKind, Scenario};
 use quorumloop_wire::{LoopId, NodeId, Period, Time, encode_floats};
 use std::collections::HashSet;
@@ -90,7 +91,8 @@ impl StartDetector {
         {
             for record in Block::parse(bytes).into_iter().flatten().flatten() {
                 match record {
-                    Record::Applied { setpoints, .. } if setpoints == self.unknown_state_setpoints => {}
+                    Record::Applied { setpoints, epoch, period, .. } if self.is_starting(period - epoch, setpoints) => {
+                    }
                     Record::Applied { loop_id, .. } | Record::Rejoined { loop_id, .. } => {
                         self.waiting.remove(&(node, loop_id));
                     }
@@ -98,6 +100,13 @@ impl StartDetector {
                 }
             }
         }
+    }
+
+    /// A controller with trips first waits for feedback. The wait counts in whole checkpoint intervals, so that a scenario's
+    /// faults meet the same checkpoints with every controller.
+    fn is_starting(&self, epoch_age: Period, setpoints: &[u8]) -> bool {
+        !self.unknown_state_setpoints.is_empty()
+            && (setpoints == self.unknown_state_setpoints || epoch_age % CHECKPOINT_PERIODS != 0)
     }
 
     pub fn is_ready(&self) -> bool {

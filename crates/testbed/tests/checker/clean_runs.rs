@@ -77,7 +77,8 @@ fn a_power_loss_is_reported_with_the_periods_that_it_lost() {
         [0, 1, 2, 3].map(|replica| format!("at_ms = 100, kind = 'restart', node = 'replica{replica}', disk = 'empty'"));
     let report = Trace::simulate(400, &restarts.each_ref().map(String::as_str)).expect_clean();
     assert_eq!(report.epoch_change_count, 1);
-    assert!((50..60).contains(&report.discontinuities[0].lost_periods), "{:?}", report.discontinuities);
+    // The loop has also run for 16 periods before time 0.
+    assert!((66..76).contains(&report.discontinuities[0].lost_periods), "{:?}", report.discontinuities);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_analysis::report::MissCause;
+use quorumloop_controller::FEEDBACK_AGE_MAX;
 use quorumloop_engine::Record;
 use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_testbed::simulator::ExecutedStep;
@@ -194,6 +195,9 @@ fn the_unreplicated_baseline_follows_commands_and_outlasts_lost_frames_failed_st
     for fault in ["'fail_step', failure = 'panic'", "'fail_step', failure = 'crash'", "'crash', node = 'replica0'"] {
         let run = Run::simulate(keys, &[format!("kind = {fault}, at_ms = 100, duration_ms = 20")]);
         let periods = Vec::from_iter(run.report.missed_periods.iter().map(|missed| missed.period));
-        assert!(periods.len() >= 10 && periods.iter().all(|period| (50..70).contains(period)), "{run}");
+        assert!(
+            periods.len() >= 10 && periods.iter().all(|period| (50..70 + FEEDBACK_AGE_MAX).contains(period)),
+            "{run}"
+        );
     }
 }

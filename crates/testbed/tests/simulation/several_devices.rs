@@ -1,6 +1,7 @@
 //! Shards with several devices, each with its own keys, links and clocks.
 
 use crate::fixture::*;
+use quorumloop_engine::REFUSAL_STARTUP_PERIODS;
 use quorumloop_engine::Record;
 use quorumloop_scenario::{Scenario, get_replica_node};
 use quorumloop_wire::{Kind, LoopId, NodeId, Period, SignedBatch};
@@ -132,7 +133,8 @@ fn a_wrong_clock_of_one_device_costs_the_others_nothing() {
             let run = Run::simulate(&format!("{keys}; duration_ms = 240"), &faults.concat());
             expect_isolation(&run, &[1]);
             assert!(
-                list_misses(&run, 1).iter().all(|period| (20..30).contains(period) || (80..90).contains(period)),
+                list_misses(&run, 1).iter().all(|period| (20..30 + REFUSAL_STARTUP_PERIODS).contains(period)
+                    || (80..90 + REFUSAL_STARTUP_PERIODS).contains(period)),
                 "{run}"
             );
         }
@@ -147,7 +149,7 @@ fn an_actuator_that_starts_ahead_alone_applies_at_once() {
     ];
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 700"), &faults);
     expect_isolation(&run, &[1]);
-    assert!(list_misses(&run, 1).iter().all(|period| (10..20).contains(period)), "{run}");
+    assert!(list_misses(&run, 1).iter().all(|period| (10..20 + REFUSAL_STARTUP_PERIODS).contains(period)), "{run}");
 }
 
 #[test]
@@ -176,7 +178,7 @@ fn most_actuators_with_one_wrong_clock_move_no_other_device() {
         .flat_map(|node| [format_step(&node, 5_000_000, PERSISTENT), format_fault("restart", &node, "at_ms = 20")]);
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 120"), &Vec::from_iter(faults));
     expect_isolation(&run, &[0, 1, 2, 3]);
-    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 20), "{run}");
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 20 + REFUSAL_STARTUP_PERIODS), "{run}");
 }
 
 #[test]
@@ -200,7 +202,7 @@ fn a_leap_second_and_restarts_cost_nothing_while_most_devices_are_down() {
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 460"), &faults);
     expect_isolation(&run, &[1, 2, 3, 4]);
     run.expect_rejoin(0, 100..100);
-    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 215), "{run}");
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 215 + REFUSAL_STARTUP_PERIODS), "{run}");
 }
 
 #[test]
@@ -210,7 +212,7 @@ fn a_replica_rejoins_on_a_shifted_timeline_without_any_actuator() {
     faults.push(format_fault("restart", "replica0", "at_ms = 100, disk = 'empty'"));
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 420"), &faults);
     run.expect_rejoin(0, 50..50);
-    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 160), "{run}");
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 160 + REFUSAL_STARTUP_PERIODS), "{run}");
 }
 
 #[test]

@@ -86,7 +86,7 @@ fn a_trip_stays_latched_through_the_loss_of_all_state() {
     let get_modes = |loop_id| {
         Vec::from_iter(run.get_setpoints(loop_id).range(490..).map(|(_, setpoints)| Mode::from_value(setpoints[2])))
     };
-    assert!(get_modes(0).len() > 20 && get_modes(0).iter().all(|&mode| mode == Mode::Trip), "{:?}", get_modes(0));
+    assert!(get_modes(0).len() > 20 && get_modes(0).iter().all(|&mode| mode == Mode::GridTrip), "{:?}", get_modes(0));
     assert_eq!(get_modes(1).last(), Some(&Mode::Run));
 }
 
@@ -110,7 +110,8 @@ fn a_large_shard_resumes_every_loop_from_the_only_disk() {
 #[test]
 fn at_a_long_period_a_power_loss_loses_no_more_than_a_second() {
     for at_ms in [4_000, 6_000] {
-        let keys = "period_us = 250_000; delay_bound_us = 20_000; duration_ms = 32_000";
+        let keys =
+            "period_us = 250_000; delay_bound_us = 20_000; duration_ms = 32_000; parameters.reading_age_max_ms = 500";
         expect_discontinuity(&Run::simulate(keys, &format_power_loss(at_ms, ["intact"; 4])), 0..=4);
     }
 }

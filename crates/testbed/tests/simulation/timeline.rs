@@ -65,10 +65,15 @@ fn a_wrong_clock_of_one_device_ends_no_command_of_another() {
 
 #[test]
 fn a_flooding_device_moves_no_timeline() {
+    let resumed_period = 260 + quorumloop_engine::REFUSAL_STARTUP_PERIODS;
     for run in simulate_seeds(include_str!("timeline_cases/device-moves-timeline.toml")) {
         let periods = Vec::from_iter(list_applications(&run, SECOND_ACTUATOR).into_iter().map(|call| call.0));
         assert!(
-            periods.iter().copied().filter(|period| !(100..260).contains(period)).eq((0..100).chain(260..3000)),
+            periods
+                .iter()
+                .copied()
+                .filter(|period| !(100..resumed_period).contains(period))
+                .eq((0..100).chain(resumed_period..3000)),
             "{run}"
         );
         assert_eq!(run.report.applied_count as usize, periods.len() + list_applications(&run, ACTUATOR_NODE).len());
