@@ -136,6 +136,19 @@ fn a_second_apply_reaches_the_node_that_the_first_has_missed() {
 }
 
 #[test]
+fn replicas_of_two_generations_run_the_shard_that_both_have() {
+    let mut site = Site::install_hosts(1);
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    site.run_command("apply", 0);
+    for name in ["replica0", "replica1"] {
+        site.stop_node(name, Signal::TERM);
+        site.start_hosts(&[name]);
+    }
+    site.wait_for_log("replica0", "has generation 1");
+    site.run_command(&format!("trip --config {HOST_FILE} --loop site0/0"), 0);
+}
+
+#[test]
 fn a_file_from_before_a_replacement_does_not_bring_back_the_revoked_key() {
     let mut site = Site::new(1);
     site.start_nodes();

@@ -124,3 +124,13 @@ fn an_unchanged_c_controller_keeps_its_command() {
     site.compile_library("pressure", &fs::read_to_string(site.get_path("pressure.c")).unwrap());
     assert_eq!(list_commands(&site.start_sites(1)), [("[0]".into(), 5.5)]);
 }
+
+#[test]
+fn a_change_that_the_release_had_begun_gives_each_renumbered_loop_its_own_command() {
+    let status = Site::copy_fixture("release-0.4.0/unfinished-change").start_sites(2);
+    let groups = status["commands"].as_array().unwrap();
+    let find_command = |loop_id| find_group(groups, loop_id);
+    let commands =
+        [0, 1, 2, 3, 4].map(find_command).map(|group| (group["values"][0][1].as_f64(), group["is_tripped"] == true));
+    assert_eq!(commands, [(None, false), (Some(111.0), false), (None, false), (Some(900.0), false), (Some(0.0), true)]);
+}
