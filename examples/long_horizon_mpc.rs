@@ -49,10 +49,6 @@ impl<C: Controller> Controller for LongHorizon<C> {
         self.0.get_description()
     }
 
-    fn uses_loop_id(&self) -> bool {
-        self.0.uses_loop_id()
-    }
-
     fn get_trip_range(&self, setpoint_index: usize) -> Option<std::ops::RangeInclusive<f32>> {
         self.0.get_trip_range(setpoint_index)
     }

@@ -20,7 +20,7 @@ type Assignment = (String, f32);
 #[derive(Args)]
 #[group(required = true, multiple = true)]
 struct Targets {
-    /// The loops to command, each as SITE/INDEX or as its number
+    /// The loops to command, each as SITE/NAME or as its id
     #[arg(long = "loop", value_name = "LOOP,...", value_delimiter = ',')]
     loops: Vec<String>,
     /// Command every loop of these sites

@@ -57,8 +57,8 @@ pub trait Controller: Send + Sync + 'static {
         false
     }
 
-    /// Returns false if no result of `step`, `get_initial_state` or `convert_state` depends on `loop_id`. Otherwise a
-    /// replica refuses to start once its loops have other numbers, until the operator has confirmed that.
+    /// Has no effect, because a loop's id never changes.
+    #[doc(hidden)]
     fn uses_loop_id(&self) -> bool {
         true
     }

@@ -33,7 +33,7 @@ pub struct Input<'a> {
     pub parameters: &'a [f64],
     /// The operator command in force, with one value per declared field.
     pub command: Option<&'a [f32]>,
-    /// A command is in force or has been, also under a controller whose state `carry_over` has discarded.
+    /// A command is in force or has been, also under a controller whose state `apply --keep` has discarded.
     pub has_had_command: bool,
     #[doc(hidden)]
     pub values: &'a [F32],

@@ -31,7 +31,6 @@ pub(crate) trait ErasedController: Send + Sync {
     fn is_channel_used(&self, channel_index: usize) -> bool;
     fn get_age_limit_ms(&self, channel_index: usize) -> u32;
     fn is_latching_command(&self, values: &[f32]) -> bool;
-    fn uses_loop_id(&self) -> bool;
     fn get_code_identity(&self) -> CodeIdentity;
     fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>>;
     fn is_integer_field(&self, _field_index: usize) -> bool {
@@ -85,10 +84,6 @@ impl<C: Controller> ErasedController for NativeController<C> {
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
         self.0.is_latching_command(values)
-    }
-
-    fn uses_loop_id(&self) -> bool {
-        self.0.uses_loop_id()
     }
 
     fn get_code_identity(&self) -> CodeIdentity {

@@ -52,10 +52,6 @@ impl Controller for InverterController {
         site::build_description(&self.name)
     }
 
-    fn uses_loop_id(&self) -> bool {
-        false
-    }
-
     fn get_initial_state(&self, _loop_id: u32) -> InverterState {
         InverterState::new(0.0)
     }

@@ -186,7 +186,7 @@ impl Protection {
         interval: Interval,
         requested_mode: Option<Mode>,
     ) {
-        // An initial state has had a command only if `carry_over` has discarded the state that ran the site.
+        // An initial state has had a command only if `apply --keep` has discarded the state that ran the site.
         self.has_history |= u8::from(self.phase == Phase::SYNCHRONIZING && input.has_had_command);
         let has_lost_steps = self.has_history != 0;
         if has_lost_steps {

@@ -112,7 +112,6 @@ pub struct OptionalFunctions {
     pub is_channel_used: Option<unsafe extern "C" fn(u32) -> bool>,
     pub get_age_limit_ms: Option<unsafe extern "C" fn(u32) -> u32>,
     pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
-    pub uses_loop_id: Option<unsafe extern "C" fn() -> bool>,
     get_conditions: Option<unsafe extern "C" fn(*mut usize) -> *const RawCondition>,
     pub convert_state: Option<unsafe extern "C" fn(*mut c_void, *const RawStoredState) -> bool>,
 }
@@ -145,7 +144,6 @@ impl OptionalFunctions {
                 is_channel_used: library.get(b"quorumloop_is_channel_used").ok().map(|symbol| *symbol),
                 get_age_limit_ms: library.get(b"quorumloop_get_age_limit_ms").ok().map(|symbol| *symbol),
                 is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),
-                uses_loop_id: library.get(b"quorumloop_uses_loop_id").ok().map(|symbol| *symbol),
                 get_conditions: library.get(b"quorumloop_get_conditions").ok().map(|symbol| *symbol),
                 convert_state: library.get(b"quorumloop_convert_state").ok().map(|symbol| *symbol),
             }

@@ -72,11 +72,6 @@ impl ErasedController for LibraryController {
         self.code_identity
     }
 
-    fn uses_loop_id(&self) -> bool {
-        // SAFETY: the function has no precondition.
-        self.optional.uses_loop_id.is_none_or(|uses_loop_id| unsafe { uses_loop_id() })
-    }
-
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
         let Some(convert_state) = self.optional.convert_state else { return false };
         let StoredState { loop_id, version, stored_period_ns, period_ns, bytes } = *stored;

@@ -122,10 +122,6 @@ impl ErasedController for ModuleController {
         self.declaration.channels[channel_index].age_limit_ms
     }
 
-    fn uses_loop_id(&self) -> bool {
-        true
-    }
-
     fn get_trip_range(&self, setpoint_index: usize) -> Option<RangeInclusive<f32>> {
         self.declaration.trip_ranges[setpoint_index].clone()
     }

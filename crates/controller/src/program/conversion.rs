@@ -31,12 +31,6 @@ fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision) -> Optio
 }
 
 impl Program {
-    /// True if the controller may give other results with the first of a pair of `loop_ids` than with the second. See
-    /// [`Controller::uses_loop_id`](crate::Controller::uses_loop_id).
-    pub fn depends_on_loop_numbers(&self, loop_ids: &[[u32; 2]]) -> bool {
-        loop_ids.iter().any(|[earlier, current]| earlier != current) && self.law.controller.uses_loop_id()
-    }
-
     /// Overwrites `state` with what `stored` means to this program.
     pub fn convert_state(
         &self,

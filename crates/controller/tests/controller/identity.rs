@@ -26,14 +26,6 @@ fn a_constant_that_is_computed_on_first_use_gets_the_real_period() {
 }
 
 #[test]
-fn a_controller_depends_on_loop_numbers_unless_it_declares_otherwise() {
-    let declared = load_source(&format!("{EXAMPLE} bool quorumloop_uses_loop_id(void) {{ return false; }}"));
-    let undeclared = load_source(&create_source("", "if (input->period == 7) setpoints[0] = input->loop_id;"));
-    let programs = [declared.unwrap().program, undeclared.unwrap().program, create_program(|_, _, _| {})];
-    assert_eq!(programs.map(|program| program.depends_on_loop_numbers(&[[1, 2]])), [false, true, true]);
-}
-
-#[test]
 fn the_identity_of_a_library_takes_no_step() {
     let marker = tempfile::NamedTempFile::new().unwrap();
     let source = create_source("#include <unistd.h>", &format!("unlink({:?});", marker.path()));
