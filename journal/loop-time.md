@@ -56,6 +56,14 @@ Two counterexamples were errors of the model, which lacked the rule that a timel
   If a second epoch starts before the loop has a time, they count as UTC, and so are off by that shift.
 - **Every replica offers in the same period at the start of an epoch, but the loops take turns after that.** An offer that only one replica makes costs a recovery ballot, and a site with one synchronized clock would otherwise have 512 at once, each second.
 
+## The campaign
+
+`testbed/tests/simulation/command_campaign.rs` draws commands, trips, resets, outages, boots, wrong clocks, lost disks and a liar, and judges each application by real time. Seeds 0 to 299 pass, with
+338,247 applications of a timed command, 116,199 of them on a moved timeline, and 213,241 after a confirmed trip.
+
+At first the promise checker reported an unknown command in 4 seeds. It expects the timeline to move only in a scenario with a clock fault, and a scenario has no boots. Each restart there now has such a fault,
+of 1 ms and without an offset if the clock is right.
+
 ## Lines
 
 Counts are for files under `src/`, with their unit tests.

@@ -1,7 +1,7 @@
 //! A machine's checkpoint file in virtual time, with the alarm that the storage thread of a real node raises.
 
 use crate::orchestration::select_disk_contents;
-use quorumloop_engine::{PublishedTimeline, SavedTimeline};
+use quorumloop_engine::{PublishedTimeline, SavedTimeline, Timing};
 use quorumloop_node::SAVE_DURATION_MAX;
 use quorumloop_scenario::{Disk, FaultKind};
 use quorumloop_wire::{ShardId, Time};
@@ -22,8 +22,8 @@ pub struct VirtualDisk {
     /// The write that a slow disk has not finished.
     write: Option<Write>,
     pub has_alarm: bool,
-    /// The file `periods`. A virtual machine never boots again, so the periods in it would have no effect.
-    pub timelines: BTreeMap<ShardId, SavedTimeline>,
+    /// The file `periods`: each timeline without its period, and the monotonic time of the write.
+    timelines: BTreeMap<ShardId, (SavedTimeline, Time)>,
 }
 
 impl VirtualDisk {
@@ -44,9 +44,19 @@ impl VirtualDisk {
     }
 
     /// `timelines` is indexed by shard id.
-    pub fn save_timelines(&mut self, timelines: &[Arc<PublishedTimeline>]) {
-        let entries = (0..).zip(timelines).filter_map(|(id, timeline)| Some((id, timeline.find_saved_timeline(0)?)));
+    pub fn save_timelines(&mut self, timelines: &[Arc<PublishedTimeline>], now: Time) {
+        let entries =
+            (0..).zip(timelines).filter_map(|(id, timeline)| Some((id, (timeline.find_saved_timeline(0)?, now))));
         self.timelines.extend(entries);
+    }
+
+    /// Returns the timelines for a new process. Their periods have an effect only after a boot, which loses their offsets.
+    pub fn read_timelines(&self, timing: Timing, has_booted: bool) -> BTreeMap<ShardId, SavedTimeline> {
+        let read_timeline = |&(saved, saved_at): &(SavedTimeline, Time)| match saved.offset.filter(|_| has_booted) {
+            Some(offset) => SavedTimeline { period: timing.get_period(saved_at + offset), offset: None, ..saved },
+            None => saved,
+        };
+        self.timelines.iter().map(|(&id, entry)| (id, read_timeline(entry))).collect()
     }
 
     fn finish_write(&mut self, now: Time) {

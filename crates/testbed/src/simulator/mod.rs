@@ -67,6 +67,8 @@ pub struct Simulator {
     /// A downlink serves datagrams in the order of their sends, so a run should not have both.
     pub uplinks: HashMap<NodeId, SlowLink>,
     pub downlinks: HashMap<NodeId, SlowLink>,
+    /// The replicas whose hosts boot at each restart.
+    pub booting_nodes: BTreeSet<NodeId>,
     secret_keys: Vec<SecretKey>,
     random: Rng,
     now: Time,
@@ -112,6 +114,7 @@ impl Simulator {
             cluster_overrides: HashMap::new(),
             uplinks: HashMap::new(),
             downlinks: HashMap::new(),
+            booting_nodes: BTreeSet::new(),
             last_arrivals: HashMap::new(),
             origin: Arc::default(),
             busy_time: 0,
@@ -251,7 +254,8 @@ impl Simulator {
         let secret_key = &self.secret_keys[usize::from(node_id)];
         let cluster = self.cluster_overrides.get(&node_id).unwrap_or(&setup.cluster);
         let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;
-        node.saved_timelines = Arc::new(machine.disk.timelines.clone());
+        node.saved_timelines =
+            machine.disk.read_timelines(setup.scenario.timing, self.booting_nodes.contains(&node_id)).into();
         let shared_origin = self.origin.clone();
         let origin: Origin = Arc::new(move || shared_origin.get().copied());
         let injector = Injector::new(&node, &setup.scenario, origin.clone(), true);
@@ -279,7 +283,7 @@ impl Simulator {
             process.as_ref().filter(|process| !*is_paused && !process.peripherals.checkpoints.certificates.is_empty())
         {
             disk.save_file(process.peripherals.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
-            disk.save_timelines(if fault.is_none() { &process.timelines } else { &[] });
+            disk.save_timelines(if fault.is_none() { &process.timelines } else { &[] }, self.now);
             let decode_file = |bytes| CheckpointFile::decode(bytes, &self.setup.cluster.id).ok();
             let saved = LazyCell::new(|| disk.contents.as_deref().and_then(decode_file).unwrap_or_default());
             process.command_mailbox.note_saved_certificates(|loop_id| saved.find_certificate(loop_id));

@@ -2,6 +2,7 @@
 
 mod ballot_traffic;
 mod clocks;
+mod command_campaign;
 mod contested_steps;
 mod deadlines;
 mod delivery;
