@@ -49,7 +49,8 @@ describes the code at the time of writing, and later entries replace some of the
 - [frames-on-demand](frames-on-demand.md): a loop in lockstep has no value and one hash, and a worker has one shard.
 - [state-buffers](state-buffers.md): a profile of a replica, and why fixed state buffers per loop were not kept.
 - [overload-after-stalls](overload-after-stalls.md): why a replica at half its capacity needs many periods to recover.
-- [late-loops](late-loops.md): the measured costs of the simulator, and the bound on the work of late loops
+- [late-loops](late-loops.md): the measured costs of the simulator, and the bound on the work of late loops.
+- [host-stalls-in-the-checker](host-stalls-in-the-checker.md): how `run` tells a stalled host from its own load.
 - [signatures](signatures.md): the choice of signature, MAC and digest, and verification with tables.
 - [hashing](hashing.md): how short messages are hashed and authenticated.
 - [system-calls](system-calls.md): what a send and a receive cost.

@@ -304,7 +304,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [evidence-52](evidence-52-restart-loop-after-a-clock-step.md): Restarts that were hours apart counted as a restart loop
 - [evidence-53](evidence-53-check-far-behind-a-lost-timeline.md): `check` miscounted the misses of a timeline that began before the recording
 - [evidence-54](evidence-54-preflight-table-and-last-step.md): `preflight` failed a table of 3 s, and dropped a slow last step
-- [evidence-55](evidence-55-check-omits-a-former-timeline.md): `check` omits the former timeline of a continuous recording (open)
+- [evidence-55](evidence-55-check-omits-a-former-timeline.md): `check` omits the former timeline of a continuous recording
 - [evidence-60](evidence-60-stop-duration.md): A stop on a hung disk took 15 s, and the manual named only 5 s
 
 ## Deadlines

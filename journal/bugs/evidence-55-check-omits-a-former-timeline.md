@@ -1,4 +1,4 @@
-# `check` omits the former timeline of a continuous recording (open)
+# `check` omits the former timeline of a continuous recording
 
 An independent test of [evidence-53](evidence-53-check-far-behind-a-lost-timeline.md) stopped the replicas for 10 s, and started them with empty disks and clocks 60 s behind.
 `check` reported 299 misses of 299 deadlines and exited with 0, while `status` counted 809. It did not mention the 16 s before. 80da62e does the same.
@@ -17,3 +17,5 @@ Each row is one run, and the count of `status` leaves out the site's start. The 
 That replaces one wrong report with another, so it was not kept. A fix has to divide the recording into one part per timeline, within a segment. That was not tried.
 
 **Test.** `known_issue_check_omits_a_former_timeline_that_is_ahead_of_the_end_of_the_new_one` is an expected failure. It showed the bug in 5 of 5 runs.
+
+Fixed since: see [host-stalls-in-the-checker](../host-stalls-in-the-checker.md).

@@ -12,6 +12,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+/// No promise was shown to be violated, but the cause of a miss is unknown.
+const INCONCLUSIVE_STATUS: u8 = 3;
+
 #[derive(Args)]
 pub struct CheckArguments {
     /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
@@ -38,7 +41,11 @@ pub fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCod
     let location = output_directory.map(|directory| format!("\nReport and recording: {}", directory.display()));
     // The exit status must stand even if the reader of the summary has gone.
     _ = writeln!(std::io::stdout(), "{}{}", report.to_string().trim_end(), location.unwrap_or_default());
-    ExitCode::from(u8::from(report.violation_count > 0))
+    match (report.violation_count, report.inconclusive_count) {
+        (0, 0) => ExitCode::SUCCESS,
+        (0, _) => ExitCode::from(INCONCLUSIVE_STATUS),
+        _ => ExitCode::FAILURE,
+    }
 }
 
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
@@ -51,7 +58,7 @@ pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result
             let report = check_directory(directory, registry)?;
             let part_status = print_report(&report, None);
             named_segments.extend(report.damaged_segments);
-            status = if status == ExitCode::SUCCESS { part_status } else { status };
+            status = if status == ExitCode::SUCCESS || part_status == ExitCode::FAILURE { part_status } else { status };
             Ok(())
         })?;
     for segment in damaged_segments {
@@ -61,7 +68,7 @@ pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result
         }
     }
     match named_segments.iter().find(|segment| segment.is_corrupt) {
-        Some(segment) if status == ExitCode::SUCCESS => bail!("{}", segment.description),
+        Some(segment) if status != ExitCode::FAILURE => bail!("{}", segment.description),
         _ => Ok(status),
     }
 }

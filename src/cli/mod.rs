@@ -29,8 +29,8 @@ const TRANSIENT_FAILURE_STATUS: u8 = 75;
 
 /// Byzantine state machine replication for hard real-time control.
 ///
-/// Exit status: 0 if every promise was kept, 1 if one was violated, 2 for bad usage or input, and 75 if a
-/// node failed for a reason that a restart may end.
+/// Exit status: 0 if every promise was kept, 1 if one was violated, 2 for bad usage or input, 3 if the cause
+/// of a miss is unknown, and 75 if a node failed for a reason that a restart may end.
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {

@@ -12,6 +12,8 @@ const CAUSES_LENGTH_MAX: usize = 1000;
 /// The intervals that the nodes save for one trigger differ by at most this.
 const INTERVAL_TOLERANCE_S: i64 = 2;
 const GAP_MIN: Time = 600_000_000_000;
+/// A part begins this many periods after its first record, and blocks of different shards are out of order by fewer.
+const BACKWARD_MOVE_PERIODS_MIN: Time = 8;
 
 type Segments = BTreeMap<usize, Vec<PathBuf>>;
 
@@ -106,6 +108,27 @@ fn split_at_gaps(mut part: Part) -> Vec<Part> {
     parts
 }
 
+/// A continuous part ends with the last record of an actuator node. If the timeline has moved back, this returns the earlier
+/// records that lie beyond that end.
+fn find_former_timeline(part: &Part, actuator_segments: &[&PathBuf]) -> Option<Part> {
+    let read_times = || {
+        part.segments.values().filter(|paths| actuator_segments.contains(&&paths[0])).map(|paths| {
+            let mut source = Source::new(paths.clone());
+            std::iter::from_fn(move || source.take_entry()).filter(|entry| entry.is_block).map(|block| block.time)
+        })
+    };
+    let (mut end_time, mut highest_time) = (0, 0);
+    for times in read_times() {
+        end_time = times.inspect(|&time| highest_time = highest_time.max(time)).last().unwrap_or(0).max(end_time);
+    }
+    if highest_time <= end_time + BACKWARD_MOVE_PERIODS_MIN * part.configuration.cluster.settings.timing.period_ns {
+        return None;
+    }
+    // A running node may have added records beyond the end since, but the former timeline precedes them in its stream.
+    let start_time = read_times().filter_map(|mut times| times.find(|&time| time > end_time)).min()?;
+    Some(Part { start_time, is_former_timeline: true, ..part.clone() })
+}
+
 /// Returns one part for each stretch of continuous recording in `part`, and one for each interval that an actuator node has
 /// saved, that another node has saved for more than a minor cause, or that is among `damaged_files`. If there is none, `part` is returned as it is.
 pub fn split_incidents(
@@ -154,6 +177,7 @@ pub fn split_incidents(
     let incidents =
         join_incidents(actuator_files.clone().chain(other_files).chain(damaged_files)).into_iter().map(Some);
     let mut parts = create_part(None).map_or(Vec::new(), split_at_gaps);
+    parts.extend(Vec::from_iter(parts.iter().filter_map(|part| find_former_timeline(part, actuator_segments))));
     parts.extend(incidents.filter_map(create_part));
     if parts.is_empty() { vec![part] } else { parts }
 }

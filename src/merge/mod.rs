@@ -16,7 +16,7 @@ use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
 use quorumloop_recorder::{IncidentFile, get_cold_start_duration_max};
 use quorumloop_scenario::Scenario;
-use quorumloop_wire::{Period, Time};
+use quorumloop_wire::{NodeId, Period, Time};
 use source::{Source, TimedEntry};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -62,6 +62,9 @@ struct Merger<'a> {
     is_cold_start: bool,
     first_block_time: Option<Time>,
     has_application: bool,
+    is_former_timeline: bool,
+    /// On a former timeline: the processes that have no block on it yet. They may have started on the new one.
+    creation_times: BTreeMap<NodeId, Time>,
 }
 
 impl Merger<'_> {
@@ -85,7 +88,8 @@ impl Merger<'_> {
                 return Ok(());
             }
             if self.configuration.get_node(node).kind == NodeKind::Actuator {
-                self.last_actuator_period = period;
+                self.last_actuator_period =
+                    if self.is_former_timeline { period.max(self.last_actuator_period) } else { period };
                 self.has_application =
                     self.has_application || block.any(|record| matches!(record, Ok(Record::Applied { .. })));
             }
@@ -96,6 +100,16 @@ impl Merger<'_> {
             if self.first_period.is_none() && (self.has_application || !self.is_cold_start) {
                 self.writer.push_entry(&Entry::Start { first_period: *self.first_period.insert(period + 4) })?;
             }
+        }
+        match entry {
+            Entry::Process { node, change: ProcessChange::Created, at } if self.is_former_timeline => {
+                self.creation_times.insert(node, at);
+                return Ok(());
+            }
+            Entry::Block { node, .. } if let Some(at) = self.creation_times.remove(&node) => {
+                self.writer.push_entry(&Entry::Process { node, change: ProcessChange::Created, at })?
+            }
+            _ => {}
         }
         self.writer.push_entry(&entry)
     }
@@ -172,7 +186,7 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
         }
     }
     // The recording of a device with another build of the controller also spans other parts.
-    let part_start_time = if device_segments.is_empty() { 0 } else { part.start_time };
+    let part_start_time = if device_segments.is_empty() && !part.is_former_timeline { 0 } else { part.start_time };
     let start_time = truncated.values().copied().fold(part_start_time, Time::max);
     let writer = RecordingWriter::create(output_directory, u64::MAX >> 20)?;
     let count_running =
@@ -189,6 +203,8 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
         last_period,
         is_cold_start,
         first_block_time: None,
+        is_former_timeline: part.is_former_timeline,
+        creation_times: BTreeMap::new(),
         has_application,
     };
     for node in configuration.nodes.iter().filter(|node| !truncated.contains_key(&node.id)) {

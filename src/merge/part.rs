@@ -36,6 +36,8 @@ pub struct Part {
     /// Segments of its time of which nothing can be read.
     pub(super) unreadable_segments: Vec<DamagedSegment>,
     pub(super) has_replica: bool,
+    /// It has only the records from `start_time` on, of a timeline that a new one has replaced and not yet reached.
+    pub(super) is_former_timeline: bool,
 }
 
 impl fmt::Display for Part {
@@ -43,6 +45,7 @@ impl fmt::Display for Part {
         let cluster = &self.configuration.cluster;
         let start = UtcTime::from_seconds(self.start_time / 1_000_000_000);
         let clock = if self.unconfirmed_clock.is_some() { " on a clock that the replicas did not confirm" } else { "" };
+        let clock = if self.is_former_timeline { " on a former timeline" } else { clock };
         write!(formatter, "from {start}{clock}, {:?}", cluster.program.get_description().name)?;
         match &self.controller {
             Some(ControllerFile { description, fingerprint, .. }) => {

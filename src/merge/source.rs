@@ -15,6 +15,7 @@ pub struct TimedEntry {
     pub time: Time,
     pub node: NodeId,
     pub is_creation: bool,
+    pub is_block: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -22,7 +23,13 @@ impl TimedEntry {
     fn new(entry: &Entry, node: NodeId, time: Time) -> Self {
         let mut bytes = Vec::new();
         encode_entry(entry, &mut bytes);
-        Self { time, node, is_creation: matches!(entry, Entry::Process { change: ProcessChange::Created, .. }), bytes }
+        Self {
+            time,
+            node,
+            is_block: matches!(entry, Entry::Block { .. }),
+            is_creation: matches!(entry, Entry::Process { change: ProcessChange::Created, .. }),
+            bytes,
+        }
     }
 }
 

@@ -95,6 +95,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
                 needs_application: false,
                 unreadable_segments: Vec::new(),
                 has_replica,
+                is_former_timeline: false,
             });
             parts.len() - 1
         });

@@ -259,8 +259,7 @@ fn check_counts_the_misses_of_a_new_timeline_that_starts_before_the_actuator_nod
 
 /// The former timeline has at least 400 misses, of which `check` must count 200. A stall only raises `expected_count`.
 #[test]
-#[should_panic(expected = "`check` omits the misses of the former timeline")]
-fn known_issue_check_omits_a_former_timeline_that_is_ahead_of_the_end_of_the_new_one() {
+fn check_counts_a_former_timeline_that_is_ahead_of_the_end_of_the_new_one() {
     let mut site = Site::new(1);
     site.prepare_virtual_hosts();
     site.start_nodes();
@@ -301,4 +300,24 @@ fn an_actuator_node_saves_its_applied_periods_but_not_those_of_an_outage() {
     let expected_min = applications.last().unwrap()["absolute_period"].as_i64().unwrap();
     let (saved_period, expected) = (read_saved_period(&site), expected_min..=expected_max);
     assert!(expected.contains(&saved_period), "saved_period={saved_period}, expected {expected:?}");
+}
+
+/// The node is down for at least 2 s, or 100 periods. A crash loses its last records, so up to 32 of them can stay unrecorded.
+#[test]
+#[should_panic(expected = "down_count=")]
+fn known_issue_check_counts_the_downtime_of_an_actuator_node_as_unrecorded() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        let mut site = Site::new(1);
+        site.start_nodes();
+        site.wait_for_recovery();
+        site.stop_node("actuator0", signal);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        site.start_node("actuator0");
+        site.wait_for_recovery();
+        site.run_command("save-recording", 0);
+        let text = site.run_command("check data", 0);
+        let counts = text.split("actuator_down ").skip(1).map(|rest| rest.split([',', '\n']).next().unwrap());
+        let down_count: i64 = counts.map(|count| count.parse::<i64>().unwrap()).sum();
+        assert!(down_count >= 68, "down_count={down_count}: {text}");
+    }
 }

@@ -59,6 +59,10 @@ pub struct Report {
     pub discontinuities: Vec<Discontinuity>,
     pub self_repair_count: u64,
     pub repeat_count: u64,
+    #[serde(default)]
+    pub inconclusive_count: u64,
+    #[serde(default)]
+    pub host_stalls: HostStalls,
     pub dropped: BTreeMap<String, u64>,
     pub alarms: Alarms,
     pub cpu_core_count: f64,
@@ -312,5 +316,19 @@ impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { promise, loop_id, period, detail, .. } = self;
         write!(formatter, "promise {promise}, loop {loop_id}, period {period}: {detail}")
+    }
+}
+
+/// The measured times for which the host did not run an idle worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStalls {
+    pub longest_us: i64,
+    /// Of the node and the shard with the highest sum.
+    pub total_us: i64,
+}
+
+impl HostStalls {
+    pub(crate) fn add_stalls(&mut self, other: Self) {
+        *self = Self { longest_us: self.longest_us.max(other.longest_us), total_us: self.total_us.max(other.total_us) };
     }
 }

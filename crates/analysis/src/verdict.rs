@@ -42,6 +42,22 @@ impl Verdict {
                 ),
             ),
             (
+                report.inconclusive_count > 0,
+                format!(
+                    "Inconclusive: {} of the misses follow a delay that neither an injected fault nor a measured stall of \
+                     the host explains, so the nodes' own load may have caused it",
+                    report.inconclusive_count
+                ),
+            ),
+            (
+                missed_count > 0 && report.host_stalls.total_us > 0,
+                format!(
+                    "The host stalled: it kept one node from running for at least {:.1} ms in all, and a node for up to {:.1} ms at once",
+                    report.host_stalls.total_us as f64 / 1e3,
+                    report.host_stalls.longest_us as f64 / 1e3
+                ),
+            ),
+            (
                 late_count > 0,
                 format!("Loop periods with the delay bound exceeded: {}", format_share(late_count, loop_period_count)),
             ),

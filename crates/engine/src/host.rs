@@ -108,6 +108,11 @@ pub trait Host {
         true
     }
 
+    /// Returns the longest time since the last call for which the host kept this worker from running, or 0.
+    fn take_stall_duration(&mut self) -> Time {
+        0
+    }
+
     /// There is work that this worker will not reach soon.
     fn wake_workers(&mut self) {}
 

@@ -54,6 +54,8 @@ pub struct Lane<State> {
     pub requesting_peers: AtomicU8,
     /// For the next [`Record::Busy`]; 0 if there is none.
     pub busy_duration: AtomicI64,
+    /// The same for [`Record::HostStall`].
+    pub stall_duration: AtomicI64,
     has_drops: AtomicBool,
 }
 
@@ -116,6 +118,7 @@ impl<State> Lane<State> {
             repeat_budget: Budget::new(1, 2 * period_ns, 2),
             requesting_peers: AtomicU8::new(0),
             busy_duration: AtomicI64::new(0),
+            stall_duration: AtomicI64::new(0),
             has_drops: AtomicBool::new(false),
         }
     }
@@ -250,6 +253,9 @@ impl<State> Lane<State> {
                     block.push_record(&Record::Dropped { peer: link.peer, reason, count: count.swap(0, Relaxed) });
                 }
             }
+        }
+        if self.stall_duration.load(Relaxed) > 0 {
+            block.push_record(&Record::HostStall { duration: self.stall_duration.swap(0, Relaxed) });
         }
         if self.busy_duration.load(Relaxed) > 0 {
             block.push_record(&Record::Busy { duration: self.busy_duration.swap(0, Relaxed) });

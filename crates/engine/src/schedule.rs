@@ -288,6 +288,11 @@ impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
         self.update_busy_duration(now, host);
+        if let duration @ 1.. = host.take_stall_duration() {
+            for &lane_index in &self.context.assignment.usual_lanes {
+                self.pool.lanes[lane_index].stall_duration.fetch_max(duration, Relaxed);
+            }
+        }
         let held_step = self.service.holds_step();
         if !held_step {
             self.context.assignment.renew_lease(&self.pool, now);

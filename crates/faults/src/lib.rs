@@ -261,6 +261,10 @@ impl Host for FaultyHost<'_> {
         self.host.interrupt_steps();
     }
 
+    fn take_stall_duration(&mut self) -> Time {
+        self.host.take_stall_duration()
+    }
+
     fn has_own_core(&self) -> bool {
         self.host.has_own_core()
     }

@@ -73,6 +73,7 @@ pub struct SystemHost {
     pub(crate) is_throttled: bool,
     /// The worker polls without a pause, on a thread of its own.
     pub(crate) has_own_core: bool,
+    pub(crate) stall_duration: Time,
     /// The worker has polled a lane since the last [`Self::spin_if_spare`].
     has_polled: bool,
     last_wake_count: u32,
@@ -110,6 +111,7 @@ impl SystemHost {
             polled_lanes,
             is_throttled: false,
             has_own_core: false,
+            stall_duration: 0,
             has_polled: false,
             last_wake_count: 0,
         })
@@ -271,6 +273,10 @@ impl Host for SystemHost {
 
     fn execute_steps(&mut self, _: &Program, limits: &StepLimits, steps: &mut [Step]) {
         self.resources.step_runners[self.worker_index].execute_steps(limits, steps);
+    }
+
+    fn take_stall_duration(&mut self) -> Time {
+        std::mem::take(&mut self.stall_duration)
     }
 
     fn has_own_core(&self) -> bool {

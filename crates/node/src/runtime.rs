@@ -203,6 +203,15 @@ fn apply_scheduling(scheduling: &Scheduling, worker_index: usize) -> io::Result<
     Ok(if has_real_time_policy() { "real-time priority" } else { "normal priority" })
 }
 
+/// The worker has done no work since `started_at`. If it polls on a core of its own, only the host can have made that take
+/// longer than `delay_bound`. Elsewhere the nodes' own threads can.
+fn note_idle_interval(host: &mut SystemHost, started_at: Time, delay_bound: Time) {
+    let duration = host.read_clock().monotonic - started_at;
+    if host.has_own_core && duration > delay_bound {
+        host.stall_duration = host.stall_duration.max(duration);
+    }
+}
+
 fn run_workers(
     mut workers: Vec<Box<dyn Worker>>,
     mut hosts: Vec<SystemHost>,
@@ -217,15 +226,20 @@ fn run_workers(
         has_real_time_policy().then(|| DutyLimit::new(timing.period_ns, hosts[0].read_clock().monotonic));
     let (mut initialization_at, mut warm_up) = (Time::MIN, (polling == Polling::Busy).then(WarmUp::new));
     while !is_stopping.load(Relaxed) {
-        let (mut wake_at, mut is_busy) = (Time::MAX, false);
+        let (mut wake_at, mut is_busy, mut has_worked) = (Time::MAX, false, false);
+        let polled_at = hosts[0].read_clock().monotonic;
         for (worker, host) in workers.iter_mut().zip(&mut hosts) {
             host.polled_lanes.fill(false);
-            match (0..TURN_POLL_COUNT).map(|_| worker.poll(host)).find(|poll| *poll != Poll::Busy) {
+            let polls = (0..TURN_POLL_COUNT).map(|_| worker.poll(host));
+            match polls.inspect(|poll| has_worked |= *poll == Poll::Busy).find(|poll| *poll != Poll::Busy) {
                 Some(Poll::Idle { wake_at: due_at, is_throttled }) => {
                     (wake_at, host.is_throttled) = (wake_at.min(due_at), is_throttled)
                 }
                 _ => is_busy = true,
             }
+        }
+        if !has_worked {
+            note_idle_interval(&mut hosts[0], polled_at, timing.delay_bound_ns);
         }
         if let Some(limit) = &mut duty_limit {
             limit.pause_if_due(&mut hosts[0]);
@@ -249,7 +263,9 @@ fn run_workers(
         if let Some(warm_up) = &mut warm_up {
             warm_up.prepare_period(&hosts[0], clock.monotonic);
             if let [host] = &mut hosts[..] {
+                let started_at = host.read_clock().monotonic;
                 host.spin_if_spare(wake_at.min(clock.monotonic + timing.delay_bound_ns / 10));
+                note_idle_interval(host, started_at, timing.delay_bound_ns);
             }
             continue;
         }

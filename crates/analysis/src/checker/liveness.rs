@@ -27,6 +27,8 @@ struct LoopState {
     evidence: EvidenceWindow,
     /// The last delay among correct nodes that the scenario must inject to excuse a miss, with its period.
     overload: Option<(Period, MissCause)>,
+    /// The last period whose miss an injected delay or a measured stall of the host can explain.
+    excused_until: Period,
     consecutive_miss_count: u64,
     /// The last period of the current series of misses that a failed step explains.
     step_failure_until: Period,
@@ -68,6 +70,7 @@ impl Liveness {
             recovery: Recovery::new(),
             evidence: EvidenceWindow::default(),
             overload: None,
+            excused_until: Period::MIN,
             consecutive_miss_count: 0,
             step_failure_until: Period::MIN,
             attributor: Attributor::default(),
@@ -99,7 +102,7 @@ impl Liveness {
         let interval = tick..tick + timing.period_ns;
         let has_other_faults =
             self.faults.enter_interval(scenario, interval.clone()).is_some() || period == self.first_period;
-        if setup.manifest.driver == Driver::Simulate || !scenario.loads.is_empty() {
+        if setup.manifest.deployment.is_none() {
             self.injected_delays.update_delays(setup, shard, &self.faults, interval, has_other_faults);
         }
         if has_other_faults || is_down != self.is_down {
@@ -182,6 +185,10 @@ impl Liveness {
             if has_delay && let Some(cause) = recorded.find_cause(suspects) {
                 state.overload = Some((period, cause));
             }
+            let external_delays = facts.external_delays.unite_evidence(self.injected_delays.get_evidence(index));
+            if external_delays.find_cause(suspects).is_some() {
+                state.excused_until = period + ASYNCHRONY_PERIODS;
+            }
             let late_cause = late_hops.and_then(|hops| hops.find_cause(suspects));
             context.statistics.late_count += u64::from(late_cause.is_some());
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
@@ -199,6 +206,13 @@ impl Liveness {
                 state.attributor.note_application(loop_period.outputs);
             }
             let miss = is_missed.then(|| self.check_miss(shard, index, facts, &loop_period, context));
+            let has_unknown_origin = |miss: Miss| {
+                matches!(miss.cause, MissCause::NodeStall | MissCause::Dropped | MissCause::LateHop)
+                    && setup.manifest.driver == Driver::Run
+                    && setup.manifest.deployment.is_none()
+                    && period > self.loops[index].excused_until
+            };
+            context.statistics.inconclusive_count += u64::from(miss.is_some_and(has_unknown_origin));
             context.statistics.probe.note_verdict(loop_id, period, miss);
         }
     }

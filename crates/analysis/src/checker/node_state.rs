@@ -12,6 +12,8 @@ use std::ops::RangeInclusive;
 #[derive(Default)]
 pub struct NodeState {
     pub last_block_at: Time,
+    /// The sum of its recorded host stalls.
+    pub stalled_time: Time,
     pub down_since: Option<Time>,
     /// When a process was created that has not recorded a block yet.
     pub created_at: Option<Time>,

@@ -5,8 +5,8 @@ use super::probe::Probe;
 use crate::html::TimeSeries;
 use crate::manifest::Setup;
 use crate::report::{
-    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, TimedLoad,
-    Violation, get_miss_interval_ms,
+    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, HostStalls, Latency, MissCause, MissedPeriod, Report, Stage,
+    TimedLoad, Violation, get_miss_interval_ms,
 };
 use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
@@ -109,6 +109,8 @@ pub struct Statistics {
     discontinuities: Vec<Discontinuity>,
     pub self_repair_count: u64,
     pub repeat_count: u64,
+    pub inconclusive_count: u64,
+    pub host_stalls: HostStalls,
     pub drop_counts: BTreeMap<DropReason, u64>,
     pub stalled_loops: BTreeSet<LoopId>,
     pub violation_count: u64,
@@ -191,6 +193,8 @@ impl Statistics {
         add_examples(&mut self.discontinuities, other.discontinuities);
         self.self_repair_count += other.self_repair_count;
         self.repeat_count += other.repeat_count;
+        self.inconclusive_count += other.inconclusive_count;
+        self.host_stalls.add_stalls(other.host_stalls);
         add_counts(&mut self.drop_counts, other.drop_counts);
         self.stalled_loops.extend(other.stalled_loops);
         self.violation_count += other.violation_count;
@@ -244,6 +248,8 @@ impl Statistics {
             discontinuities: self.discontinuities,
             self_repair_count: self.self_repair_count,
             repeat_count: self.repeat_count,
+            inconclusive_count: self.inconclusive_count,
+            host_stalls: self.host_stalls,
             dropped: self.drop_counts.into_iter().map(|(reason, count)| (reason.get_name().into(), count)).collect(),
             alarms: Alarms {
                 stalled_loops: self.stalled_loops.into_iter().collect(),

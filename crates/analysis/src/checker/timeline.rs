@@ -39,6 +39,8 @@ pub struct PeriodFacts {
     pub device_evidence: [TimingEvidence; DEVICE_COUNT_MAX],
     /// Empty in virtual time. They become evidence once the records of all nodes have arrived.
     pub late_hops: LateHops,
+    /// The delays that certainly came from outside the nodes: measured stalls of the host, and starts of processes.
+    pub external_delays: TimingEvidence,
     /// By replica: the delays in which it was involved. A stalled replica is involved in all that its stall causes.
     pub delay_counts: [u8; REPLICA_COUNT],
     /// By loop: the earliest stage in which a replica that finished late spent the most time, and that replica.
@@ -63,6 +65,7 @@ impl Default for PeriodFacts {
             device_evidence: [TimingEvidence::default(); _],
             timing_evidence: TimingEvidence::default(),
             late_hops: LateHops::default(),
+            external_delays: TimingEvidence::default(),
             delay_counts: [0; _],
             late_stages: [None; _],
         }

@@ -108,6 +108,10 @@ pub enum Record<'a> {
     Busy {
         duration: Time,
     },
+    /// Since the last block, a worker that polls on its own core and had no work has not run for `duration`, which is over the delay bound.
+    HostStall {
+        duration: Time,
+    },
     /// Datagrams or messages of one link were dropped since the last such record.
     Dropped {
         peer: NodeId,

@@ -107,6 +107,7 @@ impl<'a> Block<'a> {
                 failure: StepFailure::ALL[reader.read_index("failure", StepFailure::ALL.len())?],
                 cause: reader.read_sized_bytes()?,
             },
+            44 => Record::HostStall { duration: reader.read_number("duration")? },
             43 => Record::Busy { duration: reader.read_number("duration")? },
             41 => Record::LateStep {
                 loop_id: reader.read_u32()?,

@@ -125,6 +125,7 @@ impl BlockWriter {
             Record::CommandSaved { loop_id, effect_period, sequence } => {
                 self.put([19]).put(loop_id.to_le_bytes()).put(effect_period.to_le_bytes()).put(sequence.to_le_bytes())
             }
+            Record::HostStall { duration } => self.put([44]).put(duration.to_le_bytes()),
             Record::Busy { duration } => self.put([43]).put(duration.to_le_bytes()),
             Record::LateStep { loop_id, period, duration } => {
                 self.put([41]).put(loop_id.to_le_bytes()).put(period.to_le_bytes()).put(duration.to_le_bytes())

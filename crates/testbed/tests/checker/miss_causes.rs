@@ -258,8 +258,8 @@ fn a_late_hop_of_a_busy_worker_excuses_no_miss_on_a_real_machine() {
 
 /// A worker without busy polling has no [`Record::Busy`].
 #[test]
-#[should_panic(expected = "no delay came from outside the nodes")]
-fn known_issue_a_late_hop_of_a_busy_worker_on_a_shared_core_excuses_a_miss() {
+fn a_miss_after_a_late_hop_of_a_busy_worker_on_a_shared_core_is_inconclusive() {
+    let mut inconclusive_count = 0;
     let faults = ["kind = 'divergent_sensor'", "kind = 'equivocate', node = 'replica3'"];
     for seed in 1..=8 {
         let keys = format!("seed = {seed}\nworker_count = 1\nshard_count = 1\nshard_size = 512");
@@ -269,12 +269,33 @@ fn known_issue_a_late_hop_of_a_busy_worker_on_a_shared_core_excuses_a_miss() {
             _ => writer.push_record(&record),
         });
         let report = relabel_as_real_run(&trace).create_report();
-        assert!(!get_causes(&report).contains(&MissCause::LateHop), "no delay came from outside the nodes: {report}");
+        assert!(report.inconclusive_count + report.violation_count >= report.missed_count, "{report}");
+        inconclusive_count += report.inconclusive_count;
     }
+    assert!(inconclusive_count > 0, "no seed overloads the nodes");
 }
 
 #[test]
-fn a_hop_that_is_late_beyond_the_work_of_its_nodes_excuses_a_miss_on_a_real_machine() {
+fn only_a_recent_measured_stall_of_the_host_excuses_a_late_hop() {
+    let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
+    let trace = plant_late_hop(&trace, MISSED_PERIOD, 1, 500_000);
+    let plant_stall =
+        |trace: &Trace, period| plant_evidence(trace, period, |_| Record::HostStall { duration: 1_500_000 });
+    for trace in [&trace, &plant_stall(&trace, MISSED_PERIOD - 30)] {
+        let report = trace.expect_clean();
+        assert!(report.inconclusive_count == 1 && report.to_string().contains("Inconclusive: 1 of"), "{report}");
+    }
+    let report = plant_stall(&trace, MISSED_PERIOD).expect_clean();
+    assert!(report.inconclusive_count == 0 && report.to_string().contains("at least 1.5 ms in all"), "{report}");
+
+    // The work that piles up during a stall is no violation, but a later overload is.
+    let busy = plant_evidence(&trace, MISSED_PERIOD, |_| Record::Busy { duration: 300_000 });
+    plant_stall(&busy, MISSED_PERIOD - 1).expect_clean();
+    plant_stall(&busy, MISSED_PERIOD - 30).expect_violations(&[Check::Overload]);
+}
+
+#[test]
+fn a_hop_that_is_late_beyond_the_work_of_its_nodes_is_no_violation_on_a_real_machine() {
     let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
     let trace = plant_evidence(&trace, MISSED_PERIOD, |_| Record::Busy { duration: 300_000 });
     let plant_hop = |duration| plant_late_hop(&trace, MISSED_PERIOD, 1, duration);

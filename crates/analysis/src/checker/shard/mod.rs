@@ -276,6 +276,7 @@ impl ShardChecker {
     fn check_record(&mut self, visit: &Visit, record: &Record, statistics: &mut Statistics) -> Result<()> {
         match (record, split_role(visit.role).0) {
             (&Record::LateHop { peer, caused_at }, _) => self.note_late_hop(visit, peer, caused_at),
+            (&Record::HostStall { duration }, _) => self.note_host_stall(visit, duration, statistics),
             (&Record::Busy { duration }, _) => self.note_busy_worker(visit, duration),
             (&Record::Dropped { peer, reason, count }, _) => {
                 if self.reporter.periods.contains(&visit.period) {

@@ -11,6 +11,7 @@ use crate::checker::statistics::Statistics;
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay, TimingEvidence};
 use crate::manifest::Driver;
+use crate::report::HostStalls;
 use quorumloop_engine::{Block, DropReason, REFUSAL_STARTUP_PERIODS, Role, WITNESS_PERIODS};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_protocol::LoopSet;
@@ -218,7 +219,7 @@ impl ShardChecker {
         self.timeline
             .update_periods(created_period..=created_period, |facts| facts.restarts[visit.role] = LoopSet::ALL);
         if !self.is_simulated() {
-            self.mark_delay(Delay::NodeStall, [visit.role; 2], created_period..=visit.period);
+            self.mark_external_delay(visit.role, created_period..=visit.period);
         }
     }
 
@@ -284,6 +285,27 @@ impl ShardChecker {
         self.update_late_hops(first_new_period.min(last_period)..=last_period, |hops| {
             hops.add_hop([visit.role, peer], duration)
         });
+    }
+
+    fn mark_external_delay(&mut self, role: RoleIndex, periods: RangeInclusive<Period>) {
+        self.mark_delay(Delay::NodeStall, [role; 2], periods.clone());
+        self.timeline.update_periods(periods, |facts| {
+            facts.external_delays.add_delay(Delay::NodeStall, select_replicas([role]))
+        });
+    }
+
+    /// The stall has ended between the node's previous block and this one.
+    pub(super) fn note_host_stall(&mut self, visit: &Visit, duration: Time, statistics: &mut Statistics) {
+        let duration = duration.clamp(0, HANG_TIME);
+        let first_period = self.timing.get_period(self.nodes[visit.role].last_block_at - duration);
+        self.mark_external_delay(visit.role, first_period..=visit.period);
+        if self.reporter.periods.contains(&visit.period) {
+            let stalled_time = &mut self.nodes[visit.role].stalled_time;
+            *stalled_time += duration;
+            statistics
+                .host_stalls
+                .add_stalls(HostStalls { longest_us: duration / 1000, total_us: *stalled_time / 1000 });
+        }
     }
 
     /// The work may have ended with the node's previous block.
