@@ -39,6 +39,7 @@ Periods with a miss beyond the N of the cause, for 200 inverters beside a quiet 
 
 Four workers stayed within 4 without any rule. The figures are chaotic: an unrelated change of the state's size took the late frames from 8 to 17. So only the gain of rule 1 is
 beyond doubt. The test's limit for that case was first set to 12 from the 8, and is now the checker's allowance of 24.
+A test with that limit for the pause of 10 periods failed with 28 once time 0 had moved. The rules do not hold that bound, so only the expected failure covers the case.
 
 **The target of N + 4 is missed** with one worker, and with two after stalls of 20 periods or more. Traces of single loops show why:
 

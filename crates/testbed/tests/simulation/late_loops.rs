@@ -45,9 +45,8 @@ fn a_contested_period_does_not_sustain_an_overload_of_one_worker() {
 
 /// The checker allows 24 periods after a delay.
 #[test]
-fn late_frames_or_a_stall_do_not_sustain_an_overload_of_one_worker() {
+fn late_frames_do_not_sustain_an_overload_of_one_worker() {
     expect_recovery(ONE_SHARD, LATE_FRAMES, 1, 24);
-    expect_recovery(ONE_SHARD, &format_pause(10), 10, 24);
 }
 
 #[test]
