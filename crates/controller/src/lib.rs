@@ -22,6 +22,7 @@ mod module;
 mod module_interface;
 mod panics;
 mod parameters;
+mod profile_builder;
 mod program;
 mod registry;
 mod ride_through;
@@ -41,7 +42,8 @@ pub use loop_time::{
 #[cfg(feature = "modules")]
 pub use module::ModuleCache;
 pub use module_interface::{ModuleHash, ModuleProbe};
-pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues, ProfileBuilder};
+pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues};
+pub use profile_builder::ProfileBuilder;
 pub use program::{Program, StoredParts};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};

@@ -10,7 +10,7 @@ use crate::conditions::list_conditions;
 use crate::conversion;
 use crate::mpc::SolverCache;
 use crate::observation::{Interval, are_inputs_recent};
-use crate::parameters::{LoopSettings, has_standard_droop, list_parameters};
+use crate::parameters::{LoopSettings, compute_channel_scales, has_standard_droop, list_parameters};
 use crate::power::Ratings;
 use crate::protection::Permission;
 use crate::settings::Settings;
@@ -84,7 +84,7 @@ impl Controller for InverterController {
         for (range, maximum) in limits.command_ranges.iter_mut().zip([active_kw, apparent_kva * reactive_max_pu]) {
             *range = -maximum as f32..=maximum as f32;
         }
-        let scales = site::compute_channel_scales(&settings);
+        let scales = compute_channel_scales(&settings);
         for (index, (range, age_limit_ms)) in limits.plausible_ranges.iter_mut().zip(limits.age_limits_ms).enumerate() {
             *range = range.start() * scales[index]..=range.end() * scales[index];
             let limit_ms =

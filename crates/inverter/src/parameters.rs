@@ -8,7 +8,10 @@ use zerocopy::{FromBytes, Immutable, KnownLayout};
 use crate::power::Ratings;
 use crate::settings::{Derating, Settings, TripCondition, TripLimit, create_standard_droop_curve};
 use crate::signal::Limits;
-use crate::site::{NOMINAL_PHASE_VOLTAGE_V, RATED_APPARENT_POWER_KVA, RATED_POWER_KW, REACTIVE_POWER_MAX_KVAR};
+use crate::site::{
+    NOMINAL_PHASE_VOLTAGE_V, RATED_APPARENT_POWER_KVA, RATED_POWER_KW, REACTIVE_POWER_MAX_KVAR, SERIES_CELL_COUNT,
+    channel,
+};
 
 /// A day.
 const DURATION_MAX_S: f64 = 86_400.0;
@@ -161,6 +164,22 @@ impl Parameters {
             Derating { start: self.charge_derating_start_v, end: self.charge_derating_end_v },
         ]
     }
+}
+
+/// Returns each channel's reading at a site with `parameters`, over that at the reference site in the same state per unit.
+pub(crate) fn compute_channel_scales(parameters: &Parameters) -> [f32; channel::COUNT] {
+    let active = parameters.rated_power_kw / RATED_POWER_KW;
+    let apparent = parameters.compute_ratings().apparent_kva / RATED_APPARENT_POWER_KVA;
+    let ac_voltage = parameters.nominal_phase_voltage_v / NOMINAL_PHASE_VOLTAGE_V;
+    let dc_voltage = parameters.series_cell_count / SERIES_CELL_COUNT;
+    let mut scales = [1.0; channel::COUNT];
+    scales[channel::PHASE_VOLTAGES].fill(ac_voltage);
+    scales[channel::PHASE_CURRENTS].fill(apparent / ac_voltage);
+    (scales[channel::ACTIVE_POWER], scales[channel::REACTIVE_POWER]) = (active, apparent);
+    scales[channel::DC_VOLTAGE] = dc_voltage;
+    scales[channel::DC_CURRENT..channel::RACK_CURRENTS.end].fill(active / dc_voltage);
+    scales[channel::CHARGE_CURRENT_LIMIT..=channel::DISCHARGE_CURRENT_LIMIT].fill(active / dc_voltage);
+    scales.map(|scale| scale as f32)
 }
 
 /// Everything that configures one loop. It dereferences to the loop's [`Parameters`].

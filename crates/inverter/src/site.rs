@@ -5,8 +5,6 @@ use std::ops::{Range, RangeInclusive};
 
 use quorumloop_controller_api::{Channel, CommandField, Description, Setpoint, Source, UNLIMITED_RANGE};
 
-use crate::parameters::Parameters;
-
 /// The default. This and the next 3 constants describe the reference site, which parameters scale.
 pub const RATED_POWER_KW: f64 = 2500.0;
 pub const RATED_APPARENT_POWER_KVA: f64 = 2750.0;
@@ -181,22 +179,6 @@ const MEASUREMENTS: [(&str, &str, usize, RangeInclusive<f32>, f32); 24] = [
 pub(crate) fn get_plausible_range(channel_index: usize) -> RangeInclusive<f32> {
     let mut ranges = MEASUREMENTS.into_iter().flat_map(|(_, _, count, range, _)| repeat_n(range, count));
     ranges.nth(channel_index).unwrap_or(UNLIMITED_RANGE)
-}
-
-/// Returns each channel's reading at a site with `parameters`, over that at the reference site in the same state per unit.
-pub(crate) fn compute_channel_scales(parameters: &Parameters) -> [f32; channel::COUNT] {
-    let active = parameters.rated_power_kw / RATED_POWER_KW;
-    let apparent = parameters.compute_ratings().apparent_kva / RATED_APPARENT_POWER_KVA;
-    let ac_voltage = parameters.nominal_phase_voltage_v / NOMINAL_PHASE_VOLTAGE_V;
-    let dc_voltage = parameters.series_cell_count / SERIES_CELL_COUNT;
-    let mut scales = [1.0; channel::COUNT];
-    scales[channel::PHASE_VOLTAGES].fill(ac_voltage);
-    scales[channel::PHASE_CURRENTS].fill(apparent / ac_voltage);
-    (scales[channel::ACTIVE_POWER], scales[channel::REACTIVE_POWER]) = (active, apparent);
-    scales[channel::DC_VOLTAGE] = dc_voltage;
-    scales[channel::DC_CURRENT..channel::RACK_CURRENTS.end].fill(active / dc_voltage);
-    scales[channel::CHARGE_CURRENT_LIMIT..=channel::DISCHARGE_CURRENT_LIMIT].fill(active / dc_voltage);
-    scales.map(|scale| scale as f32)
 }
 
 /// Returns the readings of a 60 Hz site that discharges at 750 kW.

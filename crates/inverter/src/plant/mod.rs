@@ -16,12 +16,12 @@ use noise::Noise;
 use quorumloop_controller_api::{Plant, PlantSettings, Trace, math};
 
 use crate::get_demonstration_dispatch_kw;
-use crate::parameters::Parameters;
+use crate::parameters::{Parameters, compute_channel_scales};
 use crate::power::{Power, Ratings};
 use crate::signal::apply_lag;
 use crate::site::{
-    INVERTER_TIME_CONSTANT_S, Mode, NOMINAL_PHASE_VOLTAGE_V, RATED_POWER_KW, SERIES_CELL_COUNT, channel,
-    compute_channel_scales, setpoint, switch,
+    INVERTER_TIME_CONSTANT_S, Mode, NOMINAL_PHASE_VOLTAGE_V, RATED_POWER_KW, SERIES_CELL_COUNT, channel, setpoint,
+    switch,
 };
 
 /// The rise of the connection voltage per unit of active and of reactive power.
