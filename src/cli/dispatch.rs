@@ -159,7 +159,7 @@ impl DispatchArguments {
         let fallback = self.fallback.as_ref().map(|values| order_values(values, &fields).context("--fallback"));
         if self.duration_ms.is_some()
             && fields == configured.field_names
-            && configuration.cluster.program.is_latching_command(&values)
+            && configuration.cluster.program.without_warm_up().is_latching_command(&values)
         {
             _ = writeln!(
                 stderr(),

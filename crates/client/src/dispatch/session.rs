@@ -79,6 +79,8 @@ pub fn dispatch_commands(
     let (loop_ids, first_id) =
         (Vec::from_iter(requests.iter().map(|request| request.0)), u64::from_le_bytes(draw_random_bytes()?));
     let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
+    // A warm-up would execute steps of a build that the replicas may not run.
+    let program = cluster.program.without_warm_up();
     let mut known_flags = None::<(CommandValues, Option<CommandValues>, [bool; 2])>;
     for (index, (loop_id, request)) in requests.into_iter().enumerate() {
         let replicas = &find_shard(configuration, loop_id)?.replicas;
@@ -89,9 +91,8 @@ pub fn dispatch_commands(
         // The replicas correct these flags if they run another build of the controller.
         if let Request::Command(super::Command { values, fallback, .. }) = &request {
             known_flags.take_if(|known| (&known.0, &known.1) != (values, fallback));
-            let is_latching = |values: Option<&CommandValues>| {
-                values.is_some_and(|values| cluster.program.is_latching_command(values))
-            };
+            let is_latching =
+                |values: Option<&CommandValues>| values.is_some_and(|values| program.is_latching_command(values));
             let classify = || (values.clone(), fallback.clone(), [Some(values), fallback.as_ref()].map(is_latching));
             latching_flags = known_flags.get_or_insert_with(classify).2;
         }
