@@ -22,7 +22,7 @@ const CERTIFICATE_PERIOD_COUNT: Period = 32;
 const ATTEMPT_COUNT_MAX: usize = 32;
 /// The attempts that an outage or a new epoch may end. Each costs an epoch if the command makes the step crash.
 const LAPSE_COUNT_MAX: usize = 4;
-/// A replica is asked again after a quarter of the time to or from the expected change, within these limits.
+/// A replica is asked again after a quarter of a period or of the distance to the expected change, within these limits.
 const POLL_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(250)];
 
 /// Why the last request to a replica failed.
@@ -79,7 +79,7 @@ impl ReplicaView {
 
 struct Attempt {
     command: Command,
-    /// The ticks of its first period and of its start.
+    /// The ends of its first period and of that of its start, when their states are certified.
     due_at: [Instant; 2],
     /// When it counts as not confirmed, and when as still pending.
     deadlines: [Instant; 2],
@@ -149,7 +149,8 @@ impl Tracker {
         let (view, due_at) =
             (&self.views[replica], self.attempt.as_ref().map_or([self.reading_since; 2], |attempt| attempt.due_at));
         let distance = due_at.iter().map(|&instant| instant.max(now) - instant.min(now)).min().unwrap_or_default();
-        let interval = (distance / 4).clamp(POLL_INTERVALS[0], POLL_INTERVALS[1]);
+        let interval =
+            (distance.max(to_duration(self.timing.period_ns)) / 4).clamp(POLL_INTERVALS[0], POLL_INTERVALS[1]);
         let is_saved = view.saved_effect.is_some() && view.verdict == view.saved_effect.map(Verdict::Accepted);
         self.result.is_none() && !is_saved && now >= due_at[0] && view.polled_at.is_none_or(|at| now >= at + interval)
     }
@@ -220,6 +221,8 @@ impl Tracker {
         let has_new_trip = *self.first_trip_count.get_or_insert(state.trip_count) != state.trip_count;
         loop_time.advance(first_period, period_ns, false);
         let result = state.apply_command(&command, &mut loop_time, StepTime { period: first_period, period_ns });
+        // A scheduled trip starts before the first period. The attempt then ends in a conflict, or passes if that is cancelled.
+        let result = if result == Err(commands::Refusal::OutdatedBase) { Ok(()) } else { result };
         let needs_time = matches!(command.action, Action::SetTime(_)) || result == Err(commands::Refusal::TimeUnknown);
         let reason = match (result, timing_result) {
             _ if needs_time && !time.is_precise => {
@@ -241,7 +244,7 @@ impl Tracker {
                     |period| get_instant(period + valid_period_count + CERTIFICATE_PERIOD_COUNT) + REQUEST_TIMEOUT;
                 // After a new epoch, a loop that knows no time needs up to the whole delay again to reach the start.
                 let deadlines = [first_period, 2 * start_period - first_period].map(get_deadline);
-                let due_at = [first_period, start_period].map(get_instant);
+                let due_at = [first_period + 1, start_period + 1].map(get_instant);
                 self.attempt = Some(Attempt { command, due_at, deadlines, save_deadline: None });
                 self.attempt_count += 1;
                 for view in &mut self.views {

@@ -1,7 +1,7 @@
 use super::*;
 use crate::dispatch::request;
 use quorumloop_controller::LoopTime;
-use quorumloop_controller::commands::CommandState;
+use quorumloop_controller::commands::{CommandState, Entry, Target};
 
 const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
 const PERIOD: Period = 1_000_000;
@@ -158,4 +158,14 @@ fn three_refusals_are_final_only_if_the_fourth_replica_cannot_put_the_command_in
         tracker.store_failure(3, Failure { is_port_closed, ..Failure::default() });
         assert_eq!(matches!(find_outcome(&mut tracker, now), Some(Outcome::Refused { .. })), is_refused);
     }
+}
+
+#[test]
+fn a_trip_is_sent_although_a_scheduled_one_starts_before_it() {
+    let (now, target) = (Instant::now(), Target { is_latching: true, ..Target::default() });
+    let pending = [Entry { start: Some(1), target, ..Entry::default() }].into_iter().collect();
+    let mut tracker = Tracker::new(Request::Trip, 7, TIMING, Default::default(), now);
+    store_states(&mut tracker, 0..4, &CommandState { pending, ..CommandState::default() }, PERIOD, now);
+    start_attempt(&mut tracker, now);
+    assert!(tracker.find_submission(0).is_some(), "{:?}", tracker.result);
 }
