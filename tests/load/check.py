@@ -1,0 +1,49 @@
+"""Checks one run of load.py against the promises, without code of the product. It exits with 1 after a violation."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from calls import Actuations, check_sensor_calls
+from commands import check_commands
+from datagrams import Traffic
+from outputs import check_steps, list_outputs
+from phases import check_phases, check_processes
+from record import Record
+
+
+def check_run(directory: Path, mutation: str = "") -> Record:
+    record = Record(directory, mutation)
+    traffic = Traffic(record)
+    traffic.read_capture()
+    check_sensor_calls(record, traffic)
+    actuations = Actuations(record, traffic)
+    actuations.check_calls()
+    actuations.check_orderly_stops()
+    outputs = list_outputs(traffic.signed_outputs | actuations.applied_outputs, len(record.loops))
+    for loop in record.loops:
+        check_steps(record, traffic, loop, outputs[loop])
+    check_commands(record, outputs)
+    check_processes(record)
+    check_phases(record, traffic, actuations.calls, outputs)
+    record.counts["periods"] = (record.end - record.origin) // record.period_ns
+    record.counts["periods with a host stall"] = len(record.stalled_periods)
+    return record
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--example-count", type=int, default=4, help="findings to print per rule")
+    options = parser.parse_args()
+    record = check_run(options.directory)
+    print(json.dumps(dict(sorted(record.counts.items()))))
+    for label, findings in (("VIOLATION", record.violations), ("NOTE", record.notes)):
+        for rule, texts in findings.items():
+            print(f"{label} {rule}: {len(texts)}", *texts[: options.example_count], sep="\n    ")
+    return int(bool(record.violations))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

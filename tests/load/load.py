@@ -1,0 +1,100 @@
+"""Runs one deployment under uneven commands and faults, and records everything for check.py."""
+
+import argparse
+import dataclasses
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from clients import Clients
+from deployment import Deployment, Layout, Site
+from faults import Faults
+
+THREE_WORKERS = 'polling = "sleep"\nworker_count = 3'
+LAYOUTS = {
+    "small": Layout([Site(8, 2), Site(4, 1)], sites_per_shard=2),
+    "medium": Layout([Site(70, 1), Site(4, 1), Site(6, 1)], sites_per_shard=2),
+    "large": Layout([Site(200, 1, 256)], period_us=50000, settings="sensor_delay_us = 3000"),
+    "standby": Layout([Site(24, 3), Site(5, 2), Site(3, 1)], sites_per_shard=2, node_settings=THREE_WORKERS),
+    "early": Layout(
+        [Site(20, 3, 16), Site(4, 2), Site(4, 1)],
+        sites_per_shard=2,
+        settings="early_votes = true",
+        node_settings=THREE_WORKERS,
+    ),
+    "six": Layout([Site(18, 2, 6), Site(4, 1)], replica_count=6, settings="checkpoint_interval_ms = 8000"),
+    "large_state": Layout([Site(40, 2), Site(3, 1)], period_us=50000, probe_flags=["-DPADDING_SIZE=16000"]),
+    "slow": Layout(
+        [Site(4, 3), Site(2, 1)],
+        sites_per_shard=2,
+        node_settings=THREE_WORKERS,
+        probe_flags=["-DITERATION_COUNT=150000"],
+    ),
+    "timeouts": Layout(
+        [Site(16, 2), Site(8, 1)],
+        period_us=15000,
+        settings="step_timeout_us = 2000",
+        node_settings='polling = "sleep"\nworker_count = 2',
+        probe_flags=["-DSPIKE_INTERVAL=300"],
+    ),
+}
+MODES = [name.removeprefix("run_") for name in vars(Faults) if name.startswith("run_")]
+
+
+def run_phases(faults: Faults, modes: list[str], duration_s: float, has_step_timeouts: bool) -> None:
+    deployment, deadline = faults.deployment, time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        begin, mode = time.monotonic_ns(), faults.generator.choice(modes)
+        phase = getattr(faults, f"run_{mode}")()
+        since = time.monotonic_ns() + 2 * deployment.period_ns
+        has_rejoined = deployment.wait_until_voting(1000 * faults.period_s, since) and deployment.wait_until_applied(
+            400 * faults.period_s
+        )
+        # Within the fault limit, the next fault may begin 4 periods after the rejoin. Otherwise the disks get time to
+        # receive a checkpoint again.
+        time.sleep((5 if set(modes) <= {"single", "site", "worker"} else 30) * faults.period_s)
+        phase.is_within_limit &= not has_step_timeouts
+        deployment.log_event("phase", begin=begin, mode=mode, **dataclasses.asdict(phase))
+        if not has_rejoined:
+            return
+        if faults.generator.random() < 0.15:
+            faults.copy_disks()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="it must not exist")
+    parser.add_argument("--layout", choices=LAYOUTS, default="small")
+    parser.add_argument("--modes", choices=MODES, nargs="+", default=["single"], help="each phase draws one")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--duration-s", type=float, default=60)
+    parser.add_argument("--period-us", type=int, help="default: that of the layout")
+    parser.add_argument("--first-port", type=int, default=18000)
+    parser.add_argument(
+        "--unreachable-counts", type=int, nargs="+", default=[0], help="replicas that a client cannot reach"
+    )
+    options = parser.parse_args()
+    layout = LAYOUTS[options.layout]
+    layout = dataclasses.replace(layout, period_us=options.period_us or layout.period_us)
+    with (
+        Deployment(options.output_directory, options.first_port, layout) as deployment,
+        ThreadPoolExecutor(6) as executor,
+    ):
+        deployment.start_nodes(deployment.devices + deployment.replicas)
+        assert deployment.wait_until_voting(30) and deployment.wait_until_applied(30), "no application within 30 s"
+        time.sleep(1.5)
+        clients, seed = Clients(deployment, options.unreachable_counts), 10 * options.seed
+        faults = Faults(deployment, clients, options.seed)
+        faults.copy_disks()
+        futures = [executor.submit(clients.dispatch_continuously, seed + index, index < 3) for index in range(4)]
+        futures += [executor.submit(clients.dispatch_sequences, seed), executor.submit(clients.supervise_loops, seed)]
+        try:
+            run_phases(faults, options.modes, options.duration_s, "step_timeout_us" in layout.settings)
+        finally:
+            clients.is_running = False
+        for future in futures:
+            future.result()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,72 @@
+"""A short run must keep the safety rules, and the checker must notice each falsification of its record."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from check import check_run
+
+# These depend on the host's speed, which a test on real processes does not assert.
+TIMING_RULES = {"miss within the fault limit", "timely frame not used", "rejoin too long", "no call for over 2 periods"}
+EXPECTED_RULES = {
+    "second_frame": "two frames for one period",
+    "signature": "invalid signature",
+    "vote": "outputs differ",
+    "checkpoint": "checkpoints differ",
+    "fence": "vote in a fenced slot",
+    "equivocation": "equivocation",
+    "applied_value": "applied without a quorum",
+    "repeat": "applied period does not increase",
+    "late": "applied late",
+    "unsafe_hold": "held value is not safe",
+    "omitted_call": "miss not signalled",
+    "reading": "reading not from the sensor",
+    "chain": "state chain broken",
+    "rollback": "rollback within an epoch",
+    "refusal": "refused command in force",
+    "effect_period": "not in force in the reported period",
+    "sequence": "outdated sequence accepted",
+    "disk": "confirmed on fewer than 3 disks",
+    "lost_command": "confirmed command not in force",
+    "expiry": "expired command in force",
+    "ended_trip": "trip ended without a reset",
+    "status": "status differs from the outputs",
+    "miss": "miss within the fault limit",
+    "recovery": "recovery over 250 periods",
+    "rejoin": "rejoin too long",
+}
+
+
+def run_load(directory: Path, *arguments: str) -> Path:
+    first_port = os.environ.get("QUORUMLOOP_FIRST_PORT", "18000")
+    command = [sys.executable, str(Path(__file__).with_name("load.py")), str(directory), "--first-port", first_port]
+    subprocess.run([*command, "--duration-s", "30", *arguments], check=True, timeout=300)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return run_load(tmp_path_factory.mktemp("load") / "run", "--modes", "single")
+
+
+def test_single_faults_break_no_safety_rule(run_directory: Path) -> None:
+    record = check_run(run_directory)
+    assert set(record.violations) <= TIMING_RULES, dict(record.violations)
+    assert record.counts["dispatch in_effect"] >= 30
+
+
+def test_power_losses_break_no_safety_rule(tmp_path: Path) -> None:
+    record = check_run(run_load(tmp_path / "run", "--modes", "power"))
+    assert set(record.violations) <= TIMING_RULES, dict(record.violations)
+    assert record.counts["dispatch in_effect"] >= 5 and record.counts["new epochs of loops"] > 0
+
+
+@pytest.mark.parametrize("mutation", EXPECTED_RULES)
+def test_a_falsified_record_is_reported(run_directory: Path, mutation: str) -> None:
+    record = check_run(run_directory, mutation)
+    # A stall of the host at that moment excuses a late application, which is then a note.
+    assert EXPECTED_RULES[mutation] in record.violations | record.notes
+    assert record.mutation == ""
