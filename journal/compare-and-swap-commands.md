@@ -50,4 +50,7 @@ The price: an ordinary command cannot rescue a loop whose every step crashes, be
 
 - The client asked the operator's build of a library which values latch. That started its warm-up steps, and a hanging step delayed the command past its timeout.
 - Four refusals counted as final even if a replica's first response had been lost, although it might have offered that command.
+- The load check found a command that was reported as refused, although its first attempt had been in force in the last step before a power loss. After a lapse or a
+  new epoch, a request that does not succeed is now unconfirmed.
+- The client predicted the step's answer on its base. A scheduled trip that started before the first period looked like an outdated base, and refused even a trip.
 - A worker allocated the mailbox's copy of the commands with a loop's first certificate.

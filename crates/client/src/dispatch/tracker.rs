@@ -106,6 +106,8 @@ pub(super) struct Tracker {
     reading_since: Instant,
     pub attempt_count: usize,
     lapse_count: usize,
+    /// A new epoch may have followed an attempt, which may so have been in force in steps that were lost.
+    may_have_acted: bool,
     views: [ReplicaView; REPLICA_COUNT],
     pub result: Option<DispatchResult>,
 }
@@ -129,6 +131,7 @@ impl Tracker {
             reading_since: now,
             attempt_count: 0,
             lapse_count: 0,
+            may_have_acted: false,
             views: names.map(|name| ReplicaView { name, ..ReplicaView::default() }),
             result: None,
         }
@@ -257,6 +260,13 @@ impl Tracker {
     }
 
     fn finish(&mut self, outcome: Outcome) {
+        let outcome = match outcome {
+            Outcome::Refused { mut replies } | Outcome::Unreachable { mut replies } if self.may_have_acted => {
+                replies.push("it is not in force, but may have been in steps that a new epoch has lost".into());
+                Outcome::Unconfirmed { replies }
+            }
+            _ => outcome,
+        };
         self.result = Some(DispatchResult { outcome, sequence: self.sequence });
     }
 
@@ -317,6 +327,14 @@ impl Tracker {
         let count_verdicts = |verdict| verdicts.iter().filter(|&&other| other == Some(verdict)).count();
         let conflict_count = count_verdicts(Verdict::Conflict);
         if conflict_count + count_verdicts(Verdict::Lapsed) >= WEAK_QUORUM_SIZE {
+            let epoch = attempt.command.base.map(|base| base.epoch);
+            // The state at the start of an epoch still names the one before, so a lapse proves no more.
+            let has_same_epoch = |view: &ReplicaView| {
+                view.verdict == Some(Verdict::Conflict)
+                    && view.state.as_ref().map(|state| state.certified.epoch) == epoch
+            };
+            self.may_have_acted |= self.count_views(has_same_epoch) < WEAK_QUORUM_SIZE
+                && self.count_views(|view| view.find_refusal().is_some()) < QUORUM_SIZE;
             self.lapse_count += usize::from(conflict_count < WEAK_QUORUM_SIZE);
             return self.repeat_attempt(now);
         }

@@ -294,7 +294,7 @@ fn a_trip_removes_a_pending_command_and_outlasts_a_power_loss_until_its_reset() 
     let tables = "trip = [{ at_ms = 40 }]\nreset = [{ at_ms = 700 }]\nparameters = { enter_service_delay_s = 0 }";
     let trace = Trace::simulate_text(&(text + tables));
     trace.expect_clean();
-    let modes = list_applied_modes(&trace, 20);
-    let run_count = modes.iter().rev().take_while(|&&mode| mode == RUN).count();
-    assert!((1..=90).contains(&run_count) && modes[..modes.len() - 90].iter().all(|&mode| mode == TRIP), "{modes:?}");
+    let actuations = Vec::from_iter(trace.get_actuations().into_iter().filter(|actuation| actuation.period >= 20));
+    let first_untripped = actuations.iter().find(|actuation| actuation.setpoints[2] != TRIP).unwrap();
+    assert!(first_untripped.period >= 360 && actuations.last().unwrap().setpoints[2] == RUN, "{first_untripped:?}");
 }

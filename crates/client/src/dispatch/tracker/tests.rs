@@ -169,3 +169,14 @@ fn a_trip_is_sent_although_a_scheduled_one_starts_before_it() {
     start_attempt(&mut tracker, now);
     assert!(tracker.find_submission(0).is_some(), "{:?}", tracker.result);
 }
+
+#[test]
+fn a_command_that_lost_steps_may_have_got_is_not_reported_as_refused() {
+    let now = Instant::now();
+    let (mut tracker, _) = create_tracker(create_request(), now);
+    let state = apply_actions(CommandState { epoch: FIRST_PERIOD, ..CommandState::default() }, &[Action::Trip]);
+    store_states(&mut tracker, 0..4, &state, FIRST_PERIOD, now);
+    tracker.update_result(now);
+    start_attempt(&mut tracker, now);
+    assert!(matches!(find_outcome(&mut tracker, now), Some(Outcome::Unconfirmed { .. })), "{:?}", tracker.result);
+}
