@@ -32,6 +32,7 @@ pub struct EventTable {
     start_s: f64,
     channels: Option<BTreeMap<String, FeedOptions>>,
     transformer_side: Option<TransformerSide>,
+    decimal_mark: Option<char>,
 }
 
 impl Scenario {
@@ -56,6 +57,7 @@ impl Scenario {
             start_s: table.start_s,
             channels: table.channels,
             transformer_side: table.transformer_side,
+            decimal_mark: table.decimal_mark,
         };
         let trace = if kind == TRACE_EVENT_KIND {
             let path = self.directory.join(table.file.ok_or("the key file is missing")?);

@@ -21,12 +21,14 @@ impl CsvFile {
     /// `feed_names` are the names of columns that may feed a controller's channels, and help to find the header.
     pub fn parse_bytes(bytes: &[u8], options: &TraceOptions, feed_names: &[&str]) -> Result<Self, String> {
         let mut table = read_table(&decode_text(bytes), options, feed_names)?;
+        table.decimal_mark = options.decimal_mark;
         let time_columns = select_time(&table.names, options).map_err(|reason| table.locate_in_header(reason))?;
         if let Some(&column) = time_columns.first() {
             table.detect_unit_row(column);
         }
-        table.validate_decimal_mark(&time_columns)?;
-        let time_axis = TimeAxis::from_table(&table, &time_columns, options)?;
+        // A misread mark can be the cause of an error in the times. Otherwise the other columns may yet show the mark.
+        let time_axis = TimeAxis::from_table(&table, &time_columns, options)
+            .or_else(|reason| table.validate_decimal_mark(&time_columns).and(Err(reason)))?;
         Ok(Self { table, time_columns, time_axis })
     }
 

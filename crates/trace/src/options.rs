@@ -28,6 +28,8 @@ pub struct TraceOptions {
     pub nominal_voltage: Option<f64>,
     /// Further texts or numbers that mark a cell without a sample.
     pub missing_values: Vec<MissingValue>,
+    /// `.` or `,`. The other one may then separate thousands.
+    pub decimal_mark: Option<char>,
     /// Seconds after the first row at which the replay starts.
     pub start_s: f64,
     /// The controller's channels that the trace feeds, by name.
@@ -174,6 +176,11 @@ impl TraceOptions {
             return Err(
                 "time_column, time_format, time_unit and sample_interval_s do not apply to a COMTRADE record".into()
             );
+        }
+        match self.decimal_mark {
+            Some(_) if is_comtrade => return Err("decimal_mark does not apply to a COMTRADE record".into()),
+            None | Some('.' | ',') => {}
+            Some(mark) => return Err(format!("decimal_mark is \"{mark}\", expected \".\" or \",\"")),
         }
         if !is_comtrade && self.transformer_side.is_some() {
             return Err("transformer_side applies to a COMTRADE record, but this is a CSV file".into());

@@ -11,6 +11,8 @@ pub struct Table {
     units: Option<Row>,
     pub rows: Vec<Row>,
     has_decimal_comma: bool,
+    /// The option of that name.
+    pub decimal_mark: Option<char>,
 }
 
 pub struct Row {
@@ -47,7 +49,14 @@ impl Table {
             let header = rows.find(|row| !is_commented_out(row) && is_header(&row.get_names()))?;
             let (header_line, names) = (header.line, header.get_names());
             let units = rows.next_if(Row::is_unit_row);
-            Some(Self { header_line, names, units, rows: rows.collect(), has_decimal_comma: delimiter != b',' })
+            Some(Self {
+                header_line,
+                names,
+                units,
+                rows: rows.collect(),
+                has_decimal_comma: delimiter != b',',
+                decimal_mark: None,
+            })
         })
     }
 
@@ -94,51 +103,52 @@ impl Table {
         }
     }
 
-    /// If the numbers in `columns` have both marks, one of them separates thousands.
+    /// Fails unless `decimal_mark`, the delimiter or the numbers in `columns` show which mark is the decimal one.
     pub fn validate_decimal_mark(&self, columns: &[usize]) -> Result<(), String> {
-        let find_number = |mark: char| {
-            let mut cells =
-                self.rows.iter().flat_map(|row| columns.iter().map(|&index| (row.line, row.get_cell(index))));
-            cells.find(|(_, cell)| cell.contains(mark) && self.parse_number(cell).is_some())
-        };
-        match self.has_decimal_comma.then(|| find_number(',').zip(find_number('.'))).flatten() {
-            Some(((comma_line, comma), (point_line, point))) => Err(format!(
-                "line {comma_line}: {comma:?} has a decimal comma, but {point:?} in line {point_line} has a decimal \
-                 point; remove the thousands separators"
-            )),
-            None if !self.has_decimal_comma => Ok(()),
-            None => (columns.iter()).try_for_each(|&column| {
-                [',', '.'].into_iter().try_for_each(|mark| self.validate_digit_groups(column, mark))
-            }),
+        if self.decimal_mark.is_some() || !self.has_decimal_comma {
+            return Ok(());
         }
-    }
-
-    /// Fails if each `mark` of `column` may separate thousands, and a number without one suggests that: it is closer to that
-    /// reading, or it has no decimals although all others end in a zero.
-    fn validate_digit_groups(&self, column: usize, mark: char) -> Result<(), String> {
-        let cells = self.rows.iter().map(|row| row.get_cell(column)).enumerate();
-        let numbers = cells.filter_map(|(row_index, cell)| Some((row_index, cell, self.parse_number(cell)?.abs())));
-        let (with_mark, without_mark): (Vec<_>, Vec<_>) = numbers.partition(|(_, cell, _)| cell.contains(mark));
-        let may_be_grouped = |&(_, cell, number): &(usize, &str, f64)| {
-            (1.0..1000.0).contains(&number) && cell.split_once(mark).is_some_and(|(_, digits)| digits.len() == 3)
+        let get_cell = |&(row_index, column): &(usize, usize)| self.rows[row_index].get_cell(column);
+        let list_numbers = |mark: char| {
+            let positions =
+                (0..self.rows.len()).flat_map(|row_index| columns.iter().map(move |&column| (row_index, column)));
+            positions.filter(move |position| {
+                get_cell(position).contains(mark) && self.parse_number(get_cell(position)).is_some()
+            })
         };
-        let has_trailing_zeros = with_mark.iter().all(|(_, cell, _)| cell.ends_with('0'));
-        let smallest = with_mark.iter().min_by(|first, second| first.2.total_cmp(&second.2));
-        match smallest.filter(|_| with_mark.iter().all(may_be_grouped)) {
-            Some(&(row_index, _, number))
-                if without_mark.iter().any(|&(.., other)| has_trailing_zeros || other > number * 1000_f64.sqrt()) =>
-            {
-                Err(format!(
-                    "{} may have a thousands separator; remove those, or write all its numbers with equally many decimals",
-                    self.describe_cell(row_index, column)
-                ))
+        let ((row_index, column), mark) = match (list_numbers(',').next(), list_numbers('.').next()) {
+            (None, None) => return Ok(()),
+            (Some(comma), Some(point)) => {
+                return Err(format!(
+                    "line {}: {:?} has a decimal comma, but {:?} in line {} has a decimal point; set decimal_mark",
+                    self.rows[comma.0].line,
+                    get_cell(&comma),
+                    get_cell(&point),
+                    self.rows[point.0].line
+                ));
             }
-            _ => Ok(()),
+            (Some(position), None) => (position, ','),
+            (None, Some(position)) => (position, '.'),
+        };
+        if list_numbers(mark).all(|position| has_digit_groups(get_cell(&position), mark)) {
+            return Err(format!(
+                "{} may have a thousands separator; set decimal_mark to \".\" or \",\"",
+                self.describe_cell(row_index, column)
+            ));
         }
+        Ok(())
     }
 
     pub fn parse_number(&self, cell: &str) -> Option<f64> {
-        if self.has_decimal_comma { cell.replace(',', ".").parse().ok() } else { cell.parse().ok() }
+        let Some(mark) = self.decimal_mark else {
+            return if self.has_decimal_comma { cell.replace(',', ".").parse().ok() } else { cell.parse().ok() };
+        };
+        let separator = if mark == ',' { '.' } else { ',' };
+        let (integer, fraction) = cell.split_at(cell.find(mark).unwrap_or(cell.len()));
+        if fraction.contains(separator) || integer.contains(separator) && !has_digit_groups(integer, separator) {
+            return None;
+        }
+        (integer.replace(separator, "") + &fraction.replace(mark, ".")).parse().ok()
     }
 
     /// The start of an error message about one cell.
@@ -146,6 +156,14 @@ impl Table {
         let row = &self.rows[row_index];
         format!("line {}: {:?} in column {:?}", row.line, row.get_cell(column), self.names[column])
     }
+}
+
+/// True if `text` is an integer in which `separator` precedes each full group of 3 digits.
+fn has_digit_groups(text: &str, separator: char) -> bool {
+    let mut groups = text.trim_start_matches(['+', '-']).split(separator);
+    let is_digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
+    groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && is_digits(first) && !first.starts_with('0'))
+        && groups.all(|group| group.len() == 3 && is_digits(group))
 }
 
 /// A spreadsheet's error values, such as `#DIV/0!` and `####`, also start with `#`, but no space follows it.

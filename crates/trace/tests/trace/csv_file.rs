@@ -227,16 +227,26 @@ fn an_ambiguous_unit_separator_or_initial_voltage_is_refused() {
         let error = read_trace(&text, &TraceOptions::default()).err().unwrap_or_default();
         assert!(error.contains(expected), "{error:?} for {:?}", text.lines().next());
     }
-    let decimal_commas = read_trace("time (s)\tf\n0\t50\n1\t50,125\n", &TraceOptions::default()).unwrap();
-    assert_eq!(decimal_commas.interpolate_frequency_hz(1.0), Some(50.125));
 }
 
 #[test]
-#[should_panic(expected = "grouped digits were read as decimals")]
-fn known_issue_thousands_separators_that_could_be_decimal_marks_are_read_as_those() {
-    let result = read_trace("time (ms);f\n0;60\n1.024;60\n2.048;61\n", &TraceOptions::default());
-    let is_misread = result.is_ok_and(|trace| trace.interpolate_frequency_hz(1.0) != Some(60.0));
-    assert!(!is_misread, "grouped digits were read as decimals");
+fn a_mark_that_may_separate_thousands_needs_decimal_mark() {
+    let read_frequency = |rows: &str, decimal_mark| {
+        let options = TraceOptions { decimal_mark, ..TraceOptions::default() };
+        read_trace(format!("time (ms);f\n{rows}"), &options).map(|trace| trace.interpolate_frequency_hz(1.0))
+    };
+    for (rows, mark, expected) in [
+        ("0;60\n1.024;60\n2.048;61\n", ',', 60.0),
+        ("0;50\n1000;50,125\n", ',', 50.125),
+        ("0;50\n1,000.0;50.5\n", '.', 50.5),
+    ] {
+        assert!(read_frequency(rows, None).is_err(), "{rows}");
+        assert_eq!(read_frequency(rows, Some(mark)), Ok(Some(expected)));
+    }
+    assert!(read_frequency("0;60\n1.024;60\n", None).unwrap_err().contains("set decimal_mark"));
+    assert_eq!(read_frequency("0;50,5\n1000;50,125\n", None), Ok(Some(50.125)));
+    assert!(read_frequency("0;50\n1000;5.0\n", Some(',')).unwrap_err().contains("is not a number"));
+    assert!(read_frequency("0;50\n1000;50\n", Some(';')).unwrap_err().contains("decimal_mark is"));
 }
 
 #[test]
