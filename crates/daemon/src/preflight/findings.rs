@@ -48,7 +48,7 @@ pub struct HostMeasurements {
     pub shard_count: usize,
     /// The replica nodes that share the cores, or 1 if this node has its own.
     pub sharing_node_count: usize,
-    pub step_time: Time,
+    /// Any loop can have such a step in any period.
     pub longest_step_time: Time,
     pub signing_time: Time,
     pub stalls: Vec<Time>,
@@ -78,8 +78,7 @@ pub fn evaluate_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
     let scale_time = |time: Time| time * host.signing_time.max(REFERENCE_SIGNING_TIME) / REFERENCE_SIGNING_TIME;
     let count_per_core =
         |count: usize| count.div_ceil(worker_count).max((count * host.sharing_node_count).div_ceil(core_count)) as Time;
-    let loop_time = (host.step_time + scale_time(LOOP_OVERHEAD)) * count_per_core(loop_count);
-    let loop_time = loop_time.max(host.longest_step_time);
+    let loop_time = (host.longest_step_time + scale_time(LOOP_OVERHEAD)) * count_per_core(loop_count);
     let shard_time = scale_time(SHARD_OVERHEAD) * count_per_core(host.shard_count);
     // The hops include the time for sending and receiving.
     let period_min = hop_time.max(shard_time) + loop_time;

@@ -85,9 +85,8 @@ fn measure_period(program: &Program, closed_loop: &mut ClosedLoop, command: Opti
     Ok(duration)
 }
 
-/// Returns the mean and the longest time of a control step on the simulated plant, each without a command or with the
-/// most costly of several.
-fn measure_step(configuration: &Configuration) -> Result<[Time; 2]> {
+/// Returns the longest time of a control step on the simulated plant, without a command or with one of several.
+fn measure_step(configuration: &Configuration) -> Result<Time> {
     let (program, period_ns) = (&configuration.cluster.program, configuration.cluster.settings.timing.period_ns);
     let start_run = || {
         let plant = configuration.registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
@@ -109,11 +108,7 @@ fn measure_step(configuration: &Configuration) -> Result<[Time; 2]> {
             *duration = measure_period(program, &mut closed_loop, command)?.min(*duration);
         }
         // Only a loop's start has the first step.
-        let durations = &durations[1..];
-        anyhow::Ok([
-            durations.iter().sum::<Time>() / durations.len() as Time,
-            durations.iter().copied().fold(0, Time::max),
-        ])
+        anyhow::Ok(durations[1..].iter().copied().fold(0, Time::max))
     };
     let fields = &program.get_description().command_fields;
     let create_command = |share: f32| {
@@ -122,10 +117,10 @@ fn measure_step(configuration: &Configuration) -> Result<[Time; 2]> {
     let commands = COMMAND_SHARES.map(create_command).into_iter().filter(|command| !command.is_empty());
     // A command under which the step fails has no time, unless it times out. `check-controller` reports it.
     let times = commands.filter_map(|command| match measure_command(Some(&command)) {
-        Err(error) if is_timeout(&error) => Some([0, STEP_TIMEOUT]),
+        Err(error) if is_timeout(&error) => Some(STEP_TIMEOUT),
         result => result.ok(),
     });
-    Ok(times.fold(measure_command(None)?, |first, second| [0, 1].map(|index| first[index].max(second[index]))))
+    Ok(times.fold(measure_command(None)?, Time::max))
 }
 
 /// Returns the median time of a signature, which stands for the processor's speed.
@@ -154,7 +149,7 @@ fn measure_host(
     let is_sharing = |other: &&NodeConfiguration| {
         other.kind == NodeKind::Replica && other.address.is_same_host(&node.address) && node.cores.is_empty()
     };
-    let [step_time, longest_step_time] = if is_replica { measure_step(configuration)? } else { [0; 2] };
+    let longest_step_time = if is_replica { measure_step(configuration)? } else { 0 };
     Ok(HostMeasurements {
         // Pinned cores may be isolated, and so outside the affinity of this process.
         core_count: count_cores().max(node.cores.len()),
@@ -163,7 +158,6 @@ fn measure_host(
         loop_count: configuration.cluster.count_loops_of(node.id),
         shard_count: if is_replica { configuration.cluster.get_shards_of(node.id).count() } else { 0 },
         sharing_node_count: configuration.nodes.iter().filter(is_sharing).count().max(1),
-        step_time,
         longest_step_time,
         signing_time: measure_signing()?,
         stalls: measure_worker_stalls(scheduling, duration),

@@ -14,7 +14,6 @@ fn create_host() -> HostMeasurements {
         loop_count: 200,
         shard_count: 4,
         sharing_node_count: 1,
-        step_time: 1000,
         longest_step_time: 1000,
         signing_time: 10_000,
         stalls: Vec::new(),
@@ -32,6 +31,8 @@ fn a_slow_processor_shared_cores_and_many_shards_each_overload_a_host() {
         (HostMeasurements { signing_time: 18_000, sharing_node_count: 4, ..create_host() }, Outcome::Fail),
         (HostMeasurements { signing_time: 36_000, ..create_host() }, Outcome::Fail),
         (HostMeasurements { core_count: 2, sharing_node_count: 4, ..create_host() }, Outcome::Fail),
+        // One such step fits in the period, but those of all loops of a worker do not.
+        (HostMeasurements { longest_step_time: 100_000, ..create_host() }, Outcome::Fail),
         (HostMeasurements { shard_count: 200, ..create_host() }, Outcome::Fail),
     ] {
         let finding = &evaluate_host(timing, host)[0];
@@ -62,7 +63,8 @@ fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {
 fn a_host_is_judged_by_its_cores_stalls_and_buffers() {
     let judge = |loop_count, stall_count, socket_buffer_size| {
         let stalls = [vec![5_000_000; stall_count], vec![0; 5000]].concat();
-        let host = HostMeasurements { loop_count, step_time: 2000, stalls, socket_buffer_size, ..create_host() };
+        let host =
+            HostMeasurements { loop_count, longest_step_time: 2000, stalls, socket_buffer_size, ..create_host() };
         evaluate_host(TIMING, host).into_iter().map(|finding| finding.outcome).collect::<Vec<_>>()
     };
     assert_eq!(judge(200, 0, Some(1 << 20)), [Outcome::Pass; 3]);
@@ -73,8 +75,14 @@ fn a_host_is_judged_by_its_cores_stalls_and_buffers() {
 #[test]
 fn more_polling_workers_than_cores_fail() {
     let judge = |polling| {
-        let host =
-            HostMeasurements { core_count: 2, worker_count: 3, polling, loop_count: 1, step_time: 0, ..create_host() };
+        let host = HostMeasurements {
+            core_count: 2,
+            worker_count: 3,
+            polling,
+            loop_count: 1,
+            longest_step_time: 0,
+            ..create_host()
+        };
         evaluate_host(TIMING, host)[0].outcome
     };
     assert_eq!([Polling::Busy, Polling::Sleep].map(judge), [Outcome::Fail, Outcome::Pass]);
