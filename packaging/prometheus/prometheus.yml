@@ -4,6 +4,11 @@ global:
   scrape_interval: 15s
   evaluation_interval: 15s
 rule_files: [alerts.yml]
+# Alerts reach people only through an Alertmanager. Name yours here.
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: ["localhost:9093"]
 scrape_configs:
   - job_name: quorumloop
     static_configs:
