@@ -114,6 +114,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [audit-stalls](audit-stalls.md): an independent audit with stalled workers in every node, and on separate machines.
 - [design-review](design-review.md): a review of the layering and the vocabulary.
 - [structure](structure.md): no import cycles in the tools, a build without fault injection, and a test suite that uses every core.
+- [build-time](build-time.md): thin LTO is as fast as fat LTO, and the stages of CI run side by side.
 - [second-review](second-review.md): a review of the protocol and test changes after 0.1.0.
 - [mutation-coverage](mutation-coverage.md): the mutations that survived the new data path and timeline, and the tests that now catch them.
 - [later-states](later-states.md): a new epoch from the state of a peer that is several slots ahead, and the actuator's longest interval between calls.
