@@ -225,7 +225,9 @@ impl Site {
             let is_controlled = |site: &Value| site["controlled_loop_count"] == site["loop_count"];
             let has_recovered = nodes.iter().all(|node| is_ready(node) && node["warnings"] == json!([]))
                 && sites.iter().all(|site| is_controlled(site) && site["alarms"] == json!([]));
-            let is_healthy = has_recovered && sites.iter().all(|site| site["has_recurring_misses"] == false);
+            let is_healthy = has_recovered
+                && status["tripped_loops"] == json!([])
+                && sites.iter().all(|site| site["has_recurring_misses"] == false);
             assert_eq!(output.status.code(), Some(i32::from(!is_healthy)), "{status}");
             if has_recovered {
                 return status;

@@ -48,6 +48,8 @@ pub struct NodeReport {
     /// Only from an actuator node.
     pub deadlines: Option<Deadlines>,
     pub stalled_loops: Vec<LoopId>,
+    /// The loops whose last setpoints from this actuator node are a trip, or those of the unknown state.
+    pub tripped_loops: Vec<LoopId>,
     /// Loops that have recently started from their initial state, and have had no command since.
     pub initial_state_loops: Vec<LoopId>,
     /// Why this replica process could not use the checkpoints on its disk.
@@ -84,6 +86,8 @@ pub struct ShardReport {
     pub links: BTreeMap<NodeId, LinkReport>,
     /// The time that defines the shard's periods, minus this node's wall clock.
     pub shift_ns: Time,
+    /// The loops that this actuator node runs, which an edited file may not have.
+    pub actuated_loop_count: Option<usize>,
     /// The loops for which this actuator node has recently applied setpoints.
     pub controlled_loop_count: usize,
     /// The loops for which this replica process has recently signed setpoints.

@@ -19,7 +19,7 @@ use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind, Site}
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use stop_hazard::find_stop_hazard;
 use verdict::NodeReports;
 
@@ -28,7 +28,7 @@ const MISS_PPM_MAX: u64 = 1000;
 
 #[derive(Debug, Serialize)]
 pub struct FleetStatus {
-    /// Every replica is voting, every loop is controlled, no site keeps missing deadlines, and no node or site has a warning or an alarm.
+    /// Every replica is voting, every loop is controlled and none is tripped, no site keeps missing deadlines, and no node or site has a warning or an alarm.
     pub is_healthy: bool,
     /// By node id.
     pub nodes: Vec<NodeStatus>,
@@ -39,6 +39,8 @@ pub struct FleetStatus {
     pub stalled_loops: Vec<LoopId>,
     /// Loops that 2 or more replicas have recently started from the initial state, and that have had no command since.
     pub initial_state_loops: Vec<LoopId>,
+    /// Loops in an operator's trip, and those whose actuator node outputs a trip or the setpoints of the unknown state.
+    pub tripped_loops: Vec<LoopId>,
 }
 
 #[derive(Debug, Serialize)]
@@ -109,19 +111,37 @@ impl FleetStatus {
         let nodes: Vec<_> = configuration.nodes.iter().zip(responses).map(evaluate_node).collect();
         let create_site = |site: &Site| SiteStatus::new(site, reports[usize::from(site.actuator)], &alarms);
         let sites: Vec<_> = configuration.sites.iter().map(create_site).collect();
-        let is_healthy = nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
+        let commands = commands::group_commands(configuration, &reports);
+        let tripped_loops = find_tripped_loops(configuration, &reports, &commands);
+        let is_healthy = tripped_loops.is_empty()
+            && nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
             && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty())
             && !sites.iter().any(|site| site.has_recurring_misses);
-        let commands = commands::group_commands(configuration, &reports);
         Self {
             is_healthy,
             nodes,
             sites,
             commands,
+            tripped_loops,
             stalled_loops: find_confirmed_loops(&reports, |report| &report.stalled_loops),
             initial_state_loops: find_confirmed_loops(&reports, |report| &report.initial_state_loops),
         }
     }
+}
+
+/// The replicas report a trip only once its state is certified, so the actuator nodes are the first to know of it.
+fn find_tripped_loops(
+    configuration: &Configuration,
+    reports: &[Option<&NodeReport>],
+    commands: &[CommandGroup],
+) -> Vec<LoopId> {
+    let groups = commands.iter().filter(|group| group.commands.is_tripped);
+    let mut loops = BTreeSet::from_iter(groups.flat_map(|group| &group.loops));
+    for site in &configuration.sites {
+        let reported = reports[usize::from(site.actuator)].iter().flat_map(|report| &report.tripped_loops);
+        loops.extend(reported.filter(|loop_id| site.loops.binary_search(loop_id).is_ok()));
+    }
+    loops.into_iter().copied().collect()
 }
 
 /// Returns the loops that `get_loops` gives for 2 or more nodes.

@@ -108,6 +108,9 @@ impl Display for FleetStatus {
             count if count == device_nodes.count() => write!(formatter, " All devices are simulated.")?,
             _ => write!(formatter, " Simulated: {}.", simulated.join(", "))?,
         }
+        if !self.tripped_loops.is_empty() {
+            write!(formatter, " Tripped: {}.", format_loops(&self.tripped_loops))?;
+        }
         // An overloaded fleet misses deadlines although every replica votes.
         if let count @ 1.. = self.sites.iter().filter(|site| site.has_recurring_misses).count() {
             write!(formatter, " {count} of {} sites keep missing deadlines.", self.sites.len())?;
@@ -144,6 +147,7 @@ mod tests {
             commands: Vec::new(),
             stalled_loops: Vec::new(),
             initial_state_loops: Vec::new(),
+            tripped_loops: Vec::new(),
         };
         status.to_string().lines().last().unwrap().into()
     }

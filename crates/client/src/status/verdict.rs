@@ -44,6 +44,12 @@ impl NodeReports<'_> {
         report.is_some_and(|report| report.signing_loop_count == shard.loops.len())
     }
 
+    /// No replica can vote on a loop that only the file has.
+    fn count_running_loops(self, shard: &Shard, device: &Device) -> usize {
+        let report = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
+        report.and_then(|report| report.actuated_loop_count).unwrap_or(device.loops.len())
+    }
+
     /// The loops for which no replica has setpoints to sign: 2 replicas report a failed step, and nothing is applied.
     fn count_failing_loops(self, shard: &Shard, device: &Device) -> usize {
         let alarms = shard.replicas.iter().filter_map(|&node| self.0[usize::from(node)]).map(|report| &report.alarms);
@@ -53,8 +59,8 @@ impl NodeReports<'_> {
             alarms.clone().filter(|alarms| alarms.iter().any(names_loop)).count() >= 2
         };
         let actuator = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
-        let uncontrolled_count =
-            actuator.map_or(0, |report| device.loops.len().saturating_sub(report.controlled_loop_count));
+        let uncontrolled_count = actuator
+            .map_or(0, |report| self.count_running_loops(shard, device).saturating_sub(report.controlled_loop_count));
         device.loops.clone().filter(is_failing).take(uncontrolled_count).count()
     }
 
@@ -106,12 +112,16 @@ impl NodeReports<'_> {
             _ if refusals.len() >= 2 => (State::Disagreeing, refusals[0].get_description()),
             Some(votes) if votes.contradicting_loop_count > 0 => (State::Disagreeing, "it signed false setpoints"),
             _ if unheard_count >= 2 => (State::Unreachable, "its peers do not hear it"),
+            None if self.0[usize::from(device.actuator)].is_some() => {
+                (State::Unknown, "the actuator node does not run a shard of the file")
+            }
             None => (State::Unknown, "the actuator node does not answer"),
             _ if complaint == Some(Complaint::AbsentVotes) => {
                 (State::Recovering, Complaint::AbsentVotes.get_description())
             }
             Some(votes)
-                if votes.matching_loop_count + self.count_failing_loops(shard, device) >= device.loops.len() =>
+                if votes.matching_loop_count + self.count_failing_loops(shard, device)
+                    >= self.count_running_loops(shard, device) =>
             {
                 (State::Voting, "")
             }

@@ -320,7 +320,7 @@ impl Daemon {
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
         if let Some(RunLog { downtime, .. }) = run_log {
-            telemetry.observer.lock_observer().count_downtime(downtime);
+            telemetry.observer.lock_observer().count_downtime(downtime, quorumloop_node::read_system_clock().monotonic);
         }
         if run_log.as_ref().is_some_and(|run_log| run_log.is_restart_loop) {
             tracing::warn!("this node keeps restarting, and its loops miss their deadlines each time");

@@ -23,6 +23,15 @@ pub struct DeadlineCounter {
     pub looping_start_time: Option<Time>,
 }
 
+/// Of `period_count` periods that end at `monotonic`, returns a time in each recent second and that second's share.
+fn divide_into_seconds(period_count: u64, period_ns: Time, monotonic: Time) -> impl Iterator<Item = (Time, u64)> {
+    let start_times = (0..=monotonic / 1_000_000_000).rev().take(RECENT_DURATION_S).map(|index| index * 1_000_000_000);
+    start_times.scan(0, move |later_count, start_time| {
+        let count = period_count.min(((monotonic - start_time) / period_ns + 1) as u64);
+        (*later_count < period_count).then(|| (start_time, count - std::mem::replace(later_count, count)))
+    })
+}
+
 impl DeadlineCounter {
     fn open_second(&mut self, monotonic: Time) -> &mut Second {
         let index = monotonic / 1_000_000_000;
@@ -47,18 +56,24 @@ impl DeadlineCounter {
         self.resumption_times.insert(loop_id, monotonic);
     }
 
-    pub fn count_misses(&mut self, loop_id: LoopId, count: u64, monotonic: Time) {
-        self.totals.missed_count += count;
+    /// Counts `period_count` consecutive misses of one loop, of which the last was at `monotonic`.
+    pub fn count_misses(&mut self, loop_id: LoopId, period_count: u64, period_ns: Time, monotonic: Time) {
         let is_recent = |resumed_at: &Time| monotonic - resumed_at < RECENT_DURATION_S as Time * 1_000_000_000;
         let is_recurring = self.resumption_times.get(&loop_id).is_some_and(is_recent);
-        let second = self.open_second(monotonic);
-        second.missed_count += count;
-        second.recurring_miss_count += if is_recurring { count } else { 0 };
+        self.totals.missed_count += period_count;
+        for (time, count) in divide_into_seconds(period_count, period_ns, monotonic) {
+            let second = self.open_second(time);
+            second.missed_count += count;
+            second.recurring_miss_count += if is_recurring { count } else { 0 };
+        }
     }
 
-    /// These misses precede the process, so they are in none of its seconds.
-    pub fn count_downtime(&mut self, miss_count: u64) {
-        self.totals.missed_count += miss_count;
+    /// Counts the `period_count` periods before `monotonic` as misses of `loop_count` loops.
+    pub fn count_downtime(&mut self, loop_count: u64, period_count: u64, period_ns: Time, monotonic: Time) {
+        self.totals.missed_count += period_count.saturating_mul(loop_count);
+        for (time, count) in divide_into_seconds(period_count, period_ns, monotonic) {
+            self.open_second(time).missed_count += count * loop_count;
+        }
     }
 
     pub fn summarize_deadlines(&self, period_ns: Time, monotonic: Time) -> Deadlines {
@@ -76,6 +91,25 @@ impl DeadlineCounter {
                 .max()
                 .map(|latency| (period_ns - latency) / 1000),
             ..self.totals.clone()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_recent_misses_of_an_outage_or_a_downtime_are_those_of_the_last_10_s() {
+        let (period_ns, end_time) = (50_000_000, 100_990_000_000);
+        let (mut outage, mut downtime) = (DeadlineCounter::default(), DeadlineCounter::default());
+        outage.count_misses(0, 301, period_ns, end_time);
+        downtime.count_downtime(1, 301, period_ns, end_time);
+        for counter in [outage, downtime] {
+            let summaries =
+                [0, 5, 10].map(|age_s| counter.summarize_deadlines(period_ns, end_time + age_s * 1_000_000_000));
+            let counts = summaries.map(|summary| (summary.missed_count, summary.recent_missed_count));
+            assert_eq!(counts, [(301, 200), (301, 100), (301, 0)]);
         }
     }
 }

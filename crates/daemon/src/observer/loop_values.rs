@@ -40,6 +40,20 @@ impl LoopValues {
         state.ages_recorded_at = Some(monotonic);
     }
 
+    /// Returns the loops whose last setpoints are a trip, or those of the unknown state.
+    pub fn list_tripped_loops(&self) -> Vec<LoopId> {
+        let program = &self.cluster.program;
+        let is_tripped = |setpoints: &[f32]| {
+            program.get_unknown_state_setpoints() == Some(setpoints)
+                || setpoints.iter().enumerate().any(|(index, &value)| program.is_trip(index, value))
+        };
+        self.list_setpoints()
+            .into_iter()
+            .filter(|(_, setpoints)| is_tripped(setpoints))
+            .map(|(loop_id, _)| loop_id)
+            .collect()
+    }
+
     pub fn list_setpoints(&self) -> BTreeMap<LoopId, Vec<f32>> {
         let loops = (0..).zip(&self.loops).filter(|(_, state)| !state.setpoints.is_empty());
         loops.map(|(loop_id, state)| (loop_id, decode_floats(&state.setpoints).collect())).collect()

@@ -145,10 +145,11 @@ impl Observer {
     }
 
     /// Counts each period between the previous process of this actuator node and this one as a miss of every loop.
-    pub(crate) fn count_downtime(&mut self, downtime: Time) {
+    pub(crate) fn count_downtime(&mut self, downtime: Time, monotonic: Time) {
         let loop_count: usize = self.shards.values().map(|state| state.loops.len()).sum();
-        let period_count = self.node.cluster.settings.timing.round_to_periods(downtime);
-        self.deadlines.count_downtime((period_count as u64).saturating_mul(loop_count as u64));
+        let timing = self.node.cluster.settings.timing;
+        let period_count = timing.round_to_periods(downtime) as u64;
+        self.deadlines.count_downtime(loop_count as u64, period_count, timing.period_ns, monotonic);
     }
 
     /// Returns the last period that this process has applied in each of its shards, or 0.
@@ -216,7 +217,7 @@ impl Observer {
             }
             Record::Missed { loop_id, period_count, setpoints, .. } => {
                 self.loop_values.store_setpoints(loop_id, setpoints);
-                self.deadlines.count_misses(loop_id, period_count as u64, clock.monotonic)
+                self.deadlines.count_misses(loop_id, period_count as u64, timing.period_ns, clock.monotonic)
             }
             Record::LateOutput { loop_id, period, lateness } => {
                 self.late_outputs.note_output(loop_id, period, lateness, clock.monotonic)
@@ -260,6 +261,7 @@ impl Observer {
             ShardReport {
                 shift_ns: state.shift,
                 links: state.report_links(clock.monotonic, timeout),
+                actuated_loop_count: (!state.loops.is_empty()).then_some(state.loops.len()),
                 controlled_loop_count: count_loops(&|votes| is_within(votes.applied_period, timeout)),
                 signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),
                 stale_device_loop_counts: (state.shard.devices.iter())
@@ -277,6 +279,7 @@ impl Observer {
             alarms: conditions::add_condition_alarms(&self.node, alarms).list_alarms(),
             condition_masks: self.node.command_mailbox.read_condition_masks().collect(),
             initial_state_loops: self.lost_state.list_loops(),
+            tripped_loops: self.loop_values.list_tripped_loops(),
             setpoints: self.loop_values.list_setpoints(),
             reading_ages_s: self.loop_values.list_reading_ages_s(clock.monotonic),
             ..self.totals.clone()

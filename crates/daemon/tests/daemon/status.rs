@@ -34,7 +34,11 @@ fn simulate_fleet(faults: &str) -> Fleet {
 }
 
 fn simulate_scenario(keys: &str) -> Fleet {
-    let (registry, text) = (create_registry(), format!("controller = 'droop'\nloop_count = 4\n{keys}"));
+    simulate_controller("droop", keys)
+}
+
+fn simulate_controller(controller: &str, keys: &str) -> Fleet {
+    let (registry, text) = (create_registry(), format!("controller = '{controller}'\nloop_count = 4\n{keys}"));
     let simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
     let cluster = simulator.setup.cluster.clone();
     let create_observer = |node_id: NodeId| {
@@ -319,4 +323,21 @@ fn a_replica_that_votes_but_does_not_report_may_be_the_one_that_hears_the_sensor
     responses[REPLICAS[0]] = Err(anyhow::anyhow!("connection refused"));
     let hazard = FleetStatus::new(&fleet.configuration, &responses).nodes.swap_remove(REPLICAS[0]).stop_hazard;
     assert_eq!(hazard.as_deref(), Some("replica1 does not confirm that it hears sensor0"));
+}
+
+#[test]
+fn a_trip_degrades_the_fleet_before_any_replica_reports_it() {
+    let running = simulate_controller("inverter", "duration_ms = 800").judge_fleet();
+    assert!(running.is_healthy, "{running}");
+    let status = simulate_controller("inverter", "duration_ms = 800\ntrip = [{ at_ms = 300 }]").judge_fleet();
+    assert!(status.sites[0].alarms.is_empty() && !status.is_healthy, "{status}");
+    assert!(status.to_string().contains("Tripped: loops 0 to 3."), "{status}");
+}
+
+#[test]
+fn a_loop_that_only_the_file_has_does_not_count_against_the_replicas() {
+    let mut fleet = get_healthy_fleet();
+    fleet.configuration = initialize_directory(&create_blueprint(4, 1, 5)).1;
+    let status = fleet.judge_fleet();
+    assert_eq!((fleet.get_states(), status.is_healthy), ([State::Voting; 4], false), "{status}");
 }
