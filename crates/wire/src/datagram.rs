@@ -30,7 +30,7 @@ pub enum Kind {
     EarlyOutputs = 6,
     /// From a simulated actuator node, as [`Self::Feedback`]. From a simulated sensor node, the current period.
     Simulated = 7,
-    /// A [`ClockMessage`](crate::ClockMessage) to or from an actuator node.
+    /// A [`ClockMessage`](crate::ClockMessage) to or from a replica node.
     Clock = 8,
 }
 
