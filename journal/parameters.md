@@ -29,6 +29,16 @@ The plant still models the reference site, and scales its readings.
 The age limit used to be at least 2 periods, so at a period of 500 ms the site ran on readings of 1 s although the manual said 100 ms.
 Such a period is now refused until `reading_age_max_ms` says so.
 
+The step became slower. These are the minimums of 14 alternating runs of `time_step` on a heavily loaded host, so they are only indicative. They include
+the two new checks below, and about 10 ns in `merge` for the new time and command parts of the state.
+
+| Case | Before | After |
+|---|---|---|
+| `merge` | 64 ns | 74 ns |
+| `droop` | 204 ns | 225 ns |
+| `steady` | 243 ns | 270 ns |
+| `noisy` | 256 ns | 293 ns |
+
 ## Equipment that misbehaves
 
 **Reversed power** trips after 2 s above 3 %. Equipment with a slow ramp also opposes its setpoint during a reversal, so the timer restarts whenever

@@ -179,7 +179,7 @@ impl Plant for InverterPlant {
             self.next_slow_sample_s = self.time_s + SLOW_SAMPLE_INTERVAL_S;
             self.sample_slow_channels();
         }
-        for ((channel, reading), scale) in channels.iter_mut().zip(self.readings).zip(self.channel_scales) {
+        for ((channel, reading), scale) in channels.iter_mut().zip(&self.readings).zip(&self.channel_scales) {
             *channel = reading * scale;
         }
     }
