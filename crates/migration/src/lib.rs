@@ -6,11 +6,11 @@
 mod checkpoints;
 mod commands;
 mod periods;
+mod release;
 mod state;
 mod version_1;
 
-pub use checkpoints::{
-    CarryOverLines, MigrationError, ReleaseContext, ReleaseFile, ReleaseLayout, check_data_directory, read_checkpoints,
-};
+pub use checkpoints::{ReleaseFile, check_data_directory, read_checkpoints};
 pub use periods::{PeriodsContext, PeriodsCopy, read_periods};
+pub use release::{CarryOverLines, MigrationError, ReleaseContext, ReleaseLayout};
 pub use state::convert_state;

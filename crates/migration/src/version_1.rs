@@ -1,6 +1,6 @@
 //! Finds the layout of a version 1 checkpoint file, which names only its cluster.
 
-use crate::{MigrationError, ReleaseContext, ReleaseLayout};
+use crate::release::{MigrationError, ReleaseContext, ReleaseLayout};
 use quorumloop_controller::ControllerIdentity;
 use quorumloop_engine::Node;
 use quorumloop_wire::{Certificate, LoopId};

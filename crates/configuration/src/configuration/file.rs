@@ -1,7 +1,6 @@
 //! The tables of the configuration file, as TOML gives them. `docs/configuration.md` describes each key.
 
 use super::plan::AppliedTable;
-use super::{DEFAULT_DATA_DIRECTORY, NodeKind};
 use crate::Address;
 use crate::FlightRecorderSettings;
 use crate::keys::parse_public_key;
@@ -13,9 +12,34 @@ use quorumloop_files::toml_file::{check_range, parse_toml};
 use quorumloop_migration::CarryOverLines;
 use quorumloop_node::Polling;
 use quorumloop_wire::{ClusterId, PublicKey, REPLICA_COUNT, Time};
-use serde::{Deserialize, Deserializer, de};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::path::{Path, PathBuf};
+
+pub(crate) const DEFAULT_DATA_DIRECTORY: &str = "data";
+
+/// The role of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeKind {
+    /// Agrees on the inputs and executes the steps.
+    Replica,
+    /// Publishes readings.
+    Sensor,
+    /// Verifies and applies setpoints.
+    Actuator,
+}
+
+impl fmt::Display for NodeKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Replica => "replica",
+            Self::Sensor => "sensor",
+            Self::Actuator => "actuator",
+        })
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

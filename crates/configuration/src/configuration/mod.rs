@@ -14,11 +14,13 @@ mod sites;
 pub mod stored;
 
 use anyhow::{Context, Result, bail, ensure};
+pub(crate) use file::DEFAULT_DATA_DIRECTORY;
+pub use file::NodeKind;
 use file::RootTable;
 pub use flight_recorder::{FlightRecorderSettings, TripCondition};
 pub(crate) use loading::load_registration;
+pub use nodes::NodeConfiguration;
 pub(crate) use nodes::list_nodes;
-pub use nodes::{NodeConfiguration, NodeKind};
 pub use placeholder::RunningController;
 use plan::{Plan, ShardProgram};
 use quorumloop_controller::{Registration, Registry, RideThrough};
@@ -35,7 +37,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) const DEFAULT_RECORDING_BUDGET_MIB: u64 = 1024;
-pub(crate) const DEFAULT_DATA_DIRECTORY: &str = "data";
 
 /// A deployment's validated configuration file.
 #[derive(Clone, Debug)]

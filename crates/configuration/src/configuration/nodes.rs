@@ -1,6 +1,6 @@
 //! The nodes of a configuration, and the checks on them that their types do not express.
 
-use super::file::{NodeTable, RootTable};
+use super::file::{NodeKind, NodeTable, RootTable};
 use super::plan::Plan;
 use crate::Address;
 use crate::keys::OPERATOR_NAME;
@@ -9,21 +9,7 @@ use quorumloop_engine::Cluster;
 use quorumloop_files::toml_file::check_range;
 use quorumloop_node::Polling;
 use quorumloop_wire::{NodeId, PublicKey};
-use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
-use std::fmt;
-
-/// The role of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NodeKind {
-    /// Agrees on the inputs and executes the steps.
-    Replica,
-    /// Publishes readings.
-    Sensor,
-    /// Verifies and applies setpoints.
-    Actuator,
-}
 
 /// The settings of one node.
 #[derive(Clone, Debug, PartialEq)]
@@ -48,16 +34,6 @@ pub struct NodeConfiguration {
     pub cores: Vec<usize>,
     /// The settings of the user's own devices.
     pub device: Option<toml::Table>,
-}
-
-impl fmt::Display for NodeKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.pad(match self {
-            Self::Replica => "replica",
-            Self::Sensor => "sensor",
-            Self::Actuator => "actuator",
-        })
-    }
 }
 
 /// Returns all nodes of the file, with the ids of generation 0.

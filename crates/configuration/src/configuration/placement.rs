@@ -1,8 +1,8 @@
 //! Generation 0: the placement that follows from a file without descriptors. Stored state and recordings depend on it, so it
 //! must not change.
 
-use super::file::RootTable;
-use super::nodes::{NodeConfiguration, NodeKind};
+use super::file::{NodeKind, RootTable};
+use super::nodes::NodeConfiguration;
 use super::plan::{Descriptor, NextIds, Plan, ShardProgram};
 use super::sites::SiteRequest;
 use anyhow::{Result, bail, ensure};
