@@ -2,11 +2,9 @@
 //! the resets of the ride-through latch.
 
 use crate::ranges::{Checked, convert_time};
-use crate::{Loops, Scenario};
-use quorumloop_controller::commands::{
-    Action, Command, CommandValues, NO_SIGNER, SequenceRule, Setting, count_valid_periods,
-};
-use quorumloop_wire::{LoopId, NodeId, Period, Time};
+use crate::{Scenario, ScheduledCommand};
+use quorumloop_controller::commands::{Action, CommandValues, SequenceRule, Setting};
+use quorumloop_wire::{LoopId, Period};
 use serde::Deserialize;
 
 /// A reset stays requested for this many periods, so that a short stall of the actuator does not lose it.
@@ -34,45 +32,6 @@ pub struct TripTable {
     at_ms: f64,
     loops: Option<Vec<LoopId>>,
     to: Option<Vec<String>>,
-}
-
-/// One thing that the scenario's operator does. It reads no state, so its commands are ordered by their ids.
-#[derive(Clone, Debug)]
-pub struct ScheduledCommand {
-    id: u64,
-    /// Counted from time 0.
-    start_period: Period,
-    period_ns: Time,
-    pub action: Action,
-    pub loops: Loops,
-    /// The nodes that it reaches.
-    pub recipients: Vec<NodeId>,
-}
-
-impl ScheduledCommand {
-    /// Returns the command for a run whose time 0 is the tick of `first_period` in true time, and a loop whose timeline
-    /// is `shift` periods ahead of that.
-    pub fn create_command(&self, first_period: Period, shift: Period) -> Command {
-        let (mut action, period) = (self.action.clone(), first_period + self.start_period);
-        if let Action::Set(setting) = &mut action {
-            setting.utc = Some(period * self.period_ns);
-        }
-        let mut command = Command { id: self.id, signer: NO_SIGNER, base: None, periods: 0..=0, action };
-        command.periods =
-            period + shift..=period + shift + count_valid_periods(command.is_immediate_trip(), self.period_ns) - 1;
-        command
-    }
-
-    /// Returns the first period in which a step accepts it, counted from time 0.
-    pub fn get_start(&self) -> Period {
-        self.start_period
-    }
-}
-
-/// Sorts `commands` by their starts and numbers them. Equal starts keep their order.
-pub(crate) fn order_commands(commands: &mut [ScheduledCommand]) {
-    commands.sort_by_key(ScheduledCommand::get_start);
-    commands.iter_mut().zip(1..).for_each(|(command, id)| command.id = id);
 }
 
 impl Scenario {

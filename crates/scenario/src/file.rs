@@ -1,10 +1,11 @@
 //! Parses and validates a scenario file. Every error names the key and its value.
 
-use crate::commands::{CommandTable, TripTable, order_commands};
+use crate::commands::{CommandTable, TripTable};
 use crate::events::EventTable;
 use crate::faults::{FaultTable, end_faults_at_restarts};
 use crate::random_faults::RandomFaultsTable;
 use crate::ranges::{Checked, DURATION_MS_MAX, check_optional, check_range, convert_duration, convert_time};
+use crate::scheduled_command::order_commands;
 use crate::*;
 use quorumloop_controller::commands::Action;
 use quorumloop_controller::{ParameterValues, ProfileBuilder, Registry, RideThroughSettings};

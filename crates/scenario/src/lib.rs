@@ -4,18 +4,20 @@ mod commands;
 mod events;
 mod faults;
 mod file;
+mod loops;
 mod names;
 mod random_faults;
 mod ranges;
+mod scheduled_command;
 
-pub use commands::ScheduledCommand;
 pub use file::ScenarioError;
+pub use loops::Loops;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
+pub use scheduled_command::ScheduledCommand;
 
 use quorumloop_controller::{Registration, RideThrough};
-use quorumloop_engine::{ExecutionMode, Shard, StepFailure, Timing};
+use quorumloop_engine::{ExecutionMode, StepFailure, Timing};
 use quorumloop_node::Polling;
-use quorumloop_protocol::LoopSet;
 use quorumloop_trace::TraceFile;
 use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Time};
 use serde::Deserialize;
@@ -78,26 +80,6 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Some of `faults` were drawn from the seed.
     pub has_random_faults: bool,
-}
-
-/// Sorted loop ids, or `None` for all loops.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Loops(pub Option<Vec<LoopId>>);
-
-impl Loops {
-    #[inline]
-    pub fn contains(&self, loop_id: LoopId) -> bool {
-        self.0.as_ref().is_none_or(|loops| loops.binary_search(&loop_id).is_ok())
-    }
-
-    /// Returns the members that belong to `shard`. The result may also contain indexes beyond its last loop.
-    pub fn select_in_shard(&self, shard: &Shard) -> LoopSet {
-        let Some(loops) = &self.0 else { return LoopSet::ALL };
-        let (mut selected, start) = (LoopSet::EMPTY, loops.partition_point(|&loop_id| loop_id < shard.loops.start));
-        let indexes = loops[start..].iter().map_while(|&loop_id| shard.find_loop_index(loop_id));
-        indexes.for_each(|index| selected.add_member(index));
-        selected
-    }
 }
 
 #[derive(Clone, Debug)]
