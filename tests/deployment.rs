@@ -42,6 +42,9 @@ mod missing_records;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/parameters.rs"]
 mod parameters;
+#[cfg(feature = "modules")]
+#[path = "deployment/modules.rs"]
+mod modules;
 #[path = "deployment/procedures.rs"]
 mod procedures;
 #[path = "deployment/real_devices.rs"]
@@ -191,6 +194,7 @@ impl Site {
     fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
         command.args(arguments.split(' ')).current_dir(&self.directory).env("QUORUMLOOP_CONFIG", "quorumloop.toml");
+        command.env("CACHE_DIRECTORY", self.get_path("cache"));
         command
     }
 

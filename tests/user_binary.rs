@@ -113,6 +113,14 @@ fn is_alive(pid: &Pid) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|text| !text.contains(") Z "))
 }
 
+/// Inverts the first byte of the ELF note of type 3 from "GNU".
+fn change_build_id(mut executable: Vec<u8>) -> Vec<u8> {
+    let offset =
+        executable.windows(8).position(|bytes| bytes == b"\x03\0\0\0GNU\0").expect("the linker adds a build id");
+    executable[offset + 8] ^= 0xff;
+    executable
+}
+
 struct Node(Child);
 
 impl Drop for Node {
@@ -153,6 +161,27 @@ fn run_test() {
     });
     let read_log = || fs::read_to_string(directory.join("replica0.log")).unwrap();
     assert!(!read_log().contains("step failed"), "{}", read_log());
+
+    // A rebuilt executable may hold another control law under the same version.
+    let rebuilt_path = directory.join("rebuilt");
+    fs::write(&rebuilt_path, change_build_id(fs::read(std::env::current_exe().unwrap()).unwrap())).unwrap();
+    fs::set_permissions(&rebuilt_path, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
+    let mut rebuilt = Command::new(rebuilt_path);
+    rebuilt
+        .args(["replica", "replica3"])
+        .current_dir(directory)
+        .env(CLI_VARIABLE, "1")
+        .env("QUORUMLOOP_CONFIG", "quorumloop.toml");
+    for (mut command, is_refused) in [(rebuilt, true), (create_command(directory, "replica replica3"), false)] {
+        _ = nodes[5].0.kill().and_then(|()| nodes[5].0.wait());
+        nodes[5] = Node(command.stderr(Stdio::null()).spawn().unwrap());
+        wait_until("only the same executable votes", || match is_refused {
+            true => read_log().contains("its controller differs"),
+            false => {
+                fetch_status()["nodes"].as_array().unwrap().iter().filter(|node| node["state"] == "voting").count() == 4
+            }
+        });
+    }
 
     // Killing the processes that execute a replica's steps fails no step.
     list_children(Pid::from_child(&nodes[2].0)).into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());

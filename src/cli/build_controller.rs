@@ -22,7 +22,7 @@ const OPTIONS: [&str; 8] = [
     "-mbulk-memory",
     "-mnontrapping-fptoint",
     "-nostartfiles",
-    "-Wl,--no-entry,--stack-first,--strip-all,-z,stack-size=1048576",
+    "-Wl,--no-entry,--stack-first,--strip-all,-z,stack-size=262144",
 ];
 
 #[derive(Args)]

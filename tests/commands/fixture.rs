@@ -8,6 +8,7 @@ pub const EXAMPLE: &str = include_str!("../../examples/c/pressure.c");
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
     command.args(arguments.split(' ')).current_dir(directory).env("QUORUMLOOP_CONFIG", "quorumloop.toml");
+    command.env("CACHE_DIRECTORY", env!("CARGO_TARGET_TMPDIR"));
     command
 }
 

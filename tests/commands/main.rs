@@ -4,5 +4,7 @@ mod controllers;
 mod crafted_recordings;
 mod dispatch;
 mod fixture;
+#[cfg(feature = "modules")]
+mod modules;
 mod stored_recordings;
 mod traces;

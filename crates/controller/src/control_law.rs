@@ -8,7 +8,7 @@ use zerocopy::FromBytes;
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, clear_zero_sign};
 use crate::commands::{self, Selection, StepTime, advance_commands};
 use crate::erased_controller::ErasedController;
-use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
+use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval, is_awaiting_retry};
 use crate::panics::catch_panic;
 use crate::parameters::{LoopProfiles, insert_parameters};
 use crate::{
@@ -130,8 +130,7 @@ impl ControlLaw {
         call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
     ) -> Result<(), StepError> {
         let selection = self.select_command(context, frames, state);
-        let is_skipped =
-            selection.is_tripped && context.period.saturating_sub(selection.epoch) < TRIP_ONLY_PERIOD_COUNT;
+        let is_skipped = selection.is_tripped && context.period.saturating_sub(selection.epoch) < TRIP_ONLY_PERIOD_COUNT;
         let result = self.advance_state(context, frames, &selection, state, setpoints, |state, input, setpoints| {
             // The controller sees a skipped step as it sees a failed one.
             if is_skipped { Err(StepError::Panic { message: String::new() }) } else { call(state, input, setpoints) }
@@ -240,8 +239,11 @@ impl ControlLaw {
             ages,
         };
         setpoints.copy_from_slice(&self.safe_values);
-        let result = call(controller_state, &input, setpoints).and_then(|()| canonicalize_setpoints(setpoints));
-        *failed_steps = if result.is_ok() { [0; _] } else { interval.encode_failure() };
+        let result = match is_awaiting_retry(*failed_steps, context) {
+            true => Err(StepError::OutOfFuel),
+            false => call(controller_state, &input, setpoints).and_then(|()| canonicalize_setpoints(setpoints)),
+        };
+        *failed_steps = result.as_ref().map_or_else(|error| interval.encode_failure(error), |()| [0; _]);
         result
     }
 

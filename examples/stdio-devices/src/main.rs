@@ -125,5 +125,7 @@ impl Devices for StandardStreams {
 }
 
 fn main() -> std::process::ExitCode {
-    quorumloop::run_cli_with_devices(&tank::create_registry(), &StandardStreams)
+    let mut registry = quorumloop::Registry::default();
+    registry.register(tank::LevelController, tank::create_tank, &["leak"]).expect("the description is valid");
+    quorumloop::run_cli_with_devices(&registry, &StandardStreams)
 }

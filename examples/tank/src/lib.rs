@@ -1,7 +1,7 @@
 //! Holds the level of a water tank with an inlet valve and a PI controller.
 
 use quorumloop::zerocopy::{FromBytes, Immutable, IntoBytes};
-use quorumloop::{Channel, CommandField, Controller, Description, Input, Plant, Registry, Setpoint, Source, math};
+use quorumloop::{Channel, CommandField, Controller, Description, Input, Plant, PlantSettings, Setpoint, Source, math};
 
 const LEVEL: usize = 0;
 const APPLIED_VALVE: usize = 1;
@@ -12,12 +12,12 @@ const PROPORTIONAL_GAIN_PER_M: f32 = 0.75;
 const INTEGRAL_GAIN_PER_M_S: f32 = 1.0;
 const LEVEL_AGE_MAX: u16 = 5;
 
-struct LevelController;
+pub struct LevelController;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[zerocopy(crate = "quorumloop::zerocopy")]
 #[repr(C)]
-struct LevelState {
+pub struct LevelState {
     integral: f32,
 }
 
@@ -58,7 +58,7 @@ impl Controller for LevelController {
 }
 
 /// The testbed's tank. With the valve open, it approaches `full_level_m` with a time constant of 1 s.
-struct Tank {
+pub struct Tank {
     level_m: f64,
     full_level_m: f64,
 }
@@ -78,9 +78,6 @@ impl Plant for Tank {
     }
 }
 
-pub fn create_registry() -> Registry {
-    let mut registry = Registry::default();
-    let create_tank = |_: &_| Tank { level_m: 0.0, full_level_m: 4.0 };
-    registry.register(LevelController, create_tank, &["leak"]).expect("the description is valid");
-    registry
+pub fn create_tank(_settings: &PlantSettings) -> Tank {
+    Tank { level_m: 0.0, full_level_m: 4.0 }
 }

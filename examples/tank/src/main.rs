@@ -1,5 +1,7 @@
 //! Every `quorumloop` command, for the controller `tank`.
 
 fn main() -> std::process::ExitCode {
-    quorumloop::run_cli(&tank::create_registry())
+    let mut registry = quorumloop::Registry::default();
+    registry.register(tank::LevelController, tank::create_tank, &["leak"]).expect("the description is valid");
+    quorumloop::run_cli(&registry)
 }

@@ -1,4 +1,4 @@
-//! The commands of docs/tutorial.md.
+//! The controller `tank` as native code, in a binary of its own.
 
 use std::process::Command;
 

@@ -111,10 +111,7 @@ impl<C: Controller> Guest<C> {
                     values: zerocopy::transmute_ref!(&*values),
                     ages: zerocopy::transmute_ref!(&exchange.ages[..values.len()]),
                 };
-                let (mut state, _) =
-                    C::State::read_from_prefix(&exchange.state).ok().expect("the node checks the size");
-                controller.step(&mut state, &input, setpoints);
-                exchange.state[..size_of::<C::State>()].copy_from_slice(state.as_bytes());
+                controller.step(cast_state(&mut exchange.state), &input, setpoints);
             }
             (Function::SafeSetpoints, _) => {
                 controller.write_safe_setpoints(&exchange.values[..setpoints.len()], setpoints)
@@ -166,6 +163,15 @@ impl<C: Controller> Guest<C> {
             description,
         }
     }
+}
+
+/// Two copies of the state would take a tenth of the inverter's step.
+#[expect(unsafe_code, reason = "zerocopy needs `KnownLayout` for this, which `Controller::State` does not require")]
+fn cast_state<State: FromBytes + IntoBytes>(bytes: &mut [u8]) -> &mut State {
+    let pointer = bytes.as_mut_ptr().cast::<State>();
+    assert!(pointer.is_aligned() && size_of::<State>() <= bytes.len(), "the state's alignment must be at most 64");
+    // SAFETY: the size and the alignment fit, any bytes are a `State`, and a `State` has no padding.
+    unsafe { &mut *pointer }
 }
 
 fn apply_parameters(controller: &impl Controller, exchange: &mut Exchange) -> bool {

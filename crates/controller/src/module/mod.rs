@@ -16,7 +16,7 @@ mod tables;
 pub use quorumloop_sandbox::Cache as ModuleCache;
 
 /// Increase it when the sandbox's rules stay, but a step can have another result: with other limits below, or other synthetic steps.
-const HOST_RULE_VERSION: u32 = 1;
+const HOST_RULE_VERSION: u32 = 2;
 const RULE_VERSION: u32 = HOST_RULE_VERSION << 16 | quorumloop_sandbox::RULE_VERSION;
 
 /// The fuel of a step, per nanosecond of the period. A processor uses 4 to 12 units per nanosecond.
@@ -25,8 +25,8 @@ const STEP_FUEL_PER_NS: u64 = 16;
 const QUERY_FUEL: u64 = 1 << 22;
 /// The fuel of code that runs only at a start, or only in a plant. It lasts about a second.
 const INITIALIZATION_FUEL: u64 = 1 << 32;
-/// The bytes by which the memory can grow in a step.
-const STEP_HEAP_SIZE: usize = 1 << 20;
+/// The bytes by which the memory can grow in a step. Each step scans one card per 256 bytes of the whole memory.
+const STEP_HEAP_SIZE: usize = 256 << 10;
 
 fn compute_step_fuel(period_ns: i64) -> u64 {
     (period_ns.clamp(0, 1 << 40) as u64 * STEP_FUEL_PER_NS).max(QUERY_FUEL)

@@ -272,6 +272,21 @@ fn a_step_that_fails_under_a_trip_outputs_the_trip_and_one_that_crashes_cannot_k
 }
 
 #[test]
+fn a_step_that_has_run_out_of_fuel_is_repeated_once_in_128_periods() {
+    let crash = StepError::Crash { signal: "a call of the controller" };
+    for is_state_lost in [false, true] {
+        let mut control_loop = Loop::new();
+        assert_eq!(control_loop.execute_step(1024, is_state_lost, None, Some(StepError::OutOfFuel)), Err(StepError::OutOfFuel));
+        assert_eq!(control_loop.execute_step(1100, false, None, Some(crash.clone())), Err(StepError::OutOfFuel));
+        assert_eq!(control_loop.clone().execute_step(1101, true, None, Some(crash.clone())), Err(crash.clone()));
+        let (mut tripped_loop, trip) = (control_loop.clone(), control_loop.sign_action(Action::Trip));
+        assert_eq!(tripped_loop.execute_step(1101, false, Some(&trip), Some(crash.clone())), Ok(TRIP_POWER));
+        assert_eq!(control_loop.execute_step(1151, false, None, None), Err(StepError::OutOfFuel));
+        assert!([1152, 1153].iter().all(|&period| control_loop.execute_step(period, false, None, None).is_ok()));
+    }
+}
+
+#[test]
 fn a_scheduled_trip_or_a_latching_fallback_that_is_due_in_an_outage_removes_the_later_commands() {
     let watchdog = Setting { fallback: Some(create_target(LATCHING_POWER)), ..create_timed_setting(10.0, 0, Some(50)) };
     for setting in [create_timed_setting(LATCHING_POWER, 50, None), watchdog] {

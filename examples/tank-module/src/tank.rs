@@ -1,0 +1,1 @@
+../../tank/src/lib.rs

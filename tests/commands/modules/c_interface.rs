@@ -1,0 +1,173 @@
+//! A C controller behaves alike as a module and as a shared library.
+
+use super::fixture::*;
+use crate::fixture::{EXAMPLE, compile_library};
+use quorumloop_controller::*;
+
+const OPTIONAL_FUNCTIONS: &str = r#"
+void quorumloop_get_plausible_range(uint32_t index, float *minimum, float *maximum) { if (index == 0) *minimum = -1, *maximum = 16; }
+bool quorumloop_is_channel_used(uint32_t index) { return index == 0; }
+uint32_t quorumloop_get_age_limit_ms(uint32_t index) { return 300 + index; }
+bool quorumloop_is_latching_command(const float *values) { return values[0] == 1; }
+void quorumloop_get_trip_range(uint32_t index, float *minimum, float *maximum) { *minimum = -2, *maximum = -1; }
+void quorumloop_write_trip_setpoints(float *setpoints) { setpoints[0] = -1; }
+void quorumloop_write_unknown_state_setpoints(float *setpoints) { setpoints[0] = -2; }
+static void keep_trip(float *held) { if (held[0] > 0) held[0] = 0; }
+const quorumloop_condition *quorumloop_get_conditions(size_t *count) {
+    static const quorumloop_condition CONDITIONS[] = {{"saturated", "at {gain}", true, 3, 63}};
+    return *count = 1, CONDITIONS;
+}
+const quorumloop_parameter *quorumloop_get_parameters(size_t *count) {
+    static const quorumloop_parameter PARAMETERS[] = {{"gain", "pu", 0, 4, 1.5}, {"offset", 0, -1, 1, 0.25}};
+    return *count = 2, PARAMETERS;
+}
+const char *quorumloop_apply_parameters(const double *parameters, int64_t period_ns, const quorumloop_limits *limits) {
+    limits->command_ranges[0].maximum = 4 + parameters[0];
+    limits->plausible_ranges[0].maximum += parameters[1];
+    limits->age_limits_ms[1] = period_ns / 1000;
+    return parameters[0] < parameters[1] ? "gain is below offset" : 0;
+}
+void quorumloop_set_plant_parameters(void *state, const double *parameters) { *(double *)state = parameters[0]; }
+bool quorumloop_convert_state(void *state, const quorumloop_stored_state *stored) {
+    *(float *)state = stored->loop_id + stored->size + stored->stored_period_ns / stored->period_ns + ((const char *)stored->bytes)[3];
+    return stored->version == 1;
+}
+"#;
+const STATEMENTS: &str = "if (input->loop_id == 1) {
+    setpoints[0] = input->period + 2 * input->elapsed_periods + 4 * input->is_state_lost + 8 * input->is_gap_unknown + input->ages[0]
+        + input->parameters[0] * input->values[0] + input->parameters[1] + (input->command ? input->command[0] : 0) + input->period_ns;
+    return;
+}";
+
+pub fn create_closed_loop(registration: &Registration) -> ClosedLoop {
+    let plant = registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
+    ClosedLoop::new(registration.program.clone(), plant, 0, PERIOD_NS)
+}
+
+#[expect(unsafe_code, reason = "this is the C boundary")]
+fn load_both_forms(source: &str) -> [Registration; 2] {
+    let directory = tempfile::tempdir().unwrap();
+    compile_library(directory.path(), source);
+    // SAFETY: this test has written the library.
+    [unsafe { Registration::load_library(&directory.path().join("libpressure.so")) }.unwrap(), load_source(source)]
+}
+
+fn create_complete_source() -> String {
+    let source = edit_example("static void keep_trip(float *held);", STATEMENTS);
+    source.replace(".step = step,", ".step = step, .write_safe_setpoints = keep_trip,") + OPTIONAL_FUNCTIONS
+}
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn every_declaration_and_optional_function_gives_the_result_of_the_library() {
+    let [library, module] = load_both_forms(&create_complete_source()).map(|registration| {
+        let (program, mut held) = (&registration.program, [[0.5], [-1.0]]);
+        held.iter_mut().for_each(|held| program.write_safe_setpoints(held));
+        let create_profile = |gain: f64| {
+            let values = ParameterValues::from([("gain".into(), gain)]);
+            let mut builder = ProfileBuilder::new(program, PERIOD_NS);
+            builder.add_loops(&[&values], &[0]).map(|()| format!("{:?}", builder.build_program().get_profile(0)))
+        };
+        let mut states = [(); 2].map(|()| vec![0; program.get_state_size()]);
+        let [stored, state] = &mut states;
+        stored[program.get_controller_state_offset() + 3] = 63;
+        let conditions =
+            Vec::from_iter(program.get_conditions().list_conditions(program.get_conditions().read_mask(stored)));
+        let stored_controller = &program.get_identity();
+        let conversion = Conversion {
+            loop_id: 5,
+            stored_controller,
+            stored_period_ns: 3 * PERIOD_NS,
+            period_ns: PERIOD_NS,
+            retention: None,
+        };
+        program.convert_state(&conversion, stored, state).unwrap();
+        format!(
+            "{:#?}",
+            (
+                (
+                    program.get_description(),
+                    program.get_plausible_ranges(),
+                    &registration.event_kinds,
+                    conditions,
+                    held
+                ),
+                (
+                    [0, 1].map(|index| program.is_channel_used(index)),
+                    [1.0, 2.0].map(|value| program.is_latching_command(&[value]))
+                ),
+                (
+                    program.get_trip_setpoints(),
+                    program.get_unknown_state_setpoints(),
+                    [-1.5, 0.5].map(|value| program.is_trip(0, value))
+                ),
+                (
+                    [2.0, 0.0].map(create_profile),
+                    &state[program.get_controller_state_offset()..][..4] == 75_f32.to_le_bytes()
+                ),
+            )
+        )
+    });
+    assert_eq!(module, library);
+    assert!(
+        module.contains("gain is below offset") && module.contains("16.25") && module.ends_with("true,\n    ),\n)"),
+        "{module}"
+    );
+}
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn steps_and_plants_give_the_bits_of_the_library() {
+    for (source, loop_id) in [(EXAMPLE.into(), 0), (create_complete_source(), 1)] {
+        let [library, module] = load_both_forms(&source).map(|registration| {
+            let mut closed_loop = create_closed_loop(&registration);
+            closed_loop.context.loop_id = loop_id;
+            closed_loop.plant.set_parameters(&[3.0, 0.0]);
+            Vec::from_iter((0..1000).map(|period| {
+                match period {
+                    300 => closed_loop.plant.start_event(&registration.event_kinds[0]),
+                    500 => closed_loop.command = Some(vec![5.0]),
+                    700 => closed_loop.skip_period(),
+                    _ => {}
+                }
+                closed_loop.run_period().unwrap();
+                (closed_loop.readings.clone(), closed_loop.applied.clone())
+            }))
+        });
+        assert!(module == library && module[299] != module[999], "loop_id={loop_id}");
+    }
+}
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn constructors_the_heap_and_tables_of_first_use_work() {
+    let declarations = "#include <math.h>\n#include <stdlib.h>\nstatic float *volatile large_table, *volatile lazy_table;
+        __attribute__((constructor)) static void create_table(void) { large_table = malloc(8 << 20); large_table[2000000] = 2; }";
+    let statements = "if (!lazy_table) {
+            lazy_table = malloc(2 << 20);
+            for (int index = 0; index < 500000; index++) lazy_table[index] = sinf(index) + input->period_ns;
+        }
+        float *volatile scratch = malloc(190000), *volatile excess = malloc(2 << 20);
+        setpoints[0] = large_table[2000000] + lazy_table[0] + (scratch != 0) + (excess != 0) * (input->period < 9);
+        return;";
+    let registration = load_source(&edit_example(declarations, statements));
+    let mut closed_loop = create_closed_loop(&registration);
+    for period_ns in [1_000_000, 1_000_000, 100_000] {
+        closed_loop.context.period_ns = period_ns;
+        assert_eq!(closed_loop.execute_step(), Ok(vec![period_ns as f32 + 3.0]));
+    }
+}
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn a_failure_of_the_safe_setpoints_gives_the_declared_ones() {
+    for failure in ["for (;;) ++*(volatile float *)held;", "__builtin_trap();"] {
+        let source = edit_example(&format!("static void fail(float *held) {{ held[0] = 1; {failure} }}"), "");
+        let (program, mut held) = (
+            load_source(&source.replace(".step = step,", ".step = step, .write_safe_setpoints = fail,")).program,
+            [0.5],
+        );
+        program.write_safe_setpoints(&mut held);
+        assert_eq!(held, [0.0]);
+    }
+}

@@ -1,0 +1,9 @@
+//! Controllers as WebAssembly modules. The ignored tests need `scripts/install-wasm-toolchains`, and `.ci/run modules` runs them.
+
+mod c_interface;
+mod command_line;
+mod fixture;
+mod isolation;
+mod refusals;
+mod rust_modules;
+mod suspension;
