@@ -39,12 +39,12 @@ mod logs;
 mod loop_time;
 #[path = "deployment/missing_records.rs"]
 mod missing_records;
-#[cfg(target_arch = "x86_64")]
-#[path = "deployment/parameters.rs"]
-mod parameters;
 #[cfg(feature = "modules")]
 #[path = "deployment/modules.rs"]
 mod modules;
+#[cfg(target_arch = "x86_64")]
+#[path = "deployment/parameters.rs"]
+mod parameters;
 #[path = "deployment/procedures.rs"]
 mod procedures;
 #[path = "deployment/real_devices.rs"]

@@ -115,7 +115,7 @@ impl ControlLaw {
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
         self.execute_step_with(context, frames, state, setpoints, |state, input, setpoints| {
-            self.controller.step(self, state, input, setpoints)
+            self.controller.step(state, input, setpoints)
         })
     }
 
@@ -130,7 +130,8 @@ impl ControlLaw {
         call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
     ) -> Result<(), StepError> {
         let selection = self.select_command(context, frames, state);
-        let is_skipped = selection.is_tripped && context.period.saturating_sub(selection.epoch) < TRIP_ONLY_PERIOD_COUNT;
+        let is_skipped =
+            selection.is_tripped && context.period.saturating_sub(selection.epoch) < TRIP_ONLY_PERIOD_COUNT;
         let result = self.advance_state(context, frames, &selection, state, setpoints, |state, input, setpoints| {
             // The controller sees a skipped step as it sees a failed one.
             if is_skipped { Err(StepError::Panic { message: String::new() }) } else { call(state, input, setpoints) }
@@ -176,7 +177,7 @@ impl ControlLaw {
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
         self.execute_command_step_with(context, frames, command, state, setpoints, |state, input, setpoints| {
-            self.controller.step(self, state, input, setpoints)
+            self.controller.step(state, input, setpoints)
         })
     }
 

@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::control_law::ControlLaw;
 use crate::module_interface::Module;
 use crate::panics::catch_panic;
 use crate::{Condition, Controller, Input, LoopLimits, Parameter, StepError, StoredState};
@@ -44,7 +43,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
-    fn step(&self, law: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError>;
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError>;
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
     /// `None` unless the controller is a library of its own.
     fn hash_global_variables(&self) -> Option<u64> {
@@ -126,7 +125,7 @@ impl<C: Controller> ErasedController for NativeController<C> {
         state.copy_from_slice(self.0.get_demonstration_state(loop_id).as_bytes());
     }
 
-    fn step(&self, _: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
         let mut aligned_state = C::State::read_from_bytes(state).expect("Program checks the state size");
         catch_panic(|| self.0.step(&mut aligned_state, input, setpoints))?;
         if are_finite(setpoints) {

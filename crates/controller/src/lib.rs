@@ -25,6 +25,7 @@ mod parameters;
 mod profile_builder;
 mod program;
 mod registry;
+mod revision;
 mod ride_through;
 mod step;
 mod trips;

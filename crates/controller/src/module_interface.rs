@@ -3,8 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::control_law::ControlLaw;
-use crate::{Program, Step, StepError, StepLimits};
+use crate::{Step, StepError, StepLimits};
 
 /// The SHA-256 of a module's file, which names it.
 pub type ModuleHash = [u8; 32];
@@ -13,8 +12,8 @@ pub(crate) trait Module {
     fn get_hash(&self) -> ModuleHash;
     /// The version of the rules that decide whether a step fails.
     fn get_rule_version(&self) -> u32;
-    fn create_runner(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>>;
-    fn create_probe(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>>;
+    fn create_runner(&self, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>>;
+    fn create_probe(&self, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>>;
 }
 
 /// The part of a [`StepRunner`](crate::StepRunner) for a module.
@@ -31,21 +30,9 @@ pub trait ModuleProbe {
     /// Undoes all earlier steps, as a replica does before each one.
     fn restore_memory(&mut self);
 
-    /// Like [`Program::execute_step_with_command`], on the memory as the last step has left it. Returns the fuel used.
+    /// Like [`Program::execute_step_with_command`](crate::Program::execute_step_with_command), on the memory as the last step has left it. Returns the fuel used.
     fn execute_step(&mut self, step: Step, command: Option<&[f32]>) -> Result<u64, StepError>;
 
     /// Returns the module's memory.
     fn get_memory(&self) -> &[u8];
-}
-
-impl Program {
-    /// Returns `None` unless the controller is a WebAssembly module.
-    pub fn get_module_hash(&self) -> Option<ModuleHash> {
-        self.law.controller.get_module().map(Module::get_hash)
-    }
-
-    /// Returns `None` unless the controller is a WebAssembly module. The probe has the period of [`with_period`](Self::with_period).
-    pub fn create_module_probe(&self) -> Option<io::Result<Box<dyn ModuleProbe>>> {
-        Some(self.law.controller.get_module()?.create_probe(&self.law, self.isolation.factory.period_ns))
-    }
 }

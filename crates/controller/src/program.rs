@@ -3,6 +3,7 @@
 mod calls;
 mod commands;
 mod conversion;
+mod module;
 mod revision;
 
 pub use conversion::StoredParts;
@@ -69,7 +70,7 @@ impl Program {
         let (isolations, initial_state) = (Arc::new(Isolations::default()), InitialState::Deployment);
         let isolation = isolations.get_isolation(&law, DEFAULT_PERIOD_NS);
         Ok(Self {
-            revision: revision::compute_revision(&law),
+            revision: crate::revision::compute_revision(&law),
             is_isolated: law.controller.get_module().is_none(),
             law,
             isolation,

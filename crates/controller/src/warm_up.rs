@@ -182,7 +182,7 @@ pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Ite
                 }
             };
             ((warm_up.skipped_steps >> index) & 1 == 0).then(|| {
-                let result = law.controller.step(law, state, input, setpoints);
+                let result = law.controller.step(state, input, setpoints);
                 result.and_then(|()| catch_panic(|| write_safe_setpoints(setpoints))).err().map(|_| index)
             })
         })

@@ -54,6 +54,9 @@ fn load_both_forms(source: &str) -> [Registration; 2] {
 
 fn create_complete_source() -> String {
     let source = edit_example("static void keep_trip(float *held);", STATEMENTS);
+    let names = ["get_parameters", "apply_parameters", "set_plant_parameters"];
+    let source =
+        names.iter().fold(source, |source, name| source.replace(&format!("quorumloop_{name}("), &format!("{name}(")));
     source.replace(".step = step,", ".step = step, .write_safe_setpoints = keep_trip,") + OPTIONAL_FUNCTIONS
 }
 
@@ -122,7 +125,7 @@ fn steps_and_plants_give_the_bits_of_the_library() {
         let [library, module] = load_both_forms(&source).map(|registration| {
             let mut closed_loop = create_closed_loop(&registration);
             closed_loop.context.loop_id = loop_id;
-            closed_loop.plant.set_parameters(&[3.0, 0.0]);
+            closed_loop.plant.set_parameters(&[1.0, 7.0]);
             Vec::from_iter((0..1000).map(|period| {
                 match period {
                     300 => closed_loop.plant.start_event(&registration.event_kinds[0]),

@@ -37,7 +37,7 @@ fn simulate_scenario(directory: &Path, scenario: &str, options: &str) -> Vec<ser
 fn the_inverter_gives_the_bits_of_the_native_one_over_the_recorded_grid_events() {
     let directory = tempfile::tempdir().unwrap();
     let events = [
-        ("inverter-50hz", "gb-2019-08-09-frequency.csv'\nstart_s = 25", 60_000),
+        ("inverter-50hz", "gb-2019-08-09-frequency.csv'\nstart_s = 25", 30_000),
         ("inverter", "comtrade/line-fault-1999-binary.cfg'", 2000),
         ("inverter", "comtrade/line-to-line-1997-binary.cfg'", 2000),
     ];

@@ -66,9 +66,10 @@ impl<C: Controller> Guest<C> {
         match Function::try_read_from_bytes(function.as_bytes()).expect("the node uses this version of the interface") {
             Function::LocateExchange => exchange.addr() as u32,
             Function::Initialize => {
-                // SAFETY: a panic ends the call with a trap, so no other reference to the exchange is used again.
-                std::panic::set_hook(Box::new(|info| unsafe {
-                    write_message(&mut *(&raw mut EXCHANGE), &describe_panic(info))
+                std::panic::set_hook(Box::new(|info| {
+                    let exchange = &raw mut EXCHANGE;
+                    // SAFETY: a panic ends the call with a trap, so no other reference to the exchange is used again.
+                    write_message(unsafe { &mut *exchange }, &describe_panic(info));
                 }));
                 // SAFETY: no other call is running.
                 unsafe { GUEST = Box::into_raw(Box::new(create_guest())).cast() };

@@ -13,7 +13,6 @@ use super::guarded_buffer::{call_with_guarded_copies, widen_guards};
 use crate::CHANNEL_COUNT_MAX;
 use crate::DEFAULT_AGE_LIMIT_MS;
 use crate::StepError;
-use crate::control_law::ControlLaw;
 use crate::erased_controller::{CodeIdentity, ErasedController, are_finite};
 use crate::panics::catch_panic;
 use crate::{Condition, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, math};
@@ -166,7 +165,7 @@ impl ErasedController for LibraryController {
         }
     }
 
-    fn step(&self, _: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
         let mut values = ArrayVec::<f32, CHANNEL_COUNT_MAX>::new();
         let mut ages = ArrayVec::<u16, CHANNEL_COUNT_MAX>::new();
         values.extend(input.values.iter().map(|value| value.get()));

@@ -32,9 +32,8 @@ impl StepRunner {
         if program.is_isolated() {
             pool.start_processes(&program.isolation.factory)?;
         }
-        let (law, period_ns) = (&program.law, program.isolation.factory.period_ns);
-        let module_runner =
-            law.controller.get_module().map(|module| module.create_runner(law, period_ns)).transpose()?;
+        let (module, period_ns) = (program.law.controller.get_module(), program.isolation.factory.period_ns);
+        let module_runner = module.map(|module| module.create_runner(period_ns)).transpose()?;
         Ok(Self {
             module_runner,
             program: program.clone(),

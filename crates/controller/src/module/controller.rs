@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use quorumloop_controller_api::module_abi::{Declaration, Function, Header};
 use quorumloop_sandbox::Snapshot;
@@ -31,6 +31,8 @@ pub struct ModuleController {
     /// By the length of the period: with the tables that steps compute on first use.
     step_images: Mutex<BTreeMap<i64, Arc<Image>>>,
     cache: ModuleCache,
+    /// The law that owns this controller. The loader sets it.
+    pub law: Arc<OnceLock<Weak<ControlLaw>>>,
 }
 
 /// The callers of these functions catch a panic, as that of a native controller.
@@ -40,7 +42,11 @@ fn unwrap_result<T>(result: Result<T, StepError>) -> T {
 
 impl ModuleController {
     pub fn new(hash: ModuleHash, declaration: Declaration, image: Arc<Image>, cache: ModuleCache) -> Self {
-        Self { hash, declaration, image, step_images: Mutex::default(), cache }
+        Self { hash, declaration, image, step_images: Mutex::default(), cache, law: Arc::default() }
+    }
+
+    fn get_law(&self) -> Arc<ControlLaw> {
+        self.law.get().and_then(Weak::upgrade).expect("only its law calls a controller")
     }
 
     pub fn check_initial_states(&self) -> Result<(), String> {
@@ -61,13 +67,14 @@ impl ModuleController {
         })
     }
 
-    fn get_step_image(&self, law: &ControlLaw, period_ns: i64) -> io::Result<Arc<Image>> {
+    fn get_step_image(&self, period_ns: i64) -> io::Result<Arc<Image>> {
         let mut images = lock_mutex(&self.step_images);
         if let Some(image) = images.get(&period_ns) {
             return Ok(image.clone());
         }
         let key = format!("tables {:02x?} rules {RULE_VERSION} period {period_ns}", self.hash);
-        let compute_bytes = || compute_tables(law, &self.image, period_ns).map(|snapshot| snapshot.encode_bytes());
+        let compute_bytes =
+            || compute_tables(&self.get_law(), &self.image, period_ns).map(|snapshot| snapshot.encode_bytes());
         let snapshot = Snapshot::decode_bytes(&self.cache.get_value(&key, compute_bytes)?);
         let snapshot = snapshot.ok_or_else(|| io::Error::other("the module's cached snapshot is invalid"))?;
         let image = Image::new(self.image.code.clone(), snapshot, self.image.layout);
@@ -84,12 +91,12 @@ impl Module for ModuleController {
         RULE_VERSION
     }
 
-    fn create_runner(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>> {
-        Ok(Arc::new(Runner::new(law.clone(), self.get_step_image(law, period_ns)?, compute_step_fuel(period_ns))?))
+    fn create_runner(&self, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>> {
+        Ok(Arc::new(Runner::new(self.get_law(), self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
     }
 
-    fn create_probe(&self, law: &Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>> {
-        Ok(Box::new(Probe::new(law.clone(), &*self.get_step_image(law, period_ns)?, compute_step_fuel(period_ns))?))
+    fn create_probe(&self, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>> {
+        Ok(Box::new(Probe::new(self.get_law(), &*self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
     }
 }
 
@@ -160,8 +167,8 @@ impl ErasedController for ModuleController {
         result.unwrap_or_else(|error| panic!("loop {loop_id} has no initial state: {error}"));
     }
 
-    fn step(&self, law: &ControlLaw, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
-        let image = self.get_step_image(law, input.period_ns).map_err(|_| INSTANCE_ERROR)?;
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
+        let image = self.get_step_image(input.period_ns).map_err(|_| INSTANCE_ERROR)?;
         let fuel_limit = compute_step_fuel(input.period_ns);
         image
             .use_instance(|instance| image.layout.execute_step(instance, fuel_limit, (state, input, setpoints)))

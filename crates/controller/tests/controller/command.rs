@@ -276,7 +276,10 @@ fn a_step_that_has_run_out_of_fuel_is_repeated_once_in_128_periods() {
     let crash = StepError::Crash { signal: "a call of the controller" };
     for is_state_lost in [false, true] {
         let mut control_loop = Loop::new();
-        assert_eq!(control_loop.execute_step(1024, is_state_lost, None, Some(StepError::OutOfFuel)), Err(StepError::OutOfFuel));
+        assert_eq!(
+            control_loop.execute_step(1024, is_state_lost, None, Some(StepError::OutOfFuel)),
+            Err(StepError::OutOfFuel)
+        );
         assert_eq!(control_loop.execute_step(1100, false, None, Some(crash.clone())), Err(StepError::OutOfFuel));
         assert_eq!(control_loop.clone().execute_step(1101, true, None, Some(crash.clone())), Err(crash.clone()));
         let (mut tripped_loop, trip) = (control_loop.clone(), control_loop.sign_action(Action::Trip));

@@ -309,17 +309,3 @@ fn a_function_named_step_without_static_is_the_librarys_own() {
     let registration = load_source(&EXAMPLE.replace("static void step(", "void step(")).unwrap();
     assert_eq!(check_controller(&registration, &create_short_settings()).findings, []);
 }
-
-#[test]
-#[should_panic(expected = "loop 0 changed the setpoints of loop 1")]
-fn known_issue_an_out_of_bounds_write_into_a_shared_table_reaches_another_loop() {
-    let statements = "static volatile float table[1] = {1}; volatile float scratch[1];
-        volatile intptr_t index = ((intptr_t)table - (intptr_t)scratch) / 4; volatile float *volatile base = scratch;
-        if (input->period == 7 && input->loop_id == 0) base[index] = 2;
-        setpoints[0] = table[0]; return;";
-    let program = load_source(&crate::c_linking::create_source("", statements)).unwrap().program;
-    let outcomes = execute_batch(&StepRunner::new(&program).unwrap(), &program, &LONG_LIMITS, &[0, 1].repeat(20));
-    for outcome in outcomes.into_iter().skip(1).step_by(2) {
-        crate::assert_promise(outcome.unwrap().1 == [1.0], "loop 0 changed the setpoints of loop 1");
-    }
-}

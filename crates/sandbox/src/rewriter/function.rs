@@ -7,8 +7,9 @@ use wasm_encoder::reencode::Reencode;
 use wasm_encoder::{BlockType, BranchHint, Function, InstructionSink, ValType};
 use wasmparser::Operator::{self, *};
 
+use super::items::{AddedItems, ItemEncoder, REFILL_FUNCTION_INDEX, Result, create_control_argument};
+use super::nan;
 use super::survey::SurveyedFunction;
-use super::{AddedItems, ItemEncoder, REFILL_FUNCTION_INDEX, Result, create_control_argument, nan};
 use crate::layout::{CALL_DEPTH_MAX, CARD_SHIFT, CARDS_OFFSET, DEPTH_FLAG_OFFSET};
 
 /// `memory.copy` and `memory.fill` cost one unit of fuel per `1 << BULK_COST_SHIFT` bytes.

@@ -1,14 +1,15 @@
 //! Validates a module, and rewrites it at load time. This is trusted code: replicas agree only if it is right.
 
 mod function;
+mod items;
 mod nan;
 mod survey;
 
-use wasm_encoder::reencode::{self, Reencode};
+use wasm_encoder::reencode::Reencode;
 use wasm_encoder::{
     BlockType, BranchHints, CodeSection, ConstExpr, ElementSection, EntityType, ExportKind, ExportSection, Function,
-    FunctionSection, GlobalSection, GlobalType, ImportSection, MemArg, MemorySection, MemoryType, TableSection,
-    TypeSection, ValType,
+    FunctionSection, GlobalSection, GlobalType, ImportSection, MemorySection, MemoryType, TableSection, TypeSection,
+    ValType,
 };
 
 use crate::Snapshot;
@@ -16,20 +17,12 @@ use crate::layout::{
     CONTROL_EXPORT, CONTROL_MEMORY_SIZE, GLOBAL_SLOT_SIZE, GLOBALS_OFFSET, MEMORY_EXPORT, MEMORY_SIZE_MAX, RUN_EXPORT,
     WASM_PAGE_SIZE,
 };
+use items::{AddedItems, ItemEncoder, Result, create_control_argument};
 use survey::Survey;
+pub use survey::{ENTRY_NAME, MODULE_SIZE_MAX};
 
 /// Increase it with each change of the rewritten code. Fuel counts may differ between two versions, and so may cached code.
 pub const RULE_VERSION: u32 = 1;
-/// The most bytes that a module's file can have.
-pub const MODULE_SIZE_MAX: usize = 4 << 20;
-/// The only export that is used: a function from `i32` to `i32`.
-pub const ENTRY_NAME: &str = "quorumloop_call_v1";
-
-/// The import `(fuel: i64) -> i64`, which is called with a negative count. It precedes the module's own functions.
-const REFILL_FUNCTION_INDEX: u32 = 0;
-
-type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
-
 /// The result of [`rewrite_module`].
 pub struct RewrittenModule {
     /// A module without data segments, for [`compile_module`](crate::compile_module).
@@ -45,30 +38,6 @@ pub fn rewrite_module(bytes: &[u8]) -> std::result::Result<RewrittenModule, Stri
         Result::Ok(RewrittenModule { bytes: encode_module(&survey)?, snapshot: survey.create_snapshot() })
     };
     rewrite().map_err(|error| error.to_string())
-}
-
-/// Copies items of the module, whose functions follow the added import.
-struct ItemEncoder;
-
-impl Reencode for ItemEncoder {
-    type Error = std::convert::Infallible;
-
-    fn function_index(&mut self, index: u32) -> std::result::Result<u32, reencode::Error> {
-        Ok(index + 1)
-    }
-}
-
-/// The indexes of the items that follow the module's own.
-#[derive(Clone, Copy)]
-struct AddedItems {
-    fuel_global: u32,
-    depth_global: u32,
-    page_count_global: u32,
-    grow_function: u32,
-}
-
-fn create_control_argument(offset: usize) -> MemArg {
-    MemArg { offset: offset as u64, align: 0, memory_index: 1 }
 }
 
 fn add_type(types: &mut TypeSection, parameters: &[ValType], results: &[ValType]) -> u32 {

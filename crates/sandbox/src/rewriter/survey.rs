@@ -6,9 +6,14 @@ use wasmparser::{
     Table, ValidPayload, Validator, ValidatorResources, WasmFeatures,
 };
 
-use super::{ENTRY_NAME, MODULE_SIZE_MAX, Result};
+use super::items::Result;
 use crate::Snapshot;
 use crate::layout::{GLOBAL_SLOT_COUNT_MAX, GLOBAL_SLOT_SIZE, MEMORY_SIZE_MAX, WASM_PAGE_SIZE};
+
+/// The most bytes that a module's file can have.
+pub const MODULE_SIZE_MAX: usize = 4 << 20;
+/// The only export that is used: a function from `i32` to `i32`.
+pub const ENTRY_NAME: &str = "quorumloop_call_v1";
 
 /// Only with these can no instruction have an unspecified result, apart from the bits of NaN.
 const FEATURES: WasmFeatures = WasmFeatures::LIME1.union(WasmFeatures::BULK_MEMORY).union(WasmFeatures::SIMD);

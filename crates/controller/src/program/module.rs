@@ -1,0 +1,18 @@
+//! What a program offers if its controller is a WebAssembly module.
+
+use std::io;
+
+use crate::module_interface::Module;
+use crate::{ModuleHash, ModuleProbe, Program};
+
+impl Program {
+    /// Returns `None` unless the controller is a WebAssembly module.
+    pub fn get_module_hash(&self) -> Option<ModuleHash> {
+        self.law.controller.get_module().map(Module::get_hash)
+    }
+
+    /// Returns `None` unless the controller is a WebAssembly module. The probe has the period of [`with_period`](Self::with_period).
+    pub fn create_module_probe(&self) -> Option<io::Result<Box<dyn ModuleProbe>>> {
+        Some(self.law.controller.get_module()?.create_probe(self.isolation.factory.period_ns))
+    }
+}
