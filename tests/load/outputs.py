@@ -64,9 +64,11 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
         if newest and parent_period < newest.period:
             if newest.epoch == epoch:
                 record.report("rollback within an epoch", time_ns, text)
-            check_rollback(
-                record, loop, output._replace(time=epoch_times[epoch]), parent_period, newest.period - parent_period
-            )
+            # The controller's state does not show the steps that a trip has skipped.
+            next_period = min(other for other in by_period if other > parent_period)
+            kept_period = max(trip_periods.intersection(range(parent_period, next_period)), default=parent_period)
+            first_output = output._replace(time=epoch_times[epoch])
+            check_rollback(record, loop, first_output, kept_period, newest.period - parent_period)
         if newest and newest.epoch != epoch:
             record.counts["new epochs of loops"] += 1
             if parent and not values[IS_STATE_LOST] and parent.epoch != epoch:
