@@ -42,6 +42,8 @@ The price: an ordinary command cannot rescue a loop whose every step crashes, be
 
 - The inverter's time and command parts take 559 bytes instead of 212, and a frame 102 instead of 49. A step without a frame reads 2 cache lines of them.
 - A loop keeps 5 pending commands instead of 16, and of concurrent commands for one loop, each 250 ms accepts one.
+- `dispatch --all` for 2,000 `droop` loops at a period of 40 ms, with all nodes on 4 cores of a busy host, took 0.66 to 0.80 s and one period in 5 runs of a development build.
+  Release 0.4.0 took 1.55 to 1.94 s, spread over 2 or 3 periods. At 2 ms with 5 workers per replica, both versions overloaded a host of 32 cores before any command, so that case is not measured.
 - The Rust client's `SignedCommand` could not stay, because nothing can be signed before the state is read.
 - The commit that changed the rule deleted 3,174 lines of product code and added 3,313, including the conversion of old states, `trip`, `reset`, `--json`
   and pending commands in `status`. In tests it deleted 800 and added 738.

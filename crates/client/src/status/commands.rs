@@ -2,12 +2,12 @@
 
 use super::verdict::NodeReports;
 use crate::dispatch::{CommandReport, LoopCommands, describe_loops};
-use crate::report::{NodeReport, fetch_reports};
+use crate::report::NodeReport;
 use quorumloop_configuration::Configuration;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// The name and the value of each command field.
 type NamedValues = Vec<(String, f32)>;
@@ -63,19 +63,6 @@ pub struct PendingState {
     /// `None` while the loop's time is unknown.
     pub start_period: Option<Period>,
     pub starts_in_s: Option<i64>,
-}
-
-/// Asks only the replicas of `loops`. The state of another loop may be unknown.
-pub fn fetch_commands(configuration: &Configuration, loops: impl Iterator<Item = LoopId>) -> Vec<CommandGroup> {
-    let shards = loops.filter_map(|loop_id| configuration.cluster.find_shard(loop_id));
-    let node_ids: BTreeSet<_> = shards.flat_map(|shard| shard.replicas.iter().copied()).collect();
-    let nodes: Vec<_> = node_ids.into_iter().map(|node_id| configuration.get_node(node_id)).collect();
-    let responses = fetch_reports(configuration, &nodes);
-    let mut reports = vec![None; configuration.get_node_id_end()];
-    for (node, response) in nodes.iter().zip(&responses) {
-        reports[usize::from(node.id)] = response.as_ref().ok();
-    }
-    group_commands(configuration, &reports)
 }
 
 /// `reports` is indexed by node id. If the controller takes no commands, the result has only the tripped loops.

@@ -6,7 +6,7 @@ mod stop_hazard;
 mod table;
 mod verdict;
 
-pub use commands::{AgreedCommands, CommandGroup, CommandState, PendingState, fetch_commands};
+pub use commands::{AgreedCommands, CommandGroup, CommandState, PendingState};
 pub use table::write_table;
 pub use verdict::State;
 

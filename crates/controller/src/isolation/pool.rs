@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use super::exchange::get_slot_size;
@@ -61,13 +60,10 @@ impl Pool {
     }
 
     /// See [`StepRunner::continue_initialization`](crate::StepRunner::continue_initialization).
-    pub fn continue_initialization(&mut self, factory: &ProcessFactory, time_slice: i64) -> bool {
+    pub fn continue_initialization(&mut self, time_slice: i64) -> bool {
         let Some(mut execution) = self.initializing.take() else { return false };
         match execution.run_slice(time_slice) {
-            Some(Ok(())) => {
-                self.return_process(execution.process);
-                factory.initialization_count.fetch_add(1, Relaxed);
-            }
+            Some(Ok(())) => self.return_process(execution.process),
             None if !execution.has_timed_out(INITIALIZATION_TIMEOUT) => self.initializing = Some(execution),
             Some(Err(_)) | None => {}
         }

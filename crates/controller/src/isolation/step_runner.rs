@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::function::Function;
 use super::pool::{Pool, SharedPool, execute_batch};
@@ -75,7 +74,7 @@ impl StepRunner {
     /// Gives `time_slice` to a step that has timed out, because it may be computing a table on first use. If it returns,
     /// its process executes the later steps. Returns false if there is no such step. Call it in idle time.
     pub fn continue_initialization(&self, time_slice: i64) -> bool {
-        lock_mutex(&self.pool).continue_initialization(&self.program.isolation.factory, time_slice)
+        lock_mutex(&self.pool).continue_initialization(time_slice)
     }
 }
 
@@ -92,13 +91,5 @@ pub fn execute_in_sequence(limits: &StepLimits, steps: &mut [Step], mut execute_
             let previous_time = std::mem::replace(&mut now, read_monotonic_time());
             step.duration = limits.needs_durations.then_some(now - previous_time);
         }
-    }
-}
-
-impl Program {
-    /// Returns how many steps have returned in [`StepRunner::continue_initialization`]. After one more, a step that has timed
-    /// out may be quick.
-    pub fn get_initialization_count(&self) -> u64 {
-        self.isolation.factory.initialization_count.load(Relaxed)
     }
 }

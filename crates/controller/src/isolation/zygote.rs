@@ -5,7 +5,6 @@ use std::cell::Cell;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -53,13 +52,11 @@ pub struct ProcessFactory {
     pub period_ns: i64,
     warms_up: bool,
     zygote: Mutex<Option<Zygote>>,
-    /// The steps that have returned after their timeout.
-    pub initialization_count: AtomicU64,
 }
 
 impl ProcessFactory {
     pub fn new(law: Arc<ControlLaw>, period_ns: i64, warms_up: bool) -> Self {
-        Self { law, period_ns, warms_up, zygote: Mutex::default(), initialization_count: AtomicU64::new(0) }
+        Self { law, period_ns, warms_up, zygote: Mutex::default() }
     }
 
     pub fn start_zygote(&self) -> io::Result<()> {
