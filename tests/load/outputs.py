@@ -39,6 +39,10 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
     newest = None
     epoch_times = {output.epoch: output.time for output in reversed(outputs)}
     trip_periods = {output.period for output in outputs if output.get_tag() == TRIPPED}
+    # A tripped loop skips its controller in the first 32 periods of an epoch. Two more cover the epoch's start.
+    skipped_periods = [
+        output.period for output in outputs if output.get_tag() == TRIPPED and output.period <= output.epoch + 34
+    ]
     for output in (output for output in outputs if struct.pack("<16f", *output.values) != SAFE_BYTES):
         (period, epoch, time_ns, values), chain = output, 0
         text = f"loop {loop} period {period}"
@@ -65,8 +69,7 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
             if newest.epoch == epoch:
                 record.report("rollback within an epoch", time_ns, text)
             # The controller's state does not show the steps that a trip has skipped.
-            next_period = min(other for other in by_period if other > parent_period)
-            kept_period = max(trip_periods.intersection(range(parent_period, next_period)), default=parent_period)
+            kept_period = max([parent_period, *(other for other in skipped_periods if other < epoch)])
             first_output = output._replace(time=epoch_times[epoch])
             check_rollback(record, loop, first_output, kept_period, newest.period - parent_period)
         if newest and newest.epoch != epoch:
