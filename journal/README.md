@@ -62,6 +62,8 @@ describes the code at the time of writing, and later entries replace some of the
 ## Controllers and equipment
 
 - [c-interface](c-interface.md): a C controller exports one function that returns its description.
+- [controller-modules](controller-modules.md): a WebAssembly module is rewritten so that each step starts from the same memory.
+- [controller-identity](controller-identity.md): a controller is identified by its declaration and its code, without a trial run.
 - [failing-steps](failing-steps.md): users' steps run in processes that a node can kill and replace.
 - [mpc-step](mpc-step.md): the inverter solves its optimization exactly instead of iterating.
 - [inverter-feedback](inverter-feedback.md): after misses, the inverter resumes from the actuator's feedback.

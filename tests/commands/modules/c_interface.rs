@@ -106,7 +106,7 @@ fn every_declaration_and_optional_function_gives_the_result_of_the_library() {
                 ),
                 (
                     [2.0, 0.0].map(create_profile),
-                    &state[program.get_controller_state_offset()..][..4] == 75_f32.to_le_bytes()
+                    state[program.get_controller_state_offset()..][..4] == 75_f32.to_le_bytes()
                 ),
             )
         )

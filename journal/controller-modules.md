@@ -1,0 +1,54 @@
+# Controllers as WebAssembly modules
+
+**Problem.** A stray write of a C step changed other loops' results, a value from the host escaped the fingerprint, each panic cost a fork, and a slow
+table delayed a trip. Step processes cannot fix these, since a process per loop took 6.8 ms for 200 loops.
+
+**Rule.** A step is a function of the module, the period, the parameters, the state and the input. [The sandbox](../crates/sandbox/README.md) has the mechanism. It adds about
+3,000 lines and deletes none, because native controllers stay.
+
+## Options
+
+A prototype tested seven defects after a discarded candidate. The times are those of an inverter step.
+
+| Reset | Defects that diverge | us |
+|---|---|---|
+| None | 7 | 0.51 |
+| Data and the used stack | 2 | 1.8 |
+| The whole memory | 0 | 6.5 |
+| Read-only data | 0, but 5 trap, and `malloc` is impossible | 2.5 |
+| **Card marking** | 0 | 0.72 |
+
+Wasmtime's own fuel differed between two of its versions, its stack overflowed at a depth that depends on the backend, and its NaN canonicalization made a
+solver up to 10 times as slow as native code. So the rewriter does all three.
+
+- **Suspension.** Epochs cost the prototype up to 40% and need a thread. The rewriter's fuel check calls the host instead, out of line. Wasmtime allocates for each asynchronous call, so
+  a step first gets 65,536 units in a blocking call, and starts again on a fiber only if that is not enough.
+- **Tables.** A snapshot after all synthetic steps would freeze their stray writes. One step's writes are kept only if its repetition gives the same result with less fuel.
+  The first synthetic steps never reached the inverter's solver, which cost each step 227,450 units; `check-controller` found that. They now start from the demonstration state.
+- **Growth.** A real `memory.grow` cannot be undone, so the module gets pages that its instance already has.
+- **Exhausted fuel.** The first version repeated such a step in every slot. On real nodes, a trip whose step ran out of fuel was then never applied, because each step took
+  4 periods, and four replicas starved everything else on 4 cores. A retry once in 128 periods fixed both.
+
+## Measurements
+
+Three alternating runs of 8 s on 32 EPYC cores, with 200 inverter loops beside the liar. Each cell has the misses per million, and a replica's work in us per period.
+
+| Case | Worker | Step processes | Module |
+|---|---|---|---|
+| First version, default workers | 0, 0, 0; 1,303, 1,085, 1,238 | 0, 0, 0; 1,509, 1,353, 1,591 | 0, 0, 0; 1,772, 1,490, 1,856 |
+| First version, one worker | 0, 0, 0; 470, 451, 471 | 0, 0, 0; 707, 662, 720 | 165, 0, 991; 876, 828, 1,024 |
+| Default workers | 0, 0, 0; 1,256, 1,176, 1,152 | 0, 0, 0; 1,701, 1,410, 1,677 | 0, 0, 0; 1,783, 1,501, 2,047 |
+| One worker | 0, 0, 0; 555, 490, 497 | 0, 750, 0; 692, 689, 664 | 0, 1,232, 0; 811, 919, 772 |
+| 4 cores | 2,650, 328, 8,355; 591, 570, 624 | 626,970, 110,370, 244,128; 1,484, 951, 1,141 | 421,802, 399,139, 401,991; 1,172, 1,204, 1,117 |
+
+**The guess that a module beats step processes was wrong for the inverter.** It does more work, and misses as little only while cores are free. With one worker, the checker counted 132 to 986 of a
+run's misses as violations of promise 4, by overload. The second version updates the state in place, has a stack and a heap of 256 KiB instead of 1 MiB each, and uses fat LTO. Together, these took a repeated
+step from 1.31 to 1.11 us in a test build on a loaded host, against 0.30 for native code. Not tried: merging the card marks of one stack frame, inlining short copies, and one call per batch.
+
+| Further figure | Native | Module |
+|---|---|---|
+| p50 in us of one slow step, eager; sequential | 993 to 1,011; 1,362 to 1,389 | 1,089 to 1,098; 1,439 to 1,459 |
+| Rejoin in periods, with an empty data directory | 13, 14, 13 | 21, 16, 22 |
+| The same without the cache | | 159, 178, 161 |
+
+The differential test passed 2,500 generated modules, with 4,854 returns and 7,328 traps. ARM was not tested.
