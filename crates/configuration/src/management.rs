@@ -25,7 +25,7 @@ const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
 const REQUEST_SIZE_MAX: usize = 256 << 10;
 const RESPONSE_SIZE_MAX: usize = 4 << 20;
 /// The system's resolver asks its second server after 5 s, and this leaves that one time to answer.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests that [`send_requests`] has in flight.
 pub(crate) const CLIENT_THREAD_COUNT: usize = 64;
 

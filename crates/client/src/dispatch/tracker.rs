@@ -7,6 +7,7 @@ use super::clock::CONFIRMATION_PERIOD_COUNT;
 use super::messages::{LoopView, Refusal};
 use super::request::{Plan, Request, SigningTime};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration};
+use quorumloop_configuration::management::LOOKUP_TIMEOUT;
 use quorumloop_controller::commands::{
     self, Action, Command, Effect, SignerId, StepTime, Verdict, count_valid_periods,
 };
@@ -293,9 +294,10 @@ impl Tracker {
 
     fn find_reading_failure(&self, now: Instant, extension: Duration) -> Option<Outcome> {
         let timeout = REQUEST_TIMEOUT + BATCHING_TIMEOUT + to_duration(self.timing.get_tick(CONFIRMATION_PERIOD_COUNT));
-        let is_down = self.attempt_count == 0
-            && self.count_closed_ports() >= QUORUM_SIZE
-            && self.views.iter().all(|view| view.failure.is_some() || view.polled_at.is_some());
+        let has_all_results = self.views.iter().all(|view| view.failure.is_some() || view.polled_at.is_some());
+        let is_down = self.attempt_count == 0 && self.count_closed_ports() >= QUORUM_SIZE && has_all_results;
+        // A first request may still be waiting for DNS.
+        let timeout = timeout + if has_all_results { Duration::ZERO } else { LOOKUP_TIMEOUT };
         (is_down || now >= self.reading_since + timeout + extension)
             .then(|| Outcome::Unreachable { replies: self.list_replies() })
     }
