@@ -17,10 +17,16 @@ fn format_dispatch(options: &str, power_kw: u32) -> String {
     format!("dispatch {options} active_power_kw={power_kw} reactive_power_kvar=0 mode=1")
 }
 
+/// Until a step of a new epoch is certified, a client reads the former epoch and needs a second attempt.
+fn start_site_with_certified_step() -> Site {
+    let site = start_site(1);
+    site.run_command(&format_dispatch("--all", 50), 0);
+    site
+}
+
 #[test]
 fn a_command_whose_first_responses_are_delayed_is_confirmed_and_sent_only_once() {
-    let mut site = Site::new(1);
-    site.start_nodes();
+    let site = start_site_with_certified_step();
     let delay_flags = Arc::<[AtomicBool; 4]>::default();
     let flags = delay_flags.clone();
     site.start_proxies(move |request| {
@@ -36,7 +42,7 @@ fn a_command_whose_first_responses_are_delayed_is_confirmed_and_sent_only_once()
         output.starts_with("Command 7 took effect") && delay_flags.iter().all(|flag| flag.load(Relaxed)),
         "{output}"
     );
-    assert_eq!(fs::read_to_string(site.get_path("replica0.log")).unwrap().matches("accepted a").count(), 1);
+    assert_eq!(fs::read_to_string(site.get_path("replica0.log")).unwrap().matches("active_power_kw=300").count(), 1);
 }
 
 impl Site {
@@ -152,7 +158,7 @@ fn a_command_that_loses_its_base_is_repeated_unless_a_trip_has_intervened() {
         (vec![format_dispatch("--all", 100)], "in_effect"),
         (vec!["trip --all".into(), "reset --all".into()], "refused"),
     ] {
-        let site = start_site(1);
+        let site = start_site_with_certified_step();
         let (rivals, once) =
             (Mutex::new(Vec::from_iter(rivals.iter().map(|rival| site.create_command(rival)))), Once::new());
         site.start_proxies(move |request| {
