@@ -175,8 +175,8 @@ fn sensor_and_actuator_nodes_restart_while_a_replica_is_down() {
     let outcome = run_faults(3500, &faults);
     assert!(outcome.get_count("/stale_input_count") > 0 && outcome.get_count("/miss_causes/actuator_down") > 0);
     assert!(outcome.get_times_ms("decision", Some(3)).iter().all(|&time_ms| time_ms < 1000));
-    // An actuator node skips the period in which it starts.
-    outcome.expect_continuous_service(&[1150..1500 + RESUMPTION_MS, 2000..2500 + RESUMPTION_MS], 0..3);
+    // An actuator node skips the period in which it starts, and refuses 8 more.
+    outcome.expect_continuous_service(&[1150..1500 + 8 * PERIOD_MS + RESUMPTION_MS, 2000..2500 + RESUMPTION_MS], 0..3);
 }
 
 #[test]

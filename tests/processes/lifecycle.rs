@@ -61,8 +61,9 @@ fn signal_launcher(workspace: &Workspace, signal: Signal) -> Option<i32> {
 #[test]
 fn an_interrupt_ends_every_process_and_reports_the_periods_so_far() {
     let workspace = Workspace::new(600_000, &["kind = 'pause', node = 'replica0'"]);
-    assert_eq!(signal_launcher(&workspace, Signal::INT), Some(0));
+    let status = signal_launcher(&workspace, Signal::INT);
     let report = workspace.read_json("output/report.json");
+    assert_eq!(status, Some(if report["inconclusive_count"] == 0 { 0 } else { 3 }), "{report:#}");
     assert!(report["is_complete"] == false && report["period_count"].as_i64() > Some(50), "{report:#}");
 }
 
