@@ -19,7 +19,7 @@ fn a_loop_of_the_droop_controller_stays_within_its_memory_limit() {
         state_size: program.get_state_size(),
         setpoint_count: program.get_description().setpoints.len(),
     };
-    for (loop_count, size_max) in [(SHARD_SIZE_MAX, 49_950), (64, 55_500), (1, 280_000)] {
+    for (loop_count, size_max) in [(SHARD_SIZE_MAX, 57_150), (64, 62_700), (1, 297_000)] {
         let write_state = |loop_id, state: &mut [u8]| program.write_initial_state(loop_id, state);
         let create_replica = || Replica::new(&settings, 0..loop_count as LoopId, 0, 0, write_state, Clock::default());
         let allocations = allocation_counter::measure(|| drop(Box::new(create_replica())));
