@@ -5,7 +5,6 @@
 
 mod clock;
 mod controller_file;
-mod gap_file;
 mod history;
 mod incident_file;
 mod json_file;

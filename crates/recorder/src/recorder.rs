@@ -1,10 +1,9 @@
 //! Passes a node's entries to the disk: all of them, or only the seconds around each incident.
 
-use super::gap_file::GapFile;
 use super::history::History;
 use super::retention::DAY_S;
 use super::segments::{SegmentWriter, measure_seconds};
-use super::{IncidentFile, Severity, Trigger};
+use super::{IncidentFile, Severity, Trigger, has_recording_directory};
 use quorumloop_alarm::AlarmKind;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::read_text;
@@ -49,6 +48,13 @@ pub enum RecorderInput {
     Confirmation(SyncSender<Option<String>>),
 }
 
+/// An interval without records.
+struct Gap {
+    /// Its last second. `None` if the next entries end it.
+    end_s: Option<i64>,
+    cause: String,
+}
+
 pub struct Recorder {
     configuration: Arc<Configuration>,
     writer: SegmentWriter,
@@ -58,12 +64,8 @@ pub struct Recorder {
     /// The bytes that minor incidents have written. It falls at the rate that [`MINOR_BUDGET_SHARE`] allows.
     minor_size: f64,
     is_ignoring_minor_triggers: bool,
-    /// From lost blocks, or from a failed write of a continuous recording.
-    last_gap: Option<GapFile>,
-    /// The last one that is in the data directory.
-    saved_gap: Option<GapFile>,
-    /// The second of the last attempt to write it.
-    gap_write_time_s: i64,
+    /// From lost blocks, or from a failed write or a restart of a continuous recording.
+    last_gap: Option<Gap>,
     /// Why the disk cannot be written, or a continuous recording has a gap.
     disk_failure: Option<String>,
     /// The most severe incident that waits in memory, and why it does.
@@ -73,8 +75,8 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(configuration: Arc<Configuration>, data_directory: PathBuf) -> Self {
-        let saved_gap = GapFile::read_from(&data_directory).inspect_err(|error| tracing::warn!("{error:#}"));
-        let saved_gap = saved_gap.ok().flatten().filter(|_| configuration.flight_recorder.continuous);
+        // The downtime follows every gap of the earlier process, so those need not be stored.
+        let is_resumed = configuration.flight_recorder.continuous && has_recording_directory(&data_directory);
         Self {
             writer: SegmentWriter::new(data_directory, configuration.recording_budget_mib),
             history: History::new(),
@@ -82,9 +84,7 @@ impl Recorder {
             now_s: 0,
             minor_size: 0.0,
             is_ignoring_minor_triggers: false,
-            last_gap: saved_gap.clone(),
-            saved_gap,
-            gap_write_time_s: 0,
+            last_gap: is_resumed.then(|| Gap { end_s: None, cause: "the node was restarted".into() }),
             disk_failure: None,
             unsaved_incident: None,
             failed_at: None,
@@ -114,9 +114,6 @@ impl Recorder {
                     let result = self.writer.write_entries(&entries, &self.configuration);
                     self.note_continuous_write(result);
                 }
-                if std::mem::replace(&mut self.gap_write_time_s, time_s) != time_s {
-                    self.save_gap();
-                }
             }
             RecorderInput::Entries(entries, time_s) => {
                 self.note_gap(&entries, time_s, None);
@@ -136,6 +133,10 @@ impl Recorder {
                 self.save_pending_seconds();
                 self.history.discard_seconds();
                 self.writer.note_time_correction();
+                // Its `end_s` is on the former clock.
+                if self.find_recent_gap().is_some() {
+                    self.last_gap.iter_mut().for_each(|gap| gap.end_s = None);
+                }
             }
             RecorderInput::TimeConfirmation => self.writer.confirm_time(),
             RecorderInput::Configuration(configuration) => {
@@ -171,23 +172,17 @@ impl Recorder {
         };
         decode_entries(entries, visit_entry).expect("this process encoded them");
         let cause = write_failure.or_else(|| has_lost_blocks.then(|| "the disk or the host was too slow".into()));
-        self.last_gap = cause.map(|cause| GapFile::new(time_s, cause)).or(self.last_gap.take());
-    }
-
-    /// After a failure, the next call tries again.
-    fn save_gap(&mut self) {
-        if self.last_gap != self.saved_gap
-            && self.last_gap.as_ref().is_some_and(|gap| gap.write_to(&self.writer.data_directory).is_ok())
-        {
-            self.saved_gap = self.last_gap.clone();
+        self.last_gap = cause.map(|cause| Gap { end_s: None, cause }).or(self.last_gap.take());
+        if let Some(gap) = &mut self.last_gap {
+            gap.end_s.get_or_insert(time_s);
         }
     }
 
     /// Returns why the recording lacks records of the last `history_s`, which a request asks for.
     fn find_recent_gap(&self) -> Option<String> {
-        let GapFile { end_s, cause, .. } = self.last_gap.as_ref()?;
+        let Gap { end_s, cause } = self.last_gap.as_ref()?;
         // A gap is in the future if the clock has been corrected since.
-        let age_s = self.now_s.abs_diff(*end_s);
+        let age_s = end_s.map_or(0, |end_s| self.now_s.abs_diff(end_s));
         (age_s < self.configuration.flight_recorder.history_s as u64)
             .then(|| format!("the recording has a gap that ended {age_s} s ago: {cause}"))
     }
@@ -208,10 +203,6 @@ impl Recorder {
             self.writer.budget_mib = self.writer.budget_mib.max(self.read_configured_budget_mib().unwrap_or(0));
         }
         self.save_pending_seconds();
-        if self.configuration.flight_recorder.continuous {
-            self.note_gap(&[], self.now_s, self.disk_failure.clone());
-            self.save_gap();
-        }
         for (kind, cause) in self.list_alarms() {
             cause.inspect(|cause| tracing::warn!("{}: {cause}", kind.get_definition().subject));
         }

@@ -509,20 +509,38 @@ fn a_request_is_refused_for_history_s_after_blocks_were_lost() {
 }
 
 #[test]
-fn the_gap_of_a_continuous_recording_is_known_after_a_restart() {
+fn a_request_is_refused_for_history_s_after_a_restart_of_a_continuous_recording() {
     let mut node = Node::new(CONTINUOUS_KEYS);
     node.record_seconds(1000..1002);
     node.record_lost_blocks(1008);
     node.restart_continuous_recorder();
+    node.record_seconds(1010..1070);
+    assert!(node.request_recording(1069).is_some_and(|cause| cause.contains("59 s ago: the node was restarted")));
+    node.record_seconds(1070..1071);
+    assert_eq!(node.request_recording(1070), None);
+}
+
+#[test]
+fn a_gap_is_reported_after_a_restart_and_a_time_correction_if_the_data_directory_was_unwritable() {
+    let mut node = Node::new(CONTINUOUS_KEYS);
+    node.record_seconds(1000..1002);
+    let (data_directory, moved_directory) = (node.directory.path().join("node"), node.directory.path().join("moved"));
+    std::fs::rename(&data_directory, &moved_directory).unwrap();
+    std::fs::write(&data_directory, "").unwrap();
+    assert!(node.request_recording(1001).is_some_and(|cause| cause.contains("cannot write in")));
+    node.record_seconds(1002..1010);
+    std::fs::remove_file(&data_directory).unwrap();
+    std::fs::rename(&moved_directory, &data_directory).unwrap();
+    node.restart_continuous_recorder();
+    node.record_seconds(5..6);
+    node.recorder.record_input(RecorderInput::TimeCorrection { is_outage: false });
     node.record_seconds(1010..1011);
-    assert!(node.request_recording(1010).is_some_and(|cause| cause.contains("a gap that ended 2 s ago")));
-    node.record_seconds(1068..1069);
-    assert_eq!(node.request_recording(1068), None);
+    assert!(node.request_recording(1010).is_some_and(|cause| cause.contains("a gap that ended 0 s ago")));
 }
 
 #[test]
 #[should_panic(expected = "the request is confirmed despite the gap")]
-fn known_issue_a_restart_forgets_a_gap_if_the_data_directory_was_unwritable_until_then() {
+fn known_issue_a_restart_forgets_a_gap_if_the_data_directory_was_never_writable() {
     let mut node = Node::new(CONTINUOUS_KEYS);
     let obstacle = node.directory.path().join("node");
     std::fs::write(&obstacle, "").unwrap();
