@@ -3,6 +3,7 @@
 use crate::budget::Budget;
 use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT};
 use crate::fair_queue::FairQueue;
+use crate::loss_detector::LossDetector;
 use crate::published_timeline::PublishedTimeline;
 use crate::reply_pacer::ReplyPacer;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard, Work};
@@ -11,7 +12,7 @@ use quorumloop_protocol::{CHECKPOINT_PERIODS, Clock, LOG_LENGTH, Rejection};
 use quorumloop_wire::{Certificate, NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 pub struct Link {
     pub peer: NodeId,
@@ -26,6 +27,9 @@ pub struct Link {
     reply_pacer: Option<Arc<ReplyPacer>>,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
     pub witness_at: AtomicI64,
+    /// Of all datagrams sent on it. It numbers their nonces.
+    pub sent_count: AtomicU64,
+    pub loss_detector: LossDetector,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
 }
 
@@ -87,6 +91,8 @@ impl Link {
             reply_budget: create_reply_budget(node, shard),
             reply_pacer: node.reply_pacers.get(&peer).cloned(),
             witness_at: AtomicI64::new(Time::MIN),
+            sent_count: AtomicU64::new(0),
+            loss_detector: LossDetector::default(),
             drop_counts: Default::default(),
         }
     }

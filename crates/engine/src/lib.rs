@@ -16,6 +16,7 @@ mod lane;
 mod layout;
 mod link;
 mod loop_names;
+mod loss_detector;
 mod output_sender;
 mod parallel;
 mod placement;

@@ -8,7 +8,7 @@ use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Reco
 use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
 use quorumloop_wire::{
     ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, REPLICA_COUNT, SignedBatch, Time,
-    open_datagram,
+    get_sequence_number, open_datagram,
 };
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -363,8 +363,8 @@ impl Inbox {
     ) -> Result<(), DropReason> {
         let link = &lane.links[link_index];
         let key = node.keyring.get_incoming_key(link.peer);
-        let (header, kind, payload) =
-            open_datagram(&self.bytes[range], key).map_err(|_| DropReason::Unauthenticated)?;
+        let datagram = &self.bytes[range];
+        let (header, kind, payload) = open_datagram(datagram, key).map_err(|_| DropReason::Unauthenticated)?;
         if link.interface_hash.is_some_and(|hash| hash != header.fingerprint.get_interface_hash()) {
             return Err(DropReason::InterfaceDiffers);
         }
@@ -372,6 +372,12 @@ impl Inbox {
             || self.read_counts[link_index] > VISIT_PAYLOAD_COUNT_MAX
         {
             return Err(DropReason::Malformed);
+        }
+        // A device node may choose its nonces in any order.
+        if matches!(link.role, Role::Replica(_))
+            && let gap_count @ 1.. = link.loss_detector.count_gaps(get_sequence_number(datagram))
+        {
+            lane.count_drops(link, DropReason::Lost, gap_count);
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
         if let (Role::Replica(replica), None) = (link.role, link.interface_hash) {
@@ -452,12 +458,21 @@ fn compare_fingerprints(received: Fingerprint, expected: Fingerprint) -> Result<
 
 /// Authenticates and sends a worker's datagrams.
 pub struct Sender {
-    nonces: NonceSequence,
+    nonce_seed: u128,
 }
 
 impl Sender {
-    pub fn new(node: &Node, worker_index: usize) -> Self {
-        Self { nonces: NonceSequence::new(node.nonce_seed.wrapping_add((worker_index as u128) << 64)) }
+    pub fn new(node: &Node) -> Self {
+        Self { nonce_seed: node.nonce_seed }
+    }
+
+    /// Reserves the next `count` nonces of a link. They are consecutive, so that the peer can detect a loss.
+    #[inline]
+    fn reserve_nonces<State>(&self, lane: &Lane<State>, link_index: usize, count: usize) -> NonceSequence {
+        // The streams below `1 << 24` are those of injected faults.
+        let stream = 1 << 24 | u128::from(lane.shard.id) << 8 | link_index as u128;
+        let sent_count = lane.links[link_index].sent_count.fetch_add(count as u64, Relaxed);
+        NonceSequence::new(self.nonce_seed.wrapping_add(stream << 64 | u128::from(sent_count)))
     }
 
     /// Sends `buffer` on the links whose role passes `is_recipient`, and empties it.
@@ -490,7 +505,8 @@ impl Sender {
         let overflow_count = buffer.take_overflow_count();
         let clock_payload = buffer.get_payloads().next().filter(|(kind, _)| *kind == Kind::Clock);
         let clock_message = clock_payload.and_then(|(_, payload)| ClockMessage::parse(payload).ok());
-        for (_, link) in select_links(lane, links) {
+        let datagram_count = buffer.get_payloads().count();
+        for (link_index, link) in select_links(lane, links) {
             let is_to_replica = matches!(link.role, Role::Replica(_));
             let is_shifted = is_to_replica && !lane.shard.replicas.contains(&sender) && lane.timeline.is_confirmed();
             let challenges = &node.challenges[usize::from(shard)];
@@ -510,7 +526,8 @@ impl Sender {
                 }
             };
             let header = Header { sender, shard, fingerprint, caused_at, is_shifted };
-            let datagrams = buffer.seal_datagrams(&header, node.keyring.get_outgoing_key(link.peer), &mut self.nonces);
+            let mut nonces = self.reserve_nonces(lane, link_index, datagram_count);
+            let datagrams = buffer.seal_datagrams(&header, node.keyring.get_outgoing_key(link.peer), &mut nonces);
             host.send_datagrams(lane.shard.id, link.peer, datagrams);
             if overflow_count > 0 {
                 lane.count_drops(link, DropReason::Overflow, overflow_count);

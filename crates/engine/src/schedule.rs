@@ -180,7 +180,7 @@ pub fn create_workers<S: Service>(
         let context = WorkerContext {
             pool: pool.clone(),
             inbox: Inbox::new(&pool.node),
-            sender: Sender::new(&pool.node, index),
+            sender: Sender::new(&pool.node),
             block: create_block_writer(&pool.node),
             assignment: LaneAssignment { index, usual_lanes, other_lanes, lease_duration, has_announced_work: false },
         };

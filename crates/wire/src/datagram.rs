@@ -211,6 +211,12 @@ impl DatagramBuffer {
     }
 }
 
+/// Returns the low 32 bits of the nonce of a `datagram` that [`parse_datagram`] has accepted.
+#[inline]
+pub fn get_sequence_number(datagram: &[u8]) -> u32 {
+    u32::from_le_bytes(*datagram[HEADER_SIZE - NONCE_SIZE..].first_chunk().expect("it has a header"))
+}
+
 /// Splits a datagram without authenticating it.
 #[inline]
 pub fn parse_datagram(datagram: &[u8]) -> Result<(Header, Kind, &[u8]), DecodeError> {

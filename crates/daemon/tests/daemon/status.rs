@@ -236,8 +236,7 @@ fn a_lossy_link_between_two_replicas_blocks_the_stop_of_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "a stop is approved beside a lossy link")]
-fn known_issue_a_link_with_a_small_loss_blocks_a_stop() {
+fn a_link_with_a_small_loss_blocks_a_stop() {
     let keys = "duration_ms = 30_000\nperiod_us = 20_000\ndelay_bound_us = 2_500";
     let fault = "[[fault]]\nat_ms = 0\nkind = 'link'\nfrom = ['replica1']\nto = ['replica2']\nloss = 0.005";
     // A recent absent vote blocks the stop too.
