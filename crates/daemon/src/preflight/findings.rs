@@ -135,14 +135,17 @@ pub fn evaluate_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -
     let (offset, lost_count) =
         (fastest.clock_offset.saturating_abs().min(Time::MAX / 16), link.probe_count - link.samples.len());
     let measurement = format!(
-        "round trip p50 {} us, p99 {} us; clock offset {:+} us; {lost_count} of {} probes lost",
+        "round trip p50 {} us, p99 {} us; clock offset {:+} us; {lost_count} of {} probes lost, longest gap {} us",
         median / 1000,
         slow / 1000,
         fastest.clock_offset / 1000,
-        link.probe_count
+        link.probe_count,
+        link.longest_gap / 1000
     );
     let bound_us = round_up_us(slow / 2 + offset);
-    let problem = if slow / 2 + offset <= timing.delay_bound_ns {
+    let problem = if link.longest_gap > timing.period_ns {
+        Some((Outcome::Fail, "find the cause of the outage: it is longer than a period".into()))
+    } else if slow / 2 + offset <= timing.delay_bound_ns {
         let limit =
             LOSS_RATIO_LIMITS.into_iter().find(|(_, ratio)| lost_count as f64 > ratio * link.probe_count as f64);
         limit.map(|(outcome, _)| (outcome, "find the cause of the loss: each lost datagram can cost a deadline".into()))

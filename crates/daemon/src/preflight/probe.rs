@@ -8,6 +8,7 @@ use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -20,7 +21,7 @@ const CLOCK_PROBE: Time = 1;
 const ANSWER: Time = Time::from_le_bytes(*b"QLPROBE!");
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 /// This many lost probes in a row are an outage. Independent losses at the tolerated ratio rarely cause so many.
-const OUTAGE_PROBE_COUNT_MIN: usize = 3;
+const OUTAGE_PROBE_COUNT_MIN: usize = 4;
 
 /// A probe's first words: its type, the sender's monotonic time, and the responder's shared clock.
 type Words = [Time; 3];
@@ -36,6 +37,8 @@ pub struct ProbeSample {
 pub struct LinkMeasurements {
     pub probe_count: usize,
     pub samples: Vec<ProbeSample>,
+    /// The time from the first to the last lost probe of the longest outage, or 0.
+    pub longest_gap: Time,
 }
 
 fn encode_probe(words: Words) -> [u8; DATAGRAM_SIZE_MAX] {
@@ -81,21 +84,15 @@ pub fn start_responder(
     Ok(answered_at)
 }
 
-/// Each of `probes` has its answer, and the time until the next probe. A lost one delays the next by [`PROBE_TIMEOUT`], so an outage
-/// counts as the number of probes that are otherwise sent in its duration.
-fn summarize_probes(probes: &[(Option<ProbeSample>, Duration)]) -> LinkMeasurements {
-    let samples = Vec::from_iter(probes.iter().filter_map(|(sample, _)| *sample));
-    let answered_duration: Duration = probes.iter().filter_map(|&(sample, duration)| sample.map(|_| duration)).sum();
-    let count_probes = |run: &[(Option<ProbeSample>, Duration)]| {
-        if run.len() < OUTAGE_PROBE_COUNT_MIN {
-            return run.len();
-        }
-        let duration: Duration = run.iter().map(|(_, duration)| duration).sum();
-        let scaled_count = (duration.as_nanos() * samples.len() as u128).checked_div(answered_duration.as_nanos());
-        run.len().max(scaled_count.unwrap_or(0) as usize)
-    };
-    let probe_count = probes.chunk_by(|first, second| first.0.or(second.0).is_none()).map(count_probes).sum();
-    LinkMeasurements { probe_count, samples }
+/// `sent_times` identify the probes, in order. `samples` has the answered ones, by that time.
+fn summarize_probes(sent_times: &[Time], samples: &BTreeMap<Time, ProbeSample>) -> LinkMeasurements {
+    let lost_runs = sent_times.split(|sent_at| samples.contains_key(sent_at));
+    let outages = lost_runs.filter(|run| run.len() >= OUTAGE_PROBE_COUNT_MIN);
+    LinkMeasurements {
+        probe_count: sent_times.len(),
+        samples: sent_times.iter().filter_map(|sent_at| samples.get(sent_at).copied()).collect(),
+        longest_gap: outages.map(|run| run[run.len() - 1] - run[0]).max().unwrap_or(0),
+    }
 }
 
 pub struct Prober(UdpSocket);
@@ -135,33 +132,56 @@ impl Prober {
         self.exchange_probe(CLOCK_PROBE)
     }
 
-    /// Sends probes for `duration`, each `interval` after the answer to the last, so that they overload neither the link nor the peer.
+    /// Sends probes for `duration` without waiting for their answers, so that an outage loses all that fall in it. They are
+    /// `interval` plus the shortest round trip apart, so that they overload neither the link nor the peer.
     pub fn measure_link(&self, duration: Duration, interval: Duration) -> LinkMeasurements {
-        let (end, mut probes) = (Instant::now() + duration, Vec::new());
-        while let sent_at = Instant::now()
-            && sent_at < end
-        {
-            let sample = self.send_probe();
-            std::thread::sleep(interval);
-            probes.push((sample, sent_at.elapsed()));
+        let (end, shortest_round_trip) = (Instant::now() + duration, AtomicI64::new(Time::MAX));
+        let send_probes = || {
+            let mut sent_times = Vec::new();
+            while Instant::now() < end {
+                let sent_at = read_system_clock().monotonic;
+                _ = self.0.send(&encode_probe([REQUEST, sent_at, 0]));
+                sent_times.push(sent_at);
+                std::thread::sleep(interval);
+                let round_trip = Some(shortest_round_trip.load(Relaxed)).filter(|&time| time != Time::MAX);
+                std::thread::sleep(Duration::from_nanos(round_trip.unwrap_or(0).max(0) as u64));
+            }
+            // For the last answers.
+            std::thread::sleep(PROBE_TIMEOUT);
+            sent_times
+        };
+        std::thread::scope(|scope| {
+            let (sender, mut samples) = (scope.spawn(send_probes), BTreeMap::new());
+            loop {
+                match self.receive_answer() {
+                    Ok((sent_at, sample)) => {
+                        shortest_round_trip.fetch_min(sample.round_trip, Relaxed);
+                        samples.entry(sent_at).or_insert(sample);
+                    }
+                    Err(_) if sender.is_finished() => break,
+                    Err(_) => {}
+                }
+            }
+            summarize_probes(&sender.join().expect("sending does not panic"), &samples)
+        })
+    }
+
+    /// Returns the monotonic time at which the probe was sent, and its sample.
+    fn receive_answer(&self) -> io::Result<(Time, ProbeSample)> {
+        loop {
+            if let (Some([ANSWER, sent_at, peer_time]), _) = receive_probe(&self.0)? {
+                let clock = read_system_clock();
+                let round_trip = clock.monotonic.saturating_sub(sent_at);
+                let clock_offset = peer_time.saturating_sub(clock.now.saturating_sub(round_trip / 2));
+                return Ok((sent_at, ProbeSample { round_trip, clock_offset }));
+            }
         }
-        summarize_probes(&probes)
     }
 
     fn exchange_probe(&self, purpose: Time) -> Option<ProbeSample> {
-        let sent = read_system_clock();
-        self.0.send(&encode_probe([REQUEST, sent.monotonic, purpose])).ok()?;
-        loop {
-            if let (Some([ANSWER, sent_at, peer_time]), _) = receive_probe(&self.0).ok()?
-                && sent_at == sent.monotonic
-            {
-                let round_trip = read_system_clock().monotonic - sent_at;
-                return Some(ProbeSample {
-                    round_trip,
-                    clock_offset: peer_time.saturating_sub(sent.now + round_trip / 2),
-                });
-            }
-        }
+        let sent_at = read_system_clock().monotonic;
+        self.0.send(&encode_probe([REQUEST, sent_at, purpose])).ok()?;
+        std::iter::from_fn(|| self.receive_answer().ok()).find_map(|(time, sample)| (time == sent_at).then_some(sample))
     }
 }
 
@@ -204,16 +224,19 @@ mod tests {
         assert!(20 * slow_count > link.samples.len(), "slow_count={slow_count} of {}", link.samples.len());
     }
 
-    /// Returns the count of lost probes for `lost_count` timeouts in a row among 900 probes that are answered within 1 ms.
-    fn count_lost_probes(lost_count: usize) -> usize {
-        let mut probes = vec![(Some(ProbeSample { round_trip: 0, clock_offset: 0 }), Duration::from_millis(1)); 900];
-        probes.splice(450..450, vec![(None, PROBE_TIMEOUT); lost_count]);
-        summarize_probes(&probes).probe_count - 900
+    #[test]
+    fn an_outage_of_150_ms_is_the_longest_gap() {
+        let link = measure_test_link(|sent_at| (sent_at % 500_000_000 >= 150_000_000).then_some(Duration::ZERO));
+        assert!(link.longest_gap >= 100_000_000, "longest_gap={}", link.longest_gap);
     }
 
     #[test]
-    fn only_three_or_more_lost_probes_in_a_row_count_by_their_duration() {
-        assert_eq!([0, 1, 2, 3, 4].map(count_lost_probes), [0, 1, 2, 300, 400]);
-        assert_eq!(summarize_probes(&[(None, PROBE_TIMEOUT); 5]).probe_count, 5);
+    fn only_four_or_more_lost_probes_in_a_row_are_an_outage() {
+        let measure_gap = |lost_count: Time| {
+            let answered_times = (0..900).filter(|sent_at| !(450..450 + lost_count).contains(sent_at));
+            let samples = answered_times.map(|sent_at| (sent_at, ProbeSample { round_trip: 0, clock_offset: 0 }));
+            summarize_probes(&Vec::from_iter(0..900), &samples.collect()).longest_gap
+        };
+        assert_eq!([0, 1, 3, 4, 100].map(measure_gap), [0, 0, 0, 3, 99]);
     }
 }

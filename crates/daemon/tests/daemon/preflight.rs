@@ -52,6 +52,7 @@ fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {
     ] {
         let link = LinkMeasurements {
             probe_count: 100,
+            longest_gap: 0,
             samples: vec![ProbeSample { round_trip, clock_offset }; answer_count],
         };
         let finding = evaluate_link(TIMING, "replica1", &link);
@@ -86,4 +87,13 @@ fn more_polling_workers_than_cores_fail() {
         evaluate_host(TIMING, host)[0].outcome
     };
     assert_eq!([Polling::Busy, Polling::Sleep].map(judge), [Outcome::Fail, Outcome::Pass]);
+}
+
+#[test]
+fn an_outage_longer_than_a_period_fails_a_link_with_few_lost_probes() {
+    let evaluate_gap = |longest_gap| {
+        let samples = vec![ProbeSample { round_trip: 1000, clock_offset: 0 }; 9996];
+        evaluate_link(TIMING, "replica1", &LinkMeasurements { probe_count: 10_000, samples, longest_gap }).outcome
+    };
+    assert_eq!([TIMING.period_ns, TIMING.period_ns + 1].map(evaluate_gap), [Outcome::Pass, Outcome::Fail]);
 }
