@@ -16,6 +16,8 @@ pub const RECENT_DURATION_S: usize = 10;
 /// Latency buckets divide the period equally.
 pub const LATENCY_BUCKET_COUNT: usize = 32;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The further time that a node has for each loop in its report.
+const LOOP_TIMEOUT: Duration = Duration::from_micros(100);
 
 #[derive(Serialize, Deserialize)]
 pub struct ReportRequest;
@@ -27,7 +29,8 @@ impl Request for ReportRequest {
 
 /// Returns the responses in the order of `nodes`.
 pub fn fetch_reports(configuration: &Configuration, nodes: &[&NodeConfiguration]) -> Vec<anyhow::Result<NodeReport>> {
-    send_requests(configuration, nodes, &ReportRequest, REQUEST_TIMEOUT)
+    let loop_count = nodes.iter().map(|node| configuration.cluster.count_loops_of(node.id)).max().unwrap_or(0);
+    send_requests(configuration, nodes, &ReportRequest, REQUEST_TIMEOUT + LOOP_TIMEOUT * loop_count as u32)
 }
 
 /// Missing fields take their defaults, so that `status` works across versions during an upgrade.

@@ -24,6 +24,8 @@ use std::time::{Duration, Instant};
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
 const REQUEST_SIZE_MAX: usize = 256 << 10;
 const RESPONSE_SIZE_MAX: usize = 4 << 20;
+/// A response can be this much larger for each loop of its node, whose commands a report lists.
+const LOOP_RESPONSE_SIZE_MAX: usize = 2 << 10;
 /// The system's resolver asks its second server after 5 s, and this leaves that one time to answer.
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests that [`send_requests`] has in flight.
@@ -67,6 +69,8 @@ impl Handlers {
             let request = read_message(&mut connection, REQUEST_SIZE_MAX)?;
             let response = serde_json::to_vec(&self.answer_request(&request).map_err(|error| format!("{error:#}")))?;
             let signature = keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &request, &response));
+            // The time to create a large response does not count against the client.
+            connection.renew_deadline();
             Ok(write_message(&mut connection, &[&signature[..], &response].concat())?)
         })
     }
@@ -97,13 +101,15 @@ pub fn send_request<R: Request>(
     request: &R,
     timeout: Duration,
 ) -> Result<R::Response> {
-    send_cluster_request(&configuration.cluster.id, node, request, timeout)
+    let loop_count = configuration.cluster.count_loops_of(node.id);
+    send_cluster_request(&configuration.cluster.id, node, loop_count, request, timeout)
 }
 
-/// As [`send_request`], for a node that no descriptor may name yet.
+/// As [`send_request`], for a node that no descriptor may name yet. The response can describe `loop_count` loops.
 pub(crate) fn send_cluster_request<R: Request>(
     cluster_id: &ClusterId,
     node: &NodeConfiguration,
+    loop_count: usize,
     request: &R,
     timeout: Duration,
 ) -> Result<R::Response> {
@@ -113,7 +119,7 @@ pub(crate) fn send_cluster_request<R: Request>(
     ensure!(size <= REQUEST_SIZE_MAX, "the request has {size} bytes, expected at most {REQUEST_SIZE_MAX}");
     let connection = &mut Connection::connect_socket(node.address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
     write_message(connection, &request)?;
-    let message = read_message(connection, RESPONSE_SIZE_MAX)?;
+    let message = read_message(connection, RESPONSE_SIZE_MAX + loop_count * LOOP_RESPONSE_SIZE_MAX)?;
     let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
     let signed_bytes = get_signed_bytes(cluster_id, &request, response);
     ensure!(

@@ -33,6 +33,11 @@ impl Connection {
         Ok(Self { stream, deadline })
     }
 
+    /// For a server's connection.
+    pub(crate) fn renew_deadline(&mut self) {
+        self.deadline = Instant::now() + CONNECTION_TIMEOUT;
+    }
+
     fn get_remaining_time(&self) -> io::Result<Option<Duration>> {
         let remaining = self.deadline.saturating_duration_since(Instant::now());
         if remaining.is_zero() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(Some(remaining)) }

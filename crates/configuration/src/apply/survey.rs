@@ -42,7 +42,7 @@ impl<'a> NodeView<'a> {
 
     fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {
         repeat_call_while_busy(REQUEST_TIMEOUT, || {
-            send_cluster_request(self.cluster_id, self.node, request, REQUEST_TIMEOUT)
+            send_cluster_request(self.cluster_id, self.node, 0, request, REQUEST_TIMEOUT)
         })
     }
 

@@ -2,5 +2,6 @@
 
 #[path = "../../../configuration/tests/configuration/fixture.rs"]
 mod fixture;
+mod large_report;
 mod preflight;
 mod status;
