@@ -304,8 +304,7 @@ fn an_actuator_node_saves_its_applied_periods_but_not_those_of_an_outage() {
 
 /// The node is down for at least 2 s, or 100 periods. A crash loses its last records, so up to 32 of them can stay unrecorded.
 #[test]
-#[should_panic(expected = "down_count=")]
-fn known_issue_check_counts_the_downtime_of_an_actuator_node_as_unrecorded() {
+fn check_counts_the_downtime_of_an_actuator_node_as_missed() {
     for signal in [Signal::TERM, Signal::KILL] {
         let mut site = Site::new(1);
         site.start_nodes();
@@ -314,7 +313,7 @@ fn known_issue_check_counts_the_downtime_of_an_actuator_node_as_unrecorded() {
         std::thread::sleep(std::time::Duration::from_secs(2));
         site.start_node("actuator0");
         site.wait_for_recovery();
-        site.run_command("save-recording", 0);
+        assert!(site.run_command("save-recording", 1).contains("the node was restarted"));
         let text = site.run_command("check data", 0);
         let counts = text.split("actuator_down ").skip(1).map(|rest| rest.split([',', '\n']).next().unwrap());
         let down_count: i64 = counts.map(|count| count.parse::<i64>().unwrap()).sum();

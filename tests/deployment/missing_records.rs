@@ -143,7 +143,7 @@ fn a_request_during_an_outage_shows_its_misses() {
 }
 
 #[test]
-fn an_incident_without_the_actuator_node_is_listed_as_unrecorded() {
+fn an_incident_without_the_actuator_node_lists_its_downtime_as_missed() {
     let mut site = Site::new(1);
     site.edit_configuration("continuous = true", "");
     site.start_nodes();
@@ -152,7 +152,7 @@ fn an_incident_without_the_actuator_node_is_listed_as_unrecorded() {
     std::thread::sleep(Duration::from_secs(6));
     assert!(site.run_command("save-recording", 1).contains("5 of 6 nodes"));
     let text = site.run_command("check data", 0);
-    assert!(text.contains("without a record of the actuator"), "{text}");
+    assert!(text.contains("actuator_down "), "{text}");
 }
 
 #[test]
@@ -360,4 +360,17 @@ fn records_wait_in_memory_while_the_disk_stalls_for_6_seconds() {
         while reader.read_chunk(&mut check_entry).unwrap() {}
     }
     assert!(block_count > 0);
+}
+
+#[test]
+fn a_running_actuator_node_without_records_is_unrecorded_and_not_down() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.wait_for_recovery();
+    std::thread::sleep(Duration::from_secs(2));
+    site.run_command("save-recording", 0);
+    site.stop_all_nodes(Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/actuator0")).unwrap();
+    let text = site.run_command("check data", 0);
+    assert!(text.contains("without a record of the actuator") && !text.contains("actuator_down"), "{text}");
 }

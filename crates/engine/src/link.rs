@@ -13,6 +13,8 @@ use quorumloop_wire::{
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+/// The cause time of a datagram that is recorded as heard, but has no deadline.
+const NEVER_LATE_TIME: Time = Time::MAX - 1;
 pub const INBOX_SIZE: usize = 5 * RECEIVE_SIZE_MAX;
 
 /// An authenticated datagram in the [`Inbox`].
@@ -408,6 +410,10 @@ impl Inbox {
         self.push_entry(link_index, (kind, header.fingerprint.controller), start..start + payload.len());
         self.shifted_links |= LinkSet::from(header.is_shifted) << link_index;
         self.has_clock_messages |= kind == Kind::Clock;
+        // An actuator node sends only clock requests, which show that it is running.
+        if link.role == Role::Actuator {
+            self.caused_at[link_index] = self.caused_at[link_index].min(NEVER_LATE_TIME);
+        }
         // No deadline depends on these kinds, so their delay explains no miss.
         if !matches!(kind, Kind::Feedback | Kind::Simulated | Kind::EarlyOutputs | Kind::Clock) {
             // Frames name their tick as the cause, but their hop starts after the sensor delay.

@@ -7,7 +7,7 @@ use super::findings::Context;
 use super::injected_delays::InjectedDelays;
 use super::probe::Miss;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
-use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, SENSOR_ROLE};
+use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, SENSOR_ROLE, get_device_role};
 use super::timeline::{PeriodFacts, select_loop};
 use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEvidence};
 use crate::manifest::{Driver, Setup};
@@ -95,8 +95,17 @@ impl Liveness {
         }
     }
 
+    /// True if the actuator node was down while a replica, which would have recorded its clock requests, was recording.
+    fn is_actuator_silent(&self, facts: &PeriodFacts) -> bool {
+        facts.silent_roles >> get_device_role(ACTUATOR_ROLE, self.device_index) & 1 == 1
+            && !facts.applied.contains(self.first_index)
+            && !facts.signalled.contains(self.first_index)
+            && facts.outputs.iter().any(|loops| !loops.is_empty())
+    }
+
     fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, facts: &PeriodFacts) {
-        let is_down = facts.get_stops(self.device_index);
+        let mut is_down = facts.get_stops(self.device_index);
+        is_down[ACTUATOR_ROLE] |= self.is_actuator_silent(facts);
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
@@ -136,6 +145,7 @@ impl Liveness {
         if overlong_loads.clone().next().is_some() {
             evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
+        let is_actuator_silent = self.is_actuator_silent(facts);
         let has_delay = evidence != TimingEvidence::default();
         let needs_injection = has_delay && setup.manifest.driver == Driver::Simulate;
         let late_hops = Some(evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
@@ -194,9 +204,11 @@ impl Liveness {
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
                 context.statistics.stalled_loops.insert(loop_id);
             }
-            // In a deployment, only the actuator's own record shows that a period was missed.
-            let is_unrecorded =
-                loop_period.is_missed && setup.manifest.deployment.is_some() && !facts.signalled.contains(shard_index);
+            // In a deployment, only the actuator's own record or its silence shows that a period was missed.
+            let is_unrecorded = loop_period.is_missed
+                && setup.manifest.deployment.is_some()
+                && !facts.signalled.contains(shard_index)
+                && !is_actuator_silent;
             if is_unrecorded {
                 context.statistics.count_unrecorded_periods(period..period + 1, 1);
             }

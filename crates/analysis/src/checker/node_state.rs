@@ -12,6 +12,8 @@ use std::ops::RangeInclusive;
 #[derive(Default)]
 pub struct NodeState {
     pub last_block_at: Time,
+    /// The last time at which a peer recorded a datagram of it, or 0.
+    pub heard_at: Time,
     /// The sum of its recorded host stalls.
     pub stalled_time: Time,
     pub down_since: Option<Time>,

@@ -35,6 +35,8 @@ pub struct PeriodFacts {
     /// Bit `i`: the node of role `i` was stopped during some of the period.
     down_roles: u128,
     /// The delays that concern all loops, and by device those that concern only its loops.
+    /// By role: a deployed actuator node that neither recorded nor was heard.
+    pub silent_roles: u128,
     pub timing_evidence: TimingEvidence,
     pub device_evidence: [TimingEvidence; DEVICE_COUNT_MAX],
     /// Empty in virtual time. They become evidence once the records of all nodes have arrived.
@@ -62,6 +64,7 @@ impl Default for PeriodFacts {
             slow_steps: LoopSet::EMPTY,
             corruptions: [LoopSet::EMPTY; _],
             down_roles: 0,
+            silent_roles: 0,
             device_evidence: [TimingEvidence::default(); _],
             timing_evidence: TimingEvidence::default(),
             late_hops: LateHops::default(),

@@ -14,13 +14,15 @@ use crate::manifest::Driver;
 use crate::report::HostStalls;
 use quorumloop_engine::{Block, DropReason, REFUSAL_STARTUP_PERIODS, Role, WITNESS_PERIODS};
 use quorumloop_files::entry::ProcessChange;
-use quorumloop_protocol::LoopSet;
+use quorumloop_protocol::{CLOCK_REQUEST_PERIODS, LoopSet};
 use quorumloop_scenario::FaultKind;
 use quorumloop_wire::{NodeId, Period, REPLICA_COUNT, Time};
 use std::ops::RangeInclusive;
 
 /// A process that records nothing for this long, and never again, has hung. A shorter silence may be a stall.
 const HANG_TIME: Time = 2_000_000_000;
+/// A running actuator node is heard within this many periods, even if one round of its clock requests is lost.
+const ACTUATOR_SILENCE_PERIODS: Period = 2 * CLOCK_REQUEST_PERIODS;
 
 impl ShardChecker {
     pub(super) fn is_simulated(&self) -> bool {
@@ -32,6 +34,9 @@ impl ShardChecker {
         self.advance_time(at, statistics);
         let (is_simulated, is_actuator) = (self.is_simulated(), split_role(role).0 == ACTUATOR_ROLE);
         let is_deployment = self.reporter.setup.manifest.deployment.is_some();
+        if change == ProcessChange::Created {
+            self.end_actuator_silence(role, at, at);
+        }
         let state = &mut self.nodes[role];
         match change {
             // Only its records end, and a miss that it has signalled has another cause.
@@ -61,8 +66,33 @@ impl ShardChecker {
         self.reporter.setup.manifest.deployment.as_ref().map(|_| self.timing.get_tick(2 * WITNESS_PERIODS))
     }
 
+    /// Returns the periods until `now` in which a deployed actuator node was down, if it has given no sign of life. Its own
+    /// records may merely be missing, but the replicas record its clock requests, except in a recording of version 5 or earlier.
+    fn find_actuator_silence(&self, role: RoleIndex, now: Time) -> Option<RangeInclusive<Period>> {
+        let NodeState { last_block_at, heard_at, .. } = self.nodes[role];
+        let is_actuator = split_role(role).0 == ACTUATOR_ROLE;
+        self.reporter.setup.manifest.deployment.as_ref().filter(|_| is_actuator && heard_at > 0)?;
+        let first_period = self.timing.get_period(last_block_at.max(heard_at));
+        // Records that end before the last request are incomplete, so the node may have run until the next one was due.
+        let is_complete = heard_at <= last_block_at + self.timing.period_ns;
+        let period = self.timing.get_period(now);
+        (period > first_period + ACTUATOR_SILENCE_PERIODS)
+            .then(|| first_period + if is_complete { 0 } else { ACTUATOR_SILENCE_PERIODS }..=period)
+    }
+
+    /// The node has given a sign of life at `now`, and cannot have been running before `started_at`.
+    fn end_actuator_silence(&mut self, role: RoleIndex, now: Time, started_at: Time) {
+        if let Some(periods) = self.find_actuator_silence(role, now) {
+            let periods = *periods.start()..=self.timing.get_period(started_at);
+            self.timeline.update_periods(periods, |facts| facts.silent_roles |= 1 << role);
+        }
+    }
+
     pub(super) fn note_heard_peer(&mut self, visit: &Visit, peer: NodeId) {
         let Some((duration, role)) = self.get_silence_duration().zip(find_role(&self.shard, peer)) else { return };
+        let started_at = visit.clock.now - self.timing.get_tick(ACTUATOR_SILENCE_PERIODS);
+        self.end_actuator_silence(role, visit.clock.now, started_at);
+        self.nodes[role].heard_at = self.nodes[role].heard_at.max(visit.clock.now);
         let (Some(down_since), now) = (self.nodes[role].down_since, visit.clock.now) else { return };
         let first_period = self.timing.get_period(down_since).max(self.reporter.periods.start);
         if now - self.timing.get_tick(first_period) > duration {
@@ -125,6 +155,8 @@ impl ShardChecker {
                     && state.created_at.is_some_and(|at| at < deadline && now - at < HANG_TIME)
                 || self.suspended_periods.contains(&period);
             facts.mark_stop(role, is_down);
+            let silence = self.find_actuator_silence(role, now);
+            facts.silent_roles |= u128::from(silence.is_some_and(|periods| periods.contains(&period))) << role;
             if !self.is_simulated() && state.last_block_at < deadline {
                 let has_hung = now - state.last_block_at.max(state.created_at.unwrap_or(0)) > HANG_TIME;
                 if role >= REPLICA_COUNT {
