@@ -221,7 +221,6 @@ impl Liveness {
             let has_unknown_origin = |miss: Miss| {
                 matches!(miss.cause, MissCause::NodeStall | MissCause::Dropped | MissCause::LateHop)
                     && setup.manifest.driver == Driver::Run
-                    && setup.manifest.deployment.is_none()
                     && period > self.loops[index].excused_until
             };
             context.statistics.inconclusive_count += u64::from(miss.is_some_and(has_unknown_origin));

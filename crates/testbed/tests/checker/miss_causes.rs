@@ -1,7 +1,7 @@
 //! A miss is a violation unless a fault or a delay explains it. In virtual time the scenario must inject the delay.
 
 use crate::fixture::{PERIOD_NS, Trace, format_scenario};
-use quorumloop_analysis::manifest::Driver;
+use quorumloop_analysis::manifest::{Deployment, Driver};
 use quorumloop_analysis::monitor::Monitor;
 use quorumloop_analysis::report::{Check, MissCause, MissedPeriod, Report, Stage};
 use quorumloop_engine::{Clock, Decision, DropReason, Record, RestartCause, StepFailure};
@@ -292,6 +292,27 @@ fn only_a_recent_measured_stall_of_the_host_excuses_a_late_hop() {
     let busy = plant_evidence(&trace, MISSED_PERIOD, |_| Record::Busy { duration: 300_000 });
     plant_stall(&busy, MISSED_PERIOD - 1).expect_clean();
     plant_stall(&busy, MISSED_PERIOD - 30).expect_violations(&[Check::Overload]);
+}
+
+#[test]
+fn a_late_hop_without_a_measured_stall_is_inconclusive_in_a_deployment() {
+    let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
+    let trace = plant_late_hop(&trace, MISSED_PERIOD, 1, 500_000);
+    let shards = trace.setup.cluster.get_shards_of(0).cloned().collect();
+    let deployment = Deployment {
+        node_names: Vec::new(),
+        shards,
+        sites: None,
+        parameters: Vec::new(),
+        alternative_keys: Vec::new(),
+        incident: None,
+        damaged_segments: Vec::new(),
+    };
+    let trace = trace.edit_manifest(|manifest| manifest.deployment = Some(deployment));
+    assert_eq!(trace.create_report().inconclusive_count, 1);
+    let trace = plant_evidence(&trace, MISSED_PERIOD, |_| Record::HostStall { duration: 1_500_000 });
+    let report = trace.create_report();
+    assert_eq!((report.missed_count, report.inconclusive_count), (1, 0), "{report}");
 }
 
 #[test]
