@@ -78,6 +78,35 @@ fn the_removal_of_the_first_loop_gives_its_command_to_no_other() {
 }
 
 #[test]
+fn a_deployment_with_gaps_in_its_shard_ids_and_loop_ids_is_checked_and_replayed() {
+    let mut site = Site::new(4);
+    site.edit_configuration("loop_count = 4", "shard_size = 1\nloop_count = 4");
+    site.start_nodes();
+    site.edit_configuration("loop_count = 4", "loops = ['1', '3']");
+    site.run_command("apply --allow-removal", 0);
+    site.stop_all_nodes(Signal::TERM);
+    NODE_NAMES.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}/recording"))).unwrap());
+    let configuration = site.read_configuration();
+    let ids = configuration.cluster.get_shards_of(0).map(|shard| (shard.id, shard.loops.start));
+    assert_eq!(Vec::from_iter(ids), [(1, 1), (3, 3)]);
+    site.start_nodes();
+    site.command_loop("site0/3", 300, 1);
+    site.stop_all_nodes(Signal::TERM);
+    site.run_command("merge data --output-directory merged", 0);
+    for directory in ["data", "merged"] {
+        let report = site.run_command(&format!("check {directory}"), 0);
+        assert!(report.contains("violations 0") && !report.contains(" of 0 deadlines"), "{report}");
+        for loop_name in ["1", "site0/3"] {
+            let replay = site.run_command(&format!("replay {directory} --loop {loop_name}"), 0);
+            assert!(replay.contains(" 0 differ"), "{replay}");
+        }
+        site.run_command(&format!("replay {directory} --loop 2"), 2);
+        site.run_command(&format!("report {directory} --loop 3"), 0);
+        site.run_command(&format!("export {directory}"), 0);
+    }
+}
+
+#[test]
 fn no_undo_of_a_change_replaces_a_later_trip() {
     let mut site = Site::install_hosts(2);
     site.command_loop("site0/0,site0/1", 1500, 1);

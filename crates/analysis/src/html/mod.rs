@@ -31,9 +31,10 @@ const SCENARIO_LEGEND: &[(&str, &str)] = &[
     ("missed", "missed"),
 ];
 
-/// The first loop that an event names, or else loop 0.
+/// The first loop that an event names, or else the first of the recording.
 pub(crate) fn get_default_loop(setup: &Setup) -> LoopId {
-    setup.scenario.events.iter().find_map(|event| event.loops.0.as_ref()?.first().copied()).unwrap_or(0)
+    let named_loop = setup.scenario.events.iter().find_map(|event| event.loops.0.as_ref()?.first().copied());
+    named_loop.unwrap_or(setup.cluster.shards[0].loops.start)
 }
 
 pub(crate) fn write_page(setup: &Setup, report: &Report, time_series: &mut TimeSeries, path: &Path) -> Result<()> {
