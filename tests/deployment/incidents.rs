@@ -306,3 +306,30 @@ fn a_disk_that_another_file_fills_costs_no_incident() {
     let has_request = |name| site.read_incidents(name).iter().any(|file| file.severity == Severity::Request);
     assert!(NODE_NAMES.into_iter().all(has_request));
 }
+
+#[test]
+#[should_panic(expected = "another site has saved the trip")]
+fn known_issue_the_trip_of_one_site_is_not_saved_by_another() {
+    let mut site = Site::with_site_count(1, 2);
+    site.edit_configuration("continuous = true", "");
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));
+    site.start_nodes();
+    site.run_command("trip --loop 0", 0);
+    let has_saved_trip = |name| site.read_incidents(name).iter().any(|file| file.cause.contains("(site0/0) tripped"));
+    wait_until("the site's own sensor node has saved the trip", || has_saved_trip("sensor0"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!has_saved_trip("sensor1"), "another site has saved the trip");
+}
+
+#[test]
+fn the_report_of_an_incident_names_the_trip_of_an_operator() {
+    let mut site = Site::with_flight_recorder(2);
+    site.start_nodes();
+    site.run_command("trip --loop 1", 0);
+    wait_until("the page names the trip and its loop", || {
+        site.run_command("save-recording", 0);
+        site.run_command("report data", 0);
+        let page = fs::read_to_string(site.get_path("data/report.html")).unwrap();
+        page.contains("tripped by the operator</td><td>loop 1</td>")
+    });
+}

@@ -1,4 +1,4 @@
-//! The conditions that the controller reported in any loop, such as the cause of a trip.
+//! The conditions that the controller reported in any loop, such as the cause of a trip, and the operator's trips.
 
 use super::chart::convert_to_seconds;
 use crate::manifest::Setup;
@@ -9,6 +9,9 @@ use std::ops::RangeInclusive;
 
 /// The loops that a row names. It only counts the others.
 const NAMED_LOOP_COUNT: usize = 8;
+/// It follows the indexes of the controller's conditions.
+const OPERATOR_TRIP_INDEX: u32 = u64::BITS;
+const OPERATOR_TRIP_TEXT: &str = "tripped by the operator";
 
 /// By the index of a condition, and then by loop: the first and the last period, from time 0, in which it held.
 #[derive(Default)]
@@ -28,6 +31,10 @@ impl ConditionSpans {
         }
     }
 
+    pub fn note_operator_trip(&mut self, loop_id: LoopId, period: Period) {
+        self.add_span(OPERATOR_TRIP_INDEX, loop_id, period..=period);
+    }
+
     pub fn merge_spans(&mut self, other: Self) {
         for (index, spans) in other.0 {
             spans.into_iter().for_each(|(loop_id, periods)| self.add_span(index, loop_id, periods));
@@ -40,20 +47,28 @@ impl ConditionSpans {
         let mut rows = Vec::from_iter(self.0.iter().filter_map(|(index, spans)| {
             let first_period = spans.values().map(|span| *span.start()).min()?;
             let last_period = spans.values().map(|span| *span.end()).max()?;
-            Some((first_period, last_period, conditions.list_conditions(1 << index).next()?, spans))
+            let description = if *index == OPERATOR_TRIP_INDEX {
+                (OPERATOR_TRIP_TEXT.into(), true)
+            } else {
+                conditions
+                    .list_conditions(1 << index)
+                    .next()
+                    .map(|condition| (condition.to_string(), condition.is_critical))?
+            };
+            Some((first_period, last_period, description, spans))
         }));
         rows.sort_by_key(|&(first_period, ..)| first_period);
         let format_time = |period| format!("{} s", convert_to_seconds(setup.scenario.timing.get_tick(period)));
         html! {
             @if !rows.is_empty() {
                 section {
-                    h2 { "Conditions that the controller reported" }
+                    h2 { "Trips and other conditions" }
                     table {
                         tr { th {} th {} th.number { "from" } th.number { "until" } }
-                        @for (first_period, last_period, condition, spans) in rows {
+                        @for (first_period, last_period, (text, is_critical), spans) in rows {
                             @let loop_ids = Vec::from_iter(spans.keys().take(NAMED_LOOP_COUNT).map(LoopId::to_string));
                             tr {
-                                td.alert[condition.is_critical] { (condition.to_string()) }
+                                td.alert[is_critical] { (text) }
                                 td {
                                     (if spans.len() == 1 { "loop " } else { "loops " }) (loop_ids.join(", "))
                                     @if spans.len() > loop_ids.len() { " and " (spans.len() - loop_ids.len()) " more" }

@@ -3,6 +3,7 @@
 use super::Stops;
 use super::conditions::ConditionSpans;
 use crate::manifest::Setup;
+use quorumloop_controller::commands::CommandState;
 use quorumloop_engine::{Cluster, Item, Record, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Sample, Time, decode_floats};
 use std::collections::BTreeMap;
@@ -170,6 +171,9 @@ impl TimeSeries {
     pub fn note_state(&mut self, loop_id: LoopId, period: Period, state: &[u8]) {
         if (0..self.periods.end - self.periods.start).contains(&period) {
             self.conditions.note_mask(loop_id, period, self.cluster.program.get_conditions().read_mask(state));
+            if CommandState::read_trip_flag(self.cluster.program.get_command_bytes(state)) {
+                self.conditions.note_operator_trip(loop_id, period);
+            }
         }
     }
 

@@ -116,6 +116,12 @@ fn encode_entry(entry: &Entry, field_count: usize, bytes: &mut [u8]) {
 }
 
 impl CommandState {
+    /// Returns [`Self::is_tripped`] of the command part `bytes`, without decoding the rest.
+    #[inline]
+    pub fn read_trip_flag(bytes: &[u8]) -> bool {
+        Header::ref_from_prefix(bytes).is_ok_and(|(header, _)| header.flags & IS_TRIPPED != 0)
+    }
+
     /// Returns `None` unless `bytes` is the command part for some number of fields, that the rules can have produced.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (field_count, (header, entries)) = (find_field_count(bytes.len())?, Header::ref_from_prefix(bytes).ok()?);
