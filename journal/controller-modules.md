@@ -25,6 +25,9 @@ solver up to 10 times as slow as native code. So the rewriter does all three.
   a step first gets 65,536 units in a blocking call, and starts again on a fiber only if that is not enough.
 - **Tables.** A snapshot after all synthetic steps would freeze their stray writes. One step's writes are kept only if its repetition gives the same result with less fuel.
   The first synthetic steps never reached the inverter's solver, which cost each step 227,450 units; `check-controller` found that. They now start from the demonstration state.
+  A table that a step derived from a parameter then held the default in every loop. Now two other loops must get the same results from the snapshot, or it keeps no table.
+- **NaN.** The first rule canonicalized a scalar at each store and reinterpretation. Clang moves a union's integer with `f32.store`, so -1 became 2,143,289,344.
+  The generated modules missed it, since their reference had the same rule. Now only results of arithmetic are canonicalized, and the reference is the unmodified module.
 - **Growth.** A real `memory.grow` cannot be undone, so the module gets pages that its instance already has.
 - **Exhausted fuel.** The first version repeated such a step in every slot. On real nodes, a trip whose step ran out of fuel was then never applied, because each step took
   4 periods, and four replicas starved everything else on 4 cores. A retry once in 128 periods fixed both.

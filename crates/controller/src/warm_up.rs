@@ -100,6 +100,12 @@ impl<'a> SyntheticLoop<'a> {
         }
     }
 
+    /// Returns a loop with other readings and commands.
+    #[cfg(feature = "modules")]
+    pub fn with_seed(self, seed: u32) -> Self {
+        Self { random: Random(u64::from(seed) << 32), ..self }
+    }
+
     /// Every second episode starts from the initial state, so that a latched fault hides little. The first shows normal
     /// operation: it has the demonstration state, no command and no disturbance.
     fn start_episode(&mut self, episode: u32) {

@@ -163,6 +163,26 @@ fn constructors_the_heap_and_tables_of_first_use_work() {
 
 #[test]
 #[ignore = "needs clang for wasm32"]
+fn a_table_that_differs_between_loops_is_not_shared() {
+    for (expression, expected) in [("input->parameters[SPEED_MAX]", 0.5), ("input->loop_id", 3.0)] {
+        let statements = format!(
+            "static volatile float table[999]; static bool is_filled;
+            if (!is_filled) for (int index = 0; index < 999; index++) table[index] = {expression};
+            is_filled = true; setpoints[0] = table[998]; return;"
+        );
+        let mut registration = load_source(&edit_example("", &statements));
+        let mut builder = ProfileBuilder::new(&registration.program, PERIOD_NS);
+        builder.add_loops(&[&ParameterValues::from([("speed_max".into(), 0.5)])], &[3]).unwrap();
+        let _loaded_program = registration.program.clone();
+        registration.program = builder.build_program();
+        let mut closed_loop = create_closed_loop(&registration);
+        closed_loop.context.loop_id = 3;
+        assert_eq!(closed_loop.execute_step(), Ok(vec![expected]), "{expression}");
+    }
+}
+
+#[test]
+#[ignore = "needs clang for wasm32"]
 fn a_failure_of_the_safe_setpoints_gives_the_declared_ones() {
     for failure in ["for (;;) ++*(volatile float *)held;", "__builtin_trap();"] {
         let source = edit_example(&format!("static void fail(float *held) {{ held[0] = 1; {failure} }}"), "");

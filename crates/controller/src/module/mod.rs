@@ -16,7 +16,7 @@ mod tables;
 pub use quorumloop_sandbox::Cache as ModuleCache;
 
 /// Increase it when the sandbox's rules stay, but a step can have another result: with other limits below, or other synthetic steps.
-const HOST_RULE_VERSION: u32 = 2;
+const HOST_RULE_VERSION: u32 = 3;
 const RULE_VERSION: u32 = HOST_RULE_VERSION << 16 | quorumloop_sandbox::RULE_VERSION;
 
 /// The fuel of a step, per nanosecond of the period. A processor uses 4 to 12 units per nanosecond.

@@ -185,10 +185,6 @@ impl Emitter {
     }
 
     fn rewrite_operator(&mut self, operator: &Operator, previous_operator: Option<&Operator>) -> Result<()> {
-        if let Some(value_type) = nan::find_observed_scalar(operator) {
-            let local = self.get_scratch_local(value_type);
-            nan::canonicalize_scalar(&mut self.get_sink(), value_type, local);
-        }
         if let Some((offset, value_type)) = decode_store(operator) {
             return self.emit_store(operator, offset, value_type);
         }
@@ -240,11 +236,11 @@ pub fn rewrite_function(
     }
     // The function's own `end` closes this block, so a branch to the outermost label passes the store of the fuel too.
     emitter.get_sink().block(body_type);
-    for (index, operator) in operators.iter().enumerate() {
+    for (index, (operator, nan_format)) in operators.iter().zip(nan::find_observed_results(&operators)).enumerate() {
         emitter.rewrite_operator(operator, operators[..index].last())?;
-        if let Some(lane_type) = nan::find_observed_vector(operator, &operators[index + 1..]) {
-            let local = emitter.get_local(Local::V128);
-            nan::canonicalize_vector(&mut emitter.get_sink(), lane_type, local);
+        if let Some(format) = nan_format {
+            let local = emitter.get_scratch_local(format.get_value_type());
+            nan::emit_canonicalization(&mut emitter.get_sink(), format, local);
         }
         if matches!(operator, Loop { .. }) {
             emitter.emit_fuel_charge(costs.next().expect("each loop has a count"));

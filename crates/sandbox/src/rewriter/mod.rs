@@ -22,7 +22,7 @@ use survey::Survey;
 pub use survey::{ENTRY_NAME, MODULE_SIZE_MAX};
 
 /// Increase it with each change of the rewritten code. Fuel counts may differ between two versions, and so may cached code.
-pub const RULE_VERSION: u32 = 1;
+pub const RULE_VERSION: u32 = 2;
 /// The result of [`rewrite_module`].
 pub struct RewrittenModule {
     /// A module without data segments, for [`compile_module`](crate::compile_module).

@@ -1,68 +1,164 @@
-//! Gives every NaN the same bits wherever they can be observed. Processors differ in the sign and the payload that they compute.
+//! Gives every computed NaN the same bits wherever they can be observed. Processors differ in its sign and its payload.
 //!
-//! A scalar is canonicalized only where its bits become an integer, a sign, a lane or memory. A vector has no lane type, so it is
-//! canonicalized at the end of each arithmetic expression.
+//! Only a result of arithmetic is canonicalized. Any other value must keep its bits, because a compiler also moves integers, such
+//! as those of a union, in floating-point instructions. A result that reaches only further arithmetic or comparisons needs nothing.
+
+use std::collections::BTreeMap;
 
 use wasm_encoder::{InstructionSink, ValType};
 use wasmparser::Operator::{self, *};
+use wasmparser::{BlockType, ContType, FrameKind, FuncType, ModuleArity, RefType, SubType};
 
-/// Returns the type of the top operand, if it is a scalar whose bits `operator` makes observable.
-pub fn find_observed_scalar(operator: &Operator) -> Option<ValType> {
-    match operator {
-        F32Store { .. } | I32ReinterpretF32 | F32Copysign | F32x4Splat | F32x4ReplaceLane { .. } => Some(ValType::F32),
-        F64Store { .. } | I64ReinterpretF64 | F64Copysign | F64x2Splat | F64x2ReplaceLane { .. } => Some(ValType::F64),
-        _ => None,
+/// How an instruction interprets the bits of a floating-point value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    F32,
+    F64,
+    F32x4,
+    F64x2,
+}
+
+/// Returns the operands' format if no result depends on the bits of a NaN among them, and the result's if it can be a NaN.
+fn decode_formats(operator: &Operator) -> (Option<Format>, Option<Format>) {
+    use Format::*;
+    let (operand_format, result_format) = match operator {
+        F32Add | F32Sub | F32Mul | F32Div | F32Min | F32Max => (F32, Some(F32)),
+        F64Add | F64Sub | F64Mul | F64Div | F64Min | F64Max => (F64, Some(F64)),
+        F32Sqrt | F32Ceil | F32Floor | F32Trunc | F32Nearest => (F32, Some(F32)),
+        F64Sqrt | F64Ceil | F64Floor | F64Trunc | F64Nearest => (F64, Some(F64)),
+        F32x4Add | F32x4Sub | F32x4Mul | F32x4Div | F32x4Min | F32x4Max => (F32x4, Some(F32x4)),
+        F64x2Add | F64x2Sub | F64x2Mul | F64x2Div | F64x2Min | F64x2Max => (F64x2, Some(F64x2)),
+        F32x4Sqrt | F32x4Ceil | F32x4Floor | F32x4Trunc | F32x4Nearest => (F32x4, Some(F32x4)),
+        F64x2Sqrt | F64x2Ceil | F64x2Floor | F64x2Trunc | F64x2Nearest => (F64x2, Some(F64x2)),
+        F32DemoteF64 => (F64, Some(F32)),
+        F64PromoteF32 => (F32, Some(F64)),
+        F32x4DemoteF64x2Zero => (F64x2, Some(F32x4)),
+        F64x2PromoteLowF32x4 => (F32x4, Some(F64x2)),
+        F32Eq | F32Ne | F32Lt | F32Gt | F32Le | F32Ge | I32TruncSatF32S | I32TruncSatF32U => (F32, None),
+        F64Eq | F64Ne | F64Lt | F64Gt | F64Le | F64Ge | I32TruncSatF64S | I32TruncSatF64U => (F64, None),
+        _ => return (None, None),
+    };
+    (Some(operand_format), result_format)
+}
+
+/// Knows no type and no label, so branches, calls and the ends of blocks have no arity.
+struct UnknownModule;
+
+impl ModuleArity for UnknownModule {
+    fn sub_type_at(&self, _: u32) -> Option<&SubType> {
+        None
+    }
+
+    fn tag_type_arity(&self, _: u32) -> Option<(u32, u32)> {
+        None
+    }
+
+    fn type_index_of_function(&self, _: u32) -> Option<u32> {
+        None
+    }
+
+    fn func_type_of_cont_type(&self, _: &ContType) -> Option<&FuncType> {
+        None
+    }
+
+    fn sub_type_of_ref_type(&self, _: &RefType) -> Option<&SubType> {
+        None
+    }
+
+    fn control_stack_height(&self) -> u32 {
+        0
+    }
+
+    fn label_block(&self, _: u32) -> Option<(BlockType, FrameKind)> {
+        None
     }
 }
 
-/// Returns the lane type and the operand count of a vector operation whose NaN bits are unspecified.
-fn decode_vector_arithmetic(operator: &Operator) -> Option<(ValType, u32)> {
-    Some(match operator {
-        F32x4Add | F32x4Sub | F32x4Mul | F32x4Div | F32x4Min | F32x4Max => (ValType::F32, 2),
-        F64x2Add | F64x2Sub | F64x2Mul | F64x2Div | F64x2Min | F64x2Max => (ValType::F64, 2),
-        F32x4Sqrt | F32x4Ceil | F32x4Floor | F32x4Trunc | F32x4Nearest | F32x4DemoteF64x2Zero => (ValType::F32, 1),
-        F64x2Sqrt | F64x2Ceil | F64x2Floor | F64x2Trunc | F64x2Nearest | F64x2PromoteLowF32x4 => (ValType::F64, 1),
-        _ => return None,
-    })
+/// Where an operand comes from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    /// The index of an instruction.
+    Instruction(usize),
+    Local(u32),
 }
 
-/// Returns the lane type of the result of `operator`, unless that has no unspecified bits, or `next_operators` only pass it to
-/// binary arithmetic on the same type.
-pub fn find_observed_vector(operator: &Operator, next_operators: &[Operator]) -> Option<ValType> {
-    const LOOKAHEAD_MAX: usize = 8;
-    let (lane_type, _) = decode_vector_arithmetic(operator)?;
-    // The operands above the result.
-    let mut depth = 0;
-    for next_operator in next_operators.iter().take(LOOKAHEAD_MAX) {
-        match next_operator {
-            LocalGet { .. } | I32Const { .. } => depth += 1,
-            V128Load { .. } | LocalTee { .. } if depth >= 1 => {}
-            I32Add if depth >= 2 => depth -= 1,
-            _ if depth <= 1 && decode_vector_arithmetic(next_operator) == Some((lane_type, 2)) => return None,
-            _ => break,
+/// By origin that is used: the format in which all its uses ignore the bits of a NaN, if there is one.
+#[derive(Default)]
+struct Uses(BTreeMap<Origin, Option<Format>>);
+
+impl Uses {
+    fn add_use(&mut self, origin: Origin, format: Option<Format>) {
+        let common_format = self.0.entry(origin).or_insert(format);
+        *common_format = format.filter(|_| *common_format == format);
+    }
+}
+
+/// Returns, by instruction of a valid function, the format in which its result must be canonicalized.
+pub fn find_observed_results(operators: &[Operator]) -> Vec<Option<Format>> {
+    // `operands` is the top of the operand stack. Whatever is below it is canonical, or has not been computed.
+    let (mut uses, mut operands, mut assignments) = (Uses::default(), Vec::new(), Vec::new());
+    for (index, operator) in operators.iter().enumerate() {
+        match *operator {
+            LocalGet { local_index } => operands.push(Origin::Local(local_index)),
+            LocalSet { local_index } | LocalTee { local_index } => {
+                match operands.last() {
+                    Some(&origin @ Origin::Instruction(_)) => assignments.push((origin, Origin::Local(local_index))),
+                    Some(&origin) => uses.add_use(origin, None),
+                    None => {}
+                }
+                if matches!(operator, LocalSet { .. }) {
+                    operands.pop();
+                }
+            }
+            // A NaN stays one, so the use of the result decides.
+            F32Abs | F32Neg | F64Abs | F64Neg => {}
+            _ => {
+                // The code after `unreachable` can pop more operands than its block has.
+                let arity = operator.operator_arity(&UnknownModule).filter(|_| !matches!(operator, Unreachable));
+                let (operand_count, result_count) = arity.unwrap_or((u32::MAX, 0));
+                let (format, start) =
+                    (decode_formats(operator).0, operands.len().saturating_sub(operand_count as usize));
+                operands.drain(start..).for_each(|origin| uses.add_use(origin, format));
+                operands.extend((0..result_count).map(|_| Origin::Instruction(index)));
+            }
         }
     }
-    Some(lane_type)
-}
-
-/// `local` is a scratch variable of `value_type`.
-pub fn canonicalize_scalar(code: &mut InstructionSink, value_type: ValType, local: u32) {
-    code.local_tee(local);
-    match value_type {
-        ValType::F32 => code.f32_const(f32::from_bits(0x7fc0_0000).into()).local_get(local).local_get(local).f32_eq(),
-        _ => code.f64_const(f64::from_bits(0x7ff8 << 48).into()).local_get(local).local_get(local).f64_eq(),
-    }
-    .select();
-}
-
-/// `local` is a scratch vector.
-pub fn canonicalize_vector(code: &mut InstructionSink, lane_type: ValType, local: u32) {
-    code.local_tee(local);
-    match lane_type {
-        ValType::F32 => {
-            code.v128_const(0x7fc00000_7fc00000_7fc00000_7fc00000).local_get(local).local_get(local).f32x4_eq()
+    for (origin, local) in assignments {
+        if let Some(&format) = uses.0.get(&local) {
+            uses.add_use(origin, format);
         }
-        _ => code.v128_const(0x7ff8000000000000_7ff8000000000000).local_get(local).local_get(local).f64x2_eq(),
     }
-    .v128_bitselect();
+    let find_format = |(index, operator)| {
+        let used_format = uses.0.get(&Origin::Instruction(index))?;
+        decode_formats(operator).1.filter(|&format| Some(format) != *used_format)
+    };
+    operators.iter().enumerate().map(find_format).collect()
+}
+
+impl Format {
+    pub fn get_value_type(self) -> ValType {
+        match self {
+            Self::F32 => ValType::F32,
+            Self::F64 => ValType::F64,
+            Self::F32x4 | Self::F64x2 => ValType::V128,
+        }
+    }
+}
+
+/// Canonicalizes the top operand. `local` is a scratch variable of its type.
+pub fn emit_canonicalization(code: &mut InstructionSink, format: Format, local: u32) {
+    code.local_tee(local);
+    match format {
+        Format::F32 => code.f32_const(f32::from_bits(0x7fc0_0000).into()),
+        Format::F64 => code.f64_const(f64::from_bits(0x7ff8 << 48).into()),
+        Format::F32x4 => code.v128_const(0x7fc00000_7fc00000_7fc00000_7fc00000),
+        Format::F64x2 => code.v128_const(0x7ff8000000000000_7ff8000000000000),
+    };
+    code.local_get(local).local_get(local);
+    match format {
+        Format::F32 => code.f32_eq().select(),
+        Format::F64 => code.f64_eq().select(),
+        Format::F32x4 => code.f32x4_eq().v128_bitselect(),
+        Format::F64x2 => code.f64x2_eq().v128_bitselect(),
+    };
 }

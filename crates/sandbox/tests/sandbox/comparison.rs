@@ -1,7 +1,6 @@
 //! Compares a generated module with its rewritten form. The fuzz target `rewriter` shares this file.
 //!
-//! Without floating-point instructions, the reference is the unmodified module. With them, it canonicalizes NaN in the obvious way:
-//! a scalar after every instruction, and a vector by Cranelift's own pass.
+//! The reference is the unmodified module, in which Cranelift's own pass canonicalizes the NaN of every arithmetic instruction.
 
 use std::sync::LazyLock;
 
@@ -12,7 +11,7 @@ use wasm_encoder::{
     BlockType, CodeSection, ExportKind, ExportSection, Function, FunctionSection, InstructionSink, MemArg, MemoryType,
     TypeSection, ValType,
 };
-use wasmparser::{FuncValidator, Operator, Parser, ValidPayload, Validator, ValidatorResources, types::Types};
+use wasmparser::{Operator, Parser, Validator, types::Types};
 use wasmtime::{Config, Engine, Module, Store, Trap};
 
 use crate::fixture::{AMPLE_FUEL, finish_call, load_module};
@@ -70,8 +69,6 @@ fn generate_module(input: &mut Unstructured, allow_floats: bool) -> arbitrary::R
 /// Adds an entry function that calls the function with the index of its argument, and stores the results and the globals.
 struct Harness {
     types: Types,
-    /// By function, if NaN is canonicalized. The next one is last.
-    validators: Option<Vec<FuncValidator<ValidatorResources>>>,
     seed: u64,
 }
 
@@ -103,16 +100,10 @@ fn emit_store(code: &mut InstructionSink, value_type: ValType, slot_index: usize
 }
 
 impl Harness {
-    fn add_entry(bytes: &[u8], canonicalizes_nan: bool, seed: u64) -> (Vec<u8>, u32) {
-        let (mut validator, mut validators) = (Validator::new(), Vec::new());
-        for payload in Parser::new(0).parse_all(bytes) {
-            if let ValidPayload::Func(function, _) = validator.payload(&payload.unwrap()).unwrap() {
-                validators.insert(0, function.into_validator(Default::default()));
-            }
-        }
-        let (types, function_count) = (Validator::new().validate_all(bytes).unwrap(), validators.len() as u32);
-        let mut module = wasm_encoder::Module::new();
-        let mut harness = Self { types, validators: canonicalizes_nan.then_some(validators), seed };
+    fn add_entry(bytes: &[u8], seed: u64) -> (Vec<u8>, u32) {
+        let types = Validator::new().validate_all(bytes).unwrap();
+        let (function_count, mut module) = (types.as_ref().function_count(), wasm_encoder::Module::new());
+        let mut harness = Self { types, seed };
         harness.parse_core_module(&mut module, Parser::new(0), bytes).unwrap();
         (module.finish(), function_count)
     }
@@ -158,7 +149,7 @@ impl Reencode for Harness {
         input: wasmparser::TypeSectionReader,
     ) -> Result<(), Error> {
         utils::parse_type_section(self, output, input)?;
-        [ValType::I32, ValType::F32, ValType::F64].into_iter().for_each(|entry| output.ty().function([entry], [entry]));
+        output.ty().function([ValType::I32], [ValType::I32]);
         Ok(())
     }
 
@@ -168,7 +159,7 @@ impl Reencode for Harness {
         input: wasmparser::FunctionSectionReader,
     ) -> Result<(), Error> {
         utils::parse_function_section(self, output, input)?;
-        (0..3).for_each(|index| _ = output.function(self.types.as_ref().core_type_count_in_module() + index));
+        output.function(self.types.as_ref().core_type_count_in_module());
         Ok(())
     }
 
@@ -191,23 +182,16 @@ impl Reencode for Harness {
         input: wasmparser::CodeSectionReader,
     ) -> Result<(), Error> {
         utils::parse_code_section(self, output, input)?;
-        let [mut single, mut double] = [(); 2].map(|()| Function::new([]));
-        single.instructions().f32_const(f32::NAN.into()).local_get(0).local_get(0).local_get(0).f32_ne().select().end();
-        double.instructions().f64_const(f64::NAN.into()).local_get(0).local_get(0).local_get(0).f64_ne().select().end();
-        output.function(&self.create_entry()).function(&single).function(&double);
+        output.function(&self.create_entry());
         Ok(())
     }
 
     /// Omits the instructions that the rewriter refuses. Most generated stores are out of bounds, so it adds some that are not.
     fn parse_function_body(&mut self, output: &mut CodeSection, body: wasmparser::FunctionBody) -> Result<(), Error> {
         use Operator::*;
-        let (mut function, entry_index) =
-            (self.new_function_with_parsed_locals(&body)?, self.types.as_ref().function_count());
-        let mut validator = self.validators.as_mut().and_then(Vec::pop);
-        validator.iter_mut().try_for_each(|validator| validator.read_locals(&mut body.get_binary_reader()))?;
-        let mut reader = body.get_operators_reader()?;
-        while !reader.eof() {
-            let (operator, offset) = reader.read_with_offset()?;
+        let mut function = self.new_function_with_parsed_locals(&body)?;
+        for operator in body.get_operators_reader()? {
+            let operator = operator?;
             match operator {
                 MemoryInit { .. } | TableInit { .. } | TableCopy { .. } => {
                     _ = function.instructions().drop().drop().drop()
@@ -223,16 +207,7 @@ impl Reencode for Harness {
                         .i64_store(argument)
                         .i32_const(value);
                 }
-                _ => _ = function.instruction(&self.instruction(operator.clone())?),
-            }
-            let Some(validator) = validator.as_mut().filter(|_| !reader.eof()) else { continue };
-            validator.op(offset, &operator)?;
-            let is_in_frame =
-                validator.operand_stack_height() as usize > validator.get_control_frame(0).unwrap().height;
-            match validator.get_operand_type(0).flatten().filter(|_| is_in_frame) {
-                Some(wasmparser::ValType::F32) => _ = function.instructions().call(entry_index + 1),
-                Some(wasmparser::ValType::F64) => _ = function.instructions().call(entry_index + 2),
-                _ => {}
+                _ => _ = function.instruction(&self.instruction(operator)?),
             }
         }
         output.function(&function);
@@ -276,8 +251,8 @@ pub fn compare_generated_module(bytes: &[u8], coverage: &mut Coverage) {
     let mut input = Unstructured::new(bytes);
     let (has_floats, seed): (bool, u64) = input.arbitrary().unwrap_or_default();
     let Ok(generated) = generate_module(&mut input, has_floats) else { return };
-    let (module, function_count) = Harness::add_entry(&generated, false, seed);
-    let reference = Module::new(&ENGINE, Harness::add_entry(&generated, has_floats, seed).0).unwrap();
+    let (module, function_count) = Harness::add_entry(&generated, seed);
+    let reference = Module::new(&ENGINE, &module).unwrap();
     let create_instances = |(code, snapshot): (Code, std::sync::Arc<Snapshot>)| {
         Some((
             Instance::new(&code, snapshot.clone(), 0).ok()?,

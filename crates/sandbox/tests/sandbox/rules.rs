@@ -102,13 +102,16 @@ fn no_instruction_shows_the_bits_of_a_computed_nan() {
     const SINGLE: u32 = 0x7fc0_0000;
     const DOUBLE: u32 = 0x7ff8_0000;
     // Every operand is a negative NaN with a payload, which x86 propagates. Each case gives the high 32 bits of a result.
-    let data = format!("(data (i32.const 0) \"{}\")", "\\ff".repeat(16));
+    let mut items = format!("(data (i32.const 0) \"{}\")", "\\ff".repeat(16));
     let mut cases = Vec::new();
     for (scalar, integer, vector, lanes, high_offset, expected) in
         [("f32", "i32", "f32x4", "i32x4", 0, SINGLE), ("f64", "i64", "f64x2", "i64x2", 4, DOUBLE)]
     {
         let (operand, operands) = (format!("({scalar}.load (i32.const 0))"), "(v128.load (i32.const 0))");
         let nan = format!("({scalar}.add {operand} {operand})");
+        items += &format!(
+            "(global ${scalar} (mut {scalar}) ({scalar}.const 0)) (func ${scalar} (param {scalar}) (result {scalar}) (local.get 0))"
+        );
         let mut add_case = |store: &str, value: String, expected| {
             cases.push((
                 format!("({store}.store (i32.const 32) {value}) (i32.load (i32.const {}))", 32 + high_offset),
@@ -120,6 +123,25 @@ fn no_instruction_shows_the_bits_of_a_computed_nan() {
         add_case(scalar, format!("({scalar}.copysign ({scalar}.const 2) {nan})"), 0x4000_0000);
         add_case("v128", format!("({vector}.splat {nan})"), expected);
         add_case("v128", format!("({vector}.replace_lane 0 {operands} {nan})"), expected);
+        // The result reaches the store through locals, a later iteration, a branch, a call or a global.
+        let (local, copy) = (format!("${scalar}"), format!("${scalar}_copy"));
+        for value in [
+            format!("(local.set {local} {nan}) (local.set {copy} (local.get {local})) (local.get {copy})"),
+            format!("(drop ({scalar}.sqrt (local.tee {local} {nan}))) (local.get {local})"),
+            format!(
+                "(loop (result {scalar}) (local.get {local}) (local.set {local} {nan})
+                    (br_if 0 (local.tee $argument (i32.eqz (local.get $argument)))))"
+            ),
+            format!("(block (result {scalar}) {nan} (br_if 0 (i32.const 1)) {scalar}.sqrt)"),
+            format!("(if (result {scalar}) (i32.const 1) (then {nan}) (else {operand}))"),
+            format!("{nan} (if (i32.const 0) (then unreachable {scalar}.sqrt drop))"),
+            format!("(select {nan} {operand} (i32.const 1))"),
+            format!("({scalar}.neg ({scalar}.neg {nan}))"),
+            format!("(call ${scalar} {nan})"),
+            format!("(global.set ${scalar} {nan}) (global.get ${scalar})"),
+        ] {
+            add_case(scalar, value, expected);
+        }
         for name in ["add", "sub", "mul", "div", "min", "max"] {
             add_case("v128", format!("({vector}.{name} ({vector}.mul {operands} {operands}) {operands})"), expected);
         }
@@ -134,8 +156,29 @@ fn no_instruction_shows_the_bits_of_a_computed_nan() {
         add_case("v128", format!("(local.tee $vector {product}) {zero} {vector}.add drop {zero}"), expected);
     }
     for (body, expected) in cases {
-        let result = create_instance(&data, &format!("(local $vector v128) {body}")).call_entry(0, AMPLE_FUEL);
+        let locals =
+            "(local $vector v128) (local $f32 f32) (local $f32_copy f32) (local $f64 f64) (local $f64_copy f64)";
+        let result = create_instance(&items, &format!("{locals} {body}")).call_entry(0, AMPLE_FUEL);
         assert_eq!(result.unwrap().value, expected, "{body}");
+    }
+}
+
+/// A compiler moves a union of an integer and a float in either type, and a small negative integer has the bits of a NaN.
+#[test]
+fn an_integer_keeps_its_bits_in_floating_point_moves() {
+    let single = "(select (f32.reinterpret_i32 (local.get $argument)) (f32.sqrt (f32.const -1)) (i32.const 1))";
+    let double = "(f64.reinterpret_i64 (i64.extend_i32_s (local.get $argument)))";
+    for body in [
+        format!("(f32.store (i32.const 0) {single}) (i32.load (i32.const 0))"),
+        format!("(f64.store (i32.const 0) {double}) (i32.load (i32.const 0))"),
+        format!("(i32.reinterpret_f32 {single})"),
+        format!("(i32x4.extract_lane 0 (f32x4.splat {single}))"),
+    ] {
+        assert_eq!(
+            create_instance("", &body).call_entry(-3_i32 as u32, AMPLE_FUEL).unwrap().value as i32,
+            -3,
+            "{body}"
+        );
     }
 }
 
@@ -205,5 +248,5 @@ fn the_rewritten_code_changes_only_with_the_rule_version() {
     );
     let bytes =
         rewrite_module(&encode_module("(table 1 funcref) (global (mut f64) (f64.const 1))", &body)).unwrap().bytes;
-    assert_eq!((RULE_VERSION, &hex::encode(Sha256::digest(bytes))[..16]), (1, "7458d0466b4dea0b"));
+    assert_eq!((RULE_VERSION, &hex::encode(Sha256::digest(bytes))[..16]), (2, "c0e9ebc1701987a3"));
 }
