@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use crate::control_law::ControlLaw;
 use crate::{Step, StepError, StepLimits};
 
 /// The SHA-256 of a module's file, which names it.
@@ -12,8 +13,9 @@ pub(crate) trait Module {
     fn get_hash(&self) -> ModuleHash;
     /// The version of the rules that decide whether a step fails.
     fn get_rule_version(&self) -> u32;
-    fn create_runner(&self, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>>;
-    fn create_probe(&self, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>>;
+    /// `law` has this module as its controller, and the parameters of the loops.
+    fn create_runner(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>>;
+    fn create_probe(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>>;
 }
 
 /// The part of a [`StepRunner`](crate::StepRunner) for a module.

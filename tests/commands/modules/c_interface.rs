@@ -163,6 +163,24 @@ fn constructors_the_heap_and_tables_of_first_use_work() {
 
 #[test]
 #[ignore = "needs clang for wasm32"]
+fn a_runner_gives_each_loop_its_parameters() {
+    let loaded_program = load_source(&edit_example("", "setpoints[0] = input->parameters[SPEED_MAX]; return;")).program;
+    let mut builder = ProfileBuilder::new(&loaded_program, PERIOD_NS);
+    builder.add_loops(&[&ParameterValues::from([("speed_max".into(), 0.5)])], &[1]).unwrap();
+    let program = builder.build_program();
+    let execute_step = |loop_id| {
+        let (state, setpoints) = (vec![0; program.get_state_size()], program.get_default_setpoints());
+        let mut buffers = StepBuffers { loop_id, readings: [0.0; 2], state, setpoints };
+        program.write_initial_state(loop_id, &mut buffers.state);
+        buffers.execute_on(&StepRunner::new(&program).unwrap()).1.unwrap()
+    };
+    assert_eq!([0, 1].map(execute_step), [[1.0], [0.5]]);
+    drop(loaded_program);
+    assert_eq!([0, 1].map(execute_step), [[1.0], [0.5]]);
+}
+
+#[test]
+#[ignore = "needs clang for wasm32"]
 fn a_table_that_differs_between_loops_is_not_shared() {
     for (expression, expected) in [("input->parameters[SPEED_MAX]", 0.5), ("input->loop_id", 3.0)] {
         let statements = format!(
@@ -173,7 +191,6 @@ fn a_table_that_differs_between_loops_is_not_shared() {
         let mut registration = load_source(&edit_example("", &statements));
         let mut builder = ProfileBuilder::new(&registration.program, PERIOD_NS);
         builder.add_loops(&[&ParameterValues::from([("speed_max".into(), 0.5)])], &[3]).unwrap();
-        let _loaded_program = registration.program.clone();
         registration.program = builder.build_program();
         let mut closed_loop = create_closed_loop(&registration);
         closed_loop.context.loop_id = 3;

@@ -32,7 +32,7 @@ impl StepRunner {
             pool.start_processes(&program.isolation.factory)?;
         }
         let (module, period_ns) = (program.law.controller.get_module(), program.isolation.factory.period_ns);
-        let module_runner = module.map(|module| module.create_runner(period_ns)).transpose()?;
+        let module_runner = module.map(|module| module.create_runner(program.law.clone(), period_ns)).transpose()?;
         Ok(Self {
             module_runner,
             program: program.clone(),

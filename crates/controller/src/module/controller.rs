@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::{Arc, Mutex};
 
 use quorumloop_controller_api::module_abi::{Declaration, Function, Header};
 use quorumloop_sandbox::Snapshot;
@@ -31,8 +31,6 @@ pub struct ModuleController {
     /// By the length of the period: with the tables that steps compute on first use.
     step_images: Mutex<BTreeMap<i64, Arc<Image>>>,
     cache: ModuleCache,
-    /// The law that owns this controller. The loader sets it.
-    pub law: Arc<OnceLock<Weak<ControlLaw>>>,
 }
 
 /// The callers of these functions catch a panic, as that of a native controller.
@@ -42,11 +40,15 @@ fn unwrap_result<T>(result: Result<T, StepError>) -> T {
 
 impl ModuleController {
     pub fn new(hash: ModuleHash, declaration: Declaration, image: Arc<Image>, cache: ModuleCache) -> Self {
-        Self { hash, declaration, image, step_images: Mutex::default(), cache, law: Arc::default() }
+        Self { hash, declaration, image, step_images: Mutex::default(), cache }
     }
 
-    fn get_law(&self) -> Arc<ControlLaw> {
-        self.law.get().and_then(Weak::upgrade).expect("only its law calls a controller")
+    /// Uses a law of its own, so that the snapshot cannot depend on any loop's parameters.
+    fn compute_step_snapshot(&self, period_ns: i64) -> io::Result<Vec<u8>> {
+        let controller = Self::new(self.hash, self.declaration.clone(), self.image.clone(), ModuleCache::default());
+        let law =
+            ControlLaw::new(self.declaration.description.clone(), Box::new(controller)).map_err(io::Error::other)?;
+        Ok(compute_tables(&law, &self.image, period_ns)?.encode_bytes())
     }
 
     pub fn check_initial_states(&self) -> Result<(), String> {
@@ -73,9 +75,7 @@ impl ModuleController {
             return Ok(image.clone());
         }
         let key = format!("tables {:02x?} rules {RULE_VERSION} period {period_ns}", self.hash);
-        let compute_bytes =
-            || compute_tables(&self.get_law(), &self.image, period_ns).map(|snapshot| snapshot.encode_bytes());
-        let snapshot = Snapshot::decode_bytes(&self.cache.get_value(&key, compute_bytes)?);
+        let snapshot = Snapshot::decode_bytes(&self.cache.get_value(&key, || self.compute_step_snapshot(period_ns))?);
         let snapshot = snapshot.ok_or_else(|| io::Error::other("the module's cached snapshot is invalid"))?;
         let image = Image::new(self.image.code.clone(), snapshot, self.image.layout);
         Ok(images.entry(period_ns).or_insert(image.into()).clone())
@@ -91,12 +91,12 @@ impl Module for ModuleController {
         RULE_VERSION
     }
 
-    fn create_runner(&self, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>> {
-        Ok(Arc::new(Runner::new(self.get_law(), self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
+    fn create_runner(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Arc<dyn ModuleRunner>> {
+        Ok(Arc::new(Runner::new(law, self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
     }
 
-    fn create_probe(&self, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>> {
-        Ok(Box::new(Probe::new(self.get_law(), &*self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
+    fn create_probe(&self, law: Arc<ControlLaw>, period_ns: i64) -> io::Result<Box<dyn ModuleProbe>> {
+        Ok(Box::new(Probe::new(law, &*self.get_step_image(period_ns)?, compute_step_fuel(period_ns))?))
     }
 }
 

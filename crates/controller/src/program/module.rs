@@ -13,6 +13,6 @@ impl Program {
 
     /// Returns `None` unless the controller is a WebAssembly module. The probe has the period of [`with_period`](Self::with_period).
     pub fn create_module_probe(&self) -> Option<io::Result<Box<dyn ModuleProbe>>> {
-        Some(self.law.controller.get_module()?.create_probe(self.isolation.factory.period_ns))
+        Some(self.law.controller.get_module()?.create_probe(self.law.clone(), self.isolation.factory.period_ns))
     }
 }

@@ -106,6 +106,9 @@ impl<'a> Survey<'a> {
         if bytes.len() > MODULE_SIZE_MAX {
             return Err(format!("it has over {} MiB; strip its debug information", MODULE_SIZE_MAX >> 20).into());
         }
+        if !bytes.starts_with(b"\0asm") {
+            return Err("it is not a valid WebAssembly module: it does not start with the bytes \\0asm".into());
+        }
         let (mut survey, mut validator, mut parser) =
             (Self::default(), Validator::new_with_features(FEATURES), Parser::new(0));
         let (mut entry_index, mut has_memory) = (None, false);
