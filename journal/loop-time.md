@@ -53,7 +53,7 @@ Two counterexamples were errors of the model, which lacked the rule that a timel
   operator's offset move with it.
 - **Subtracting each replica's shift in the conversion** of an earlier release's commands would give the replicas different states. The converted times stay on the timeline instead, and the first offset moves them.
   On real nodes, a command of 22 s from version 0.4.0 ended after 22.4 s, including its delay of 0.25 s, across an upgrade and a boot with a shift of an hour.
-  If a second epoch starts before the loop has a time, they count as UTC, and so are off by that shift.
+  That was a guess too; see [the independent test](#the-independent-test).
 - **Every replica offers in the same period at the start of an epoch, but the loops take turns after that.** An offer that only one replica makes costs a recovery ballot, and a site with one synchronized clock would otherwise have 512 at once, each second.
 
 ## The campaign
@@ -63,6 +63,26 @@ Two counterexamples were errors of the model, which lacked the rule that a timel
 
 At first the promise checker reported an unknown command in 4 seeds. It expects the timeline to move only in a scenario with a clock fault, and a scenario has no boots. Each restart there now has such a fault,
 of 1 ms and without an offset if the clock is right.
+
+## The independent test
+
+A model that wrote none of this ran real processes, each with its own faked clock and boot id. Eight random runs of 150 s, with commands, boots, pauses, clock steps and empty disks, found nothing.
+Chosen sequences found four cases with one cause: a new offset was accepted although the state showed that the entries might be on another time scale.
+
+| Sequence | Result |
+|---|---|
+| A boot with clocks 1 h behind, `dispatch` on such a host, and a boot with synchronized clocks | A curtailment of 20 s ended after 3 s, in full power |
+| The same with clocks 1 h ahead | It got 1 h more |
+| An upgrade with a boot, and clocks 1 h ahead or behind | A curtailment of 25 s ended 12 s early, or 4 s late |
+| An upgrade with a shift of 1 h, and a second epoch before `set-time` | It ended 17 s early, or `set-time` was refused |
+
+One check now applies to offers and to `set-time`: with timed entries, a time that contradicts their scale is refused, and the lower bound ends them. `dispatch` sets no time below the lower bound.
+
+Keeping converted entries on the timeline through later epochs would have fixed only the last row. A state does not show whether the timeline left UTC before the upgrade or during it, and the two need
+different expiries. So a site with a shift of over 2 s now gets no command in place of a converted timed one, although the old rule was right if its hosts did not boot. An interval between both expiries
+would keep more, but every new timed command would have to share it.
+
+What remains is the assumption on clocks. If the workstation and 2 replicas share an error, and nothing in the state contradicts it, a later epoch with right clocks moves the expiry by that error.
 
 ## Lines
 

@@ -207,3 +207,21 @@ fn a_timed_command_keeps_its_duration_when_the_wrong_clocks_that_timed_it_are_sy
         assert!(site.run_on_host("set-time --all", 1).contains("replicas with synchronized clocks"));
     }
 }
+
+/// The next boot with right clocks would end the command at once.
+#[test]
+fn dispatch_sets_no_time_before_one_that_the_loop_has_reached() {
+    let mut site = TimedSite::start(0, true);
+    site.boot_hosts(-HOUR_NS, false);
+    let refusal = site.run_on_host("dispatch --all --duration-ms 20000 power=1", 1);
+    assert!(refusal.contains("set-time"), "{refusal}");
+}
+
+#[test]
+fn a_command_that_was_timed_by_clocks_ahead_is_not_prolonged_by_a_boot_with_synchronized_clocks() {
+    let mut site = TimedSite::start(HOUR_NS, false);
+    site.dispatch_timed_command(10);
+    site.boot_hosts(0, true);
+    site.wait_for_power(PERMANENT_KW);
+    assert_eq!(site.list_powers(), [SAFE_KW, PERMANENT_KW]);
+}

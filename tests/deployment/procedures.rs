@@ -17,6 +17,8 @@ const REPLICA_NAMES: [&str; 8] =
 const DEVICE_NAMES: [&str; 4] = ["sensor0", "actuator0", "sensor1", "actuator1"];
 const LOOP_NAMES: [&str; 2] = ["site0/0", "site1/0"];
 const DURATION_S: f64 = 3000.0;
+/// Each of the two offsets, at the dispatch and at the check, can have an error of 0.5 s.
+const EXPIRY_TOLERANCE_S: f64 = 1.0;
 const HOUR_NS: i64 = 3_600_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -258,8 +260,8 @@ impl Deployment {
                 })
             });
             let Range { start, end } = self.dispatch_interval;
-            let expected =
-                DURATION_S - start.elapsed().as_secs_f64() - 3.0..DURATION_S - (checked_at - end).as_secs_f64() + 3.0;
+            let expected = DURATION_S - start.elapsed().as_secs_f64() - EXPIRY_TOLERANCE_S
+                ..DURATION_S - (checked_at - end).as_secs_f64() + EXPIRY_TOLERANCE_S;
             assert!(
                 self.expected_powers_kw.is_empty() || remaining_s.is_some_and(|time_s| expected.contains(&time_s)),
                 "the command of {name} expires in {remaining_s:?} s, expected {expected:?}"

@@ -98,6 +98,21 @@ fn commands_that_expired_before_the_upgrade_give_way_to_their_fallbacks() {
     start_with_commands(&mut copy_site(7200), &NODE_NAMES, expected);
 }
 
+/// The boot moves the timeline past the expiries, which are still an hour away.
+#[test]
+fn an_upgrade_with_clocks_ahead_ends_no_timed_command() {
+    let mut site = copy_site(7200);
+    site.set_host_fault(HostFault::ClockErrorUs, 0);
+    let mut expected = STORED_COMMANDS;
+    [3, 5, 6].into_iter().for_each(|loop_id| expected[loop_id] = (None, false));
+    start_with_commands(&mut site, &NODE_NAMES, expected);
+    let offset_ns = (STOP_TIME_S + 60) * 1_000_000_000 - quorumloop_node::read_system_clock().now;
+    site.set_host_fault(HostFault::WallOffsetNs, offset_ns);
+    let output = site.create_virtual_command("set-time --all").output().unwrap();
+    expect_parts(&String::from_utf8_lossy(&[output.stdout, output.stderr].concat()), &["from before the upgrade"]);
+    start_with_commands(&mut site, &[], expected);
+}
+
 #[test]
 fn an_upgrade_keeps_the_commands_beside_an_empty_disk_and_a_replica_that_is_down() {
     let mut site = copy_site(60);

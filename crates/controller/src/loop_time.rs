@@ -36,10 +36,8 @@ pub enum TimeSource {
     Operator,
     /// An operator, while the loop had no timed entry. So every entry was computed from this offset, and shares its error.
     OperatorBeforeEntries,
-    /// There is no offset, and the entries are times on the timeline. A converted state starts its first epoch with this.
+    /// There is no offset, and the entries are times on the timeline of an earlier release.
     StoredTimeline,
-    /// The same during that epoch.
-    ResumedTimeline,
 }
 
 /// Why [`LoopTime::set_time`] refuses a time.
@@ -67,6 +65,15 @@ pub enum SetTimeError {
     BeforeLowerBound {
         /// The lower bound minus the refused time.
         lag_s: i64,
+    },
+    /// The timeline is not at UTC, and nothing tells whether it left UTC before or after the entries were stored.
+    #[error(
+        "the loop has a timed command from before the upgrade, whose expiry is uncertain by {difference_s} s; correct the \
+         clock, or dispatch a command without an expiry first"
+    )]
+    UncertainEntries {
+        /// The distance between the timeline and the refused time.
+        difference_s: u64,
     },
 }
 
@@ -111,7 +118,7 @@ impl LoopTime {
     #[inline]
     pub fn get_source(&self) -> TimeSource {
         use TimeSource::*;
-        let sources = [Unknown, Replicas, Operator, OperatorBeforeEntries, StoredTimeline, ResumedTimeline];
+        let sources = [Unknown, Replicas, Operator, OperatorBeforeEntries, StoredTimeline];
         sources.get(usize::from(self.source)).copied().unwrap_or(Unknown)
     }
 
@@ -138,25 +145,48 @@ impl LoopTime {
     /// Call first in every step. Without an offset, a decided slot proves one period of real time, however many it skips.
     #[inline]
     pub fn advance(&mut self, period: i64, period_ns: i64, is_new_epoch: bool) {
-        if is_new_epoch {
-            let is_converted = self.get_source() == TimeSource::StoredTimeline;
-            let source = if is_converted { TimeSource::ResumedTimeline } else { TimeSource::Unknown };
-            (self.offset, self.source) = (I64::ZERO, source as u8);
+        if is_new_epoch && self.find_offset().is_some() {
+            (self.offset, self.source) = (I64::ZERO, TimeSource::Unknown as u8);
         }
         let lower_bound = self.lower_bound.get().saturating_add(period_ns);
         self.lower_bound = self.find_utc(period, period_ns).unwrap_or(lower_bound).into();
     }
 
+    /// True if `utc`, as the time of the last step's tick, is over [`CLOCK_TOLERANCE`] below a lower bound from an earlier epoch.
+    pub fn is_before_lower_bound(&self, utc: i64) -> bool {
+        self.get_source() == TimeSource::Unknown && self.lower_bound.get().saturating_sub(utc) > CLOCK_TOLERANCE
+    }
+
+    /// Checks that nothing shows the timed entries to be on another time scale than `utc`, which is a tick plus `offset`.
+    /// Otherwise only the lower bound, which is on their scale, can end them.
+    fn check_entry_scale(&self, offset: i64, utc: i64) -> Result<(), SetTimeError> {
+        if self.is_before_lower_bound(utc) {
+            let lag_s = self.lower_bound.get().saturating_sub(utc) / 1_000_000_000;
+            Err(SetTimeError::BeforeLowerBound { lag_s })
+        } else if self.get_source() == TimeSource::StoredTimeline && offset.unsigned_abs() > CLOCK_TOLERANCE as u64 {
+            Err(SetTimeError::UncertainEntries { difference_s: offset.unsigned_abs() / 1_000_000_000 })
+        } else {
+            Ok(())
+        }
+    }
+
     /// Applies an agreed `offer` in the step of `period`. Returns `None` if the loop's UTC stays as it was, and
     /// otherwise the duration that the caller must add to every start and expiry.
-    pub fn accept_offer(&mut self, offer: TimeOffer, period: i64, period_ns: i64) -> Option<i64> {
+    pub fn accept_offer(
+        &mut self,
+        offer: TimeOffer,
+        period: i64,
+        period_ns: i64,
+        has_timed_entries: bool,
+    ) -> Option<i64> {
         let offset = offer.offset.get();
         if self.find_offset().is_some_and(|present| present.abs_diff(offset) <= OFFSET_TOLERANCE as u64) {
             self.source = TimeSource::Replicas as u8;
             return None;
         }
         let utc = period.saturating_mul(period_ns).saturating_add(offset);
-        (0..=UTC_MAX).contains(&utc).then(|| self.set_offset(offset, utc, TimeSource::Replicas))
+        let is_usable = !has_timed_entries || self.check_entry_scale(offset, utc).is_ok();
+        (is_usable && (0..=UTC_MAX).contains(&utc)).then(|| self.set_offset(offset, utc, TimeSource::Replicas))
     }
 
     /// Applies an operator's statement that the tick of `signed_period` is at `signed_utc`, in the step of `period`. Both
@@ -171,7 +201,6 @@ impl LoopTime {
     ) -> Result<i64, SetTimeError> {
         let offset = signed_utc.saturating_sub(signed_period.saturating_mul(period_ns));
         let utc = period.saturating_mul(period_ns).saturating_add(offset);
-        let lag = self.lower_bound.get().saturating_sub(utc);
         match self.get_source() {
             _ if ![signed_utc, utc].iter().all(|time| (0..=UTC_MAX).contains(time)) => Err(SetTimeError::OutOfRange),
             source if !has_timed_entries && source != TimeSource::Replicas => {
@@ -180,17 +209,16 @@ impl LoopTime {
             _ if self.find_offset().is_some_and(|present| present.abs_diff(offset) <= CLOCK_TOLERANCE as u64) => Ok(0),
             TimeSource::Replicas => Err(SetTimeError::Synchronized),
             TimeSource::Operator | TimeSource::OperatorBeforeEntries => Err(SetTimeError::TimedEntries),
-            TimeSource::Unknown if lag > CLOCK_TOLERANCE => {
-                Err(SetTimeError::BeforeLowerBound { lag_s: lag / 1_000_000_000 })
+            TimeSource::Unknown | TimeSource::StoredTimeline => {
+                self.check_entry_scale(offset, utc).map(|()| self.set_offset(offset, utc, TimeSource::Operator))
             }
-            _ => Ok(self.set_offset(offset, utc, TimeSource::Operator)),
         }
     }
 
     /// Returns the error that the entries share with the replaced offset, so that each keeps its real duration.
     fn set_offset(&mut self, offset: i64, utc: i64, source: TimeSource) -> i64 {
         let has_derived_entries =
-            matches!(self.get_source(), TimeSource::OperatorBeforeEntries | TimeSource::ResumedTimeline);
+            matches!(self.get_source(), TimeSource::OperatorBeforeEntries | TimeSource::StoredTimeline);
         let correction = if has_derived_entries { offset.saturating_sub(self.offset.get()) } else { 0 };
         *self = Self { offset: offset.into(), lower_bound: utc.into(), source: source as u8 };
         correction
@@ -214,7 +242,7 @@ mod tests {
     fn create_synchronized_time() -> LoopTime {
         let mut time = LoopTime::default();
         time.advance(PERIOD, PERIOD_NS, true);
-        assert_eq!(time.accept_offer(create_offer(HOUR), PERIOD, PERIOD_NS), Some(0));
+        assert_eq!(time.accept_offer(create_offer(HOUR), PERIOD, PERIOD_NS, false), Some(0));
         time
     }
 
@@ -262,7 +290,7 @@ mod tests {
         for (has_timed_entries, expected_correction) in [(false, -HOUR), (true, 0)] {
             let mut time = LoopTime::default();
             time.set_time((PERIOD, TICK + HOUR), PERIOD, PERIOD_NS, has_timed_entries).unwrap();
-            assert_eq!(time.accept_offer(create_offer(0), PERIOD, PERIOD_NS), Some(expected_correction));
+            assert_eq!(time.accept_offer(create_offer(0), PERIOD, PERIOD_NS, true), Some(expected_correction));
             assert_eq!(time.get_interval(), UtcInterval { earliest: TICK, latest: TICK });
         }
     }
@@ -271,17 +299,30 @@ mod tests {
     fn an_offer_within_the_tolerance_confirms_the_offset() {
         let mut time = LoopTime::default();
         time.set_time((PERIOD, TICK), PERIOD, PERIOD_NS, false).unwrap();
-        assert_eq!(time.accept_offer(create_offer(OFFSET_TOLERANCE), PERIOD, PERIOD_NS), None);
+        assert_eq!(time.accept_offer(create_offer(OFFSET_TOLERANCE), PERIOD, PERIOD_NS, true), None);
         assert_eq!((time.find_offset(), time.get_source()), (Some(0), TimeSource::Replicas));
     }
 
     #[test]
-    fn converted_entries_move_to_utc_only_in_the_first_epoch() {
-        for (epoch_count, expected_correction) in [(1, -HOUR), (2, 0)] {
+    fn an_offer_before_the_lower_bound_waits_until_no_entry_is_timed() {
+        let mut time = create_synchronized_time();
+        time.advance(PERIOD + 1, PERIOD_NS, true);
+        assert_eq!(time.accept_offer(create_offer(0), PERIOD + 1, PERIOD_NS, true), None);
+        assert_eq!(time.get_interval(), UtcInterval { earliest: TICK + HOUR + PERIOD_NS, latest: i64::MAX });
+        assert_eq!(time.accept_offer(create_offer(0), PERIOD + 1, PERIOD_NS, false), Some(0));
+    }
+
+    #[test]
+    fn converted_entries_get_a_time_in_any_epoch_only_if_the_timeline_is_at_utc() {
+        for (epoch_count, offset) in [1, 2].into_iter().flat_map(|count| [-HOUR, -SECOND, HOUR].map(|it| (count, it))) {
             let mut time = LoopTime::from_stored_timeline(TICK);
             (0..epoch_count).for_each(|_| time.advance(PERIOD, PERIOD_NS, true));
             assert_eq!(time.get_interval().latest, i64::MAX);
-            assert_eq!(time.accept_offer(create_offer(-HOUR), PERIOD, PERIOD_NS), Some(expected_correction));
+            let expected =
+                if offset == -SECOND { Ok(offset) } else { Err(SetTimeError::UncertainEntries { difference_s: 3600 }) };
+            assert_eq!({ time }.accept_offer(create_offer(offset), PERIOD, PERIOD_NS, true), expected.ok());
+            assert_eq!({ time }.set_time((PERIOD, TICK + offset), PERIOD, PERIOD_NS, true), expected);
+            assert!(time.accept_offer(create_offer(offset), PERIOD, PERIOD_NS, false).is_some());
         }
     }
 

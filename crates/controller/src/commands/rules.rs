@@ -112,7 +112,10 @@ impl CommandState {
             &Action::SetTime(utc) => self.set_time(command, utc, time, step)?,
             Action::Revoke => self.remove_pending(|entry| entry.is_revoked_by(command.signer)),
             &Action::TimeOffer(offer) => {
-                self.shift_entries(time.accept_offer(offer, step.period, step.period_ns).unwrap_or(0));
+                let has_timed_entries = self.find_next_change().is_some();
+                self.shift_entries(
+                    time.accept_offer(offer, step.period, step.period_ns, has_timed_entries).unwrap_or(0),
+                );
             }
         }
         Ok(())
@@ -153,7 +156,10 @@ impl CommandState {
             self.start_entry(entry);
             return Ok(());
         }
-        if let Some(utc) = setting.utc.filter(|_| time.find_offset().is_none() && self.find_next_change().is_none()) {
+        // Nobody has declared the sender's clock right, so it may not contradict the lower bound.
+        let age_ns = step.period.saturating_sub(*command.periods.start()).saturating_mul(step.period_ns);
+        let utc = setting.utc.filter(|utc| !time.is_before_lower_bound(utc.saturating_add(age_ns)));
+        if let Some(utc) = utc.filter(|_| time.find_offset().is_none() && self.find_next_change().is_none()) {
             self.set_time(command, utc, time, step)?;
         }
         let start_period = command.periods.start().saturating_add(setting.delay_period_count.into());

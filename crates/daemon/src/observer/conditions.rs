@@ -16,7 +16,8 @@ fn describe_clamped_command(node: &Node, loop_id: LoopId) -> Option<String> {
 }
 
 const TIME_UNKNOWN_CAUSE: &str = "the controller gets no command, because one has a start or an expiry and no 2 replicas \
-    have synchronized clocks. Repair their time service, or run `quorumloop set-time` on a host whose clock is right";
+    have synchronized clocks that agree with the loop's stored time. Repair their time service, or run `quorumloop set-time` on \
+    a host whose clock is right";
 
 /// Returns `alarms` with the conditions in the recent certified states of each loop of which `node` is a replica.
 pub fn add_condition_alarms(node: &Node, mut alarms: Alarms) -> Alarms {
