@@ -84,6 +84,13 @@ would keep more, but every new timed command would have to share it.
 
 What remains is the assumption on clocks. If the workstation and 2 replicas share an error, and nothing in the state contradicts it, a later epoch with right clocks moves the expiry by that error.
 
+### Review of two tests
+
+- **`procedures.rs`** was right to check the real expiry in place of the timeline's lead, which no longer matters. But it allowed 3 s, so a return of the outage of 2 s would have passed. It now allows 1 s, the errors of two offers.
+- **The campaign can fail.** Its own assertions use real time and no exemption. They failed with a command in force at an unknown time, with the timeline as the lower bound, and with an ignored trip.
+  Seeds 0 to 7 passed with an offset that outlasts its epoch; 10 of the seeds 8 to 39 failed, so the default now includes seed 9.
+  The clock fault of each restart does exempt that replica from three checks of the promise checker: the fence, the record of each vote, and the loop's feedback. It also counts as a possible liar. So the campaign is no evidence for those.
+
 ## Lines
 
 Counts are for files under `src/`, with their unit tests.

@@ -204,7 +204,7 @@ fn widen_range(range: Range<i64>, margin: i64) -> Range<i64> {
 
 #[test]
 fn no_power_follows_a_confirmed_trip_and_no_command_is_in_force_outside_its_real_time() {
-    let text = std::env::var("COMMAND_CAMPAIGN_SEEDS").unwrap_or("0..8".into());
+    let text = std::env::var("COMMAND_CAMPAIGN_SEEDS").unwrap_or("0..10".into());
     let (first_seed, end_seed) = text.split_once("..").expect("COMMAND_CAMPAIGN_SEEDS is FIRST..END");
     let (mut registry, mut coverage) = (Registry::default(), Coverage::default());
     registry.register_trusted(Follower, |settings: &PlantSettings| NoisePlant::new(settings), &[]).unwrap();
