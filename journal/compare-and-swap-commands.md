@@ -56,3 +56,4 @@ The price: an ordinary command cannot rescue a loop whose every step crashes, be
   new epoch, a request that does not succeed is now unconfirmed.
 - The client predicted the step's answer on its base. A scheduled trip that started before the first period looked like an outdated base, and refused even a trip.
 - A worker allocated the mailbox's copy of the commands with a loop's first certificate.
+- A step started the commands that were due before it applied a revocation. A pending command of a replaced key so came in force after an outage. The revocation now comes first.

@@ -56,3 +56,11 @@ failed disk relies on an old `periods`, as it did after a boot.
 | `actuator_devices.rs`, and `last_run.rs` for the restart loop and the downtime | 138 | 107 |
 | `trips.rs`, `ride_through.rs`, `actuator.rs` | 221 | 177 |
 | The inverter's `protection.rs` | 50 | 73 |
+
+## The three declarations belong together
+
+A test with a C controller on real nodes found that each declaration was optional by itself. With a trip range but the default trip setpoints, `quorumloop trip`
+applied the safe values over a held trip, and each new epoch released a latching trip for its 32 skipped periods. With trip setpoints but no range, a miss ended a confirmed trip.
+
+Keeping the step's own trips in the output would not cover the skipped periods. Keeping them at the actuator node would keep a controller from ever clearing a trip with the safe values.
+So `check_trips` refuses both controllers, in 14 lines. It cannot know which of two trips is stronger; the manual asks for the strongest.

@@ -17,11 +17,14 @@ static void write_safe_setpoints(float *setpoints) {
 
 void quorumloop_get_trip_range(uint32_t setpoint_index, float *minimum, float *maximum) {
     if (setpoint_index == 0) {
-        *minimum = *maximum = 0.0f;
+        *minimum = 0.0f;
+        *maximum = 0.01f;
     }
 }
 
-void quorumloop_write_unknown_state_setpoints(float *setpoints) { setpoints[0] = 0.0f; }
+void quorumloop_write_trip_setpoints(float *setpoints) { setpoints[0] = 0.0f; }
+
+void quorumloop_write_unknown_state_setpoints(float *setpoints) { setpoints[0] = 0.01f; }
 
 static const quorumloop_controller CONTROLLER = {
     .abi_version = QUORUMLOOP_ABI_VERSION,

@@ -113,4 +113,5 @@ const quorumloop_controller *quorumloop_get_controller(void) { return &CONTROLLE
 
 bool quorumloop_is_latching_command(const float *values) { return values[1] == 1; }
 
+void quorumloop_get_trip_range(uint32_t setpoint_index, float *minimum, float *maximum) {}
 void quorumloop_write_trip_setpoints(float *setpoints) { setpoints[TRIP_FLAG] = 1; }

@@ -18,6 +18,8 @@ void quorumloop_get_trip_range(uint32_t setpoint_index, float *minimum, float *m
     if (setpoint_index == MODE) *minimum = 1, *maximum = 2;
 }
 
+void quorumloop_write_trip_setpoints(float *setpoints) { setpoints[MODE] = 2; }
+
 void quorumloop_write_unknown_state_setpoints(float *setpoints) { setpoints[MODE] = 1.5f; }
 #endif
 

@@ -261,14 +261,54 @@ fn a_new_operator_key_removes_the_pending_commands_of_the_former_one() {
     assert!(output.contains("was refused") && output.contains("the signature does not verify"), "{output}");
 }
 
-/// Reloads the nodes with another operator key. `former.toml` keeps the former one.
-fn replace_operator_key(site: &Site) {
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_pending_command_of_a_former_key_does_not_start_after_an_outage() {
+    for is_restart in [false, true] {
+        let mut site = Site::new(1);
+        site.prepare_virtual_hosts();
+        site.set_host_fault(crate::virtual_hosts::HostFault::ClockErrorUs, 1000);
+        NODE_NAMES.into_iter().for_each(|name| site.start_virtual_host(name));
+        site.wait_for_recovery();
+        site.run_command(&format_dispatch("--all", 100), 0);
+        let mut client = site.start_pending_command("--all --delay-ms 6000", 200);
+        client.kill().and_then(|()| client.wait()).unwrap();
+        site.signal_nodes(&NODE_NAMES[2..], Signal::STOP);
+        write_new_operator_key(&site);
+        site.reload_nodes();
+        // One replica at a time runs and loads the key, so no slot is decided.
+        for name in &NODE_NAMES[2..] {
+            site.signal_nodes(&[name], Signal::CONT);
+            site.wait_for_log(name, "the operator has a new key");
+            site.signal_nodes(&[name], Signal::STOP);
+        }
+        sleep(Duration::from_secs(6));
+        if is_restart {
+            site.stop_replicas(Signal::KILL);
+            NODE_NAMES[2..].iter().for_each(|name| site.start_virtual_host(name));
+        } else {
+            site.signal_nodes(&NODE_NAMES[2..], Signal::CONT);
+        }
+        wait_until("no pending command", || {
+            let group = site.fetch_commands()[0].take();
+            group["state"] == "in_force" && group["pending"] == json!([])
+        });
+        assert_eq!(site.fetch_commands()[0]["values"][0][1], 100.0, "is_restart={is_restart}");
+    }
+}
+
+/// `former.toml` keeps the former key.
+fn write_new_operator_key(site: &Site) {
     fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
     let [former_line, line] = [site, &Site::new(1)].map(|site| {
         let text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
         text.lines().find(|line| line.starts_with("operator_public_key")).unwrap().to_owned()
     });
     site.edit_configuration(&former_line, &line);
+}
+
+fn replace_operator_key(site: &Site) {
+    write_new_operator_key(site);
     site.reload_nodes();
     NODE_NAMES[2..].iter().for_each(|name| site.wait_for_log(name, "the operator has a new key"));
 }

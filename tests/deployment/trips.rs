@@ -182,3 +182,44 @@ fn the_latch_is_reset_while_it_applies_a_trip() {
     fs::write(site.get_path(RESET_FILE), "").unwrap();
     site.wait_for_alarm("actuator0", "latched on loop 0", false);
 }
+
+fn create_breaker_site(definitions: &[&str]) -> Site {
+    let site = Site::new(1);
+    let lines = String::from_iter(definitions.iter().map(|name| format!("#define {name}\n")));
+    site.compile_library("breaker", &(lines + include_str!("../data/breaker.c")));
+    site.edit_configuration("\"inverter\"", "'breaker'\ncontroller_library = 'libbreaker.so'");
+    site
+}
+
+#[test]
+fn a_controller_whose_operator_trip_would_end_a_trip_or_end_in_a_miss_is_refused() {
+    for (definition, expected) in
+        [("DECLARES_TRIP_RANGE", "would end its trips"), ("DECLARES_TRIP_SETPOINTS", "a miss would end")]
+    {
+        let refusal = create_breaker_site(&[definition]).run_command("actuator actuator0", 2);
+        assert!(refusal.contains(expected), "{refusal}");
+    }
+}
+
+#[test]
+fn a_latching_trip_of_a_library_outlasts_misses_a_new_epoch_and_another_trip() {
+    let mut site = create_breaker_site(&["DECLARES_TRIP_RANGE", "DECLARES_TRIP_SETPOINTS"]);
+    site.start_devices();
+    site.start_replicas();
+    site.wait_for_recovery();
+    site.run_command("dispatch --all power=0 mode=2", 0);
+    wait_until("the trip", || site.read_outputs().pop().is_some_and(|output| output.2 == "0 2"));
+    let output_count = site.read_outputs().len();
+    site.stop_replicas(Signal::KILL);
+    site.start_replicas();
+    let wait_for_applications = || {
+        let first_index = site.read_outputs().len();
+        wait_until("50 applications", || {
+            site.read_outputs()[first_index..].iter().filter(|output| output.0 == "applied").count() >= 50
+        });
+    };
+    wait_for_applications();
+    site.run_command("trip --all", 0);
+    wait_for_applications();
+    assert_eq!(site.read_outputs()[output_count..].iter().find(|output| output.2 != "0 2"), None);
+}

@@ -101,6 +101,9 @@ pub trait Controller: Send + Sync + 'static {
     }
 
     /// Returns the complete setpoints of a loop under an operator's trip. With `None`, they are the declared safe values.
+    ///
+    /// They replace any trip that an actuator node holds, so each setpoint with trips needs its strongest one. Each value other
+    /// than the safe one needs a [trip range](Self::get_trip_range), which keeps it through misses unless it is empty.
     fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
         None
     }

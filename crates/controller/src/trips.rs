@@ -28,7 +28,7 @@ impl Program {
         let (law, description) = (&self.law, self.get_description());
         let create_error = |reason| Err(DescriptionError { controller_name: description.name.clone(), reason });
         for (index, setpoint) in description.setpoints.iter().enumerate() {
-            let name = &setpoint.name;
+            let (name, trip_value) = (&setpoint.name, law.trip_setpoints[index]);
             match &law.trip_ranges[index] {
                 None if self.is_setpoint_kept(index) => {
                     return create_error(format!(
@@ -40,6 +40,20 @@ impl Program {
                     return create_error(format!(
                         "setpoint {name:?} has trips, so a restarted actuator node needs the setpoints for the unknown \
                          state. Implement get_unknown_state_setpoints (in C, quorumloop_write_unknown_state_setpoints)"
+                    ));
+                }
+                // An actuator node applies the trip setpoints in place of whatever trip it holds.
+                Some(range) if !range.is_empty() && !self.is_trip(index, trip_value) => {
+                    return create_error(format!(
+                        "an operator's trip gives setpoint {name:?} the value {trip_value}, which would end its trips. \
+                         Let get_trip_setpoints (in C, quorumloop_write_trip_setpoints) give its strongest trip, within \
+                         {range:?} and other than the safe value"
+                    ));
+                }
+                None if trip_value != law.safe_values[index] => {
+                    return create_error(format!(
+                        "an operator's trip gives setpoint {name:?} the value {trip_value}, which a miss would end. \
+                         Implement get_trip_range (in C, quorumloop_get_trip_range), with an empty range if it is no trip"
                     ));
                 }
                 _ => {}

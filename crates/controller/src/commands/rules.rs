@@ -64,7 +64,10 @@ impl CommandState {
     /// Applies `command` in `step`, for which `time` has advanced. After an error, nothing has changed.
     pub fn apply_command(&mut self, command: &Command, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
         let (mut state, mut new_time) = (self.clone(), *time);
-        state.apply_due_changes(&new_time, step.period);
+        // A revoked command must not start, even if its time has passed in an outage.
+        if !matches!(command.action, Action::Revoke) {
+            state.apply_due_changes(&new_time, step.period);
+        }
         state.apply_action(command, &mut new_time, step)?;
         state.advance_to(&new_time, step.period);
         (*self, *time) = (state, new_time);

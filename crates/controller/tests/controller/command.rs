@@ -399,6 +399,17 @@ fn a_cancellation_removes_every_pending_command_and_a_revocation_those_of_other_
     }
 }
 
+#[test]
+fn a_revocation_after_an_outage_precedes_the_starts_that_are_due_but_removes_no_trip() {
+    for (pending_power, expected) in [(20.0, 10.0), (LATCHING_POWER, LATCHING_POWER)] {
+        let mut control_loop = Loop::new();
+        control_loop.apply_setting(create_setting(10.0));
+        control_loop.apply_setting(create_timed_setting(pending_power, 50, None));
+        let command = Command { signer: 3, ..control_loop.sign_action(Action::Revoke) };
+        assert_eq!(control_loop.execute_step(START + 200, false, Some(&command), None), Ok(expected));
+    }
+}
+
 /// The periods, the power and the fallback of an accepted command.
 type ModelCommand = (std::ops::Range<i64>, f32, Option<f32>);
 

@@ -11,11 +11,16 @@ const UNKNOWN_STATE: [f32; 2] = [0.0, 3.0];
 struct Breaker {
     kept_modes: RangeInclusive<f32>,
     trip_range: Option<RangeInclusive<f32>>,
+    trip_setpoints: Option<[f32; 2]>,
     unknown_state: Option<[f32; 2]>,
 }
 
-const BREAKER: Breaker =
-    Breaker { kept_modes: EMPTY_RANGE, trip_range: Some(2.0..=3.0), unknown_state: Some(UNKNOWN_STATE) };
+const BREAKER: Breaker = Breaker {
+    kept_modes: EMPTY_RANGE,
+    trip_range: Some(2.0..=3.0),
+    trip_setpoints: Some([0.0, 2.0]),
+    unknown_state: Some(UNKNOWN_STATE),
+};
 
 impl Controller for Breaker {
     type State = ();
@@ -46,7 +51,7 @@ impl Controller for Breaker {
     }
 
     fn get_trip_setpoints(&self) -> Option<Vec<f32>> {
-        Some(vec![0.0, 2.0])
+        self.trip_setpoints.map(Vec::from)
     }
 
     fn get_unknown_state_setpoints(&self) -> Option<Vec<f32>> {
@@ -61,12 +66,16 @@ fn create_actuator(has_policy: bool) -> HeldSetpoints {
 
 #[test]
 fn a_controller_that_leaves_its_trips_to_inference_is_refused() {
-    let undeclared = Breaker { trip_range: None, unknown_state: None, ..BREAKER };
+    let undeclared = Breaker { trip_range: None, trip_setpoints: None, unknown_state: None, ..BREAKER };
     for (controller, expected_error) in [
         (BREAKER, None),
         (undeclared.clone(), None),
         (Breaker { kept_modes: 2.0..=2.0, ..undeclared.clone() }, Some("keeps values of setpoint \"mode\"")),
         (Breaker { kept_modes: UNLIMITED_RANGE, trip_range: Some(EMPTY_RANGE), ..undeclared }, None),
+        (Breaker { trip_setpoints: None, ..BREAKER }, Some("the value 0, which would end its trips")),
+        (Breaker { trip_setpoints: Some([0.0, 1.0]), ..BREAKER }, Some("the value 1, which would end its trips")),
+        (Breaker { trip_range: None, unknown_state: None, ..BREAKER }, Some("the value 2, which a miss would end")),
+        (Breaker { trip_range: Some(EMPTY_RANGE), unknown_state: None, ..BREAKER }, None),
         (Breaker { unknown_state: None, ..BREAKER }, Some("Implement get_unknown_state_setpoints")),
         (Breaker { unknown_state: Some([0.0, 2.0]), ..BREAKER }, Some("could not tell them apart")),
         (Breaker { unknown_state: Some([-0.0, 0.0]), ..BREAKER }, Some("could not tell them apart")),
