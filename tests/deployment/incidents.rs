@@ -3,9 +3,13 @@
 use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_recorder::{IncidentFile, Severity, Trigger, find_node_recordings};
 use rustix::process::{Pid, Signal, kill_process};
+use std::collections::BTreeMap;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 impl Site {
     fn with_flight_recorder(loop_count: usize) -> Self {
@@ -49,7 +53,7 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
     site.wait_for_alarm("actuator0", "holding safe setpoints", true);
     let times = [(); 5].map(|()| {
         let time = read_utc_time().strftime("%T%.3f").to_string();
-        std::thread::sleep(std::time::Duration::from_millis(100));
+        std::thread::sleep(Duration::from_millis(100));
         time
     });
     site.send_signal("replica2", Signal::CONT);
@@ -117,7 +121,7 @@ fn a_trip_and_a_request_of_the_operator_are_saved_and_the_metrics_show_each_loop
         age_s.parse::<f64>().unwrap() >= 0.3
     });
     let time = read_utc_time().strftime("%FT%T%.9f%:z");
-    std::thread::sleep(std::time::Duration::from_millis(200));
+    std::thread::sleep(Duration::from_millis(200));
     assert!(site.run_command("save-recording", 1).contains("5 of 6 nodes"));
     // What was confirmed does not depend on the processes.
     NODE_NAMES.into_iter().filter(|&name| name != "sensor0").for_each(|name| site.stop_node(name, Signal::KILL));
@@ -238,7 +242,7 @@ fn records_whose_synchronization_failed_are_written_again_and_read_once() {
     site.start_actuator_with_failing_calls();
     site.run_command("dispatch --loop 0 --delay-ms 1000 active_power_kw=0 reactive_power_kvar=0 mode=1", 0);
     let time = read_utc_time().strftime("%FT%T%.9f%:z");
-    std::thread::sleep(std::time::Duration::from_millis(1200));
+    std::thread::sleep(Duration::from_millis(1200));
     fs::write(site.get_path("sync-fails"), "").unwrap();
     let output = super::run_with_timeout(&mut site.create_command("save-recording"));
     // The answer can precede the second write, which needs no further request.
@@ -261,7 +265,7 @@ fn a_notice_is_sent_although_a_thread_could_not_start() {
     // Only the actuator node sees its misses. One that an earlier incident covers sends no notice.
     wait_until("a thread start fails", || {
         site.send_signal("actuator0", Signal::STOP);
-        std::thread::sleep(std::time::Duration::from_millis(300));
+        std::thread::sleep(Duration::from_millis(300));
         site.send_signal("actuator0", Signal::CONT);
         time_s = read_utc_time().as_second();
         site.get_path("thread-failed").exists()
@@ -307,6 +311,34 @@ fn a_disk_that_another_file_fills_costs_no_incident() {
     assert!(NODE_NAMES.into_iter().all(has_request));
 }
 
+/// At a fixed interval of 0.5 s, a notice would be sent 24 times.
+#[test]
+fn a_notice_that_a_peer_does_not_accept_is_repeated_at_growing_intervals() {
+    let mut site = Site::with_flight_recorder(1);
+    site.start_nodes();
+    site.stop_node("sensor0", Signal::KILL);
+    let listener = TcpListener::bind(site.read_configuration().get_node(0).address.resolve_host().unwrap()).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    // The misses of the actuator node are an incident.
+    site.send_signal("actuator0", Signal::STOP);
+    std::thread::sleep(Duration::from_millis(500));
+    site.send_signal("actuator0", Signal::CONT);
+    let (end, mut attempt_counts) = (Instant::now() + Duration::from_secs(12), BTreeMap::<String, u32>::new());
+    while Instant::now() < end {
+        let Ok((mut stream, _)) = listener.accept() else {
+            std::thread::sleep(Duration::from_millis(5));
+            continue;
+        };
+        // An oversized response is an error that the sender does not repeat at once.
+        let mut request = Vec::new();
+        _ = stream.write_all(&u32::MAX.to_le_bytes()).and_then(|()| stream.read_to_end(&mut request));
+        if let Ok(envelope) = serde_json::from_slice::<serde_json::Value>(request.get(4..).unwrap_or_default()) {
+            *attempt_counts.entry(envelope["arguments"].to_string()).or_default() += 1;
+        }
+    }
+    assert!(attempt_counts.values().max().is_some_and(|count| (2..=14).contains(count)), "{attempt_counts:?}");
+}
+
 #[test]
 #[should_panic(expected = "another site has saved the trip")]
 fn known_issue_the_trip_of_one_site_is_not_saved_by_another() {
@@ -317,7 +349,7 @@ fn known_issue_the_trip_of_one_site_is_not_saved_by_another() {
     site.run_command("trip --loop 0", 0);
     let has_saved_trip = |name| site.read_incidents(name).iter().any(|file| file.cause.contains("(site0/0) tripped"));
     wait_until("the site's own sensor node has saved the trip", || has_saved_trip("sensor0"));
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    std::thread::sleep(Duration::from_secs(3));
     assert!(!has_saved_trip("sensor1"), "another site has saved the trip");
 }
 

@@ -21,8 +21,10 @@ const CAUSE_LENGTH_MAX: usize = 200;
 /// How far a sender's time may be ahead.
 const CLOCK_TOLERANCE_S: i64 = 5;
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The pause between notices, which is also that between attempts.
+/// The pause between notices, and the shortest between attempts.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+/// The next attempt follows after this share of a notice's age, so that many unreachable peers cost few connections.
+const RETRY_AGE_SHARE: f64 = 0.25;
 /// A peer that is paused or cut off keeps its history, so it is told again for this long.
 const RETRY_DURATION: Duration = Duration::from_secs(120);
 /// Notices that wait for an unreachable peer. Further ones replace the newest.
@@ -107,6 +109,7 @@ struct PendingNotice {
     trigger: Trigger,
     recipients: Vec<NodeId>,
     created_at: Instant,
+    due_at: Instant,
 }
 
 struct State {
@@ -201,13 +204,14 @@ fn send_notices(state: &Weak<Mutex<State>>, clock: &RecordingClock) {
             pending_notices.truncate(PENDING_NOTICE_COUNT_MAX - 1);
             for (shift_s, recipients) in recipients_by_shift_s {
                 let trigger = Trigger { time_s: trigger.time_s + shift_s, ..trigger.clone() };
-                pending_notices.push(PendingNotice { trigger, recipients, created_at: Instant::now() });
+                let now = Instant::now();
+                pending_notices.push(PendingNotice { trigger, recipients, created_at: now, due_at: now });
             }
         }
         drop(exchange);
         // Concurrently, so that the timeout of an unreachable peer delays the others only once.
         std::thread::scope(|scope| {
-            for pending in &mut pending_notices {
+            for pending in pending_notices.iter_mut().filter(|pending| pending.due_at <= Instant::now()) {
                 // If the thread does not start, the notice stays pending.
                 _ = std::thread::Builder::new()
                     .spawn_scoped(scope, || pending.send_to_recipients(&configuration, keyring));
@@ -231,6 +235,7 @@ impl PendingNotice {
         let notice = Notice::new(self.trigger.clone(), Some(keyring.node_id), keyring.node_id, keyring);
         let mut responses = send_requests(configuration, &nodes, &notice, NOTICE_TIMEOUT).into_iter();
         self.recipients.retain(|_| responses.next().is_some_and(|response| response.is_err()));
+        self.due_at = Instant::now() + self.created_at.elapsed().mul_f64(RETRY_AGE_SHARE);
     }
 }
 
