@@ -74,6 +74,13 @@ fn preflight_does_not_count_a_table_of_3_s_that_a_command_first_needs() {
     assert!(duration_us < 2_000_000, "duration_us={duration_us}");
 }
 
+/// The step of period 50 is slow in the first two runs, as if the host had preempted it in both.
+#[test]
+fn preflight_does_not_count_a_step_that_is_slow_in_only_two_of_its_runs() {
+    let statements = "static int run_count; if (input->period == 50 && ++run_count <= 2) usleep(20000);";
+    wait_until("preflight has the time for a third run", || estimate_step_duration_us(statements) < 20_000);
+}
+
 /// A stall of the host can end the timed run before the slow step.
 #[test]
 fn preflight_counts_a_slow_step_that_outlasts_the_timed_run() {

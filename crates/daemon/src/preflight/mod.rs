@@ -32,6 +32,8 @@ const STEP_TIMEOUT: Time = INITIALIZATION_TIMEOUT;
 const TIMED_STEP_COUNT_MIN: usize = 101;
 const TIMED_STEP_COUNT_MAX: usize = 2000;
 const TIMED_RUN_DURATION: Duration = Duration::from_millis(250);
+/// The steps are repeated once, and further for [`TIMED_RUN_DURATION`] or up to this many times.
+const REPETITION_COUNT_MAX: usize = 15;
 /// The timed commands have each field at this share of its range.
 const COMMAND_SHARES: [f32; 4] = [0.0, 1.0 / 3.0, 2.0 / 3.0, 1.0];
 const TIMED_SIGNATURE_COUNT: u32 = 2000;
@@ -103,9 +105,13 @@ fn measure_step(configuration: &Configuration) -> Result<Time> {
             }
         }
         // The same steps are timed again, so that neither a stall of the host nor a table that is computed on first use counts.
-        let mut closed_loop = start_run();
-        for duration in &mut durations {
-            *duration = measure_period(program, &mut closed_loop, command)?.min(*duration);
+        // Among thousands of steps, some are disturbed in two runs, so fast ones get more.
+        let end = Instant::now() + TIMED_RUN_DURATION;
+        for _ in (0..REPETITION_COUNT_MAX).take_while(|&index| index == 0 || Instant::now() < end) {
+            let mut closed_loop = start_run();
+            for duration in &mut durations {
+                *duration = measure_period(program, &mut closed_loop, command)?.min(*duration);
+            }
         }
         // Only a loop's start has the first step.
         anyhow::Ok(durations[1..].iter().copied().fold(0, Time::max))
