@@ -81,6 +81,7 @@ describes the code at the time of writing, and later entries replace some of the
 ## Operations
 
 - [deployment](deployment.md): a replica is judged by the actuator and its peers, over a TCP management port.
+- [false-reports](false-reports.md): gaps of a recording, slight loss, link outages and an actuator node's downtime are measured directly.
 - [host-failures](host-failures.md): a node starts although the network, DNS or clock is not ready.
 - [health-alarms](health-alarms.md): failures that were silent raise alarms.
 - [dispatch](dispatch.md): an operator's command is an agreed input for which no period waits.
