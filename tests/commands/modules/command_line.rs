@@ -26,6 +26,17 @@ fn check_controller_reports_fuel_and_time_and_accepts_scratch_memory() {
     );
 }
 
+/// Each unit of fuel takes several nanoseconds here, so the fuel of the synthetic steps would last for minutes.
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn an_endless_synthetic_step_is_refused_after_its_timeout() {
+    let statements = "static volatile uint32_t next[1 << 21];
+        for (uint32_t index = 0; index < 1 << 21; index++) next[index] = (index * 1664525 + 1013904223) % (1 << 21);
+        for (uint32_t index = 0;;) index = next[next[next[index]]];";
+    let report = check_source("", statements, 1);
+    assert!(report.contains("a timeout of a synthetic step"), "{report}");
+}
+
 #[test]
 #[ignore = "needs clang for wasm32"]
 fn check_controller_finds_static_state_and_a_table_of_a_rare_branch() {

@@ -15,7 +15,7 @@ use super::exchange::{
 use super::image::Image;
 use super::probe::Probe;
 use super::runner::Runner;
-use super::tables::compute_tables;
+use super::tables::{compute_tables, create_timeout_error};
 use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION, compute_step_fuel};
 use crate::control_law::ControlLaw;
 use crate::erased_controller::{CodeIdentity, ErasedController};
@@ -28,8 +28,8 @@ pub struct ModuleController {
     declaration: Declaration,
     /// After the initialization. Every function but the step starts from it.
     image: Arc<Image>,
-    /// By the length of the period: with the tables that steps compute on first use.
-    step_images: Mutex<BTreeMap<i64, Arc<Image>>>,
+    /// By the length of the period: with the tables that steps compute on first use, or `None` after a timeout.
+    step_images: Mutex<BTreeMap<i64, Option<Arc<Image>>>>,
     cache: ModuleCache,
 }
 
@@ -72,13 +72,17 @@ impl ModuleController {
     fn get_step_image(&self, period_ns: i64) -> io::Result<Arc<Image>> {
         let mut images = lock_mutex(&self.step_images);
         if let Some(image) = images.get(&period_ns) {
-            return Ok(image.clone());
+            return image.clone().ok_or_else(create_timeout_error);
         }
         let key = format!("tables {:02x?} rules {RULE_VERSION} period {period_ns}", self.hash);
-        let snapshot = Snapshot::decode_bytes(&self.cache.get_value(&key, || self.compute_step_snapshot(period_ns))?);
+        let bytes = self.cache.get_value(&key, || self.compute_step_snapshot(period_ns));
+        if bytes.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            images.insert(period_ns, None);
+        }
+        let snapshot = Snapshot::decode_bytes(&bytes?);
         let snapshot = snapshot.ok_or_else(|| io::Error::other("the module's cached snapshot is invalid"))?;
         let image = Image::new(self.image.code.clone(), snapshot, self.image.layout);
-        Ok(images.entry(period_ns).or_insert(image.into()).clone())
+        Ok(images.entry(period_ns).or_default().insert(image.into()).clone())
     }
 }
 
@@ -168,7 +172,10 @@ impl ErasedController for ModuleController {
     }
 
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {
-        let image = self.get_step_image(input.period_ns).map_err(|_| INSTANCE_ERROR)?;
+        let image = self.get_step_image(input.period_ns).map_err(|error| match error.kind() {
+            io::ErrorKind::TimedOut => StepError::Crash { signal: "a timeout of a synthetic step" },
+            _ => INSTANCE_ERROR,
+        })?;
         let fuel_limit = compute_step_fuel(input.period_ns);
         image
             .use_instance(|instance| image.layout.execute_step(instance, fuel_limit, (state, input, setpoints)))

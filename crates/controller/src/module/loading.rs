@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use quorumloop_controller_api::module_abi::{Declaration, Exchange, Function, Header, STATE_BUFFER_SIZE};
 use quorumloop_sandbox::{Code, MEMORY_SIZE_MAX, ResumableInstance, Snapshot, hash_compiler, rewrite_module};
-use rustix::time::{ClockId, clock_gettime};
 use sha2::{Digest, Sha256};
 
 use super::compilation::compile_within_limits;
@@ -12,7 +11,7 @@ use super::controller::ModuleController;
 use super::exchange::{DATA, DATA_SIZE_MAX, ExchangeLayout};
 use super::image::Image;
 use super::plant::ModulePlant;
-use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION};
+use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION, read_thread_time};
 use crate::{INITIALIZATION_TIMEOUT, ModuleHash, PARAMETER_COUNT_MAX, Program, Registration, StepError};
 
 /// What the cache keeps of a module: the address of its exchange, its declaration, its initialized snapshot and its machine code.
@@ -71,11 +70,6 @@ fn create_cache_entry(bytes: &[u8]) -> Result<Vec<u8>, String> {
         entry.extend(part);
     }
     Ok(entry)
-}
-
-fn read_thread_time() -> i64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
 /// Fuel alone bounds the time only loosely, because a unit can be a cache miss.
