@@ -47,6 +47,37 @@ A test with that limit for the pause of 10 periods failed with 28 once time 0 ha
 - It then observes the current period while its peers hold an old one, or observes before it has read that period's frames. Either contests every loop.
 - A worker serves its shards in a fixed order, so a later one went unserved for up to 6 periods. Rule 1 counts per shard, and does nothing for shards of 64.
 
+## Six start phases
+
+One seed per case overstated the result. These are the further periods with a miss for 6 seeds, each with another start of the disturbance.
+
+| Disturbance | One worker | Two workers | Four workers |
+|---|---|---|---|
+| Contested period | 4 to 6 | 0 | None missed |
+| Late frames | 6 to 12 | 0 to 2 | 0 |
+| Pause, N = 1 | At most 3 | At most 0 | At most 0 |
+| 3 | 1 to 11 | 0 to 1 | At most 0 |
+| 10 | 5 to 17 | 1 to 6 | 0 to 1 |
+| 20 | 21 to 30 | 6 to 14 | 3 to 5 |
+
+Starting the first seed's pause of 10 periods 0.4 ms later takes one worker from 14 to 28. So two workers miss the target from N = 10, and four from N = 20.
+The tests now run six phases. The first limit of 12 for late frames is back for its original case, and the limit of 24 for a stall is an expected failure.
+
+## What the optimistic costs hide
+
+With the fixtures switched to the measured costs, 12 of 230 simulation tests and 1 of 159 checker tests fail. The command campaign and the scenario campaign were not run so.
+
+| Tests | Result |
+|---|---|
+| 3 with ballots in a shard of 128 loops | 42 to 83% missed. The known overload: 64 loops miss nothing in the scenario that misses 83% |
+| A liar on each half of 50 loops, with 4 workers | 2 to 33% missed in 200 periods for 3 seeds, and up to 98 in a row. One worker misses nothing. A new known issue |
+| A stalled step beside a suspended candidate | 2 of 150 missed |
+| 7 with a limit on latency, traffic or drops, or an expected failure | The limit or the setup does not fit these costs. Forged certificates delay a ballot by 253 us |
+| The checker's test of a busy worker | An overload in which every deadline is missed is inconclusive, and no violation |
+
+With the two liars, the misses start in period 64, 128 or 192, and in the half that needs the replica which sends 64 variants in the other half.
+Its own cost of lying may contribute. The cause was not traced.
+
 ## Tried without a clear gain
 
 Sums of the seven figures, with one worker and shards of 50 and of 200. The first rows are from shorter runs, so compare each only with its own reference.

@@ -1,58 +1,162 @@
 //! With the measured costs on a slow host, the misses of 200 inverters beside a liar end soon after their cause.
 
 use crate::fixture::*;
+use Disturbance::{DivergentPeriod, LateFrames, Pause};
 use quorumloop_wire::Period;
 
 const QUIET_LIAR: &str = "kind = 'equivocate', node = 'replica3', withholds_commits = true, focus_loop_count = 8";
-const DIVERGENT_PERIOD: &str = "kind = 'divergent_sensor', at_ms = 20, duration_ms = 2";
-const LATE_FRAMES: &str =
-    "kind = 'link', from = ['sensors'], to = ['replica1'], delay_us = 1000, at_ms = 20, duration_ms = 1";
 /// A ballot in every loop takes this worker over a period.
 const ONE_SHARD: &str = "worker_count = 1; shard_size = 200";
+const TWO_SHARDS: &str = "worker_count = 2; shard_size = 100";
+const FOUR_WORKERS: &str = "worker_count = 4";
+const FIRST_PHASE: Phase = Phase { seed: 1, period: 10, pause_offset_us: 400 };
+/// The number of misses depends on the seed, and on the disturbance's start relative to the periodic work.
+const PHASES: [Phase; 6] = [
+    FIRST_PHASE,
+    Phase { seed: 2, period: 11, pause_offset_us: 400 },
+    Phase { seed: 3, period: 12, pause_offset_us: 800 },
+    Phase { seed: 4, period: 13, pause_offset_us: 1200 },
+    Phase { seed: 5, period: 14, pause_offset_us: 1600 },
+    Phase { seed: 6, period: 23, pause_offset_us: 400 },
+];
 
-fn format_pause(period_count: Period) -> String {
-    format!("kind = 'pause', node = 'replica0', at_ms = 20.4, duration_ms = {}", 2 * period_count)
+#[derive(Clone, Copy)]
+struct Phase {
+    seed: u64,
+    /// The period in which the disturbance starts.
+    period: Period,
+    pause_offset_us: i64,
 }
 
-/// `fault` lasts `period_count` periods. Requires at most `excess_count_max` further periods with a miss in any loop.
+#[derive(Clone, Copy)]
+enum Disturbance {
+    DivergentPeriod,
+    LateFrames,
+    /// With its duration in periods.
+    Pause(Period),
+}
+
+impl Disturbance {
+    fn get_period_count(self) -> Period {
+        if let Pause(period_count) = self { period_count } else { 1 }
+    }
+
+    fn format_fault(self, phase: Phase) -> String {
+        let at_ms = 2 * phase.period;
+        match self {
+            DivergentPeriod => format!("kind = 'divergent_sensor', at_ms = {at_ms}, duration_ms = 2"),
+            LateFrames => format!(
+                "kind = 'link', from = ['sensors'], to = ['replica1'], delay_us = 1000, at_ms = {at_ms}, duration_ms = 1"
+            ),
+            Pause(period_count) => {
+                let at_ms = (1000 * at_ms + phase.pause_offset_us) as f64 / 1e3;
+                format!("kind = 'pause', node = 'replica0', at_ms = {at_ms}, duration_ms = {}", 2 * period_count)
+            }
+        }
+    }
+}
+
+/// Requires, in each of `phases`, that the periods with a miss outnumber those of `disturbance` by at most `excess_count_max`.
 #[track_caller]
-fn expect_recovery(keys: &str, fault: &str, period_count: Period, excess_count_max: Period) {
-    let keys = format!(
-        "cost_model = 'measured'; host_slowdown = 1.6; controller = 'inverter'; loop_count = 200; duration_ms = {}; {keys}",
-        2 * (period_count + excess_count_max + 25)
-    );
-    // A miss of a contested period is a violation, because this host is too slow for the delay bound.
-    let run = Run::simulate_unchecked(&create_registry(), format_scenario(&keys, &[fault, QUIET_LIAR]), false, |_| ());
-    let missed_count = run.report.missed_periods.len() as Period;
-    assert!(missed_count <= period_count + excess_count_max, "{missed_count} periods have misses\n{run}");
-    assert!(run.report.violations.iter().all(|violation| violation.promise == 4), "{run}");
-    assert_eq!((run.report.epoch_change_count, run.report.is_complete), (0, true), "{run}");
+fn expect_recovery(keys: &str, disturbance: Disturbance, phases: &[Phase], excess_count_max: Period) {
+    let missed_count_max = disturbance.get_period_count() + excess_count_max;
+    for &phase in phases {
+        let keys = format!(
+            "cost_model = 'measured'; host_slowdown = 1.6; controller = 'inverter'; loop_count = 200; seed = {}; duration_ms = {}; {keys}",
+            phase.seed,
+            2 * (phase.period + missed_count_max + 15)
+        );
+        let text = format_scenario(&keys, &[&disturbance.format_fault(phase), QUIET_LIAR]);
+        // A miss of a contested period is a violation, because this host is too slow for the delay bound.
+        let run = Run::simulate_unchecked(&create_registry(), text, false, |_| ());
+        let missed_count = run.report.missed_periods.len() as Period;
+        assert!(missed_count <= missed_count_max, "{missed_count} periods have misses\n{run}");
+        assert!(run.report.violations.iter().all(|violation| violation.promise == 4), "{run}");
+        assert_eq!((run.report.epoch_change_count, run.report.is_complete), (0, true), "{run}");
+    }
 }
 
 #[test]
-fn two_or_four_workers_miss_at_most_4_further_periods() {
-    for keys in ["worker_count = 2; shard_size = 100", "worker_count = 4"] {
-        [DIVERGENT_PERIOD, LATE_FRAMES].into_iter().for_each(|fault| expect_recovery(keys, fault, 1, 4));
-        [1, 3, 10].into_iter().for_each(|count| expect_recovery(keys, &format_pause(count), count, 4));
+fn two_workers_miss_at_most_4_further_periods() {
+    for disturbance in [DivergentPeriod, LateFrames, Pause(1), Pause(3)] {
+        expect_recovery(TWO_SHARDS, disturbance, &PHASES, 4);
+    }
+    expect_recovery(TWO_SHARDS, Pause(10), &[FIRST_PHASE], 4);
+}
+
+#[test]
+fn four_workers_miss_at_most_4_further_periods() {
+    for disturbance in [DivergentPeriod, LateFrames, Pause(1), Pause(3), Pause(10)] {
+        expect_recovery(FOUR_WORKERS, disturbance, &PHASES, 4);
     }
 }
 
 /// If all late loops start a ballot in each period, only a long ballot ends the misses.
 #[test]
 fn a_contested_period_does_not_sustain_an_overload_of_one_worker() {
-    expect_recovery(ONE_SHARD, DIVERGENT_PERIOD, 1, 8);
+    expect_recovery(ONE_SHARD, DivergentPeriod, &PHASES, 8);
 }
 
 /// The checker allows 24 periods after a delay.
 #[test]
 fn late_frames_do_not_sustain_an_overload_of_one_worker() {
-    expect_recovery(ONE_SHARD, LATE_FRAMES, 1, 24);
+    expect_recovery(ONE_SHARD, LateFrames, &[FIRST_PHASE], 12);
+    expect_recovery(ONE_SHARD, LateFrames, &PHASES, 24);
+}
+
+/// Without the rules for late loops, over 55 further periods have misses.
+#[test]
+fn the_overload_of_one_worker_ends_after_a_stall() {
+    expect_recovery(ONE_SHARD, Pause(10), &PHASES, quorumloop_protocol::LONG_BALLOT_INTERVAL);
+}
+
+#[test]
+#[should_panic(expected = "periods have misses")]
+fn known_issue_one_slow_worker_misses_over_24_periods_after_a_stall() {
+    [10, 20].into_iter().for_each(|count| expect_recovery(ONE_SHARD, Pause(count), &PHASES, 24));
+}
+
+#[test]
+#[should_panic(expected = "periods have misses")]
+fn known_issue_one_slow_worker_misses_over_4_periods_after_a_contested_period() {
+    expect_recovery(ONE_SHARD, DivergentPeriod, &PHASES, 4);
+}
+
+#[test]
+#[should_panic(expected = "periods have misses")]
+fn known_issue_one_slow_worker_misses_over_4_periods_after_late_frames() {
+    expect_recovery(ONE_SHARD, LateFrames, &PHASES, 4);
 }
 
 #[test]
 #[should_panic(expected = "periods have misses")]
 fn known_issue_one_slow_worker_misses_over_4_periods_after_a_stall() {
-    expect_recovery(ONE_SHARD, &format_pause(10), 10, 4);
+    expect_recovery(ONE_SHARD, Pause(10), &PHASES, 4);
+}
+
+#[test]
+#[should_panic(expected = "periods have misses")]
+fn known_issue_two_slow_workers_miss_over_4_periods_after_a_long_stall() {
+    [10, 20].into_iter().for_each(|count| expect_recovery(TWO_SHARDS, Pause(count), &PHASES, 4));
+}
+
+#[test]
+#[should_panic(expected = "periods have misses")]
+fn known_issue_four_slow_workers_miss_over_4_periods_after_a_long_stall() {
+    [20, 30].into_iter().for_each(|count| expect_recovery(FOUR_WORKERS, Pause(count), &PHASES, 4));
+}
+
+/// `deadlines::one_liar_on_each_half_of_a_shard_costs_nothing` with the measured costs.
+#[test]
+#[should_panic(expected = "overload")]
+fn known_issue_a_liar_on_each_half_of_50_loops_causes_misses() {
+    let [first, second] = [0..25, 25..50].map(Vec::from_iter);
+    let faults = [
+        format!("kind = 'equivocate', node = 'replica3', variant_count = 64, loops = {first:?}"),
+        format!("kind = 'equivocate', node = 'replica0', loops = {second:?}"),
+    ];
+    let keys = "cost_model = 'measured'; duration_ms = 200; loop_count = 50; shard_count = 1; worker_count = 4";
+    Run::simulate(keys, &faults).expect_no_miss();
 }
 
 /// Nodes accept a shard of this size.
