@@ -76,7 +76,8 @@ With the fixtures switched to the measured costs, 12 of 230 simulation tests and
 | The checker's test of a busy worker | An overload in which every deadline is missed is inconclusive, and no violation |
 
 With the two liars, the misses start in period 64, 128 or 192, and in the half that needs the replica which sends 64 variants in the other half.
-Its own cost of lying may contribute. The cause was not traced.
+With 2, 8 or 32 variants, or without the second liar, nothing is missed in 300 periods. Two and three workers miss as well. So that replica's own cost of lying may be
+the cause, but it was not traced.
 
 ## Tried without a clear gain
 
