@@ -17,8 +17,8 @@ pub fn create_command(directory: &Path, arguments: &str) -> Command {
 pub fn run_binary(directory: &Path, arguments: &str, expected_status: i32) -> String {
     let output = create_command(directory, arguments).output().unwrap();
     let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    // A loaded host makes a run inconclusive.
-    let is_inconclusive = expected_status == 0 && text.contains("Inconclusive: ");
+    // A loaded host makes a run inconclusive, but no simulation.
+    let is_inconclusive = expected_status == 0 && !arguments.starts_with("simulate") && text.contains("Inconclusive: ");
     assert_eq!(output.status.code(), Some(if is_inconclusive { 3 } else { expected_status }), "{text}");
     text
 }

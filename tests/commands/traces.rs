@@ -118,8 +118,10 @@ fn replay_pressure(command: &str, timing: &str) -> BTreeMap<i64, f64> {
     std::fs::write(directory.path().join("ramp.csv"), "Time (ms),Pressure (bar)\n0,0\n2000,2000\n").unwrap();
     let run_program = |program: &str, arguments: &[&str]| {
         let output = Command::new(program).args(arguments).current_dir(&directory).output().unwrap();
-        // A loaded host makes a run inconclusive.
-        assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+        // A loaded host makes a run inconclusive, but no simulation or replay.
+        let is_inconclusive =
+            arguments[0] == "run" && String::from_utf8_lossy(&output.stdout).contains("Inconclusive: ");
+        assert_eq!(output.status.code(), Some(if is_inconclusive { 3 } else { 0 }), "{output:?}");
     };
     let [source, include] = ["examples/c/pressure.c", "include"].map(|path| root.join(path).display().to_string());
     run_program("cc", &["-ffp-contract=off", "-shared", "-fPIC", &source, "-I", &include, "-o", "libpressure.so"]);

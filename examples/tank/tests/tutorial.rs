@@ -6,8 +6,9 @@ use std::process::Command;
 fn run_tank(arguments: &[&str]) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_tank")).args(arguments).output().unwrap();
     let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    // A loaded host makes a run inconclusive.
-    assert!(matches!(output.status.code(), Some(0 | 3)), "{text}");
+    // A loaded host makes a run inconclusive, and so the check of its recording.
+    let is_inconclusive = matches!(arguments[0], "run" | "check") && text.contains("Inconclusive: ");
+    assert_eq!(output.status.code(), Some(if is_inconclusive { 3 } else { 0 }), "{text}");
     text
 }
 
