@@ -33,6 +33,12 @@ verifies a certificate under such a *predecessor*, and converts it, until it has
 - **Refusing older descriptors did not stop the undo by copy,** because the old checkpoint file is valid under a predecessor. `saved_generation` tells it apart.
 - **An earlier file has earlier keys.** `replace` makes no generation, so applying such a file would have made a revoked key valid. `apply` compares the keys with the replicas'.
 - **The applied file cannot command the running loops.** It has other shard ids and bindings until the restart, so `trip` failed. The commands now take the running file from 2 members.
+- **An upgrade seemed to need no decision.** A C controller with trips must be rebuilt, or the actuator node refuses it, and the replicas refused the rebuilt one. `--keep` named
+  only the present layout, so the loops then stalled. It now also covers an earlier release's state of the same controller and period.
+- **A higher generation looked like a successor.** With no node answering, two changes to an outdated file overtook the nodes' generation, and a tripped loop came back as a new one.
+  A chain of digests would make a node that got only an aborted change refuse every later one. So `apply` needs a node's report, or its file with `--from`.
+- **Stable ids did not bind equipment.** When two sites swapped names, the plan was empty, and each actuator node output the other's command. A device node now moves only to new loops.
+- **The plan showed only the descriptors,** but the file replaces every setting. It silently undid a rated power that had been edited on the hosts. It now lists the differences from the replicas' files.
 
 ## Size and time
 

@@ -41,7 +41,7 @@ pub struct ApplyArguments {
     /// Replace the changes of an `apply` that this file does not include
     #[arg(long)]
     supersede: bool,
-    /// The former file or a node's applied.toml, for a first change while no replica is running
+    /// The former file or a node's applied.toml, for a change while no replica is running
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
     /// The operator's secret key [default: keys/operator.key beside the configuration file]

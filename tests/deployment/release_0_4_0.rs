@@ -141,6 +141,20 @@ fn an_unchanged_c_controller_keeps_its_command() {
 }
 
 #[test]
+fn a_library_that_is_rebuilt_for_an_upgrade_keeps_its_command_through_apply() {
+    let mut site = Site::copy_fixture("release-0.4.0/pressure");
+    site.edit_configuration("\npolling = \"sleep\"", "");
+    let source = fs::read_to_string(site.get_path("pressure.c")).unwrap();
+    site.compile_library("pressure", &source);
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
+    site.compile_library("rebuilt", &(source + "int added_symbol(void) { return 1; }\n"));
+    site.edit_configuration("libpressure.so", "librebuilt.so");
+    assert!(site.run_command("replica replica0", 2).contains("apply --keep everything --from"));
+    site.run_command("apply --keep everything --from former.toml", 0);
+    assert_eq!(list_commands(&site.start_sites(1)), [("[0]".into(), 5.5)]);
+}
+
+#[test]
 fn a_change_that_the_release_had_begun_gives_each_renumbered_loop_its_own_command() {
     let status = Site::copy_fixture("release-0.4.0/unfinished-change").start_sites(2);
     let groups = status["commands"].as_array().unwrap();

@@ -151,7 +151,9 @@ pub fn describe_conversion_failure(
     causes.push(format!("{error} (in {})", cluster.get_loop_name(loop_id)));
     let remedy = match error {
         _ if layout.version < CHECKPOINT_VERSION => {
-            "An earlier release stored that state, so start all nodes with its controller and period first"
+            "An earlier release stored that state, so start all nodes with its controller and period first. If its \
+             controller_library had to be rebuilt, run `quorumloop apply --keep everything --from FILE`, where FILE is the \
+             former configuration and names the former library"
         }
         ConversionError::NotConverted => {
             "Restore those settings, or run `quorumloop apply --keep commands`, which gives the controller its initial \
@@ -168,11 +170,19 @@ pub fn describe_conversion_failure(
 /// Returns the layouts of `file` that its certificates may need, for the loops whose names are still the same.
 fn list_stored_predecessors(file: &CheckpointFile, node: &Node, present: &Layout) -> Vec<Predecessor> {
     let writer = file.layout.clone().filter(|layout| layout != present && !file.certificates.is_empty());
+    // A descriptor names no layout of an earlier release, so its choice for the same controller and period covers that too.
+    let find_retention = |layout: &Layout| {
+        let mut declared = node.cluster.predecessors.iter().filter(|_| layout.version < CHECKPOINT_VERSION);
+        declared
+            .find(|it| (&it.layout.controller, it.layout.period_ns) == (&layout.controller, layout.period_ns))?
+            .retention
+    };
     let writer = writer.map(|layout| Predecessor { layout, retention: None });
     let mut predecessors = Vec::new();
     for shard in node.get_shards() {
         let first_index = predecessors.len();
         for mut predecessor in file.predecessors.iter().chain(&writer).filter_map(|it| it.select_loops(&shard.loops)) {
+            predecessor.retention = predecessor.retention.or_else(|| find_retention(&predecessor.layout));
             let names = predecessor.layout.sites.get_names();
             predecessor.layout.sites = names.filter(|&(id, name)| present.sites.find_name(id) == Some(name)).collect();
             if !predecessors[first_index..].contains(&predecessor) {

@@ -22,7 +22,7 @@ use crate::{Configuration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
 use messages::{Bytes, Order, UPLOAD_CHUNK_SIZE};
 use quorumloop_controller::Registry;
-use quorumloop_engine::hash_state;
+use quorumloop_engine::{LoopName, hash_state};
 use quorumloop_node::{describe_conversion_failure, replace_contents};
 use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
@@ -58,18 +58,58 @@ fn select_base(
         Ok(file)
     });
     let named_file = named_file.transpose()?;
+    let own_plan = file.map(|file| &file.plan);
     let file = named_file.as_ref().or(file);
     match (survey.find_rival(file, &table.operator_public_key), file) {
-        (Some((_, rival)), _) if options.supersedes => Ok(rival),
+        // The nodes have `own_plan` if this repeats an `apply` with `--from`.
+        (Some((_, rival)), _) if options.supersedes || own_plan == Some(&rival) => Ok(rival),
         (Some((name, rival)), _) => bail!(
             "{name} has generation {} from another `apply`, and this file is based on generation {}. Make your edit in the \
              file of that `apply`, or pass --supersede to replace its changes",
             rival.generation,
             file.map_or(0, |file| file.plan.generation)
         ),
+        // Changes to an outdated file would reach a higher generation than the nodes', and reuse their loop ids.
+        (None, Some(_)) if named_file.is_none() && !survey.has_report() => bail!(
+            "no node reports its generation, so this file may be outdated. Start a replica, or pass a replica's \
+             applied.toml with --from"
+        ),
         (None, Some(file)) => Ok(file.plan.clone()),
         (None, None) => survey.find_initial_plan(),
     }
+}
+
+/// Returns `options` without the renames that `base` has already, so that the command which made `base` can be repeated.
+fn remove_applied_renames(options: &RevisionOptions, base: &Plan, source_hash: u64) -> RevisionOptions {
+    let (mut options, sites) = (options.clone(), base.list_sites());
+    options.renames.retain(|former_name, name| {
+        let site_id = former_name.rsplit_once('/').map_or("", |(site_id, _)| site_id);
+        source_hash != base.source_hash || sites.find_loop(LoopName::new(site_id, name)).is_none()
+    });
+    options
+}
+
+/// Refuses to give the loops of one site, and so their commands, to a sensor or actuator node of another.
+fn check_device_nodes(base: &Plan, plan: &Plan) -> Result<()> {
+    let list_device_nodes = |plan: &Plan| {
+        let sites = plan.list_sites();
+        let devices = plan.descriptors.iter().flat_map(|descriptor| &descriptor.shard.devices);
+        let devices = devices.filter(|device| device.loops.start < base.next_ids.r#loop);
+        let devices = devices.filter_map(|device| Some((device, sites.find_name(device.loops.start)?.site_id)));
+        let nodes = devices.flat_map(|(device, site_id)| device.get_nodes().map(|id| (id, site_id.to_string())));
+        BTreeMap::from_iter(nodes)
+    };
+    let former_sites = list_device_nodes(base);
+    for (node_id, site_id) in list_device_nodes(plan) {
+        if let Some(former_id) = former_sites.get(&node_id).filter(|&former_id| *former_id != site_id) {
+            bail!(
+                "{} would move from site {former_id} to site {site_id}, and get the commands of that site's loops. Give a \
+                 renamed site its former name as `id`. If the node now has other equipment, give the node a new name",
+                plan.find_node_name(node_id).unwrap_or_default()
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Converts each saved state as the replicas will. Returns the number of loops of which no replica has shown one.
@@ -191,11 +231,19 @@ fn report_distribution(
 }
 
 /// Writes the plan and its cost.
-fn report_plan(base: &Plan, plan: &Plan, table: &RootTable, output: &mut dyn Write) -> Result<()> {
+fn report_plan(
+    base: &Plan,
+    configuration: &Configuration,
+    table: &RootTable,
+    survey: &Survey,
+    output: &mut dyn Write,
+) -> Result<()> {
+    let plan = &*configuration.plan;
     if plan.generation == base.generation {
         return Ok(writeln!(output, "The file has not changed since generation {}.", plan.generation)?);
     }
-    let changes = summary::describe_changes(base, plan);
+    let mut changes = summary::describe_changes(base, plan);
+    changes.extend(summary::describe_setting_changes(&survey.download_replica_texts(), &configuration.text)?);
     writeln!(output, "Generation {} follows generation {}.", plan.generation, base.generation)?;
     changes.iter().try_for_each(|change| writeln!(output, "  {change}"))?;
     let idle_names =
@@ -214,6 +262,12 @@ fn report_plan(base: &Plan, plan: &Plan, table: &RootTable, output: &mut dyn Wri
         changed_shards.count(),
         plan.descriptors.len()
     )?;
+    if configuration.cluster.program.get_unknown_state_setpoints().is_some() {
+        writeln!(
+            output,
+            "That restart also trips each loop with a command, until its controller reconnects: by default after 300 s for the inverter."
+        )?;
+    }
     Ok(())
 }
 
@@ -237,8 +291,11 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     let base = &select_base(file.as_ref(), table, survey, options, registry)?;
     survey.check_keys()?;
     let settled_shards = &survey.list_settled_shards(base);
-    let planner = Planner { base, settled_shards, table, requests, program, options: &options.revision };
-    let mut plan = planner.plan_revision(compute_source_hash(&text)?)?;
+    let source_hash = compute_source_hash(&text)?;
+    let revision_options = &remove_applied_renames(&options.revision, base, source_hash);
+    let planner = Planner { base, settled_shards, table, requests, program, options: revision_options };
+    let mut plan = planner.plan_revision(source_hash)?;
+    check_device_nodes(base, &plan)?;
     let is_repetition = base.generation > 0
         && (plan.source_hash, plan.get_shard_generation()) == (base.source_hash, base.get_shard_generation());
     if is_repetition {
@@ -248,7 +305,7 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     let configuration = &Configuration::parse_with_registration(&new_text, path, registration)?;
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
-    report_plan(base, &plan, table, output)?;
+    report_plan(base, configuration, table, survey, output)?;
 
     let removed_loops = list_examples(summary::list_missing_loops(base, &plan).into_iter());
     ensure!(

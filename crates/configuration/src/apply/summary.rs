@@ -2,6 +2,8 @@
 
 use crate::configuration::list_examples;
 use crate::configuration::plan::Plan;
+use crate::configuration::settings::{Difference, SettingsFile};
+use anyhow::Result;
 use quorumloop_controller::Retention;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,4 +80,17 @@ pub fn describe_changes(base: &Plan, plan: &Plan) -> Vec<String> {
     let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
     let lines = lists.map(|(change, names)| format!("{change}: {}", list_examples(names.into_iter())));
     lines.chain(describe_program_changes(base, plan)).chain(describe_shard_changes(base, plan)).collect()
+}
+
+/// Returns one line for each setting outside the descriptors in which `text` differs from one of `former_texts`.
+pub fn describe_setting_changes(former_texts: &BTreeSet<String>, text: &str) -> Result<BTreeSet<String>> {
+    let (file, mut lines) = (SettingsFile::parse_text(text)?, BTreeSet::new());
+    for former in former_texts.iter().filter_map(|text| SettingsFile::parse_text(text).ok()) {
+        let (former_settings, settings) =
+            (former.list_unplanned_settings(&file), file.list_unplanned_settings(&former));
+        for Difference { name, running, configured } in former_settings.list_differences(&settings) {
+            lines.insert(format!("change {name} from {running} to {configured}").replace(char::is_control, " "));
+        }
+    }
+    Ok(lines)
 }

@@ -100,6 +100,17 @@ impl<'a> Survey<'a> {
         Self { views: map_in_parallel(&nodes, CLIENT_THREAD_COUNT, create_view) }
     }
 
+    pub fn has_report(&self) -> bool {
+        self.views.iter().any(|view| view.report.is_some())
+    }
+
+    /// Returns the distinct files that the replicas have. Some settings change without `apply`, so those can differ from the base.
+    pub fn download_replica_texts(&self) -> BTreeSet<String> {
+        let replicas = Vec::from_iter(self.views.iter().filter(|view| view.node.kind == NodeKind::Replica));
+        let download_text = |view: &&NodeView| view.download_file().ok().map(|file| file.text);
+        map_in_parallel(&replicas, CLIENT_THREAD_COUNT, download_text).into_iter().flatten().collect()
+    }
+
     /// Returns the nodes that report each plan, by its generation and digest.
     fn group_views(&self) -> BTreeMap<(u32, &str), Vec<&NodeView<'a>>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();

@@ -15,6 +15,9 @@ use toml::{Table, Value};
 
 /// The keys of a node's table that the other nodes either apply while running or do not use.
 const PEER_KEYS: [&str; 7] = ["address", "public_key", "metrics_address", "worker_count", "polling", "cores", "device"];
+/// The keys of the root table and of a site's table whose values are in the descriptors.
+const PLANNED_KEYS: [&str; 7] =
+    ["applied", "controller", "period_us", "delay_bound_us", "sensor_delay_us", "loops", "loop_count"];
 const RECORDING_BUDGET_KEY: &str = "recording_budget_mib";
 /// Longer values are keys or hashes, whose start identifies them.
 const SHOWN_LENGTH_MAX: usize = 40;
@@ -96,6 +99,16 @@ fn move_sunspec_tables(root: &mut Table) {
     }
 }
 
+/// Removes the parameters from each site's table, and returns them in the order of the sites.
+fn take_parameters(root: &mut Table) -> Value {
+    let sites = root.get_mut("site").map(list_tables).unwrap_or_default();
+    let take_tables = |site: &mut Table| {
+        Table::from_iter(["parameters", "loop_parameters"].into_iter().filter_map(|key| site.remove_entry(key)))
+    };
+    let tables = sites.into_iter().map(take_tables).enumerate().filter(|(_, tables)| !tables.is_empty());
+    Table::from_iter(tables.map(|(index, tables)| (index.to_string(), tables.into()))).into()
+}
+
 fn get_name(node_table: &Table) -> String {
     node_table.get("name").and_then(Value::as_str).unwrap_or_default().into()
 }
@@ -147,6 +160,7 @@ impl SettingsFile {
         }
         let addresses: Vec<_> = node_tables.values().filter_map(|table| table.get("address").cloned()).collect();
         let lists = [
+            ("set of parameters", Some(take_parameters(&mut remainder))),
             ("list of replicas", remainder.remove("replica")),
             ("list of sites", remainder.remove("site")),
             ("set of addresses", Some(addresses.into())),
@@ -172,6 +186,33 @@ impl SettingsFile {
             .into_iter()
             .flatten()
             .for_each(|(key, value)| settings.insert_value(key, value));
+        settings
+    }
+
+    /// Returns the root table, each site's table and each node's table without the tables of the others, by a name prefix.
+    fn split_tables(&self) -> BTreeMap<String, Table> {
+        let (mut root, mut tables) = (self.root.clone(), BTreeMap::new());
+        tables.extend(
+            list_node_tables(&mut root).into_iter().map(|node| (format!("node {}: ", get_name(node)), node.clone())),
+        );
+        for site in root.get_mut("site").map(list_tables).unwrap_or_default() {
+            let id = site.remove("id").and_then(|id| id.as_str().map(String::from)).unwrap_or(get_name(site));
+            site.retain(|key, _| !["sensor", "actuator"].contains(&key));
+            tables.insert(format!("site {id}: "), site.clone());
+        }
+        root.retain(|key, _| !["replica", "site"].contains(&key));
+        tables.insert(String::new(), root);
+        tables
+    }
+
+    /// Returns the settings that no descriptor has, apart from those of sites and nodes that `other` lacks.
+    pub fn list_unplanned_settings(&self, other: &Self) -> NodeSettings {
+        let (other_tables, mut settings) = (other.split_tables(), NodeSettings::default());
+        for (prefix, table) in self.split_tables().iter().filter(|&(prefix, _)| other_tables.contains_key(prefix)) {
+            for (key, value) in table.iter().filter(|(key, _)| !PLANNED_KEYS.contains(&key.as_str())) {
+                settings.insert_value(&format!("{prefix}{key}"), value);
+            }
+        }
         settings
     }
 

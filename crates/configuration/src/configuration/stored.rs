@@ -110,7 +110,8 @@ impl Configuration {
             if let Some(name) = self.cluster.get_sites().find_name(loop_id).filter(|&name| name != former) {
                 bail!(
                     "{} gives loop {name} the id {loop_id}, which {former} had when this node last ran. Restore the former \
-                     settings, or run `quorumloop apply`. If the loops have never run, delete {}",
+                     settings, or run `quorumloop apply`. If the replicas run with this file, or the loops have never run, \
+                     delete {}",
                     self.path.display(),
                     path.display()
                 );

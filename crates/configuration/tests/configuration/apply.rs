@@ -5,6 +5,7 @@ use crate::fixture::create_registry;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions};
 use quorumloop_configuration::keys::{draw_secret_key, format_public_key};
+use quorumloop_configuration::settings::SettingsFile;
 use quorumloop_engine::Shard;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -153,6 +154,71 @@ fn a_first_apply_needs_two_replicas_that_agree_or_the_former_file() {
     assert!(deployment.apply_file(&ApplyOptions::default()).unwrap_err().contains("no 2 replicas report"));
     deployment.apply_file(&ApplyOptions { base_path: Some(base_path), ..Default::default() }).unwrap();
     assert_eq!(deployment.list_markers("replica0"), ["site0/0 1", "site1/0 2"]);
+}
+
+#[test]
+fn a_later_apply_needs_the_generation_of_a_node() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    let outdated_text = deployment.read_text();
+    deployment.edit_configuration("loop_count = 1", "loops = ['0', 'a']");
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    let base_path = deployment.configuration.path.with_file_name("applied.toml");
+    fs::write(&base_path, deployment.read_text()).unwrap();
+    fs::remove_dir_all(&deployment.configuration.data_directory).unwrap();
+
+    deployment.write_text(&outdated_text.replacen("loop_count = 1", "loops = ['0', 'b', 'a']", 1));
+    assert!(deployment.apply_file(&ApplyOptions::default()).unwrap_err().contains("no node reports its generation"));
+    deployment.apply_file(&ApplyOptions { base_path: Some(base_path), ..Default::default() }).unwrap();
+    assert_eq!(["site0/a", "site0/b"].map(|name| deployment.configuration.find_loop(name).unwrap()), [1, 2]);
+}
+
+#[test]
+fn an_apply_with_a_rename_and_a_former_file_can_be_repeated() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    let base_path = deployment.configuration.path.with_file_name("former.toml");
+    fs::write(&base_path, deployment.read_text()).unwrap();
+    deployment.edit_configuration("loop_count = 1", "loops = ['0', 'a']");
+    let create_rename = |name: &str| ApplyOptions {
+        revision: RevisionOptions { renames: [("site0/0".into(), name.into())].into(), ..Default::default() },
+        base_path: Some(base_path.clone()),
+        ..Default::default()
+    };
+    deployment.apply_file(&create_rename("a")).unwrap();
+    store_file(&deployment, "replica0");
+    assert!(deployment.apply_file(&create_rename("a")).unwrap().contains("has not changed since generation 1"));
+    assert!(deployment.apply_file(&create_rename("b")).unwrap_err().contains("cannot rename site0/0"));
+}
+
+#[test]
+fn no_device_node_gets_the_loops_of_another_site() {
+    let mut deployment = Deployment::new(4, 2, 1);
+    let text = deployment.read_text();
+    deployment.write_text(&text.replace("\"site0\"", "'site1'").replace("\"site1\"", "'site0'"));
+    let error = deployment.apply_file(&create_options(Default::default())).unwrap_err();
+    assert!(error.contains("sensor0 would move from site site0 to site site1"), "{error}");
+
+    // The loops of a new site have no command.
+    deployment.write_text(&text.replace("\"site0\"", "'site2'"));
+    deployment.apply_file(&create_options(Default::default())).unwrap();
+}
+
+#[test]
+fn the_plan_lists_a_parameter_that_only_the_replicas_files_have() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    deployment.apply_file(&ApplyOptions::default()).unwrap();
+    let text = deployment.read_text();
+    deployment.edit_configuration("loop_count = 1", "loop_count = 1\nparameters.rated_power_kw = 1000");
+    (0..4).for_each(|index| store_file(&deployment, &format!("replica{index}")));
+    let [running, configured] = [&deployment.read_text(), &text]
+        .map(|text| SettingsFile::parse_text(text).unwrap().list_settings(&deployment.configuration.nodes[0]));
+    assert_eq!(Vec::from_iter(running.list_differences(&configured).iter().map(|it| it.name)), ["set of parameters"]);
+
+    deployment.write_text(&text.replacen("loop_count = 1", "loop_count = 2", 1));
+    let plan = deployment.apply_file(&ApplyOptions { is_dry_run: true, ..Default::default() }).unwrap();
+    let lines = Vec::from_iter(plan.lines().filter(|line| line.starts_with("  change")));
+    assert_eq!(lines, ["  change site site0: parameters.rated_power_kw from 1000 to unset"]);
+    assert!(plan.contains("also trips each loop with a command"), "{plan}");
 }
 
 #[test]
