@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::module_interface::Module;
 use crate::panics::catch_panic;
 use crate::{Condition, Controller, Input, LoopLimits, Parameter, StepError, StoredState};
 
@@ -21,9 +20,6 @@ pub(crate) enum CodeIdentity {
 
 /// [`Controller`] with unaligned bytes in place of the associated state type, which makes it object-safe.
 pub(crate) trait ErasedController: Send + Sync {
-    fn get_module(&self) -> Option<&dyn Module> {
-        None
-    }
     fn get_state_size(&self) -> usize;
     fn get_parameter_hash(&self) -> u64;
     fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32>;

@@ -9,7 +9,7 @@ use crate::{Step, StepError, StepLimits};
 /// The SHA-256 of a module's file, which names it.
 pub type ModuleHash = [u8; 32];
 
-pub(crate) trait Module {
+pub(crate) trait Module: Send + Sync {
     fn get_hash(&self) -> ModuleHash;
     /// The version of the rules that decide whether a step fails.
     fn get_rule_version(&self) -> u32;

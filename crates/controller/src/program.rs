@@ -19,6 +19,7 @@ use crate::commands::get_frame_size;
 use crate::control_law::{BINDING_SIZE, ControlLaw};
 use crate::erased_controller::{ErasedController, NativeController};
 use crate::isolation::{Function, Isolation, Isolations};
+use crate::module_interface::Module;
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{
     AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandField, Conditions, Controller, ControllerRevision,
@@ -36,6 +37,8 @@ const DEFAULT_PERIOD_NS: i64 = 2_000_000;
 #[derive(Clone)]
 pub struct Program {
     pub(crate) law: Arc<ControlLaw>,
+    /// Present if the controller is a WebAssembly module.
+    pub(crate) module: Option<Arc<dyn Module>>,
     pub(crate) isolation: Arc<Isolation>,
     isolations: Arc<Isolations>,
     revision: ControllerRevision,
@@ -57,12 +60,13 @@ enum InitialState {
 impl Program {
     /// Wraps `controller`, unless its description is inconsistent or exceeds a limit.
     pub fn new(controller: impl Controller) -> Result<Self, DescriptionError> {
-        Self::from_erased(controller.get_description(), Box::new(NativeController(controller)))
+        Self::from_erased(controller.get_description(), Box::new(NativeController(controller)), None)
     }
 
     pub(crate) fn from_erased(
         description: Description,
         controller: Box<dyn ErasedController>,
+        module: Option<Arc<dyn Module>>,
     ) -> Result<Self, DescriptionError> {
         static PANIC_HOOK: Once = Once::new();
         PANIC_HOOK.call_once(wrap_panic_hook);
@@ -71,7 +75,8 @@ impl Program {
         let isolation = isolations.get_isolation(&law, DEFAULT_PERIOD_NS);
         Ok(Self {
             revision: crate::revision::compute_revision(&law),
-            is_isolated: law.controller.get_module().is_none(),
+            is_isolated: module.is_none(),
+            module,
             law,
             isolation,
             isolations,

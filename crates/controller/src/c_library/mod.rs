@@ -47,7 +47,7 @@ pub unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, Stri
     let mut controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
     controller.global_variables =
         elf::find_global_variables(&image, entry_address).ok_or("its ELF sections are invalid")?;
-    let program = Program::from_erased(raw.read_description()?, controller).map_err(|error| error.to_string())?;
+    let program = Program::from_erased(raw.read_description()?, controller, None).map_err(|error| error.to_string())?;
     let Some(raw_plant) = raw.plant else {
         return Ok(Registration::without_plant(program));
     };

@@ -31,7 +31,7 @@ impl StepRunner {
         if program.is_isolated() {
             pool.start_processes(&program.isolation.factory)?;
         }
-        let (module, period_ns) = (program.law.controller.get_module(), program.isolation.factory.period_ns);
+        let (module, period_ns) = (program.module.as_deref(), program.isolation.factory.period_ns);
         let module_runner = module.map(|module| module.create_runner(program.law.clone(), period_ns)).transpose()?;
         Ok(Self {
             module_runner,

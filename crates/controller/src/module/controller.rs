@@ -23,13 +23,14 @@ use crate::isolation::lock_mutex;
 use crate::module_interface::{Module, ModuleRunner};
 use crate::{Condition, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, math};
 
+#[derive(Clone)]
 pub struct ModuleController {
     hash: ModuleHash,
     declaration: Declaration,
     /// After the initialization. Every function but the step starts from it.
     image: Arc<Image>,
     /// By the length of the period: with the tables that steps compute on first use, or `None` after a timeout.
-    step_images: Mutex<BTreeMap<i64, Option<Arc<Image>>>>,
+    step_images: Arc<Mutex<BTreeMap<i64, Option<Arc<Image>>>>>,
     cache: ModuleCache,
 }
 
@@ -40,7 +41,7 @@ fn unwrap_result<T>(result: Result<T, StepError>) -> T {
 
 impl ModuleController {
     pub fn new(hash: ModuleHash, declaration: Declaration, image: Arc<Image>, cache: ModuleCache) -> Self {
-        Self { hash, declaration, image, step_images: Mutex::default(), cache }
+        Self { hash, declaration, image, step_images: Arc::default(), cache }
     }
 
     /// Uses a law of its own, so that the snapshot cannot depend on any loop's parameters.
@@ -105,10 +106,6 @@ impl Module for ModuleController {
 }
 
 impl ErasedController for ModuleController {
-    fn get_module(&self) -> Option<&dyn Module> {
-        Some(self)
-    }
-
     fn get_state_size(&self) -> usize {
         self.declaration.state_size as usize
     }

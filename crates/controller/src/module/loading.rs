@@ -33,7 +33,8 @@ impl Registration {
         let (description, event_kinds) = (declaration.description.clone(), declaration.event_kinds.clone());
         let controller = ModuleController::new(hash, declaration, image.clone(), cache.clone());
         controller.check_initial_states()?;
-        let program = Program::from_erased(description, Box::new(controller)).map_err(|error| error.to_string())?;
+        let program = Program::from_erased(description, Box::new(controller.clone()), Some(Arc::new(controller)))
+            .map_err(|error| error.to_string())?;
         let Some(event_kinds) = event_kinds else { return Ok(Self::without_plant(program)) };
         let plant_kinds = Arc::<[String]>::from(event_kinds.clone());
         Ok(Self::new(program, move |settings| ModulePlant::new(&image, plant_kinds.clone(), settings), event_kinds))

@@ -43,7 +43,7 @@ impl Program {
         static EXECUTABLE_HASH: OnceLock<u64> = OnceLock::new();
         // An executable that cannot be read equals no other.
         let create_unique_hash = |_| std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
-        if let Some(module) = self.law.controller.get_module() {
+        if let Some(module) = self.module.as_deref() {
             return hash_words([self.get_fingerprint(), module.get_rule_version().into()]);
         }
         match self.law.controller.get_code_identity() {
