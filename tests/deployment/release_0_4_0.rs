@@ -147,7 +147,7 @@ fn a_library_that_is_rebuilt_for_an_upgrade_keeps_its_command_through_apply() {
     let source = fs::read_to_string(site.get_path("pressure.c")).unwrap();
     site.compile_library("pressure", &source);
     fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
-    site.compile_library("rebuilt", &(source + "int added_symbol(void) { return 1; }\n"));
+    site.compile_library("rebuilt", &source.replace(".version = 1", ".version = 2"));
     site.edit_configuration("libpressure.so", "librebuilt.so");
     assert!(site.run_command("replica replica0", 2).contains("apply --keep everything --from"));
     site.run_command("apply --keep everything --from former.toml", 0);

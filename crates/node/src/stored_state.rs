@@ -3,7 +3,7 @@
 
 use crate::checkpoint_writer::{Preparation, read_saved_generation};
 use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError};
-use quorumloop_controller::ConversionError;
+use quorumloop_controller::{ControllerRevision, ConversionError};
 use quorumloop_engine::{
     CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, SigningKeys,
 };
@@ -171,11 +171,14 @@ pub fn describe_conversion_failure(
 fn list_stored_predecessors(file: &CheckpointFile, node: &Node, present: &Layout) -> Vec<Predecessor> {
     let writer = file.layout.clone().filter(|layout| layout != present && !file.certificates.is_empty());
     // A descriptor names no layout of an earlier release, so its choice for the same controller and period covers that too.
+    // The release computed fingerprints differently, so only the declarations can be compared.
+    let get_declaration = |Layout { controller, period_ns, .. }: &Layout| {
+        let revision = controller.revision.map(|revision| ControllerRevision { fingerprint: 0, ..revision });
+        (controller.name.clone(), revision, *period_ns)
+    };
     let find_retention = |layout: &Layout| {
         let mut declared = node.cluster.predecessors.iter().filter(|_| layout.version < CHECKPOINT_VERSION);
-        declared
-            .find(|it| (&it.layout.controller, it.layout.period_ns) == (&layout.controller, layout.period_ns))?
-            .retention
+        declared.find(|it| get_declaration(&it.layout) == get_declaration(layout))?.retention
     };
     let writer = writer.map(|layout| Predecessor { layout, retention: None });
     let mut predecessors = Vec::new();
