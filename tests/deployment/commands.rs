@@ -157,7 +157,7 @@ fn sigterm_on_all_replicas_saves_the_last_applied_slot() {
     site.start_nodes();
     // `export` refuses a recording with only a few periods after the first application, and leaves those out.
     let is_exportable = || site.create_command("export data/actuator0").output().unwrap().status.success();
-    wait_until("the export has an application", || is_exportable() && !site.read_applications().is_empty());
+    wait_until("the export has 8 applications", || is_exportable() && site.read_applications().len() >= 8);
     site.stop_replicas(Signal::TERM);
     site.stop_node("actuator0", Signal::TERM);
     let last_period = site.read_applications().last().unwrap()["absolute_period"].as_i64().unwrap();
