@@ -27,6 +27,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [several-devices](several-devices.md): sites with their own keys can share a shard.
 - [device-nodes](device-nodes.md): sensors get a delay, and the actuator skips votes that it does not need.
 - [device-throughput](device-throughput.md): what sensor and actuator nodes cost at thousands of loops.
+- [cost-of-declared-rules](cost-of-declared-rules.md): the work and the memory that the rules for time, trips and commands add.
 - [device-path](device-path.md): faster verification and hashing, signing before the decision, and what our own verifier gains.
 - [critical-path](critical-path.md): where the microseconds of a period go, and the warm-up before the tick.
 - [foreign-devices](foreign-devices.md): Python nodes test the wire format from outside.

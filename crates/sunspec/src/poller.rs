@@ -398,6 +398,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the alarm has not reached a step")]
+    fn known_issue_an_alarm_beside_an_implausible_reading_reaches_a_step() {
+        let mut fixture = Fixture::new(&create_group(), |_| true);
+        fixture.record_read(701, Some(&[]));
+        fixture.record_read(802, Some(&[("802.V", 65534), ("802.Evt1", 2)]));
+        fixture.record_read(802, Some(&[]));
+        assert_eq!(fixture.read_channels()[BATTERY_ALARMS], Some(1.0), "the alarm has not reached a step");
+    }
+
+    #[test]
     fn a_sum_is_published_at_the_end_of_each_cycle_also_after_a_failed_read() {
         let mut fixture = Fixture::new(&create_group(), |_| true);
         for failed_id in [None, Some(701), None, None, Some(802), None, None] {
