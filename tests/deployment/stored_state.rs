@@ -132,7 +132,7 @@ fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed
     // A replica runs briefly with a wrong setting.
     site.edit_configuration("delay_bound_us = 4000", "delay_bound_us = 2400");
     site.start_node("replica3");
-    wait_until("replica3 records", || site.run_command("check data", 0).contains("of 3"));
+    wait_until("replica3 records", || site.run_command("check data", 0).contains("Part 1 of 3"));
     site.stop_sites();
 
     site.run_command("replace replica1", 0);
