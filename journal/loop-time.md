@@ -82,6 +82,9 @@ Keeping converted entries on the timeline through later epochs would have fixed 
 different expiries. So a site with a shift of over 2 s now gets no command in place of a converted timed one, although the old rule was right if its hosts did not boot. An interval between both expiries
 would keep more, but every new timed command would have to share it.
 
+The model got this refusal later, as `IsConsistent`. It never applies with right clocks (`NoRefusedTime`), so a further instance lets offers and operators be wrong, and requires that
+only the correction of a present offset takes the time back (`NoRevivedCommand`). TLC finds a violation without the refusal. The entries of an earlier release are not modelled.
+
 What remains is the assumption on clocks. If the workstation and 2 replicas share an error, and nothing in the state contradicts it, a later epoch with right clocks moves the expiry by that error.
 
 ### Review of two tests

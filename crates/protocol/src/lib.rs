@@ -2,6 +2,7 @@
 
 mod actuator;
 mod agreement;
+mod backlog;
 mod bit_set;
 mod certificate;
 mod checkpoints;
@@ -20,8 +21,10 @@ mod quorum;
 mod rejection;
 mod replica;
 mod reports;
+mod requests;
 mod retained_frames;
 mod settings;
+mod stall;
 mod step;
 mod timeline;
 mod transfer;

@@ -12,10 +12,12 @@
 EXTENDS Integers, FiniteSets, TLC
 
 \* A replica in Running never boots, and its answers reach every replica that has lost its disk.
-CONSTANTS Replicas, Running, HasLiar, DiskLossCountMax, TimeMax, None
+\* With HasFalseTimes, offers and operators can be wrong, which is past the assumption on clocks.
+CONSTANTS Replicas, Running, HasLiar, HasFalseTimes, DiskLossCountMax, TimeMax, None
 
 \* A clock or a timeline minus real time.
 Errors == -2..1
+SourceErrors == IF HasFalseTimes THEN Errors ELSE {0}
 Symmetry == Permutations(Replicas \ Running)
 
 VARIABLES
@@ -42,7 +44,7 @@ Init ==
     /\ tentative = {} /\ blank = {} /\ erased = {}
     /\ unverified = {} /\ signers = {} /\ holders = Replicas
     \* tick is the real time of the step, which no replica knows.
-    /\ loop = [epoch |-> -1, period |-> 0, offset |-> 0, lowerBound |-> 0, tick |-> 0]
+    /\ loop = [epoch |-> -1, period |-> 0, offset |-> 0, lowerBound |-> 0, tick |-> 0, isRewound |-> FALSE]
 
 Max(a, b) == IF a > b THEN a ELSE b
 Time(r) == now + offset[r]
@@ -125,23 +127,28 @@ StartEpoch(replicas, number) ==
 IsRecent(r, period) == period = Time(r)
 IsVoting(r) == r \in Established /\ fence[r] <= loop.period /\ (r \in unverified => r \in signers)
 
-\* The operator's clock is correct. Its client reads the epoch, and then one timeline from 3 replicas.
+\* The operator's client reads the epoch, and then one timeline from 3 replicas.
 SignTime(replicas, t) ==
     /\ \A r \in replicas : offset[r] = t
-    /\ setting' = [epoch |-> loop.epoch, offset |-> -t]
+    /\ \E error \in SourceErrors : setting' = [epoch |-> loop.epoch, offset |-> error - t]
     /\ loop.period # loop.epoch /\ UNCHANGED <<now, replicaVariables, loopVariables>>
 
-\* An offer needs 2 replicas, of which one is correct, and has a synchronized clock with the error 0.
-Offsets(voters) ==
-    {IF loop.period = loop.epoch THEN None ELSE loop.offset}
-        \cup {error - offset[r] : error \in {0}, r \in voters}
+KeptOffset == IF loop.period = loop.epoch THEN None ELSE loop.offset
+
+\* An offer needs 2 replicas, of which one is correct and has a synchronized clock.
+OfferedOffsets(voters) ==
+    {error - offset[r] : error \in SourceErrors, r \in voters}
         \cup (IF setting # None /\ setting.epoch = loop.epoch THEN {setting.offset} ELSE {})
+
+\* The loop has timed commands, so a missing offset takes no time below the lower bound.
+IsConsistent(period, new) == KeptOffset = None => period + new > loop.lowerBound
 
 Decide(voters, period) ==
     /\ period > loop.period /\ holders # {} /\ \A r \in voters : IsVoting(r) /\ IsRecent(r, period)
-    /\ \E new \in Offsets(voters) :
-        loop' = [loop EXCEPT !.period = period, !.offset = new, !.tick = now,
-                             !.lowerBound = IF new = None THEN @ + 1 ELSE period + new]
+    /\ \E new \in {KeptOffset} \cup {o \in OfferedOffsets(voters) : IsConsistent(period, o)} :
+        LET lowerBound == IF new = None THEN loop.lowerBound + 1 ELSE period + new
+        IN  loop' = [loop EXCEPT !.period = period, !.offset = new, !.tick = now, !.lowerBound = lowerBound,
+                                 !.isRewound = (KeptOffset \in {None, new} /\ lowerBound <= loop.lowerBound)]
     /\ UseNumber(voters, period) /\ UNCHANGED <<fence, signers>>
 
 Next ==
@@ -164,6 +171,12 @@ HasPassed(time) == time <= loop.lowerBound
 RealTime == \A start, expiry \in -2..TimeMax + 2 :
     /\ IsInForce(start, expiry) => start <= loop.tick /\ loop.tick < expiry
     /\ HasPassed(expiry) => expiry <= loop.tick
+
+\* Whatever the clocks show, only the correction of a present offset takes the loop's time back. So no boot revives a command.
+NoRevivedCommand == ~loop.isRewound
+
+\* With right clocks, the check of consistency refuses nothing in a step that is later than the last one.
+NoRefusedTime == now > loop.tick => \A r \in Replicas : IsConsistent(Time(r), -offset[r])
 
 NoRepeatedNumber == ~isRepeated
 ==============================================================================

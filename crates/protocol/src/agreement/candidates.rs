@@ -7,17 +7,10 @@
 
 use super::choice::merge_observations;
 use super::tally::{OBSERVED_ID, ValueId, Vote};
-use super::{Agreement, get_loop_index};
+use super::{Agreement, CandidateValue, get_loop_index};
 use crate::{LoopSet, Priority, SlotSet};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{QUORUM_SIZE, REPLICA_COUNT, Value, WEAK_QUORUM_SIZE};
-
-/// A value of a loop's next slot. This replica's observation is never named by its frames, so that none has to be hashed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CandidateValue {
-    Observation,
-    Other(Value),
-}
 
 impl Agreement {
     #[inline]

@@ -15,7 +15,6 @@ mod statuses;
 mod storage;
 mod tally;
 
-pub use candidates::CandidateValue;
 pub use carry::CarryContext;
 
 use crate::effects::ShardEvidence;
@@ -53,6 +52,13 @@ pub struct Context {
     pub catching_up_loops: LoopSet,
     /// The loops for which this replica has signed a `RESET`.
     pub reset_loops: LoopSet,
+}
+
+/// A value of a loop's next slot. This replica's observation is never named by its frames, so that none has to be hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CandidateValue {
+    Observation,
+    Other(Value),
 }
 
 /// The scalar state of one slot.

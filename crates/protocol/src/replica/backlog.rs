@@ -2,30 +2,8 @@
 //! See `journal/rejoin-limits.md`.
 
 use super::Replica;
-use crate::{CHECKPOINT_INTERVAL_MAX, CHECKPOINT_PERIODS, LoopSet, OFFER_PERIODS};
+use crate::{CHECKPOINT_INTERVAL_MAX, CHECKPOINT_PERIODS, OFFER_PERIODS};
 use quorumloop_wire::{BATCH_SIZE_MAX, Period};
-
-/// The loops whose execution lags behind their log.
-#[derive(Clone, Default)]
-pub struct Backlog {
-    /// They have had a decided slot to execute ever since the last tick.
-    recent_loops: LoopSet,
-    /// They had one throughout the last period, which a backlog of quick steps does not last. They propose no value in
-    /// this period. If their peers lag too, the loop so skips periods until a step can start at its tick.
-    pub lasting_loops: LoopSet,
-    /// They are among `lasting_loops`, or were in the last period. One replica without a backlog cannot meet a deadline
-    /// alone, so its observation must not make the others execute the period that they skip.
-    pub catching_up_loops: LoopSet,
-    /// They start no step, so that a worker is free when the certificate arrives.
-    pub skipping_loops: LoopSet,
-}
-
-impl Backlog {
-    pub fn enter_period(&mut self, unexecuted_loops: LoopSet) {
-        self.catching_up_loops = self.lasting_loops | self.recent_loops;
-        self.lasting_loops = std::mem::replace(&mut self.recent_loops, unexecuted_loops);
-    }
-}
 
 const _: () = assert!(CHECKPOINT_PERIODS.count_ones() == 1);
 

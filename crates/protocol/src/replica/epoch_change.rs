@@ -7,6 +7,7 @@ use super::recomputation::report_carried_step;
 use crate::agreement::CarryContext;
 use crate::quorum::filter_repeated;
 use crate::reports::{Reports, StoredReport};
+use crate::stall::EpochChange;
 use crate::{
     ALARM_PERIODS, DEADLOCK_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority,
     QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
@@ -44,28 +45,6 @@ struct Attempt {
     is_deadlocked: bool,
     /// That has not helped either, so it proposes the newest certificate.
     is_log_abandoned: bool,
-}
-
-#[derive(Clone, Default)]
-pub struct EpochChange {
-    pub reports: Reports,
-    /// The last value that rule N chose, and the last decided slot at that time.
-    carried_value: Option<(CheckpointId, Value)>,
-    /// The periods for which attempts have been allowed.
-    attempt_periods: Period,
-    /// See [`Replica::count_deadlock_period`].
-    deadlock_periods: Period,
-    /// The last decided slot that has been checkpointed because the next one stayed open.
-    idle_head: Option<CheckpointId>,
-    /// The last period whose frames have been offered for retention.
-    retained_period: Period,
-}
-
-impl EpochChange {
-    /// Returns the value whose readings rule N needs in the slot after `head`.
-    pub fn find_carried_value(&self, head: CheckpointId) -> Option<Value> {
-        self.carried_value.filter(|carried| carried.0 == head).map(|(_, value)| value)
-    }
 }
 
 impl Replica {

@@ -3,54 +3,14 @@
 use super::{Replica, create_sink};
 use crate::agreement::{get_loop_index, get_other_slot};
 use crate::deferred::get_reply_slot_count;
+use crate::requests::{PartialReply, Requests};
 use crate::transfer::split_certificate;
 use crate::{
     BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LATE_FETCH_LOOP_COUNT, LOG_LENGTH,
     LOG_REPLY_SLOT_COUNT, LoopSet, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
 };
 use arrayvec::ArrayVec;
-use quorumloop_wire::{
-    Body, CHECKPOINT_PART_SIZE, CheckpointId, Message, ReplicaSet, Request, SlotId, SlotIndex, Time,
-};
-
-/// One peer's requests.
-#[derive(educe::Educe)]
-#[educe(Clone)]
-pub struct Requests {
-    /// By loop: the newest request, and the peer's open slot.
-    requests: Box<[(SlotId, Request)]>,
-    unanswered_loops: LoopSet,
-    /// These have had a request since `accepted_at`, and take no other until Δ after that monotonic time.
-    accepted_loops: LoopSet,
-    accepted_at: Time,
-    /// The loop after the last one answered, so that none starves.
-    next_index: usize,
-    partial_reply: Option<PartialReply>,
-}
-
-/// A certificate of which only the first parts have been sent.
-#[derive(Clone, Copy)]
-struct PartialReply {
-    index: usize,
-    id: CheckpointId,
-    part_count: usize,
-    /// How often a newer certificate has made the reply start again.
-    restart_count: usize,
-}
-
-impl Requests {
-    pub fn new(loop_count: usize) -> Self {
-        let (unanswered_loops, accepted_loops, accepted_at, next_index) = Default::default();
-        Self {
-            requests: vec![Default::default(); loop_count].into(),
-            unanswered_loops,
-            accepted_loops,
-            accepted_at,
-            next_index,
-            partial_reply: None,
-        }
-    }
-}
+use quorumloop_wire::{Body, CHECKPOINT_PART_SIZE, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
 
 impl Replica {
     /// While this replica still casts votes in a loop, nothing that it needs has been lost. Under load, a `FETCH` for a slot

@@ -13,6 +13,7 @@ mod timers;
 pub use execution::Output;
 
 use crate::agreement::{Agreement, Context};
+use crate::backlog::Backlog;
 use crate::checkpoints::Checkpoints;
 use crate::deferred::DeferredMessages;
 use crate::effects::ShardEvidence;
@@ -21,16 +22,14 @@ use crate::fence::Fence;
 use crate::fetch_window::FetchWindow;
 use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
+use crate::requests::Requests;
 use crate::retained_frames::RetainedFrames;
+use crate::stall::{EpochChange, Recomputation};
 use crate::transfer::Transfers;
 use crate::{Clock, Effects, LoopSet, STALL_PERIODS, Settings, allocate_vector};
-use backlog::Backlog;
-use epoch_change::EpochChange;
-use fetch::Requests;
 use quorumloop_wire::{
     Certificate, CheckpointId, Epoch, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
 };
-use recomputation::Recomputation;
 use std::ops::Range;
 
 /// What each decision of a loop updates.

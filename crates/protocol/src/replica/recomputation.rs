@@ -4,78 +4,16 @@
 
 use super::Replica;
 use crate::executor::EagerResult;
+use crate::stall::{Run, Stage};
 use crate::step::StepResult;
 use crate::{
     EVIDENCE_PERIODS, Effects, Event, Execution, Milestones, Priority, REPORT_INTERVAL_PERIODS, SHARD_SIZE_MAX,
-    Settings, StepFailure, StepJob,
+    StepFailure, StepJob,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Checkpoint, CheckpointId, Digest, EpochProposal, Input, LoopId, Period, REPLICA_COUNT, REPORT_TAG_COUNT_MAX,
-    ReplicaSet, Value, ValueTag,
+    Checkpoint, CheckpointId, Digest, EpochProposal, Input, LoopId, Period, REPLICA_COUNT, ReplicaSet, Value, ValueTag,
 };
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    /// The next step waits for a worker.
-    Queued,
-    /// A worker claimed the step in this period.
-    Running(Period),
-    /// The last step has produced the peer's state, with this failure.
-    Matched(Option<StepFailure>),
-}
-
-/// One try to reach a peer's proposal from the last decided slot.
-#[derive(Clone, Copy)]
-struct Run {
-    peer: usize,
-    /// The peer's state. Its base is the last slot of this run that both `claimed_base` and another peer's checkpoint reach, and at
-    /// first the last decided one. A restarted replica keeps its certified slots by comparing bases, and either peer may lie.
-    proposal: EpochProposal,
-    claimed_base: CheckpointId,
-    /// Replaces the peer's tags up to its period. A peer that has installed a certificate does not know that slot's value.
-    first_tag: Option<ValueTag>,
-    /// The slot and the value of the last step that was claimed. At first the last decided slot, and only its period.
-    position: CheckpointId,
-    value: Value,
-    stage: Stage,
-}
-
-/// One loop's state of rule L.
-#[derive(educe::Educe)]
-#[educe(Clone)]
-pub struct Recomputation {
-    /// The last decided slot, from which `run` and `verified_proposals` derive.
-    head: CheckpointId,
-    /// By peer: the last of its proposed states that this replica has computed too.
-    verified_proposals: [Option<EpochProposal>; REPLICA_COUNT],
-    run: Option<Run>,
-    run_count: usize,
-    /// Counts down in steps that keep the loops apart, so that no other step of the shard has it.
-    step_id: u64,
-    result: StepResult,
-    /// Of the slots that this replica has decided, or has committed and then replaced by a certificate. The newest is last.
-    own_tags: ArrayVec<ValueTag, { REPORT_TAG_COUNT_MAX - 1 }>,
-}
-
-impl Recomputation {
-    pub fn new(settings: &Settings, loop_id: LoopId) -> Self {
-        let step_id = u64::MAX - u64::from(loop_id) % SHARD_SIZE_MAX as u64;
-        let (head, verified_proposals, run, run_count, own_tags) = Default::default();
-        Self { head, verified_proposals, run, run_count, step_id, result: StepResult::new(settings), own_tags }
-    }
-
-    pub fn has_verified(&self, state_digest: Digest) -> bool {
-        self.verified_proposals.iter().flatten().any(|proposal| proposal.state_digest == state_digest)
-    }
-
-    fn push_tag(&mut self, tag: ValueTag) {
-        if self.own_tags.is_full() {
-            self.own_tags.remove(0);
-        }
-        self.own_tags.push(tag);
-    }
-}
 
 impl Replica {
     /// Brings the loop's tags up to date with its log.

@@ -10,9 +10,10 @@ mod device;
 mod fence_guard;
 mod replica;
 mod start;
+mod state;
 
 pub use fence_guard::FenceGuard;
-pub use replica::{SavedTimeline, UsedPeriods};
+pub use state::{SavedTimeline, UsedPeriods};
 
 use crate::{Clock, START_TIME_MAX, Settings, Timing};
 use bounds::ReplicaBounds;
@@ -45,8 +46,8 @@ pub struct Timeline {
     is_estimate: bool,
     needs_announcement: bool,
     bounds: ReplicaBounds,
-    replica: replica::ReplicaState,
-    start: start::StartState,
+    replica: state::ReplicaState,
+    start: state::StartState,
 }
 
 impl Timeline {

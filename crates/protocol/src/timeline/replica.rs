@@ -1,48 +1,12 @@
 //! How the replicas agree on their timeline. Only 2 peers together, or a certified period, move an established one.
 
-use super::Timeline;
 use super::bounds::Answer;
+use super::{SavedTimeline, Timeline, UsedPeriods};
 use crate::{
     BOOT_DURATION_MAX, CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock, LATE_OUTAGE_DURATION_MAX,
     START_TIME_MAX,
 };
 use quorumloop_wire::{Period, Time};
-
-/// What a replica's disk holds of the timeline.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SavedTimeline {
-    /// The newest certified period.
-    pub period: Period,
-    /// The timeline minus the wall clock.
-    pub shift: Time,
-    /// The timeline minus the monotonic clock, unless the host has booted since.
-    pub offset: Option<Time>,
-}
-
-/// The highest periods that are known to have been used.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct UsedPeriods {
-    /// In the replica's own logs and certificates.
-    pub logged: Period,
-    /// In a valid certificate that a peer has offered; `None` while one of the replica's loops votes.
-    pub offered: Option<Period>,
-}
-
-#[derive(Clone, Default)]
-pub struct ReplicaState {
-    /// The earlier process may have used the times below this.
-    unused_time: Time,
-    /// The same according to the saved period. It is lower if the process has resumed its offset after a long stop.
-    saved_unused_time: Time,
-    /// Only tentative peers confirmed the timeline, so all that knew it may have lost their disks.
-    is_new_timeline: bool,
-    /// The monotonic time since which the offset has been in doubt.
-    doubted_since: Option<Time>,
-    /// The wall clock was behind a used period at the boot, so the offset says nothing about the length of the outage.
-    is_clock_behind: bool,
-    /// See [`Timeline::find_single_peer_offset`].
-    has_followed_single_peer: bool,
-}
 
 impl Timeline {
     /// Call once on a new replica, with its default if the disk holds none.

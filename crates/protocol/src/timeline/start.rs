@@ -9,17 +9,6 @@ use quorumloop_wire::Time;
 /// Periods for which a blank replica stays with one peer's time. Its peers ask for its time at least twice within them.
 const JOIN_PERIODS: i64 = 2 * CLOCK_REQUEST_PERIODS;
 
-#[derive(Clone, Default)]
-pub struct StartState {
-    /// The process has restored its timeline from the disk, or holds a used period of a confirmed one.
-    pub has_stored_timeline: bool,
-    is_clock_synchronized: bool,
-    /// The monotonic time since which a blank replica has had no quorum at its offset, beside a stored timeline.
-    waiting_since: Option<Time>,
-    /// The stored timelines that it has tried. It takes them in turn, because one may be a liar's.
-    join_count: usize,
-}
-
 impl Timeline {
     /// True while a replica's time rests only on a wall clock that is not known to be synchronized.
     #[inline]

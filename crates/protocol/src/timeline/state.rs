@@ -1,0 +1,50 @@
+//! The parts of a timeline's state that only a replica uses.
+
+use quorumloop_wire::{Period, Time};
+
+/// What a replica's disk holds of the timeline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SavedTimeline {
+    /// The newest certified period.
+    pub period: Period,
+    /// The timeline minus the wall clock.
+    pub shift: Time,
+    /// The timeline minus the monotonic clock, unless the host has booted since.
+    pub offset: Option<Time>,
+}
+
+/// The highest periods that are known to have been used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UsedPeriods {
+    /// In the replica's own logs and certificates.
+    pub logged: Period,
+    /// In a valid certificate that a peer has offered; `None` while one of the replica's loops votes.
+    pub offered: Option<Period>,
+}
+
+#[derive(Clone, Default)]
+pub struct ReplicaState {
+    /// The earlier process may have used the times below this.
+    pub unused_time: Time,
+    /// The same according to the saved period. It is lower if the process has resumed its offset after a long stop.
+    pub saved_unused_time: Time,
+    /// Only tentative peers confirmed the timeline, so all that knew it may have lost their disks.
+    pub is_new_timeline: bool,
+    /// The monotonic time since which the offset has been in doubt.
+    pub doubted_since: Option<Time>,
+    /// The wall clock was behind a used period at the boot, so the offset says nothing about the length of the outage.
+    pub is_clock_behind: bool,
+    /// A tentative replica follows a single peer only once.
+    pub has_followed_single_peer: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct StartState {
+    /// The process has restored its timeline from the disk, or holds a used period of a confirmed one.
+    pub has_stored_timeline: bool,
+    pub is_clock_synchronized: bool,
+    /// The monotonic time since which a blank replica has had no quorum at its offset, beside a stored timeline.
+    pub waiting_since: Option<Time>,
+    /// The stored timelines that it has tried. It takes them in turn, because one may be a liar's.
+    pub join_count: usize,
+}
