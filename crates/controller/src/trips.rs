@@ -5,6 +5,17 @@ use crate::{DescriptionError, Program};
 /// Values with which [`Program::check_trips`] calls `write_safe_setpoints`: modes, flags and quantities.
 const PROBE_VALUES: [f32; 12] = [-1.0, 0.0, 0.5, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 20.0, 1000.0];
 
+impl quorumloop_arbiter::SafeState for Program {
+    #[inline]
+    fn is_trip(&self, index: usize, value: f32) -> bool {
+        Program::is_trip(self, index, value)
+    }
+
+    fn write_safe_setpoints(&self, outputs: &mut [f32]) {
+        Program::write_safe_setpoints(self, outputs);
+    }
+}
+
 impl Program {
     /// Returns whether `value` is within the [trip range](crate::Controller::get_trip_range) of setpoint `index`.
     #[inline]
