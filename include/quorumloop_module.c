@@ -13,6 +13,7 @@
 #pragma weak quorumloop_get_age_limit_ms
 #pragma weak quorumloop_get_conditions
 #pragma weak quorumloop_get_parameters
+#pragma weak quorumloop_get_value_names
 #pragma weak quorumloop_get_plausible_range
 #pragma weak quorumloop_get_trip_range
 #pragma weak quorumloop_is_channel_used
@@ -200,6 +201,16 @@ static void write_declaration(void) {
     WRITE_EACH(plant->event_kinds, plant->event_kind_count) write_string(plant->event_kinds[index]);
 }
 
+static void write_value_names(void) {
+    size_t count = 0;
+    const quorumloop_value_name *names = quorumloop_get_value_names ? quorumloop_get_value_names(&count) : NULL;
+    WRITE_EACH(names, count) {
+        write_string(names[index].signal);
+        write_bytes(&names[index].value, sizeof(float));
+        write_string(names[index].name);
+    }
+}
+
 static void initialize_module(void) {
     extern void __wasm_call_ctors(void);
     __wasm_call_ctors();
@@ -252,7 +263,7 @@ __attribute__((export_name("quorumloop_call_v1"))) uint32_t quorumloop_call_v1(u
     switch (function) {
     case LOCATE_EXCHANGE: return (uintptr_t)&exchange;
     case INITIALIZE: initialize_module(); break;
-    case DESCRIBE: write_declaration(); return exchange.data_size;
+    case DESCRIBE: write_declaration(); write_value_names(); return exchange.data_size;
     case INITIAL_STATE:
     case DEMONSTRATION_STATE:
         if (controller->initialize_state) controller->initialize_state(exchange.state, exchange.loop_id);

@@ -17,7 +17,7 @@ pub use quorumloop_controller::{
     Controller, Description, DescriptionError, EMPTY_RANGE, Input, LoopLimits, NoisePlant, Parameter, Plant,
     PlantSettings, Program, Registration, Registry, RegistryError, SETPOINT_COUNT_MAX, SOURCE_CHANNEL_COUNT_MAX,
     SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, StepContext, StepError, StoredState, TRACE_EVENT_KIND, Trace,
-    UNLIMITED_RANGE, math,
+    UNLIMITED_RANGE, ValueName, math,
 };
 pub use quorumloop_engine::{ActuatorDevice, LoopName, SensorDevice};
 pub use {anyhow, zerocopy};

@@ -15,7 +15,7 @@ use std::io::{Write, stderr};
 use std::process::ExitCode;
 use std::time::Duration;
 
-type Assignment = (String, f32);
+type Assignment = (String, String);
 
 #[derive(Args)]
 #[group(required = true, multiple = true)]
@@ -45,7 +45,7 @@ pub struct RequestArguments {
 
 #[derive(Args)]
 pub struct DispatchArguments {
-    /// A value for each of the controller's command fields
+    /// A number or a name, such as mode=run, for each of the controller's command fields
     #[arg(value_name = "FIELD=VALUE", value_parser = parse_assignment)]
     values: Vec<Assignment>,
     #[command(flatten)]
@@ -75,16 +75,17 @@ pub struct DispatchArguments {
 
 fn parse_assignment(text: &str) -> Result<Assignment> {
     let (name, value) = text.split_once('=').context("expected FIELD=VALUE")?;
-    Ok((name.into(), value.parse()?))
+    Ok((name.into(), value.into()))
 }
 
-/// Returns the values in the order of `names`. The replicas check their ranges.
-fn order_values(assignments: &[Assignment], names: &[String]) -> Result<CommandValues> {
+/// Returns the values in the order of the fields. The replicas check their ranges.
+fn order_values(assignments: &[Assignment], controller: &RunningController) -> Result<CommandValues> {
+    let names = &controller.field_names;
     if let Some((name, _)) = assignments.iter().find(|(name, _)| !names.contains(name)) {
         bail!("the field {name:?} is unknown, expected one of: {}", names.join(", "));
     }
     let find_value = |name: &String| match assignments.iter().filter(|(key, _)| key == name).collect::<Vec<_>>()[..] {
-        [&(_, value)] => Ok(value),
+        [(_, text)] => controller.value_names.parse_value(name, text).map_err(anyhow::Error::msg),
         _ => bail!("expected exactly one value for {name}; the fields are: {}", names.join(", ")),
     };
     names.iter().map(find_value).collect()
@@ -147,18 +148,19 @@ impl DispatchArguments {
         }
         // The library file may be missing or newer than the build that the replicas run.
         let configured = RunningController::new(&configuration.cluster);
-        let RunningController { name, field_names: fields, .. } = match configuration.controller_library {
+        let controller = &match configuration.controller_library {
             Some(_) => LoopClocks::read_available_times(configuration, loops)?.0.get_running_controller(),
             None => configured.clone(),
         };
+        let RunningController { name, field_names: fields, .. } = controller;
         ensure!(
             !fields.is_empty(),
             "controller {name:?} declares no command fields, or no 2 replicas have reported them"
         );
-        let values = order_values(&self.values, &fields)?;
-        let fallback = self.fallback.as_ref().map(|values| order_values(values, &fields).context("--fallback"));
+        let values = order_values(&self.values, controller)?;
+        let fallback = self.fallback.as_ref().map(|values| order_values(values, controller).context("--fallback"));
         if self.duration_ms.is_some()
-            && fields == configured.field_names
+            && *fields == configured.field_names
             && configuration.cluster.program.without_warm_up().is_latching_command(&values)
         {
             _ = writeln!(

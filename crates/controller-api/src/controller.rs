@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Condition, Description, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE};
+use crate::{Condition, Description, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName};
 
 #[doc(hidden)]
 pub const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
@@ -66,6 +66,12 @@ pub trait Controller: Send + Sync + 'static {
     /// Returns true for a command field, such as a mode, in which a new command must have an integer.
     fn is_integer_field(&self, _field_index: usize) -> bool {
         false
+    }
+
+    /// Declares names for the values of a mode, which commands, schedules and `status` use. They are not part of the
+    /// controller's identity, so adding one converts no stored state.
+    fn get_value_names(&self) -> Vec<ValueName> {
+        Vec::new()
     }
 
     /// Declares the conditions that `status`, the metrics and the alerts show while they hold in a loop's state.

@@ -14,6 +14,7 @@ pub mod module_abi;
 mod parameters;
 mod plant;
 mod stored_state;
+mod value_names;
 
 pub use condition::*;
 pub use controller::*;
@@ -22,4 +23,5 @@ pub use input::*;
 pub use parameters::*;
 pub use plant::*;
 pub use stored_state::*;
+pub use value_names::*;
 pub use zerocopy;

@@ -13,7 +13,7 @@ use crate::panics::catch_panic;
 use crate::parameters::{LoopProfiles, insert_parameters};
 use crate::{
     AGE_UNKNOWN, COMMAND_SOURCE, Conditions, Description, DescriptionError, Input, LoopProfile, LoopTime, Parameter,
-    StepContext, StepError, validate_parameters,
+    StepContext, StepError, ValueNames, validate_parameters,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
@@ -44,6 +44,7 @@ pub struct ControlLaw {
     /// By setpoint.
     pub trip_ranges: Vec<Option<RangeInclusive<f32>>>,
     pub integer_field_indexes: Vec<usize>,
+    pub value_names: ValueNames,
     /// By channel: whether it is used. A running node so calls no controller code for that.
     pub channel_uses: Vec<bool>,
     /// Where the time part of the state starts, which the command part follows.
@@ -87,6 +88,8 @@ impl ControlLaw {
             integer_field_indexes: (0..description.command_fields.len())
                 .filter(|&index| controller.is_integer_field(index))
                 .collect(),
+            value_names: ValueNames::new(controller.get_value_names(), &description)
+                .map_err(|reason| DescriptionError { controller_name: description.name.clone(), reason })?,
             channel_uses: (0..description.channels.len()).map(|index| controller.is_channel_used(index)).collect(),
             controller: controller.into(),
             parameters,

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use quorumloop_controller_api::{
-    Condition, Controller, Description, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, math,
+    Condition, Controller, Description, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, ValueName, math,
 };
 
 use crate::conditions::list_conditions;
@@ -100,6 +100,12 @@ impl Controller for InverterController {
 
     fn is_integer_field(&self, field_index: usize) -> bool {
         field_index == setpoint::MODE
+    }
+
+    fn get_value_names(&self) -> Vec<ValueName> {
+        let names = ["standby", "run", "cease", "trip", "grid_trip"].into_iter();
+        let modes = [Mode::Standby, Mode::Run, Mode::Cease, Mode::Trip, Mode::GridTrip];
+        names.zip(modes).map(|(name, mode)| ValueName::new("mode", mode.to_value(), name)).collect()
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

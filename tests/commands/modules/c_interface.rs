@@ -17,6 +17,10 @@ const quorumloop_condition *quorumloop_get_conditions(size_t *count) {
     static const quorumloop_condition CONDITIONS[] = {{"saturated", "at {gain}", true, 3, 63}};
     return *count = 1, CONDITIONS;
 }
+const quorumloop_value_name *quorumloop_get_value_names(size_t *count) {
+    static const quorumloop_value_name NAMES[] = {{"target_bar", 2.5, "low"}};
+    return *count = 1, NAMES;
+}
 const quorumloop_parameter *quorumloop_get_parameters(size_t *count) {
     static const quorumloop_parameter PARAMETERS[] = {{"gain", "pu", 0, 4, 1.5}, {"offset", 0, -1, 1, 0.25}};
     return *count = 2, PARAMETERS;
@@ -85,6 +89,7 @@ fn every_declaration_and_optional_function_gives_the_result_of_the_library() {
             retention: None,
         };
         program.convert_state(&conversion, stored, state).unwrap();
+        assert_eq!(program.get_value_names().find_value("target_bar", "low"), Some(2.5));
         format!(
             "{:#?}",
             (

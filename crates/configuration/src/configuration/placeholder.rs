@@ -4,6 +4,7 @@ use super::{Configuration, RootTable, read_text};
 use anyhow::{Result, ensure};
 use quorumloop_controller::{
     Channel, CommandField, Controller, Description, Input, NoisePlant, Registration, Registry, Setpoint, Source,
+    ValueNames,
 };
 use quorumloop_engine::Cluster;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,9 @@ pub struct RunningController {
     /// In the order of its description.
     #[serde(default)]
     pub source_names: Vec<String>,
+    /// What commands and schedules may give in place of numbers.
+    #[serde(default)]
+    pub value_names: ValueNames,
 }
 
 impl RunningController {
@@ -37,6 +41,7 @@ impl RunningController {
             field_names: description.command_fields.iter().map(|field| field.name.clone()).collect(),
             version: description.version,
             source_names: description.sources.iter().map(|source| source.name.clone()).collect(),
+            value_names: cluster.program.get_value_names().clone(),
         }
     }
 }
@@ -71,6 +76,7 @@ impl Configuration {
             fingerprint: 0,
             field_names: Vec::new(),
             version: 0,
+            value_names: ValueNames::default(),
             source_names: source_names.into_iter().cloned().collect(),
         };
         Self::parse_with_placeholder(&text, path, controller)

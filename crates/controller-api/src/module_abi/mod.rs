@@ -14,7 +14,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::{
     CHANNEL_COUNT_MAX, COMMAND_FIELD_COUNT_MAX, Condition, Description, PARAMETER_COUNT_MAX, Parameter,
-    SETPOINT_COUNT_MAX,
+    SETPOINT_COUNT_MAX, ValueName,
 };
 
 /// The size of [`Exchange::state`].
@@ -142,4 +142,7 @@ pub struct Declaration {
     pub parameters: Vec<Parameter>,
     /// `None` if the module has no plant.
     pub event_kinds: Option<Vec<String>>,
+    /// They follow the rest in [`Exchange::data`]. A module may omit them.
+    #[serde(skip)]
+    pub value_names: Vec<ValueName>,
 }

@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_char, c_void};
 
 use libloading::os::unix::Library;
 
-use crate::{Channel, CommandField, Condition, Description, Parameter, Setpoint, Source};
+use crate::{Channel, CommandField, Condition, Description, Parameter, Setpoint, Source, ValueName};
 
 pub const ABI_VERSION: u32 = 1;
 /// Above every limit of a description. It stops a garbage count from being used as an array length.
@@ -46,6 +46,13 @@ pub struct RawCondition {
     is_critical: bool,
     state_offset: usize,
     value: u8,
+}
+
+#[repr(C)]
+pub struct RawValueName {
+    signal: *const c_char,
+    value: f32,
+    name: *const c_char,
 }
 
 #[repr(C)]
@@ -113,6 +120,7 @@ pub struct OptionalFunctions {
     pub get_age_limit_ms: Option<unsafe extern "C" fn(u32) -> u32>,
     pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
     get_conditions: Option<unsafe extern "C" fn(*mut usize) -> *const RawCondition>,
+    get_value_names: Option<unsafe extern "C" fn(*mut usize) -> *const RawValueName>,
     pub convert_state: Option<unsafe extern "C" fn(*mut c_void, *const RawStoredState) -> bool>,
 }
 
@@ -145,6 +153,7 @@ impl OptionalFunctions {
                 get_age_limit_ms: library.get(b"quorumloop_get_age_limit_ms").ok().map(|symbol| *symbol),
                 is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),
                 get_conditions: library.get(b"quorumloop_get_conditions").ok().map(|symbol| *symbol),
+                get_value_names: library.get(b"quorumloop_get_value_names").ok().map(|symbol| *symbol),
                 convert_state: library.get(b"quorumloop_convert_state").ok().map(|symbol| *symbol),
             }
         }
@@ -160,6 +169,16 @@ impl OptionalFunctions {
                 Parameter::new(read_string(name), read_string(unit), minimum..=maximum, default_value)
             });
             Ok(parameters.collect())
+        }
+    }
+
+    pub fn read_value_names(&self) -> Result<Vec<ValueName>, String> {
+        let (Some(get_value_names), mut count) = (self.get_value_names, 0) else { return Ok(Vec::new()) };
+        // SAFETY: the header requires the result to be null or an array of `count` elements, whose strings are C strings.
+        unsafe {
+            let pointer = get_value_names(&mut count);
+            let names = read_array("value names", pointer, count)?.iter();
+            Ok(names.map(|raw| ValueName::new(read_string(raw.signal), raw.value, read_string(raw.name))).collect())
         }
     }
 

@@ -15,7 +15,7 @@ use crate::DEFAULT_AGE_LIMIT_MS;
 use crate::StepError;
 use crate::erased_controller::{CodeIdentity, ErasedController, are_finite};
 use crate::panics::catch_panic;
-use crate::{Condition, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, math};
+use crate::{Condition, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
@@ -27,6 +27,7 @@ pub struct LibraryController {
     write_safe_setpoints: Option<WriteSafeSetpoints>,
     conditions: Vec<Condition>,
     parameters: Vec<Parameter>,
+    value_names: Vec<ValueName>,
     safe_values: Vec<f32>,
     optional: OptionalFunctions,
     /// The addresses of the library's writable sections.
@@ -44,6 +45,7 @@ impl LibraryController {
             write_safe_setpoints: raw.write_safe_setpoints,
             conditions: optional.read_conditions()?,
             parameters: optional.read_parameters()?,
+            value_names: optional.read_value_names()?,
             safe_values: raw.read_description()?.setpoints.iter().map(|setpoint| setpoint.safe_value).collect(),
             optional,
             global_variables: Vec::new(),
@@ -145,6 +147,10 @@ impl ErasedController for LibraryController {
     fn is_latching_command(&self, values: &[f32]) -> bool {
         // SAFETY: `values` has one value per declared field.
         self.optional.is_latching_command.is_some_and(|is_latching| unsafe { is_latching(values.as_ptr()) })
+    }
+
+    fn get_value_names(&self) -> Vec<ValueName> {
+        self.value_names.clone()
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

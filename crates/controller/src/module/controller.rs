@@ -21,7 +21,9 @@ use crate::control_law::ControlLaw;
 use crate::erased_controller::{CodeIdentity, ErasedController};
 use crate::isolation::lock_mutex;
 use crate::module_interface::{Module, ModuleRunner};
-use crate::{Condition, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, math};
+use crate::{
+    Condition, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, ValueName, math,
+};
 
 #[derive(Clone)]
 pub struct ModuleController {
@@ -148,6 +150,10 @@ impl ErasedController for ModuleController {
 
     fn get_parameters(&self) -> Vec<Parameter> {
         self.declaration.parameters.clone()
+    }
+
+    fn get_value_names(&self) -> Vec<ValueName> {
+        self.declaration.value_names.clone()
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

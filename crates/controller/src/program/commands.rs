@@ -3,9 +3,14 @@
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::commands::{Command, CommandError, CommandState, CommandValues, Target};
-use crate::{LoopTime, Program};
+use crate::{LoopTime, Program, ValueNames};
 
 impl Program {
+    /// See [`Controller::get_value_names`](crate::Controller::get_value_names).
+    pub fn get_value_names(&self) -> &ValueNames {
+        &self.law.value_names
+    }
+
     /// Returns the command part of `state`, for [`CommandState::decode`].
     #[inline]
     pub fn get_command_bytes<'a>(&self, state: &'a [u8]) -> &'a [u8] {

@@ -115,3 +115,32 @@ fn a_c_library_may_define_the_optional_functions() {
     assert_eq!([0, 1].map(|index| program.is_channel_used(index)), [true, false]);
     assert_eq!([&[0.0][..], &[1.0], &[]].map(|values| program.is_latching_command(values)), [true, false, false]);
 }
+
+#[test]
+fn value_names_are_validated_and_parsed() {
+    let load_names = |entries: &str| {
+        let function = format!(
+            "const quorumloop_value_name *quorumloop_get_value_names(size_t *count) {{
+                static const quorumloop_value_name NAMES[] = {{{entries}}};
+                return *count = sizeof NAMES / sizeof *NAMES, NAMES;
+            }}"
+        );
+        load_source(&format!("{EXAMPLE}{function}")).map(|registration| registration.program.get_value_names().clone())
+    };
+    let names = load_names(r#"{"target_bar", 2.5, "low"}, {"target_bar", 6, "high"}"#).unwrap();
+    assert_eq!(["low", "HIGH", "3"].map(|text| names.parse_value("target_bar", text).unwrap()), [2.5, 6.0, 3.0]);
+    assert_eq!([2.5, 3.0].map(|value| names.format_value("target_bar", value)), ["low", "3"]);
+    assert_eq!(
+        names.parse_value("target_bar", "nan").unwrap_err(),
+        r#"target_bar is "nan", expected a finite number or one of: low, high"#
+    );
+    for (entries, expected) in [
+        (r#"{"other", 1, "low"}"#, "no command field, setpoint or channel has that name"),
+        (r#"{"target_bar", 1, "1st"}"#, "expected a lowercase letter"),
+        (r#"{"target_bar", 1, "low"}, {"target_bar", 2, "low"}"#, "used twice"),
+        (r#"{"target_bar", 1, "low"}, {"target_bar", 1, "high"}"#, "used twice"),
+    ] {
+        let message = load_names(entries).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
