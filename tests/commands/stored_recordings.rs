@@ -38,3 +38,19 @@ fn every_version_is_checked_exported_plotted_and_replayed() {
         assert!(replay.contains(" 0 steps reproduced bit for bit, 0 differ"), "{name}: {replay}");
     }
 }
+
+#[test]
+fn the_steps_of_version_6_are_reexecuted() {
+    let directory = &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/version-6");
+    for (name, expected_digest, misses, step_count) in
+        [("simulation", "d9ec60af", "6 of 60", 30), ("incident", "0d7f1bfa", "0 of 154", 55)]
+    {
+        let report = run_binary(directory, &format!("check {name}"), 0);
+        assert!(report.contains(&format!(" {misses} deadlines")), "{name}: {report}");
+        assert!(report.lines().any(|line| line == "violations 0"), "{name}: {report}");
+        let export = create_command(directory, &format!("export {name}")).output().unwrap().stdout;
+        assert_eq!(format!("{:?}", Digest::compute(&[&export])), expected_digest, "{name}");
+        let replay = run_binary(directory, &format!("replay {name} --loop 0"), 0);
+        assert!(replay.contains(&format!(" {step_count} steps reproduced bit for bit, 0 differ")), "{name}: {replay}");
+    }
+}

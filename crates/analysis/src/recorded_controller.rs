@@ -100,7 +100,8 @@ pub fn select_recorded_controller(
     records_version: u32,
 ) -> Result<(Registration, ControllerMatch)> {
     let mut registration = select_named_controller(registry, &description.name)?.clone();
-    let (fingerprint, is_current) = (u64::from_be_bytes(fingerprint), records_version == recording::VERSION);
+    let (fingerprint, is_current) =
+        (u64::from_be_bytes(fingerprint), records_version >= recording::STATE_LAYOUT_VERSION);
     if is_current && registration.program.get_fingerprint() == fingerprint {
         return Ok((registration, ControllerMatch::Same));
     }

@@ -13,6 +13,8 @@ pub enum Entry<'a> {
     Process { node: NodeId, change: ProcessChange, at: Time },
     /// A node could not record this many blocks of a shard.
     Lost { node: NodeId, shard: ShardId, block_count: u64 },
+    /// The node runs this generation of the descriptors, at the latest since the true time `at`. A node may repeat it.
+    Generation { node: NodeId, generation: u32, at: Time },
     /// The last entry of a complete recording.
     End(Usage),
 }
@@ -57,6 +59,9 @@ pub fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
         Entry::Lost { node, shard, block_count } => {
             append_parts(&[&[4], &node.to_le_bytes(), &shard.to_le_bytes(), &block_count.to_le_bytes()])
         }
+        Entry::Generation { node, generation, at } => {
+            append_parts(&[&[6], &node.to_le_bytes(), &generation.to_le_bytes(), &at.to_le_bytes()])
+        }
         Entry::End(Usage { cpu_core_count, memory_mib_max, memory_growth_mib_max }) => append_parts(&[
             &[5],
             [cpu_core_count, memory_mib_max, memory_growth_mib_max].map(f64::to_le_bytes).as_flattened(),
@@ -86,6 +91,11 @@ pub(crate) fn decode_entry<'a>(reader: &mut Reader<'a>) -> Result<Entry<'a>, Dec
             memory_mib_max: f64::from_le_bytes(reader.read_array()?),
             memory_growth_mib_max: f64::from_le_bytes(reader.read_array()?),
         }),
+        6 => Entry::Generation {
+            node: reader.read_u16()?,
+            generation: reader.read_u32()?,
+            at: reader.read_number("at")?,
+        },
         value => return Err(DecodeError::InvalidField { name: "entry_type", value: value.into() }),
     })
 }

@@ -12,9 +12,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
-/// Version 6 changed the layouts of the states and command frames within records, but not the container.
-pub const VERSION: u32 = 6;
-/// Earlier versions have the encoded entries as they are. Versions 2, 4 and 5 only add types of records.
+pub const VERSION: u32 = 7;
+/// The first version whose records have the present layouts of states and command frames.
+pub const STATE_LAYOUT_VERSION: u32 = 6;
+/// Earlier versions have the encoded entries as they are. Versions 2, 4, 5 and 7 only add types of records.
 const FIRST_COMPRESSED_VERSION: u32 = 3;
 /// The stream of [`RecordingWriter::push_entry`].
 pub const MAIN_STREAM: u16 = 0;

@@ -94,6 +94,7 @@ impl Coverage {
                 self.check_role(node, shard)?;
                 self.lost_block_count = self.lost_block_count.saturating_add(block_count);
             }
+            Entry::Generation { at, .. } => self.note_time(at)?,
             Entry::End(usage) => self.usage = Some(usage),
         }
         Ok(())

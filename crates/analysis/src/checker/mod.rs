@@ -72,7 +72,7 @@ impl Checker {
             }
             Entry::Process { node, change, at } => self.shard.note_process_change(node, change, at, statistics),
             Entry::Lost { .. } => self.shard.note_lost_blocks(),
-            Entry::End(_) => {}
+            Entry::Generation { .. } | Entry::End(_) => {}
         }
         Ok(())
     }
