@@ -77,7 +77,7 @@ pub struct InitArguments {
         default_value = "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1"
     )]
     replicas: Vec<String>,
-    /// The addresses of a site's sensor node and actuator node; repeat for more sites
+    /// The addresses of a site's sensor node and actuator node, each as A+B for a redundant pair; repeat for more sites
     #[arg(long = "site", value_name = "SENSOR,ACTUATOR", default_value = "127.0.0.1,127.0.0.1", value_parser = parse_site)]
     sites: Vec<[String; 2]>,
     /// A parameter of the controller, for every site; repeat for more

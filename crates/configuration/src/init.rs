@@ -3,7 +3,7 @@
 use crate::address::split_address;
 use crate::configuration::{DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
 use crate::keys::{OPERATOR_NAME, draw_secret_key, format_public_key, get_key_path, write_key_file};
-use crate::{Address, Configuration};
+use crate::{Address, Configuration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{ParameterValues, Registry};
 use quorumloop_node::draw_random_bytes;
@@ -30,7 +30,7 @@ pub struct DeploymentParameters {
     /// Per site.
     pub loop_count: usize,
     pub replicas: Vec<String>,
-    /// The sensor node and the actuator node of each site.
+    /// The sensor node and the actuator node of each site. Either can be two addresses with a `+` between them.
     pub sites: Vec<[String; 2]>,
 }
 
@@ -63,6 +63,16 @@ impl DeploymentBuilder {
         ))
     }
 
+    /// Returns the tables of 1 or 2 nodes with the same job. The second one's number follows those of all first ones.
+    fn add_device_nodes(&mut self, kind: NodeKind, addresses: &str, index: usize, site_count: usize) -> Result<String> {
+        let addresses = Vec::from_iter(addresses.split('+'));
+        ensure!(addresses.len() <= 2, "a site has 1 or 2 {kind} nodes, but {addresses:?} names {}", addresses.len());
+        let is_single_table = kind == NodeKind::Actuator && addresses.len() == 1;
+        let header = if is_single_table { format!("[site.{kind}]") } else { format!("[[site.{kind}]]") };
+        let nodes = addresses.into_iter().zip([index, site_count + index]);
+        nodes.map(|(address, number)| self.add_node(&header, &format!("{kind}{number}"), address)).collect()
+    }
+
     fn format_file(&mut self, parameters: &DeploymentParameters, library_name: Option<&str>) -> Result<String> {
         let DeploymentParameters { controller, period_us, delay_bound_us, loop_count, .. } = parameters;
         let library_line = library_name.map(|name| format!("\ncontroller_library = {}", toml::Value::from(name)));
@@ -86,8 +96,8 @@ impl DeploymentBuilder {
             if !parameters.controller_parameters.is_empty() {
                 text += &format!("\n[site.parameters]\n{}", toml::to_string(&parameters.controller_parameters)?);
             }
-            text += &self.add_node("[[site.sensor]]", &format!("sensor{index}"), sensor)?;
-            text += &self.add_node("[site.actuator]", &format!("actuator{index}"), actuator)?;
+            text += &self.add_device_nodes(NodeKind::Sensor, sensor, index, parameters.sites.len())?;
+            text += &self.add_device_nodes(NodeKind::Actuator, actuator, index, parameters.sites.len())?;
         }
         Ok(text)
     }

@@ -161,7 +161,9 @@ impl Cluster {
     fn compute_fingerprint(&self, shard: &Shard) -> Fingerprint {
         let timing = self.settings.timing;
         let devices = shard.devices.iter().flat_map(|device| {
-            let nodes = device.sources.iter().chain([&device.actuator]).map(|&id| i64::from(id));
+            let second_sensors = device.second_sources.iter().map(|id| id.map_or(-1, i64::from));
+            let nodes =
+                device.sources.iter().copied().chain(device.get_actuators()).map(i64::from).chain(second_sensors);
             nodes.chain([device.loops.start.into(), device.loops.end.into()])
         });
         let names = shard.loops.clone().map(|loop_id| self.get_loop_name(loop_id).compute_binding(0, 0) as i64);

@@ -42,6 +42,8 @@ pub struct Lane<State> {
     pub shard: Shard,
     /// The sensor nodes, the replicas, then the actuator nodes in the order of their devices.
     pub links: Vec<Link>,
+    /// By device: the links to its actuator nodes.
+    actuator_links: Vec<LinkSet>,
     pub queue: FairQueue,
     pub timeline: Arc<PublishedTimeline>,
     state: CachePadded<SpinMutex<State>>,
@@ -97,11 +99,11 @@ impl Link {
         }
     }
 
-    /// True if the peer is the sensor node of the source of `frame`, for its loop. `shard` is the lane's.
+    /// True if the peer is a sensor node of the source of `frame`, for its loop. `shard` is the lane's.
     #[inline]
     pub fn may_send_frame(&self, shard: &Shard, frame: &Sample) -> bool {
         let device = &shard.devices[self.device_index];
-        device.loops.contains(&frame.loop_id) && device.sources.get(frame.source) == Some(&self.peer)
+        device.loops.contains(&frame.loop_id) && device.is_supplier(frame.source, self.peer)
     }
 }
 
@@ -111,8 +113,13 @@ impl<State> Lane<State> {
         let links: Vec<_> =
             shard.get_peers(node.get_id()).into_iter().map(|peer| Link::new(node, shard, peer)).collect();
         let datagram_rates: Vec<_> = links.iter().map(|link| find_datagram_rate(node, shard, link)).collect();
+        let mut actuator_links = vec![0; shard.devices.len()];
+        for (index, link) in links.iter().enumerate().filter(|(_, link)| link.role == Role::Actuator) {
+            actuator_links[link.device_index] |= 1 << index;
+        }
         Self {
             shard: shard.clone(),
+            actuator_links,
             queue: FairQueue::new(node.cluster.settings.timing, &datagram_rates),
             links,
             timeline: node.timelines[usize::from(shard.id)].clone(),
@@ -176,11 +183,10 @@ impl<State> Lane<State> {
         self.queue.select_waiting_links(host.poll_links(self.shard.id))
     }
 
-    /// Returns the links to the actuator nodes of `devices`, whose bit `i` represents device `i`. This node must not be
-    /// an actuator node.
+    /// Returns the links to the actuator nodes of the device `device_index`.
     #[inline]
-    pub fn select_actuators(&self, devices: u32) -> LinkSet {
-        LinkSet::from(devices) << (self.links.len() - self.shard.devices.len())
+    pub fn select_actuators(&self, device_index: usize) -> LinkSet {
+        self.actuator_links[device_index]
     }
 
     /// True while a worker reads the lane's links or holds its lock.

@@ -10,6 +10,7 @@ mod constants;
 mod digest_cache;
 mod fair_queue;
 mod feedback;
+mod frame_selector;
 mod host;
 mod interface;
 mod lane;

@@ -18,7 +18,7 @@ pub fn send_outputs<State>(
     let get_recipient = |statement: &[u8]| get_device_index(&lane.shard, statement);
     batch.sign_groups(kind, &node.keyring, buffer, get_recipient, |device_index, signature_count, buffer| {
         (0..signature_count).for_each(|_| host.note_work(Work::Sign));
-        sender.send_on_links(node, lane, buffer, caused_at, host, lane.select_actuators(1 << device_index));
+        sender.send_on_links(node, lane, buffer, caused_at, host, lane.select_actuators(device_index));
     });
 }
 

@@ -24,6 +24,12 @@ pub struct Device {
     /// The sensor node of each source.
     pub sources: Vec<NodeId>,
     pub actuator: NodeId,
+    /// By source: a further sensor node that supplies it. Empty if no source has one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub second_sources: Vec<Option<NodeId>>,
+    /// Both actuator nodes are active, and the equipment arbitrates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_actuator: Option<NodeId>,
 }
 
 /// Consecutive loops on the same replicas. They share a clock, datagrams, signatures and, within a node, a lock.
@@ -52,15 +58,44 @@ pub enum Role {
 }
 
 impl Device {
-    /// Each sensor node once.
-    pub fn get_sensors(&self) -> impl Iterator<Item = NodeId> + Clone {
-        let sources = self.sources.iter().enumerate();
-        sources.filter(|(index, node_id)| !self.sources[..*index].contains(node_id)).map(|(_, &node_id)| node_id)
+    /// Returns a device without redundant nodes.
+    pub fn new(loops: Range<LoopId>, sources: Vec<NodeId>, actuator: NodeId) -> Self {
+        Self { loops, sources, actuator, second_sources: Vec::new(), second_actuator: None }
     }
 
-    /// The sensor nodes, then the actuator node.
+    #[inline]
+    pub fn find_second_sensor(&self, source: usize) -> Option<NodeId> {
+        *self.second_sources.get(source)?
+    }
+
+    /// True if `node_id` is a sensor node of `source`.
+    #[inline]
+    pub fn is_supplier(&self, source: usize, node_id: NodeId) -> bool {
+        self.sources.get(source) == Some(&node_id) || self.find_second_sensor(source) == Some(node_id)
+    }
+
+    pub fn has_sensor(&self, node_id: NodeId) -> bool {
+        self.sources.contains(&node_id) || self.second_sources.contains(&Some(node_id))
+    }
+
+    pub fn has_actuator(&self, node_id: NodeId) -> bool {
+        self.actuator == node_id || self.second_actuator == Some(node_id)
+    }
+
+    /// Each sensor node once.
+    pub fn get_sensors(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let suppliers = self.sources.iter().chain(self.second_sources.iter().flatten()).copied();
+        let indexed = suppliers.clone().enumerate();
+        indexed.filter(move |&(index, id)| suppliers.clone().take(index).all(|other| other != id)).map(|(_, id)| id)
+    }
+
+    pub fn get_actuators(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        std::iter::once(self.actuator).chain(self.second_actuator)
+    }
+
+    /// The sensor nodes, then the actuator nodes.
     pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
-        self.get_sensors().chain([self.actuator])
+        self.get_sensors().chain(self.get_actuators())
     }
 }
 
@@ -73,7 +108,7 @@ impl Shard {
 
     /// Returns the index of the device that the sensor or actuator node `node_id` belongs to.
     pub fn find_device_index(&self, node_id: NodeId) -> Option<usize> {
-        self.devices.iter().position(|device| device.actuator == node_id || device.sources.contains(&node_id))
+        self.devices.iter().position(|device| device.has_actuator(node_id) || device.has_sensor(node_id))
     }
 
     /// `loop_id` must be in the shard.
@@ -103,7 +138,7 @@ impl Shard {
     pub fn find_role(&self, node_id: NodeId) -> Option<Role> {
         self.replicas.iter().position(|&id| id == node_id).map(Role::Replica).or_else(|| {
             let device = &self.devices[self.find_device_index(node_id)?];
-            Some(if device.actuator == node_id { Role::Actuator } else { Role::Sensor })
+            Some(if device.has_actuator(node_id) { Role::Actuator } else { Role::Sensor })
         })
     }
 
@@ -115,9 +150,9 @@ impl Shard {
     /// The nodes with which `node_id` exchanges this shard's datagrams. The order defines the link indexes.
     pub fn get_peers(&self, node_id: NodeId) -> ArrayVec<NodeId, { LinkSet::BITS as usize }> {
         let devices = self.find_device_index(node_id).map_or(&self.devices[..], |index| &self.devices[index..=index]);
-        let sensors = devices.iter().filter(|device| !device.sources.contains(&node_id)).flat_map(Device::get_sensors);
-        let peers = sensors.chain(self.replicas.iter().copied()).chain(devices.iter().map(|device| device.actuator));
-        peers.filter(|&peer| peer != node_id).collect()
+        let sensors = devices.iter().filter(|device| !device.has_sensor(node_id)).flat_map(Device::get_sensors);
+        let actuators = devices.iter().filter(|device| !device.has_actuator(node_id)).flat_map(Device::get_actuators);
+        sensors.chain(self.replicas.iter().copied().filter(|&peer| peer != node_id)).chain(actuators).collect()
     }
 
     /// The signed batches that one statement per loop fills. Budgets of signatures are multiples of it.
@@ -138,6 +173,7 @@ impl Shard {
             |start, Device { loops, .. }: &Device| (loops.start == start && !loops.is_empty()).then_some(loops.end);
         (1..=SHARD_SIZE_MAX).contains(&self.loops.len())
             && self.devices.len() <= DEVICE_COUNT_MAX
+            && self.devices.iter().all(|device| [0, device.sources.len()].contains(&device.second_sources.len()))
             && nodes.len() - self.replicas.len() <= DEVICE_NODE_COUNT_MAX
             && self.devices.iter().try_fold(self.loops.start, append_loops) == Some(self.loops.end)
             && nodes.iter().enumerate().all(|(index, id)| usize::from(*id) < node_count && !nodes[..index].contains(id))
@@ -211,6 +247,6 @@ pub fn place_loops(
     sources: &[NodeId],
     actuator: NodeId,
 ) -> Vec<Shard> {
-    let device = Device { loops: 0..loop_count as LoopId, sources: sources.to_vec(), actuator };
+    let device = Device::new(0..loop_count as LoopId, sources.to_vec(), actuator);
     place_devices(&[device], shard_size, shard_count_min, replica_nodes)
 }

@@ -79,7 +79,8 @@ impl FramePlan {
 impl SamplingPlan {
     fn new(node: &Node, shard: &Shard) -> Self {
         let Description { channels, setpoints, sources, .. } = node.cluster.program.get_description();
-        let sources = sources.iter().enumerate().filter(|(index, _)| shard.devices[0].sources[*index] == node.get_id());
+        let sources =
+            sources.iter().enumerate().filter(|(index, _)| shard.devices[0].is_supplier(*index, node.get_id()));
         let feedback_channels =
             channels.iter().enumerate().filter_map(|(index, channel)| Some((index, channel.feedback_setpoint?)));
         Self {

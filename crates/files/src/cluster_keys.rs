@@ -5,6 +5,8 @@ use anyhow::{Result, ensure};
 use quorumloop_wire::Time;
 
 pub const DEFAULT_CONTROLLER: &str = "inverter";
+/// Each node would have a latch of its own, which the other node bypasses.
+pub const RIDE_THROUGH_PAIR_ERROR: &str = "two actuator nodes cannot share the latch of [ride_through]: remove that table, and let the equipment ride through";
 pub const DEFAULT_CANDIDATE_LIMIT: usize = 8;
 
 pub fn check_period(period_us: f64, delay_bound_us: f64) -> Result<()> {

@@ -286,7 +286,7 @@ mod tests {
 
     #[test]
     fn the_entry_of_a_split_shard_stays_until_both_parts_have_their_own() {
-        let create_shard = |loops| Shard::new(0, vec![], vec![Device { loops, sources: vec![0], actuator: 1 }]);
+        let create_shard = |loops| Shard::new(0, vec![], vec![Device::new(loops, vec![0], 1)]);
         let shards = [0..2, 2..4].map(create_shard);
         let mut periods = SavedPeriods(vec![create_entry(0..4, 1), create_entry(8..9, 1)]);
         periods.replace_entries(shards.iter(), |shard| (shard.loops.start == 0).then(|| create_entry(0..2, 2)));

@@ -92,8 +92,10 @@ impl Scenario {
     fn convert_node(&self, key: &str, name: &str) -> Checked<Vec<NodeId>> {
         Some(self.select_nodes(name)).filter(|nodes| !nodes.is_empty()).ok_or_else(|| {
             let (last, mut devices) = (self.replica_node_count - 1, String::new());
-            if let last @ 1.. = self.device_count - 1 {
-                devices = format!("sensor0 to sensor{last}, actuator0 to actuator{last}, ");
+            let [sensor, actuator] =
+                [self.sensor_node_count, self.actuator_node_count].map(|n| n * self.device_count - 1);
+            if sensor + actuator > 0 {
+                devices = format!("sensor0 to sensor{sensor}, actuator0 to actuator{actuator}, ");
             }
             format!("{key} = {name:?} is not a node: expected replica0 to replica{last}, {devices}sensors or actuators")
         })

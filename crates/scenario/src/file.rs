@@ -10,7 +10,9 @@ use crate::*;
 use quorumloop_controller::commands::Action;
 use quorumloop_controller::{ParameterValues, ProfileBuilder, Registry, RideThroughSettings};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
-use quorumloop_files::cluster_keys::{DEFAULT_CONTROLLER, check_period, convert_candidate_limit, convert_step_timeout};
+use quorumloop_files::cluster_keys::{
+    DEFAULT_CONTROLLER, RIDE_THROUGH_PAIR_ERROR, check_period, convert_candidate_limit, convert_step_timeout,
+};
 use quorumloop_files::toml_file::{parse_toml, read_text};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -60,6 +62,8 @@ struct ScenarioTable {
     host_slowdown: f64,
     replica_node_count: usize,
     device_count: usize,
+    sensor_node_count: usize,
+    actuator_node_count: usize,
     worker_count: Option<usize>,
     sensor_worker_count: Option<usize>,
     actuator_worker_count: Option<usize>,
@@ -102,6 +106,8 @@ impl Default for ScenarioTable {
             host_slowdown: 1.0,
             replica_node_count: 4,
             device_count: 1,
+            sensor_node_count: 1,
+            actuator_node_count: 1,
             worker_count: None,
             sensor_worker_count: None,
             actuator_worker_count: None,
@@ -223,6 +229,8 @@ impl Scenario {
             host_slowdown: check_range("host_slowdown", table.host_slowdown, 0.1..=100.0)?,
             replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
             device_count: check_range("device_count", table.device_count, 1..=table.loop_count.min(DEVICE_COUNT_MAX))?,
+            sensor_node_count: check_range("sensor_node_count", table.sensor_node_count, 1..=2)?,
+            actuator_node_count: check_range("actuator_node_count", table.actuator_node_count, 1..=2)?,
             worker_count: check_optional("worker_count", table.worker_count, 1..=64)?,
             sensor_worker_count: check_optional("sensor_worker_count", table.sensor_worker_count, 1..=64)?,
             actuator_worker_count: check_optional("actuator_worker_count", table.actuator_worker_count, 1..=64)?,
@@ -259,6 +267,12 @@ impl Scenario {
             Err(error) => return Err(error.to_string()),
         }
         let description = scenario.registration.program.get_description();
+        if scenario.actuator_node_count > 1 && table.ride_through.is_some() {
+            return Err(format!("actuator_node_count = 2: {RIDE_THROUGH_PAIR_ERROR}"));
+        }
+        if scenario.is_unreplicated() && scenario.has_second_nodes() {
+            return Err("execution = \"unreplicated\" needs sensor_node_count = 1 and actuator_node_count = 1".into());
+        }
         let ride_through = table.ride_through.map(|settings| RideThrough::new(&settings, description));
         scenario.ride_through = ride_through.transpose().map_err(|error| error.to_string())?;
         let convert_reset = |at_ms| convert_time("latch_resets_ms", at_ms, 0.0..=table.duration_ms);

@@ -58,6 +58,9 @@ pub struct Scenario {
     pub replica_node_count: usize,
     /// Pairs of a sensor node and an actuator node, among which the loops are divided evenly.
     pub device_count: usize,
+    /// Per device: 1, or 2 for a redundant pair.
+    pub sensor_node_count: usize,
+    pub actuator_node_count: usize,
     /// Per replica node.
     pub worker_count: Option<usize>,
     pub sensor_worker_count: Option<usize>,

@@ -30,22 +30,52 @@ pub fn get_node_name(node_id: NodeId) -> String {
 
 impl Scenario {
     pub fn get_node_count(&self) -> usize {
-        self.replica_node_count + 2 * self.device_count
+        self.replica_node_count + (self.sensor_node_count + self.actuator_node_count) * self.device_count
     }
 
-    /// The sensor node and the actuator node.
+    pub fn has_second_nodes(&self) -> bool {
+        self.sensor_node_count > 1 || self.actuator_node_count > 1
+    }
+
+    /// The second sensor node and the second actuator node. Their ids follow all others, those of the sensor nodes first.
+    fn find_second_nodes(&self, device_index: usize) -> [Option<NodeId>; 2] {
+        let get_id = |offset| (self.replica_node_count + offset * self.device_count + device_index) as NodeId;
+        let sensor = (self.sensor_node_count > 1).then(|| get_id(2));
+        [sensor, (self.actuator_node_count > 1).then(|| get_id(1 + self.sensor_node_count))]
+    }
+
+    /// The first sensor node and the first actuator node.
     pub fn get_device_nodes(&self, device_index: usize) -> [NodeId; 2] {
         let sensor = if device_index == 0 { 0 } else { self.replica_node_count + 2 * device_index } as NodeId;
         [sensor, sensor + 1]
     }
 
-    /// The sensor node and the actuator node of a loop.
+    fn get_device_index(&self, loop_id: LoopId) -> usize {
+        ((loop_id as usize + 1) * self.device_count - 1) / self.loop_count
+    }
+
+    /// The first sensor node and the first actuator node of a loop.
     pub fn get_loop_nodes(&self, loop_id: LoopId) -> [NodeId; 2] {
-        self.get_device_nodes(((loop_id as usize + 1) * self.device_count - 1) / self.loop_count)
+        self.get_device_nodes(self.get_device_index(loop_id))
+    }
+
+    /// Returns the role of `node_id`, if it is a sensor or actuator node of the loop.
+    pub fn find_loop_role(&self, node_id: NodeId, loop_id: LoopId) -> Option<Role> {
+        self.find_device(node_id).filter(|&(_, index)| index == self.get_device_index(loop_id)).map(|(role, _)| role)
     }
 
     /// Returns the role and the device index of a sensor or actuator node.
     pub fn find_device(&self, node_id: NodeId) -> Option<(Role, usize)> {
+        self.find_device_number(node_id).map(|(role, number)| (role, number % self.device_count))
+    }
+
+    /// Returns the role and the number in the name of a sensor or actuator node. Second nodes count on from `device_count`.
+    fn find_device_number(&self, node_id: NodeId) -> Option<(Role, usize)> {
+        if let Some(index) = usize::from(node_id).checked_sub(self.replica_node_count + 2 * self.device_count) {
+            let is_sensor = self.sensor_node_count > 1 && index < self.device_count;
+            let number = self.device_count + index % self.device_count;
+            return Some((if is_sensor { Role::Sensor } else { Role::Actuator }, number));
+        }
         let index = match find_replica_number(node_id) {
             Some(number) => number.checked_sub(self.replica_node_count)? + 2,
             None => node_id.into(),
@@ -58,13 +88,15 @@ impl Scenario {
         let loops = split_evenly(self.loop_count, self.device_count).map(|loops| loops.start as _..loops.end as _);
         let create_device = |(index, loops)| {
             let [sensor, actuator] = self.get_device_nodes(index);
-            Device { loops, sources: vec![sensor; source_count], actuator }
+            let [second_sensor, second_actuator] = self.find_second_nodes(index);
+            let second_sources = second_sensor.map_or(Vec::new(), |_| vec![second_sensor; source_count]);
+            Device { loops, sources: vec![sensor; source_count], actuator, second_sources, second_actuator }
         };
         loops.enumerate().map(create_device).collect()
     }
 
     pub fn get_node_name(&self, node_id: NodeId) -> String {
-        match self.find_device(node_id).filter(|_| self.device_count > 1) {
+        match self.find_device_number(node_id).filter(|_| self.device_count > 1 || self.has_second_nodes()) {
             Some((Role::Sensor, index)) => format!("sensor{index}"),
             Some((_, index)) => format!("actuator{index}"),
             None => get_node_name(node_id),
@@ -74,7 +106,7 @@ impl Scenario {
     /// Returns the nodes that `name` selects: one, or all sensor or actuator nodes.
     pub(crate) fn select_nodes(&self, name: &str) -> Vec<NodeId> {
         let has_name = |&node_id: &NodeId| {
-            let device_names = self.find_device(node_id).map(|(role, index)| {
+            let device_names = self.find_device_number(node_id).map(|(role, index)| {
                 let prefix = if role == Role::Sensor { "sensor" } else { "actuator" };
                 vec![format!("{prefix}s"), format!("{prefix}{index}")]
             });

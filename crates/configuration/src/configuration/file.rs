@@ -101,10 +101,11 @@ pub struct SiteTable {
     #[serde(default)]
     pub loop_parameters: BTreeMap<String, ParameterValues>,
     pub sensor: Vec<NodeTable>,
-    pub actuator: NodeTable,
+    /// One table, or an array of tables.
+    #[serde(deserialize_with = "deserialize_node_tables")]
+    pub actuator: Vec<NodeTable>,
     /// The crate `quorumloop-sunspec` reads these tables, on the site's sensor and actuator nodes.
-    #[serde(default, rename = "sunspec")]
-    _sunspec: de::IgnoredAny,
+    pub(super) sunspec: Option<de::IgnoredAny>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -127,6 +128,28 @@ fn deserialize_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
     parse_public_key(&String::deserialize(deserializer)?).map_err(de::Error::custom)
 }
 
+fn deserialize_node_tables<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<NodeTable>, D::Error> {
+    struct TablesVisitor;
+
+    impl<'de> de::Visitor<'de> for TablesVisitor {
+        type Value = Vec<NodeTable>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a table or an array of tables")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, table: A) -> Result<Self::Value, A::Error> {
+            NodeTable::deserialize(de::value::MapAccessDeserializer::new(table)).map(|table| vec![table])
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, tables: A) -> Result<Self::Value, A::Error> {
+            Vec::deserialize(de::value::SeqAccessDeserializer::new(tables))
+        }
+    }
+
+    deserializer.deserialize_any(TablesVisitor)
+}
+
 impl RootTable {
     pub fn parse_text(text: &str) -> Result<Self> {
         parse_toml(text).map_err(anyhow::Error::msg)
@@ -137,7 +160,8 @@ impl RootTable {
         check_range("the number of [[site]] tables", self.site.len(), 1..=8192)?;
         check_range("sites_per_shard", self.sites_per_shard.unwrap_or(1), 1..=DEVICE_COUNT_MAX)?;
         let check_site = |site: &SiteTable| {
-            check_range(&format!("the number of sensors of site {}", site.name), site.sensor.len(), 1..=4)
+            check_range(&format!("the number of sensors of site {}", site.name), site.sensor.len(), 1..=8)?;
+            check_range(&format!("the number of actuators of site {}", site.name), site.actuator.len(), 1..=2)
         };
         self.site.iter().try_for_each(check_site)
     }
@@ -148,7 +172,8 @@ impl RootTable {
         let mut tables = Vec::new();
         for site in &self.site {
             let mut sensors = site.sensor.iter().map(|sensor| (NodeKind::Sensor, sensor));
-            tables.extend(sensors.next().into_iter().chain([(NodeKind::Actuator, &site.actuator)]).chain(sensors));
+            let mut actuators = site.actuator.iter().map(|actuator| (NodeKind::Actuator, actuator));
+            tables.extend(sensors.next().into_iter().chain(actuators.next()).chain(sensors).chain(actuators));
         }
         let index = tables.len().min(2);
         tables.splice(index..index, self.replica.iter().map(|replica| (NodeKind::Replica, replica)));

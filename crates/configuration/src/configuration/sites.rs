@@ -6,6 +6,7 @@ use super::plan::Plan;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::{Description, ProfileBuilder, Program};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, Device, SHARD_SIZE_MAX};
+use quorumloop_files::cluster_keys::RIDE_THROUGH_PAIR_ERROR;
 use quorumloop_files::toml_file::check_range;
 use quorumloop_wire::{LoopId, NodeId, ShardId};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -26,8 +27,25 @@ pub struct Site {
     pub loop_names: Vec<String>,
     /// The sensor node of each source.
     pub sources: Vec<NodeId>,
-    /// The id of its actuator node.
+    /// The id of its first actuator node.
     pub actuator: NodeId,
+    /// By source: a further sensor node that supplies it. Empty if no source has one.
+    pub second_sources: Vec<Option<NodeId>>,
+    /// The id of its second actuator node. Both are active.
+    pub second_actuator: Option<NodeId>,
+}
+
+impl Site {
+    /// Returns its nodes as a device without loops.
+    pub fn to_device(&self) -> Device {
+        let (sources, second_sources) = (self.sources.clone(), self.second_sources.clone());
+        Device { second_sources, second_actuator: self.second_actuator, ..Device::new(0..0, sources, self.actuator) }
+    }
+
+    /// Returns the ids of its 1 or 2 actuator nodes.
+    pub fn get_actuators(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        std::iter::once(self.actuator).chain(self.second_actuator)
+    }
 }
 
 /// A validated `[[site]]` table.
@@ -37,16 +55,27 @@ pub struct SiteRequest<'a> {
     pub loop_names: Vec<String>,
     pub shard_size: usize,
     pub shard_count: Option<usize>,
-    /// The name of the sensor node of each source.
-    sources: Vec<&'a str>,
-    actuator: &'a str,
+    /// The sensor nodes of each source.
+    sources: Vec<NodeNames<'a>>,
+    actuators: NodeNames<'a>,
 }
+
+/// The name of a node, and that of a second one with the same job.
+type NodeNames<'a> = (&'a str, Option<&'a str>);
 
 impl SiteRequest<'_> {
     /// Returns `None` if one of the site's nodes has no id.
     pub fn find_device(&self, loops: Range<LoopId>, node_ids: &BTreeMap<String, NodeId>) -> Option<Device> {
-        let sources = self.sources.iter().map(|&name| node_ids.get(name).copied()).collect::<Option<_>>()?;
-        Some(Device { loops, sources, actuator: *node_ids.get(self.actuator)? })
+        let find_ids = |&(first, second): &NodeNames| match second {
+            Some(second) => Some((*node_ids.get(first)?, Some(*node_ids.get(second)?))),
+            None => Some((*node_ids.get(first)?, None)),
+        };
+        let (sources, mut second_sources): (_, Vec<_>) = self.sources.iter().map(find_ids).collect::<Option<_>>()?;
+        if second_sources.iter().all(Option::is_none) {
+            second_sources.clear();
+        }
+        let (actuator, second_actuator) = find_ids(&self.actuators)?;
+        Some(Device { loops, sources, actuator, second_sources, second_actuator })
     }
 
     /// `node_ids` must have the site's nodes.
@@ -106,17 +135,26 @@ pub fn list_site_requests<'a>(root: &'a RootTable, description: &Description) ->
         check_range(&format!("shard_count of site {name}"), shard_count.unwrap_or(1), 1..=ShardId::MAX.into())?;
         check_range(&format!("shard_size of site {name}"), shard_size, 1..=SHARD_SIZE_MAX)?;
         let sources = assign_sources(table, description).with_context(|| format!("site {name}"))?;
-        requests.push(SiteRequest {
-            name,
-            id,
-            loop_names,
-            shard_size,
-            shard_count,
-            sources,
-            actuator: &table.actuator.name,
-        });
+        let actuators = (&*table.actuator[0].name, table.actuator.get(1).map(|second| &*second.name));
+        let request = SiteRequest { name, id, loop_names, shard_size, shard_count, sources, actuators };
+        check_redundancy(root, table, &request)?;
+        requests.push(request);
     }
     Ok(requests)
+}
+
+fn check_redundancy(root: &RootTable, table: &SiteTable, request: &SiteRequest) -> Result<()> {
+    let (name, has_second_actuator) = (request.name, request.actuators.1.is_some());
+    ensure!(
+        !has_second_actuator || table.sunspec.is_none(),
+        "site {name} has two actuator nodes, but SunSpec equipment cannot arbitrate between them: remove one"
+    );
+    ensure!(
+        request.sources.iter().all(|(_, second)| second.is_none()) || table.sunspec.is_none(),
+        "site {name} has two sensor nodes for one source, but a SunSpec source has only one: give each its own `sources`"
+    );
+    ensure!(!has_second_actuator || root.ride_through.is_none(), "site {name}: {RIDE_THROUGH_PAIR_ERROR}");
+    Ok(())
 }
 
 /// Returns the sites that `plan` has, in the order of `requests`.
@@ -127,9 +165,19 @@ pub fn list_planned_sites(plan: &Plan, requests: &[SiteRequest]) -> Result<Vec<S
         for (loop_id, name) in descriptor.sites.get_names() {
             let &index = indexes.get(name.site_id).with_context(|| format!("the file lacks site {}", name.site_id))?;
             let site = sites.entry(index).or_insert_with(|| {
-                let Device { sources, actuator, .. } = descriptor.shard.get_device(loop_id).clone();
+                let Device { sources, actuator, second_sources, second_actuator, .. } =
+                    descriptor.shard.get_device(loop_id).clone();
                 let (name, id) = (requests[index].name.into(), name.site_id.into());
-                Site { name, id, loops: Vec::new(), loop_names: Vec::new(), sources, actuator }
+                Site {
+                    name,
+                    id,
+                    loops: Vec::new(),
+                    loop_names: Vec::new(),
+                    sources,
+                    actuator,
+                    second_sources,
+                    second_actuator,
+                }
             });
             site.loops.push(loop_id);
             site.loop_names.push(name.name.into());
@@ -160,9 +208,9 @@ pub fn assign_parameters(
 /// Names the first of `requests` that differs from its entry in `sites`, which [`list_planned_sites`] has returned.
 pub fn find_changed_site(plan: &Plan, requests: &[SiteRequest], sites: &[Site]) -> Option<String> {
     let is_planned = |&(index, request): &(usize, &SiteRequest)| {
-        sites.get(index).is_some_and(|Site { id, loop_names, sources, actuator, .. }| {
+        sites.get(index).is_some_and(|site @ Site { id, loop_names, .. }| {
             let [planned_names, names] = [loop_names, &request.loop_names].map(HashSet::<&String>::from_iter);
-            let device = Device { loops: 0..0, sources: sources.clone(), actuator: *actuator };
+            let device = site.to_device();
             id == request.id && planned_names == names && request.find_device(0..0, &plan.node_ids) == Some(device)
         })
     };
@@ -170,8 +218,8 @@ pub fn find_changed_site(plan: &Plan, requests: &[SiteRequest], sites: &[Site]) 
     Some(format!("the loops or nodes of site {}", request.name))
 }
 
-/// Returns the name of the sensor node of each source. A node without `sources` supplies all of them.
-fn assign_sources<'a>(site: &'a SiteTable, description: &Description) -> Result<Vec<&'a str>> {
+/// Returns the sensor nodes of each source. A node without `sources` supplies all of them.
+fn assign_sources<'a>(site: &'a SiteTable, description: &Description) -> Result<Vec<NodeNames<'a>>> {
     let known_names: Vec<_> = description.sources.iter().map(|source| source.name.clone()).collect();
     for (sensor, name) in
         site.sensor.iter().flat_map(|sensor| sensor.sources.iter().flatten().map(move |name| (sensor, name)))
@@ -182,9 +230,11 @@ fn assign_sources<'a>(site: &'a SiteTable, description: &Description) -> Result<
     let find_sensor = |name: &String| {
         let mut sensors =
             site.sensor.iter().filter(|sensor| sensor.sources.as_ref().is_none_or(|names| names.contains(name)));
-        match (sensors.next(), sensors.next()) {
-            (Some(sensor), None) => Ok(&*sensor.name),
-            (Some(first), Some(second)) => bail!("{} and {} both supply the source {name:?}", first.name, second.name),
+        match [(); 3].map(|()| sensors.next().map(|sensor| &*sensor.name)) {
+            [Some(first), second, None] => Ok((first, second)),
+            [Some(first), Some(second), Some(third)] => {
+                bail!("{first}, {second} and {third} all supply the source {name:?}, expected at most 2 nodes")
+            }
             _ => bail!("no sensor node supplies the source {name:?}"),
         }
     };

@@ -108,7 +108,10 @@ impl ReplicaShard {
         }
         let shift = if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };
         frame.period += shift;
-        self.replica.store_frame(&frame)?;
+        let device = (link.device_index, &lane.shard.devices[link.device_index]);
+        if let Some(selected) = self.frame_selector.select_frame(device, link.peer, frame, clock) {
+            self.replica.store_frame(&selected)?;
+        }
         if shift != 0 {
             effects.record_shifted_frame(self.replica_index, frame);
         }

@@ -13,6 +13,7 @@ use super::backlog::Backlog;
 use super::effects::VisitEffects;
 use super::output_queue::OutputQueue;
 use super::steps::StepEstimate;
+use crate::frame_selector::FrameSelector;
 use crate::lane::Lane;
 use crate::timeline::LaneTimeline;
 use crate::{Node, Shard};
@@ -31,6 +32,7 @@ pub struct ReplicaShard {
     /// The timeline minus the wall clock.
     shift: Time,
     fence_guard: FenceGuard,
+    frame_selector: FrameSelector,
     /// The last period of [`Self::offer_time`].
     time_offer_period: Period,
     estimates: Vec<StepEstimate>,
@@ -82,6 +84,7 @@ impl ReplicaShard {
             first_loop_id: shard.loops.start,
             timing: settings.timing,
             fence_guard: FenceGuard::new(&timeline.timeline, clock),
+            frame_selector: FrameSelector::new(node, shard),
             timeline,
             shift: 0,
             time_offer_period: Period::MIN,
@@ -127,6 +130,8 @@ impl ReplicaShard {
     /// Applies the replica's rules, and queues what they yield. `sending_at` is the monotonic time after storing the input.
     pub fn advance_loops(&mut self, clock: Clock, sending_at: Time, effects: &mut VisitEffects) {
         if self.deferral_count == 0 {
+            // The replica drops a frame that has become too old.
+            self.frame_selector.release_frames(clock, |frame| _ = self.replica.store_frame(frame));
             self.replica.set_sending_time(sending_at);
             self.replica.apply_rules(effects);
             self.wake_at = self.replica.get_wake_time() - clock.get_offset();
