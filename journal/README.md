@@ -66,6 +66,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [controller-modules](controller-modules.md): a WebAssembly module is rewritten so that each step starts from the same memory.
 - [controller-identity](controller-identity.md): a controller is identified by its declaration and its code, without a trial run.
 - [failing-steps](failing-steps.md): users' steps run in processes that a node can kill and replace.
+- [tables-from-parameters](tables-from-parameters.md): a native table that follows a parameter is exact for one set, and refused for several.
 - [mpc-step](mpc-step.md): the inverter solves its optimization exactly instead of iterating.
 - [inverter-feedback](inverter-feedback.md): after misses, the inverter resumes from the actuator's feedback.
 - [inverter-transitions](inverter-transitions.md): the inverter stands by without a command, and distrusts implausible readings.

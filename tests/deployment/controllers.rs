@@ -133,3 +133,16 @@ fn a_command_executes_no_step_of_the_operators_build() {
     compile_controller(&site, "sleep(1000);");
     site.run_command("dispatch --loop 0 target_bar=5", 0);
 }
+
+#[test]
+fn a_replica_refuses_a_table_that_would_give_a_loop_the_parameters_of_another() {
+    let site = Site::new(2);
+    compile_controller(
+        &site,
+        "static double cached; if (!cached) cached = input->parameters[0]; setpoints[0] = cached; return;",
+    );
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
+    site.edit_configuration("[[site]]", "[[site]]\nloop_parameters.1 = { speed_max = 0.5 }");
+    let output = site.run_command("replica replica0", 2);
+    assert!(output.contains("which differ in speed_max"), "{output}");
+}

@@ -96,3 +96,22 @@ fn a_replica_rejoins_with_a_damaged_or_lost_cache_but_not_with_another_module() 
     site.start_node("replica1");
     site.wait_for_log("replica0", "its controller differs");
 }
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn a_module_that_traps_in_the_initial_state_of_a_later_loop_is_refused() {
+    let site = Site::new(3);
+    let source = include_str!("../../examples/c/pressure.c")
+        .replace(
+            "static void step(",
+            "static void fail(void *state, uint32_t id) { if (id == 2) __builtin_trap(); }\nstatic void step(",
+        )
+        .replace(".version = 1,", ".version = 1, .initialize_state = fail,");
+    fs::write(site.get_path("pressure.c"), source).unwrap();
+    site.run_command("build-controller pressure.c --output pressure.wasm -- -w", 0);
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'pressure.wasm'");
+    for (command, status) in [("replica replica0", 2), ("check-controller pressure.wasm", 1)] {
+        let output = site.run_command(command, status);
+        assert!(output.contains("the loop with id 2 has no initial state: the controller trapped"), "{output}");
+    }
+}

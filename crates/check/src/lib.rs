@@ -7,6 +7,7 @@
 
 mod module;
 mod new_process;
+mod parameters;
 mod recording;
 mod report;
 mod settings;
@@ -21,7 +22,8 @@ use fastrand::Rng;
 use module::ModuleCheck;
 use new_process::replay_in_new_process;
 pub use new_process::replay_standard_input;
-use recording::{RecordedStep, Recording, StepInput, StepOutput, record_steps};
+use parameters::vary_parameters;
+use recording::{LOOP_ID_END, RecordedStep, Recording, StepInput, StepOutput, record_steps};
 pub use report::{CheckReport, Finding, FuelReport, Trial};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 pub use settings::CheckSettings;
@@ -67,6 +69,12 @@ fn run_trials(registration: &Registration, settings: &CheckSettings, command: Op
     let program = &registration.program.with_isolation(true).with_period(settings.period_ns);
     // A replica forks before it computes an initial state. After an error, the first step reports it.
     _ = program.start_zygote();
+    if let Err(error) =
+        [program.clone(), program.with_demonstration()].iter().try_for_each(|it| it.check_loops(0..LOOP_ID_END))
+    {
+        let findings = vec![Finding::MissingInitialState(error.reason)];
+        return CheckReport { findings, step_budget: settings.step_budget, ..Default::default() };
+    }
     let Recording { mut steps, have_setpoints_changed } = record_steps(registration, settings);
     let failure = find_step_failure(&steps);
     let constant_setpoints = (failure.is_none() && !have_setpoints_changed).then_some(Finding::ConstantSetpoints);
@@ -89,6 +97,7 @@ fn run_trials(registration: &Registration, settings: &CheckSettings, command: Op
         replay.compare_in_random_order(Trial::RandomOrder, settings.seed),
         replay.compare_on_threads(settings),
         replay.compare_after_delay(settings),
+        replay.compare_after_other_parameters(settings),
         command.and_then(|command| replay.compare_in_new_process(command)),
     ]
     .into_iter()
@@ -302,6 +311,20 @@ impl Replay<'_> {
     fn compare_after_delay(&self, settings: &CheckSettings) -> Option<Finding> {
         std::thread::sleep(settings.delay);
         self.steps.iter().find_map(|step| self.compare_with_recording(Trial::Delay, step))
+    }
+
+    /// A module's steps all start from one memory.
+    fn compare_after_other_parameters(&self, settings: &CheckSettings) -> Option<Finding> {
+        let native_program = self.program.get_module_hash().is_none().then_some(self.program)?;
+        let (program, varied_steps) = vary_parameters(native_program, settings.period_ns, self.steps)?;
+        let programs = [(); 2].map(|()| program.without_warm_up());
+        let [used, new] = programs.each_ref().map(|program| Replay { program, ..*self });
+        self.steps.iter().for_each(|step| _ = used.execute_step(&step.input));
+        // The recorded states may not suit the parameters, so a step may hang.
+        let outcomes = varied_steps.iter().map(|step| (step, [&new, &used].map(|it| it.execute_step(&step.input))));
+        outcomes.take_while(|(_, [new, _])| new.is_ok()).find_map(|(step, [new, used])| {
+            Some(create_mismatch(Trial::OtherParameters, step, self.describe_difference(&new, &used)?))
+        })
     }
 
     fn measure_sorted_step_times(&self) -> Vec<Duration> {

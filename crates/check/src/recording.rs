@@ -9,6 +9,8 @@ use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Registration, St
 
 const LOOP_COUNT: u32 = 4;
 const SEARCH_LOOP_COUNT: u32 = 4;
+/// No recorded loop has this id or a higher one.
+pub const LOOP_ID_END: u32 = LOOP_COUNT + SEARCH_LOOP_COUNT;
 /// Readings that real sensors produce and that control laws tend to mishandle.
 const SPECIAL_READINGS: [f32; 5] = [f32::NAN, f32::INFINITY, 0.0, -0.0, f32::from_bits(1)];
 
@@ -21,11 +23,13 @@ pub struct StepInput {
     pub state: Vec<u8>,
 }
 
+#[derive(Clone)]
 pub struct StepOutput {
     pub state: Vec<u8>,
     pub setpoints: Vec<f32>,
 }
 
+#[derive(Clone)]
 pub struct RecordedStep {
     pub input: StepInput,
     pub outcome: Result<StepOutput, StepError>,
@@ -60,7 +64,7 @@ pub struct Recording {
 pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Recording {
     let mut generator = Rng::with_seed(settings.seed);
     let (mut steps, mut have_setpoints_changed) = (Vec::<RecordedStep>::new(), false);
-    for loop_id in 0..LOOP_COUNT + SEARCH_LOOP_COUNT {
+    for loop_id in 0..LOOP_ID_END {
         let (has_input_faults, is_search) = ((2..LOOP_COUNT).contains(&loop_id), loop_id >= LOOP_COUNT);
         if is_search && (have_setpoints_changed || steps.iter().any(|step| step.outcome.is_err())) {
             break;

@@ -22,6 +22,8 @@ pub enum Trial {
     Delay,
     /// All steps in reverse order, in a newly started program that has executed no other step.
     NewProcess,
+    /// All steps with other parameters: in a new process, and in one that has executed them with the defaults.
+    OtherParameters,
 }
 
 /// A reason why a controller cannot be replicated.
@@ -72,6 +74,8 @@ pub enum Finding {
     },
     /// A function of a C library changed the library's writable memory.
     GlobalVariableWritten,
+    /// The controller fails to compute the initial state of a loop, for this reason.
+    MissingInitialState(String),
     /// An actuator node would refuse the controller, for this reason.
     UndeclaredTrips(String),
     /// A step of a WebAssembly module keeps a value in a static variable or on the heap, where a replica discards it.
@@ -113,7 +117,7 @@ pub struct FuelReport {
 }
 
 /// The result of [`check_controller`](crate::check_controller).
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct CheckReport {
     /// Empty if the controller passed.
     pub findings: Vec<Finding>,
@@ -140,6 +144,9 @@ impl Trial {
             Self::NewProcess => {
                 "a newly started process gives another result (a pointer, or a global variable that is written once)"
             }
+            Self::OtherParameters => {
+                "the parameters of another loop change the result (a table that is filled from a parameter on first use)"
+            }
             Self::Delay => "a delay changes the result (a clock, or hidden global state)",
         }
     }
@@ -165,6 +172,7 @@ impl fmt::Display for Finding {
                     "write_safe_setpoints fails on the setpoints of loop {loop_id}, period {period}: {error}"
                 )
             }
+            Self::MissingInitialState(reason) => formatter.write_str(reason),
             Self::UndeclaredTrips(reason) => write!(formatter, "undeclared trips: {reason}"),
             Self::StoredNan { loop_id, period, offset } => write!(
                 formatter,

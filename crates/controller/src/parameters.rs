@@ -116,11 +116,14 @@ pub(crate) struct LoopProfiles {
     pub declared: Arc<LoopProfile>,
     /// By loop id. Any other loop has `declared`.
     pub by_loop: Vec<Arc<LoopProfile>>,
+    /// That of the first loop. If all loops have it, a step process never sees other parameters.
+    pub warm_up: Arc<LoopProfile>,
 }
 
 impl LoopProfiles {
     pub fn new(declared: LoopProfile) -> Self {
-        Self { declared: declared.into(), by_loop: Vec::new() }
+        let declared = Arc::new(declared);
+        Self { warm_up: declared.clone(), declared, by_loop: Vec::new() }
     }
 
     #[inline]

@@ -43,12 +43,13 @@ pub struct ProfileBuilder<'a> {
     /// By the hash of the set, so that the controller validates each set once.
     profiles: BTreeMap<[u8; 32], Arc<LoopProfile>>,
     by_loop: Vec<Arc<LoopProfile>>,
+    first_loop_id: Option<u32>,
 }
 
 impl<'a> ProfileBuilder<'a> {
     /// Starts with the defaults for every loop, whatever `program` has.
     pub fn new(program: &'a Program, period_ns: i64) -> Self {
-        Self { program, period_ns, profiles: BTreeMap::new(), by_loop: Vec::new() }
+        Self { program, period_ns, profiles: BTreeMap::new(), by_loop: Vec::new(), first_loop_id: None }
     }
 
     /// Takes the tables `parameters` and `loop_parameters` of a site or a scenario, and the name and id of each of its loops.
@@ -93,6 +94,7 @@ impl<'a> ProfileBuilder<'a> {
         let length = loop_ids.iter().map(|&loop_id| loop_id as usize + 1).fold(self.by_loop.len(), usize::max);
         self.by_loop.resize(length, law.profiles.declared.clone());
         loop_ids.iter().for_each(|&loop_id| self.by_loop[loop_id as usize] = profile.clone());
+        self.first_loop_id = loop_ids.iter().copied().chain(self.first_loop_id).min();
         Ok(())
     }
 
@@ -129,7 +131,7 @@ impl<'a> ProfileBuilder<'a> {
 
     /// Returns the program with these parameters. Its fingerprint is the same, so stored states and commands stay valid.
     pub fn build_program(self) -> Program {
-        let Self { program, profiles, by_loop, .. } = self;
+        let Self { program, profiles, by_loop, first_loop_id, .. } = self;
         let (law, declared) = (&*program.law, program.law.profiles.declared.clone());
         if law.profiles.by_loop.is_empty() && profiles.values().all(|profile| Arc::ptr_eq(profile, &declared)) {
             return program.clone();
@@ -137,6 +139,11 @@ impl<'a> ProfileBuilder<'a> {
         let profiles = Vec::from_iter(profiles.values().map(|profile| &**profile));
         let conditions =
             law.conditions.with_texts(insert_parameters(law.controller.get_conditions(), &law.parameters, &profiles));
-        program.with_law(ControlLaw { conditions, profiles: LoopProfiles { declared, by_loop }, ..law.clone() })
+        let warm_up = first_loop_id.map_or(&declared, |loop_id| &by_loop[loop_id as usize]).clone();
+        program.with_law(ControlLaw {
+            conditions,
+            profiles: LoopProfiles { declared, by_loop, warm_up },
+            ..law.clone()
+        })
     }
 }

@@ -3,6 +3,7 @@
 mod calls;
 mod commands;
 mod conversion;
+mod loop_checks;
 mod module;
 mod revision;
 
@@ -207,7 +208,8 @@ impl Program {
         &self.get_profile(loop_id).command_fields
     }
 
-    /// Overwrites `state` with the state of loop `loop_id` before its first step.
+    /// Overwrites `state` with the state of loop `loop_id` before its first step. It panics unless
+    /// [`check_loops`](Self::check_loops) accepts that loop.
     pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         state.fill(0);
         state[self.law.state_size - BINDING_SIZE..].copy_from_slice(&self.get_binding(loop_id).to_le_bytes());

@@ -5,11 +5,12 @@
 use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::IntoBytes;
 use zerocopy::little_endian::{F32, U16};
 
 use crate::control_law::ControlLaw;
 use crate::panics::catch_panic;
-use crate::{CommandField, Input};
+use crate::{CommandField, Input, LoopProfile};
 
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
@@ -73,6 +74,7 @@ impl WarmUp {
 /// The state and the inputs of loop 0 in the synthetic steps.
 pub(crate) struct SyntheticLoop<'a> {
     law: &'a ControlLaw,
+    profile: &'a LoopProfile,
     period_ns: i64,
     typical_readings: Vec<f32>,
     random: Random,
@@ -88,6 +90,7 @@ impl<'a> SyntheticLoop<'a> {
     pub fn new(law: &'a ControlLaw, period_ns: i64) -> Self {
         Self {
             law,
+            profile: &law.profiles.warm_up,
             period_ns,
             typical_readings: law.controller.get_typical_readings(),
             random: Random(0),
@@ -117,7 +120,7 @@ impl<'a> SyntheticLoop<'a> {
             }
             self.setpoints.copy_from_slice(&self.law.safe_values);
         }
-        let fields = &self.law.description.command_fields;
+        let fields = &self.profile.command_fields;
         let command = fields.iter().map(|field| self.random.draw_command_value(field)).collect();
         self.command = (!fields.is_empty() && episode != 0).then_some(command);
     }
@@ -139,7 +142,7 @@ impl<'a> SyntheticLoop<'a> {
                 }
                 _ => self.random.draw_fraction() * READING_SCALES[scale_index % READING_SCALES.len()],
             };
-            let (value, range) = (if value.is_finite() { value } else { 0.0 }, &self.law.plausible_ranges[index]);
+            let (value, range) = (if value.is_finite() { value } else { 0.0 }, &self.profile.plausible_ranges[index]);
             // Adding zero clears the sign of -0.0.
             self.values[index].set(if range.contains(&value) { value } else { wrap_into_range(value, range) } + 0.0);
         }
@@ -166,7 +169,7 @@ impl<'a> SyntheticLoop<'a> {
             is_state_lost,
             is_gap_unknown: is_state_lost,
             is_operator_tripped: false,
-            parameters: self.law.profiles.declared.parameter_set.get_values(),
+            parameters: self.profile.parameter_set.get_values(),
             command,
             has_had_command: command.is_some(),
             values,
@@ -191,6 +194,20 @@ pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Ite
                 let result = law.controller.step(state, input, setpoints);
                 result.and_then(|()| catch_panic(|| write_safe_setpoints(setpoints))).err().map(|_| index)
             })
+        })
+    })
+}
+
+/// Executes the synthetic steps in this process with the parameters of `loop_id`, and returns a hash of their results.
+pub(crate) fn hash_synthetic_steps(law: &ControlLaw, loop_id: u32, period_ns: i64) -> u64 {
+    let mut synthetic_loop =
+        SyntheticLoop { profile: law.profiles.get_profile(loop_id), ..SyntheticLoop::new(law, period_ns) };
+    (0..STEP_COUNT).fold(0, |hash, index| {
+        synthetic_loop.advance_loop(index, |state, input, setpoints| {
+            match law.controller.step(state, input, setpoints) {
+                Ok(()) => xxh3_64_with_seed(setpoints.as_bytes(), xxh3_64_with_seed(state, hash)),
+                Err(_) => hash,
+            }
         })
     })
 }

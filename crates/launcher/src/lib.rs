@@ -73,6 +73,8 @@ pub fn run_scenario(
     show_status: impl FnMut(Status) + Send,
 ) -> Result<RunResult> {
     scenario.registration.program.check_trips()?;
+    let program = scenario.registration.program.with_period(scenario.timing.period_ns);
+    program.check_loops(0..scenario.loop_count as u32)?;
     raise_descriptor_limit();
     let process_plans = hosting::plan_processes(scenario, &plan);
     let reservation = reservation::CoreReservation::reserve_cores(&process_plans, plan.shares_cores);

@@ -305,6 +305,7 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     let configuration = &Configuration::parse_with_registration(&new_text, path, registration)?;
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
+    configuration.check_loops()?;
     report_plan(base, configuration, table, survey, output)?;
 
     let removed_loops = list_examples(summary::list_missing_loops(base, &plan).into_iter());

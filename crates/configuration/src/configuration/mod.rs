@@ -159,6 +159,12 @@ impl Configuration {
         self.cluster.program.check_trips().with_context(|| self.path.display().to_string())
     }
 
+    /// Fails if a replica would refuse the controller for its loops. See [`Program::check_loops`](quorumloop_controller::Program::check_loops).
+    pub fn check_loops(&self) -> Result<()> {
+        let loop_ids = self.cluster.shards.iter().flat_map(|shard| shard.loops.clone());
+        self.cluster.program.check_loops(loop_ids).with_context(|| self.path.display().to_string())
+    }
+
     /// Names the first setting that keeps nodes with `other` from working with these. Keys and addresses may differ.
     pub fn find_incompatibility(&self, other: &Self) -> Option<&'static str> {
         let (left, right) = (&self.cluster, &other.cluster);

@@ -5,6 +5,7 @@ use zerocopy::{IntoBytes, TryFromBytes};
 
 use crate::control_law::ControlLaw;
 use crate::panics::catch_panic;
+use crate::warm_up::hash_synthetic_steps;
 use crate::{COMMAND_SOURCE, SETPOINT_COUNT_MAX, Step, StepContext, StoredState};
 
 /// Each takes its arguments and leaves its results in a [`Step`].
@@ -20,6 +21,8 @@ pub(crate) enum Function {
     IsLatchingCommand,
     /// Writes the hash to the state.
     HashGlobalVariables,
+    /// The same, for the results of the synthetic steps with the parameters of the context's loop.
+    HashSyntheticSteps,
     /// The first frame is the stored state. The context has its version, or -1, as the period, and its period's length as
     /// the previous period. The only setpoint becomes 1 if the state was converted.
     ConvertState,
@@ -51,6 +54,9 @@ impl Function {
                 let stored = StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
                 catch_panic(|| setpoints[0] = u8::from(controller.convert_state(&stored, state)).into())
             }
+            Self::HashSyntheticSteps => catch_panic(|| {
+                state.copy_from_slice(hash_synthetic_steps(law, context.loop_id, context.period_ns).as_bytes())
+            }),
             Self::HashGlobalVariables => {
                 catch_panic(|| state.copy_from_slice(controller.hash_global_variables().unwrap_or(0).as_bytes()))
             }

@@ -165,13 +165,11 @@ impl ErasedController for ModuleController {
     }
 
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
-        let result = self.compute_initial_state(Function::InitialState, loop_id, state);
-        result.unwrap_or_else(|error| panic!("loop {loop_id} has no initial state: {error}"));
+        unwrap_result(self.compute_initial_state(Function::InitialState, loop_id, state));
     }
 
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]) {
-        let result = self.compute_initial_state(Function::DemonstrationState, loop_id, state);
-        result.unwrap_or_else(|error| panic!("loop {loop_id} has no initial state: {error}"));
+        unwrap_result(self.compute_initial_state(Function::DemonstrationState, loop_id, state));
     }
 
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) -> Result<(), StepError> {

@@ -1,6 +1,8 @@
 //! How a C controller declares parameters, and how its steps, its plant and its limits get their values.
 
-use crate::c_library::{EXAMPLE, load_source};
+use crate::c_library::{EXAMPLE, STEP_START, load_source};
+use crate::check::{create_short_settings, get_failed_trials};
+use quorumloop_check::{Trial, check_controller};
 use quorumloop_controller::*;
 use std::collections::BTreeMap;
 use zerocopy::IntoBytes;
@@ -89,5 +91,45 @@ fn an_invalid_declaration_is_refused() {
     ] {
         let error = load_source(&EXAMPLE.replace(old, new)).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+/// Outputs `speed_max` as it was in the first step of its process in which `condition` held.
+fn load_caching_controller(condition: &str) -> Registration {
+    let statements = format!(
+        "static double cached; if ({condition}) {{ if (!cached) cached = input->parameters[SPEED_MAX]; setpoints[0] = cached; return; }}"
+    );
+    load_source(&EXAMPLE.replace(STEP_START, &format!("{statements} {STEP_START}"))).unwrap()
+}
+
+#[test]
+fn a_table_that_is_filled_on_first_use_has_the_parameters_that_all_loops_share() {
+    let program = build_program(&load_caching_controller("1").program, &[("speed_max", 0.5)], &[]).unwrap();
+    program.check_loops(0..3).unwrap();
+    let (mut state, mut setpoints) = (vec![0; program.get_state_size()], [0.0]);
+    let context = StepContext { loop_id: 2, period_ns: PERIOD_NS, ..Default::default() };
+    program.finish_steps(1_000_000_000, &mut [Step::new(context, Default::default(), &mut state, &mut setpoints)]);
+    assert_eq!(setpoints, [0.5]);
+}
+
+#[test]
+fn a_table_that_follows_a_parameter_in_which_loops_differ_is_refused() {
+    let check_loops = |registration: Registration, overrides| {
+        build_program(&registration.program, &[], overrides).unwrap().check_loops(0..3).map_err(|error| error.reason)
+    };
+    let reason = check_loops(load_caching_controller("1"), &[("speed_max", 0.5)]).unwrap_err();
+    assert!(
+        reason.contains("id 1 would run with the parameters of the loop with id 0, which differ in speed_max;"),
+        "{reason}"
+    );
+    assert_eq!(check_loops(load_caching_controller("1"), &[("pump_pressure_bar", 16.0)]), Ok(()));
+    assert_eq!(check_loops(load_source(EXAMPLE).unwrap(), &[("speed_max", 0.5)]), Ok(()));
+}
+
+#[test]
+fn the_check_finds_a_table_that_follows_a_parameter() {
+    for condition in ["input->period % 2", "input->period == 150"] {
+        let report = check_controller(&load_caching_controller(condition), &create_short_settings());
+        assert!(get_failed_trials(&report).contains(&Trial::OtherParameters), "condition={condition}: {report}");
     }
 }

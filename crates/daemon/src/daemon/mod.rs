@@ -121,6 +121,8 @@ impl Daemon {
         configuration.cluster.program.start_zygote().map_err(classify_system_error)?;
         if kind == NodeKind::Actuator {
             configuration.check_trips()?;
+        } else if kind == NodeKind::Replica {
+            configuration.check_loops()?;
         }
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
         let secret_key = &read_key_file(&key_path, &node.name, &node.public_key).map_err(classify_read_error)?;

@@ -219,6 +219,7 @@ pub fn run_preflight(
 ) -> Result<Findings> {
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
+    configuration.check_loops()?;
     let resolve_probe_address = |node: &NodeConfiguration| {
         node.address.resolve_host().map(|address| get_probe_address(configuration, node, address.ip()))
     };

@@ -92,6 +92,8 @@ type Sink<'a> = &'a mut dyn FnMut(Entry) -> Result<()>;
 impl Simulator {
     pub fn new(scenario: &Scenario, registry: &Registry) -> Result<Self> {
         scenario.registration.program.check_trips()?;
+        let program = scenario.registration.program.with_period(scenario.timing.period_ns);
+        program.check_loops(0..scenario.loop_count as u32)?;
         let mut random = Rng::with_seed(scenario.seed);
         let secret_keys: Vec<_> =
             (0..scenario.get_node_count()).map(|_| SecretKey(std::array::from_fn(|_| random.u8(..)))).collect();

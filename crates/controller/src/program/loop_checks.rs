@@ -1,0 +1,66 @@
+//! What a controller must do for the loops of a deployment or a scenario before any of them starts.
+
+use std::collections::BTreeSet;
+
+use crate::isolation::{Function, INITIALIZATION_TIMEOUT};
+use crate::panics::{catch_panic, silence_panics};
+use crate::{DescriptionError, Program, Step, StepContext};
+
+impl Program {
+    /// Refuses a controller that has no initial state for one of `loop_ids`, or whose steps in one of them depend on the
+    /// parameters of another. Like [`start_zygote`](Self::start_zygote), this may fork.
+    pub fn check_loops(&self, loop_ids: impl Iterator<Item = u32>) -> Result<(), DescriptionError> {
+        let loop_ids = Vec::from_iter(loop_ids);
+        match self.find_shared_parameters(&loop_ids).or_else(|| self.find_missing_initial_state(&loop_ids)) {
+            Some(reason) => Err(DescriptionError { controller_name: self.law.description.name.clone(), reason }),
+            None => Ok(()),
+        }
+    }
+
+    fn find_missing_initial_state(&self, loop_ids: &[u32]) -> Option<String> {
+        let mut state = vec![0; self.get_state_size()];
+        loop_ids.iter().find_map(|&loop_id| {
+            let error = silence_panics(|| catch_panic(|| self.write_initial_state(loop_id, &mut state))).err()?;
+            Some(format!("the loop with id {loop_id} has no initial state: {error}"))
+        })
+    }
+
+    /// A step process serves all loops, so a value that native code derives from a parameter on first use would reach the others.
+    /// The loops with the lowest and the highest value of each parameter stand for the rest.
+    fn find_shared_parameters(&self, loop_ids: &[u32]) -> Option<String> {
+        let get_values = |loop_id| self.get_profile(loop_id).parameter_set.get_values();
+        let first_values = self.law.profiles.warm_up.parameter_set.get_values();
+        let mut compared_loop_ids = BTreeSet::new();
+        for (index, &first_value) in first_values.iter().enumerate().filter(|_| self.module.is_none()) {
+            let compare = |&left: &&u32, &right: &&u32| get_values(*left)[index].total_cmp(&get_values(*right)[index]);
+            let extremes = [loop_ids.iter().min_by(compare), loop_ids.iter().rev().max_by(compare)];
+            compared_loop_ids
+                .extend(extremes.into_iter().flatten().filter(|&&id| get_values(id)[index] != first_value));
+        }
+        let first_loop_id = *loop_ids.iter().find(|&&loop_id| get_values(loop_id) == first_values)?;
+        let used_program = (!compared_loop_ids.is_empty()).then(|| self.without_warm_up().with_isolation(true))?;
+        used_program.hash_synthetic_steps(first_loop_id)?;
+        let loop_id = compared_loop_ids.into_iter().find(|&loop_id| {
+            let programs = [&used_program, &self.without_warm_up().with_isolation(true)];
+            matches!(programs.map(|program| program.hash_synthetic_steps(loop_id)), [Some(used), Some(new)] if used != new)
+        })?;
+        let parameters = self.law.parameters.iter().zip(get_values(loop_id).iter().zip(first_values));
+        let names = parameters.filter(|(_, (value, first))| value != first).map(|(parameter, _)| &*parameter.name);
+        Some(format!(
+            "its step keeps a value in a static variable, such as a table that it fills on first use, so the loop with id \
+             {loop_id} would run with the parameters of the loop with id {first_loop_id}, which differ in {}; keep that value in \
+             the state, give all loops the same parameters, or build a module",
+            Vec::from_iter(names).join(", ")
+        ))
+    }
+
+    /// Returns `None` if a step has crashed or timed out, which its synthetic input may have caused.
+    fn hash_synthetic_steps(&self, loop_id: u32) -> Option<u64> {
+        let context = StepContext { loop_id, period_ns: self.isolation.factory.period_ns, ..Default::default() };
+        let mut hash = [0; size_of::<u64>()];
+        let mut steps = [Step::new(context, Default::default(), &mut hash, &mut [])];
+        self.isolation.finish_calls(Function::HashSyntheticSteps, INITIALIZATION_TIMEOUT, &mut steps);
+        let [Step { result, .. }] = steps;
+        result.ok().map(|()| u64::from_ne_bytes(hash))
+    }
+}
