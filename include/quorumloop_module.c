@@ -12,6 +12,7 @@
 #pragma weak quorumloop_convert_state
 #pragma weak quorumloop_get_age_limit_ms
 #pragma weak quorumloop_get_conditions
+#pragma weak quorumloop_get_indicators
 #pragma weak quorumloop_get_parameters
 #pragma weak quorumloop_get_value_names
 #pragma weak quorumloop_get_plausible_range
@@ -195,10 +196,24 @@ static void write_declaration(void) {
     }
     const quorumloop_plant *plant = controller->plant;
     write_byte(plant != NULL);
-    if (!plant) return;
-    require_condition(plant->initialize && plant->advance && plant->sample, "plant.initialize, advance or sample is NULL");
-    require_condition(plant->start_event || !plant->event_kind_count, "plant.start_event is NULL, but there are event kinds");
-    WRITE_EACH(plant->event_kinds, plant->event_kind_count) write_string(plant->event_kinds[index]);
+    if (plant) {
+        require_condition(plant->initialize && plant->advance && plant->sample, "plant.initialize, advance or sample is NULL");
+        require_condition(plant->start_event || !plant->event_kind_count, "plant.start_event is NULL, but there are event kinds");
+        WRITE_EACH(plant->event_kinds, plant->event_kind_count) write_string(plant->event_kinds[index]);
+    }
+}
+
+static void write_indicators(void) {
+    size_t indicator_count = 0;
+    const quorumloop_indicator *indicators = quorumloop_get_indicators ? quorumloop_get_indicators(&indicator_count) : NULL;
+    WRITE_EACH(indicators, indicator_count) {
+        const quorumloop_indicator *indicator = &indicators[index];
+        require_condition(indicator->kind <= QUORUMLOOP_RECONNECTION_TIMER, "the kind of an indicator is unknown");
+        write_number(indicator->kind);
+        write_number(indicator->index);
+        if (indicator->kind >= QUORUMLOOP_STATE) write_string(indicator->name);
+        if (indicator->kind == QUORUMLOOP_STATE) write_bytes(&indicator->value, sizeof(float));
+    }
 }
 
 static void write_value_names(void) {
@@ -263,7 +278,7 @@ __attribute__((export_name("quorumloop_call_v1"))) uint32_t quorumloop_call_v1(u
     switch (function) {
     case LOCATE_EXCHANGE: return (uintptr_t)&exchange;
     case INITIALIZE: initialize_module(); break;
-    case DESCRIBE: write_declaration(); write_value_names(); return exchange.data_size;
+    case DESCRIBE: write_declaration(); write_value_names(); write_indicators(); return exchange.data_size;
     case INITIAL_STATE:
     case DEMONSTRATION_STATE:
         if (controller->initialize_state) controller->initialize_state(exchange.state, exchange.loop_id);

@@ -14,7 +14,7 @@ pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;
 pub use quorumloop_controller::{
     AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, Channel, ClosedLoop, CommandError, CommandField, CommandValues, Condition,
-    Controller, Description, DescriptionError, EMPTY_RANGE, Input, LoopLimits, NoisePlant, Parameter, Plant,
+    Controller, Description, DescriptionError, EMPTY_RANGE, Indicator, Input, LoopLimits, NoisePlant, Parameter, Plant,
     PlantSettings, Program, Registration, Registry, RegistryError, SETPOINT_COUNT_MAX, SOURCE_CHANNEL_COUNT_MAX,
     SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, StepContext, StepError, StoredState, TRACE_EVENT_KIND, Trace,
     UNLIMITED_RANGE, ValueName, math,

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Condition, Description, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName};
+use crate::{Condition, Description, Indicator, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName};
 
 #[doc(hidden)]
 pub const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
@@ -76,6 +76,11 @@ pub trait Controller: Send + Sync + 'static {
 
     /// Declares the conditions that `status`, the metrics and the alerts show while they hold in a loop's state.
     fn get_conditions(&self) -> Vec<Condition> {
+        Vec::new()
+    }
+
+    /// Declares what an operator sees of a loop. If none names a channel, the first 3 measured channels are columns.
+    fn get_indicators(&self) -> Vec<Indicator> {
         Vec::new()
     }
 

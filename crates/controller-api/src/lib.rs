@@ -7,6 +7,7 @@
 mod condition;
 mod controller;
 mod description;
+mod indicator;
 mod input;
 pub mod math;
 #[doc(hidden)]
@@ -19,6 +20,7 @@ mod value_names;
 pub use condition::*;
 pub use controller::*;
 pub use description::*;
+pub use indicator::*;
 pub use input::*;
 pub use parameters::*;
 pub use plant::*;

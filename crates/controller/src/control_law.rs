@@ -12,8 +12,8 @@ use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval, is_awaiting_retry};
 use crate::panics::catch_panic;
 use crate::parameters::{LoopProfiles, insert_parameters};
 use crate::{
-    AGE_UNKNOWN, COMMAND_SOURCE, Conditions, Description, DescriptionError, Input, LoopProfile, LoopTime, Parameter,
-    StepContext, StepError, ValueNames, validate_parameters,
+    AGE_UNKNOWN, COMMAND_SOURCE, Conditions, Description, Indicator, DescriptionError, Input, LoopProfile, LoopTime, Parameter,
+    StepContext, StepError, ValueNames, complete_indicators, validate_indicators, validate_parameters,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
@@ -34,6 +34,7 @@ pub struct ControlLaw {
     pub description: Description,
     pub plausible_ranges: Vec<RangeInclusive<f32>>,
     pub conditions: Conditions,
+    pub indicators: Vec<Indicator>,
     pub parameters: Vec<Parameter>,
     pub(crate) profiles: LoopProfiles,
     pub safe_values: Vec<f32>,
@@ -67,6 +68,8 @@ impl ControlLaw {
         let parameters = controller.get_parameters();
         validate_parameters(&parameters)
             .map_err(|reason| DescriptionError { controller_name: description.name.clone(), reason })?;
+        let indicators = controller.get_indicators();
+        validate_indicators(&indicators, &description, &parameters, controller.get_state_size())?;
         let age_limits_ms = (0..description.channels.len()).map(|index| controller.get_age_limit_ms(index)).collect();
         let profile = LoopProfile::new_declared(&description, &parameters, plausible_ranges.clone(), age_limits_ms);
         Ok(Self {
@@ -78,6 +81,7 @@ impl ControlLaw {
                 description.channels.len() * CHANNEL_STATE_SIZE,
                 controller.get_state_size(),
             )?,
+            indicators: complete_indicators(indicators, &description),
             profiles: LoopProfiles::new(profile),
             safe_values,
             dated_channels: (0..description.channels.len())

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::panics::catch_panic;
-use crate::{Condition, Controller, Input, LoopLimits, Parameter, StepError, StoredState, ValueName};
+use crate::{Condition, Controller, Indicator, Input, LoopLimits, Parameter, StepError, StoredState, ValueName};
 
 /// What tells two control laws apart that have the same description.
 #[derive(Clone, Copy)]
@@ -37,6 +37,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String>;
     fn get_conditions(&self) -> Vec<Condition>;
     fn get_value_names(&self) -> Vec<ValueName>;
+    fn get_indicators(&self) -> Vec<Indicator>;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
@@ -112,6 +113,10 @@ impl<C: Controller> ErasedController for NativeController<C> {
 
     fn get_value_names(&self) -> Vec<ValueName> {
         self.0.get_value_names()
+    }
+
+    fn get_indicators(&self) -> Vec<Indicator> {
+        self.0.get_indicators()
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

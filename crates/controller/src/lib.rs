@@ -45,7 +45,7 @@ pub use module::ModuleCache;
 pub use module_interface::{ModuleHash, ModuleProbe};
 pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues};
 pub use profile_builder::ProfileBuilder;
-pub use program::{Program, StoredParts};
+pub use program::{Column, Program, StoredParts};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};

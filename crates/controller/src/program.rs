@@ -1,12 +1,14 @@
 //! A controller with its type erased, as the engine executes it.
 
 mod calls;
+mod columns;
 mod commands;
 mod conversion;
 mod loop_checks;
 mod module;
 mod revision;
 
+pub use columns::Column;
 pub use conversion::StoredParts;
 
 use std::fmt;

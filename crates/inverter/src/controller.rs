@@ -3,11 +3,12 @@
 use std::ops::RangeInclusive;
 
 use quorumloop_controller_api::{
-    Condition, Controller, Description, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, ValueName, math,
+    Condition, Controller, Description, Indicator, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, ValueName, math,
 };
 
 use crate::conditions::list_conditions;
 use crate::conversion;
+use crate::indicators::list_indicators;
 use crate::mpc::SolverCache;
 use crate::observation::{Interval, are_inputs_recent};
 use crate::parameters::{LoopSettings, compute_channel_scales, has_standard_droop, list_parameters};
@@ -106,6 +107,10 @@ impl Controller for InverterController {
         let names = ["standby", "run", "cease", "trip", "grid_trip"].into_iter();
         let modes = [Mode::Standby, Mode::Run, Mode::Cease, Mode::Trip, Mode::GridTrip];
         names.zip(modes).map(|(name, mode)| ValueName::new("mode", mode.to_value(), name)).collect()
+    }
+
+    fn get_indicators(&self) -> Vec<Indicator> {
+        list_indicators()
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

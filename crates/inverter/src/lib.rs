@@ -12,6 +12,7 @@ mod cutoffs;
 mod dispatch;
 mod excursions;
 mod grid_support;
+mod indicators;
 pub mod mpc;
 mod observation;
 mod parameters;

@@ -69,7 +69,7 @@ pub(crate) enum Permission {
 #[repr(C)]
 pub(crate) struct Protection {
     trip_timers: [Timer; TRIP_LIMIT_COUNT],
-    enter_service_timer: Timer,
+    pub enter_service_timer: Timer,
     phase: Phase,
     /// The latest cause of the trip, until the site is in service again.
     trip_cause: Cause,

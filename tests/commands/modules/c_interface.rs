@@ -21,6 +21,11 @@ const quorumloop_value_name *quorumloop_get_value_names(size_t *count) {
     static const quorumloop_value_name NAMES[] = {{"target_bar", 2.5, "low"}};
     return *count = 1, NAMES;
 }
+const quorumloop_indicator *quorumloop_get_indicators(size_t *count) {
+    static const quorumloop_indicator INDICATORS[] = {
+        {QUORUMLOOP_ADDITIVE_COLUMN, 1}, {QUORUMLOOP_STATE, 0, "idle", 0.5}, {QUORUMLOOP_RECONNECTION_TIMER, 0, "gain"}};
+    return *count = 3, INDICATORS;
+}
 const quorumloop_parameter *quorumloop_get_parameters(size_t *count) {
     static const quorumloop_parameter PARAMETERS[] = {{"gain", "pu", 0, 4, 1.5}, {"offset", 0, -1, 1, 0.25}};
     return *count = 2, PARAMETERS;
@@ -95,6 +100,7 @@ fn every_declaration_and_optional_function_gives_the_result_of_the_library() {
             (
                 (
                     program.get_description(),
+                    program.get_indicators(),
                     program.get_plausible_ranges(),
                     &registration.event_kinds,
                     conditions,

@@ -92,8 +92,7 @@ impl<C: Controller> Guest<C> {
         let mut write_state = |state: C::State| state.write_to_prefix(&mut exchange.state).is_ok();
         match (function, &mut self.plant) {
             (Function::Describe, _) => {
-                let declaration = &self.create_declaration();
-                let data = postcard::to_slice(&(declaration, &declaration.value_names), &mut exchange.data);
+                let data = postcard::to_slice(&self.create_declaration(), &mut exchange.data);
                 return data.expect("the declaration must have at most 64 KiB").len() as u32;
             }
             (Function::InitialState, _) => _ = write_state(controller.get_initial_state(loop_id)),
@@ -162,6 +161,7 @@ impl<C: Controller> Guest<C> {
             conditions: controller.get_conditions(),
             parameters: controller.get_parameters(),
             value_names: controller.get_value_names(),
+            indicators: controller.get_indicators(),
             event_kinds: self.plant_factory.map(|(_, kinds)| kinds.iter().map(|&kind| kind.into()).collect()),
             description,
         }

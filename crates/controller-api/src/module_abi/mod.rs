@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::{
-    CHANNEL_COUNT_MAX, COMMAND_FIELD_COUNT_MAX, Condition, Description, PARAMETER_COUNT_MAX, Parameter,
+    CHANNEL_COUNT_MAX, COMMAND_FIELD_COUNT_MAX, Condition, Description, Indicator, PARAMETER_COUNT_MAX, Parameter,
     SETPOINT_COUNT_MAX, ValueName,
 };
 
@@ -142,7 +142,7 @@ pub struct Declaration {
     pub parameters: Vec<Parameter>,
     /// `None` if the module has no plant.
     pub event_kinds: Option<Vec<String>>,
-    /// They follow the rest in [`Exchange::data`]. A module may omit them.
-    #[serde(skip)]
+    /// A declaration may end before this list or any later one, which is then empty.
     pub value_names: Vec<ValueName>,
+    pub indicators: Vec<Indicator>,
 }

@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_char, c_void};
 
 use libloading::os::unix::Library;
 
-use crate::{Channel, CommandField, Condition, Description, Parameter, Setpoint, Source, ValueName};
+use crate::{Channel, CommandField, Condition, Description, Indicator, Parameter, Setpoint, Source, ValueName};
 
 pub const ABI_VERSION: u32 = 1;
 /// Above every limit of a description. It stops a garbage count from being used as an array length.
@@ -53,6 +53,14 @@ pub struct RawValueName {
     signal: *const c_char,
     value: f32,
     name: *const c_char,
+}
+
+#[repr(C)]
+pub struct RawIndicator {
+    kind: u32,
+    index: usize,
+    name: *const c_char,
+    value: f32,
 }
 
 #[repr(C)]
@@ -121,6 +129,7 @@ pub struct OptionalFunctions {
     pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
     get_conditions: Option<unsafe extern "C" fn(*mut usize) -> *const RawCondition>,
     get_value_names: Option<unsafe extern "C" fn(*mut usize) -> *const RawValueName>,
+    get_indicators: Option<unsafe extern "C" fn(*mut usize) -> *const RawIndicator>,
     pub convert_state: Option<unsafe extern "C" fn(*mut c_void, *const RawStoredState) -> bool>,
 }
 
@@ -154,6 +163,7 @@ impl OptionalFunctions {
                 is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),
                 get_conditions: library.get(b"quorumloop_get_conditions").ok().map(|symbol| *symbol),
                 get_value_names: library.get(b"quorumloop_get_value_names").ok().map(|symbol| *symbol),
+                get_indicators: library.get(b"quorumloop_get_indicators").ok().map(|symbol| *symbol),
                 convert_state: library.get(b"quorumloop_convert_state").ok().map(|symbol| *symbol),
             }
         }
@@ -179,6 +189,23 @@ impl OptionalFunctions {
             let pointer = get_value_names(&mut count);
             let names = read_array("value names", pointer, count)?.iter();
             Ok(names.map(|raw| ValueName::new(read_string(raw.signal), raw.value, read_string(raw.name))).collect())
+        }
+    }
+
+    pub fn read_indicators(&self) -> Result<Vec<Indicator>, String> {
+        let (Some(get_indicators), mut count) = (self.get_indicators, 0) else { return Ok(Vec::new()) };
+        // SAFETY: the header requires the result to be null or an array of `count` elements, whose strings are C strings.
+        unsafe {
+            let pointer = get_indicators(&mut count);
+            let convert_indicator = |&RawIndicator { kind, index, name, value }: &RawIndicator| match kind {
+                0 => Ok(Indicator::FastChannel { channel_index: index }),
+                1 => Ok(Indicator::Column { channel_index: index }),
+                2 => Ok(Indicator::AdditiveColumn { channel_index: index }),
+                3 => Ok(Indicator::State { setpoint_index: index, name: read_string(name), value }),
+                4 => Ok(Indicator::ReconnectionTimer { state_offset: index, parameter_name: read_string(name) }),
+                _ => Err(format!("the kind of an indicator is {kind}, expected 0 to 4")),
+            };
+            read_array("indicators", pointer, count)?.iter().map(convert_indicator).collect()
         }
     }
 

@@ -15,7 +15,7 @@ use crate::DEFAULT_AGE_LIMIT_MS;
 use crate::StepError;
 use crate::erased_controller::{CodeIdentity, ErasedController, are_finite};
 use crate::panics::catch_panic;
-use crate::{Condition, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName, math};
+use crate::{Condition, Indicator, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
@@ -26,6 +26,7 @@ pub struct LibraryController {
     step: Step,
     write_safe_setpoints: Option<WriteSafeSetpoints>,
     conditions: Vec<Condition>,
+    indicators: Vec<Indicator>,
     parameters: Vec<Parameter>,
     value_names: Vec<ValueName>,
     safe_values: Vec<f32>,
@@ -44,6 +45,7 @@ impl LibraryController {
             step: raw.step.ok_or("step is NULL")?,
             write_safe_setpoints: raw.write_safe_setpoints,
             conditions: optional.read_conditions()?,
+            indicators: optional.read_indicators()?,
             parameters: optional.read_parameters()?,
             value_names: optional.read_value_names()?,
             safe_values: raw.read_description()?.setpoints.iter().map(|setpoint| setpoint.safe_value).collect(),
@@ -151,6 +153,10 @@ impl ErasedController for LibraryController {
 
     fn get_value_names(&self) -> Vec<ValueName> {
         self.value_names.clone()
+    }
+
+    fn get_indicators(&self) -> Vec<Indicator> {
+        self.indicators.clone()
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

@@ -22,7 +22,7 @@ use crate::erased_controller::{CodeIdentity, ErasedController};
 use crate::isolation::lock_mutex;
 use crate::module_interface::{Module, ModuleRunner};
 use crate::{
-    Condition, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, ValueName, math,
+    Condition, Indicator, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, ValueName, math,
 };
 
 #[derive(Clone)]
@@ -154,6 +154,10 @@ impl ErasedController for ModuleController {
 
     fn get_value_names(&self) -> Vec<ValueName> {
         self.declaration.value_names.clone()
+    }
+
+    fn get_indicators(&self) -> Vec<Indicator> {
+        self.declaration.indicators.clone()
     }
 
     fn get_conditions(&self) -> Vec<Condition> {

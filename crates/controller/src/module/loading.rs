@@ -98,11 +98,9 @@ fn call_with_timeout(
 
 /// Checks what [`Program`] does not: that each list has its length, and fits the exchange.
 fn decode_declaration(bytes: &[u8]) -> Result<Declaration, String> {
-    let describe_error = |error| format!("its declaration is invalid: {error}");
-    let (mut declaration, remainder): (Declaration, _) = postcard::take_from_bytes(bytes).map_err(describe_error)?;
-    if !remainder.is_empty() {
-        declaration.value_names = postcard::from_bytes(remainder).map_err(describe_error)?;
-    }
+    // Each zero is an empty list, in place of one that an older module omits at the end.
+    let declaration: Declaration =
+        postcard::from_bytes(&[bytes, &[0; 4]].concat()).map_err(|error| format!("its declaration is invalid: {error}"))?;
     let Declaration { description, state_size, channels, trip_ranges, parameters, .. } = &declaration;
     if channels.len() != description.channels.len() || trip_ranges.len() != description.setpoints.len() {
         return Err("its declaration is invalid: it needs one entry per channel and one per setpoint".into());

@@ -8,6 +8,7 @@ mod conditions;
 mod conversion;
 mod host_failures;
 mod identity;
+mod indicators;
 mod isolation;
 mod optional_items;
 mod parameters;
