@@ -134,6 +134,11 @@ impl Alarms {
         self.set_cause((kind, Some(loop_id)), cause);
     }
 
+    /// Clears the alarms of each loop for which `has_loop` is false.
+    pub fn retain_loops(&mut self, has_loop: impl Fn(LoopId) -> bool) {
+        self.0.retain(|(_, loop_id), _| loop_id.is_none_or(&has_loop));
+    }
+
     fn set_cause(&mut self, key: (AlarmKind, Option<LoopId>), cause: Option<String>) {
         match cause {
             Some(cause) => self.0.insert(key, cause),

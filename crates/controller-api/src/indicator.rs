@@ -62,7 +62,8 @@ impl Indicator {
 #[doc(hidden)]
 pub fn complete_indicators(mut declared: Vec<Indicator>, description: &Description) -> Vec<Indicator> {
     if declared.iter().all(|indicator| indicator.find_channel_index().is_none()) {
-        let indexes = (0..description.channels.len()).filter(|&it| description.channels[it].feedback_setpoint.is_none());
+        let indexes =
+            (0..description.channels.len()).filter(|&it| description.channels[it].feedback_setpoint.is_none());
         declared.extend(indexes.take(DEFAULT_COLUMN_COUNT).map(|channel_index| Indicator::Column { channel_index }));
     }
     declared
@@ -90,7 +91,9 @@ pub fn validate_indicators(
             (Indicator::State { setpoint_index, .. }, _) if *setpoint_index >= setpoint_count => {
                 format!("has setpoint index {setpoint_index}, but setpoint count is {setpoint_count}")
             }
-            (Indicator::State { name, .. }, _) if !(1..=32).contains(&name.len()) || name.contains(char::is_control) => {
+            (Indicator::State { name, .. }, _)
+                if !(1..=32).contains(&name.len()) || name.contains(char::is_control) =>
+            {
                 format!("has the name {name:?}, expected one line of 1 to 32 bytes")
             }
             (Indicator::ReconnectionTimer { state_offset, .. }, _) if state_offset.saturating_add(4) > state_size => {
@@ -103,7 +106,10 @@ pub fn validate_indicators(
             }
             _ => return None,
         };
-        Some(DescriptionError { controller_name: description.name.clone(), reason: format!("indicator {index} {defect}") })
+        Some(DescriptionError {
+            controller_name: description.name.clone(),
+            reason: format!("indicator {index} {defect}"),
+        })
     };
     indicators.iter().enumerate().find_map(find_defect).map_or(Ok(()), Err)
 }

@@ -12,8 +12,8 @@ use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval, is_awaiting_retry};
 use crate::panics::catch_panic;
 use crate::parameters::{LoopProfiles, insert_parameters};
 use crate::{
-    AGE_UNKNOWN, COMMAND_SOURCE, Conditions, Description, Indicator, DescriptionError, Input, LoopProfile, LoopTime, Parameter,
-    StepContext, StepError, ValueNames, complete_indicators, validate_indicators, validate_parameters,
+    AGE_UNKNOWN, COMMAND_SOURCE, Conditions, Description, DescriptionError, Indicator, Input, LoopProfile, LoopTime,
+    Parameter, StepContext, StepError, ValueNames, complete_indicators, validate_indicators, validate_parameters,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.

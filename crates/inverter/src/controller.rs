@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use quorumloop_controller_api::{
-    Condition, Controller, Description, Indicator, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, ValueName, math,
+    Condition, Controller, Description, EMPTY_RANGE, Indicator, Input, LoopLimits, Parameter, StoredState, ValueName,
+    math,
 };
 
 use crate::conditions::list_conditions;

@@ -64,6 +64,13 @@ impl TriggerDetector {
         }
     }
 
+    /// Call it before the first block of a loop that `configuration` adds.
+    pub fn replace_configuration(&mut self, configuration: &Configuration) {
+        let Self { cluster, trip_condition, loops, .. } = Self::new(configuration);
+        self.loops.resize(self.loops.len().max(loops.len()), LoopState::default());
+        (self.cluster, self.trip_condition) = (cluster, trip_condition);
+    }
+
     pub fn observe_block(&mut self, block: Block) {
         let uptime = block.clock.monotonic - *self.started_at.get_or_insert(block.clock.monotonic);
         let has_start_ended = uptime > get_start_duration(self.cluster.settings.timing);
@@ -133,7 +140,7 @@ impl TriggerDetector {
 
     pub fn take_trigger(&mut self, time_s: i64) -> Option<Trigger> {
         let (severity, loop_id, description) = self.event.take()?;
-        let cause = format!("loop {loop_id} ({}) {description}", self.cluster.get_loop_name(loop_id));
+        let cause = format!("loop {loop_id} ({}) {description}", self.cluster.get_sites().find_name(loop_id)?);
         Some(Trigger { severity, cause, time_s })
     }
 }

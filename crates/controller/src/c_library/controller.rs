@@ -15,7 +15,9 @@ use crate::DEFAULT_AGE_LIMIT_MS;
 use crate::StepError;
 use crate::erased_controller::{CodeIdentity, ErasedController, are_finite};
 use crate::panics::catch_panic;
-use crate::{Condition, Indicator, EMPTY_RANGE, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName, math};
+use crate::{
+    Condition, EMPTY_RANGE, Indicator, Input, LoopLimits, Parameter, StoredState, UNLIMITED_RANGE, ValueName, math,
+};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {

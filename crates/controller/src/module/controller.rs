@@ -22,7 +22,8 @@ use crate::erased_controller::{CodeIdentity, ErasedController};
 use crate::isolation::lock_mutex;
 use crate::module_interface::{Module, ModuleRunner};
 use crate::{
-    Condition, Indicator, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, ValueName, math,
+    Condition, Indicator, Input, LoopLimits, ModuleHash, ModuleProbe, Parameter, StepError, StoredState, ValueName,
+    math,
 };
 
 #[derive(Clone)]

@@ -93,7 +93,8 @@ impl Program {
     fn find_remaining_delay_s(&self, loop_id: u32, period_ns: i64, state: &[u8]) -> Option<f32> {
         self.get_indicators().iter().find_map(|indicator| {
             let Indicator::ReconnectionTimer { state_offset, parameter_name } = indicator else { return None };
-            let period_count = u32::from_le_bytes(*state[self.get_controller_state_offset() + state_offset..].first_chunk()?);
+            let period_count =
+                u32::from_le_bytes(*state[self.get_controller_state_offset() + state_offset..].first_chunk()?);
             let index = self.law.parameters.iter().position(|parameter| parameter.name == *parameter_name)?;
             let delay_s = self.get_profile(loop_id).parameter_set.get_values()[index];
             let remaining_s = delay_s - f64::from(period_count) * period_ns as f64 / 1e9;

@@ -18,7 +18,8 @@ fn load_program(indicators: &str) -> Result<Program, String> {
 
 #[test]
 fn a_declared_state_names_its_setpoint_value_and_a_stale_reading_has_no_value() {
-    let program = load_program(r#"{QUORUMLOOP_ADDITIVE_COLUMN, 1, NULL, 0}, {QUORUMLOOP_STATE, 0, "idle", 7}"#).unwrap();
+    let program =
+        load_program(r#"{QUORUMLOOP_ADDITIVE_COLUMN, 1, NULL, 0}, {QUORUMLOOP_STATE, 0, "idle", 7}"#).unwrap();
     assert_eq!(program.get_indicators()[0], Indicator::AdditiveColumn { channel_index: 1 });
     let (mut state, mut setpoints) = (vec![0; program.get_state_size()], program.get_default_setpoints());
     program.write_initial_state(0, &mut state);
@@ -48,7 +49,10 @@ fn an_invalid_indicator_is_refused_with_its_defect() {
     for (indicators, expected) in [
         ("{9, 0, NULL, 0}", "the kind of an indicator is 9"),
         ("{QUORUMLOOP_COLUMN, 99, NULL, 0}", "indicator 0 has channel index 99"),
-        ("{QUORUMLOOP_COLUMN, 0, NULL, 0}, {QUORUMLOOP_FAST_CHANNEL, 0, NULL, 0}", "indicator 1 repeats channel index 0"),
+        (
+            "{QUORUMLOOP_COLUMN, 0, NULL, 0}, {QUORUMLOOP_FAST_CHANNEL, 0, NULL, 0}",
+            "indicator 1 repeats channel index 0",
+        ),
         (r#"{QUORUMLOOP_STATE, 99, "idle", 0}"#, "has setpoint index 99"),
         (r#"{QUORUMLOOP_STATE, 0, "a\n", 0}"#, "expected one line"),
         (r#"{QUORUMLOOP_RECONNECTION_TIMER, 1, "delay_s", 0}"#, "has state_offset 1, but the state has 4 bytes"),

@@ -4,14 +4,12 @@
 //! node that is down or late, and a feedback channel without feedback.
 
 use quorumloop_alarm::{AlarmKind, Alarms};
-use quorumloop_controller::{AGE_UNKNOWN, Program};
+use quorumloop_controller::Program;
 use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeMap;
 
 /// A channel counts as stale for this long after it last was, so that an intermittent fault raises one alarm.
 const HOLD_DURATION: Time = 1_000_000_000;
-/// At any period, a reading that is lost twice in a row is not stale.
-const AGE_LIMIT_MIN: Time = 2;
 const LISTED_CHANNEL_COUNT_MAX: usize = 6;
 
 pub struct StaleInputs {
@@ -26,6 +24,11 @@ impl StaleInputs {
         Self { program: program.clone(), period_ns, stale_channels: BTreeMap::new() }
     }
 
+    pub fn replace_program(&mut self, program: &Program, has_loop: impl Fn(LoopId) -> bool) {
+        self.program = program.clone();
+        self.stale_channels.retain(|&loop_id, _| has_loop(loop_id));
+    }
+
     /// `ages` has a little-endian `u16` per channel, or nothing if all are 0.
     pub fn note_ages(&mut self, loop_id: LoopId, ages: &[u8], monotonic: Time, alarms: &mut Alarms) {
         if ages.is_empty() && !self.stale_channels.contains_key(&loop_id) {
@@ -33,11 +36,9 @@ impl StaleInputs {
         }
         let mut channels = self.stale_channels.remove(&loop_id).unwrap_or_default();
         let previous_count = channels.len();
-        let age_limits_ms = &self.program.get_profile(loop_id).age_limits_ms;
-        for (index, (&age, &limit_ms)) in ages.as_chunks().0.iter().zip(age_limits_ms).enumerate() {
-            let limit =
-                (Time::from(limit_ms) * 1_000_000 / self.period_ns).clamp(AGE_LIMIT_MIN, (AGE_UNKNOWN - 1).into());
-            if self.program.is_channel_used(index) && Time::from(u16::from_le_bytes(age)) > limit {
+        for (index, &age) in ages.as_chunks().0.iter().enumerate() {
+            let limit = self.program.compute_age_limit(loop_id, index, self.period_ns);
+            if self.program.is_channel_used(index) && u16::from_le_bytes(age) > limit {
                 channels.insert(index, monotonic);
             }
         }

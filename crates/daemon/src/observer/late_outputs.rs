@@ -15,6 +15,10 @@ impl LateOutputs {
         self.0.insert(loop_id, (monotonic, cause));
     }
 
+    pub fn retain_loops(&mut self, has_loop: impl Fn(LoopId) -> bool) {
+        self.0.retain(|&loop_id, _| has_loop(loop_id));
+    }
+
     pub fn add_alarms(&self, mut alarms: Alarms, monotonic: Time) -> Alarms {
         for (&loop_id, (time, cause)) in &self.0 {
             if monotonic - time < RECENT_DURATION_S as Time * 1_000_000_000 {

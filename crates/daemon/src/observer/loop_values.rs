@@ -30,6 +30,13 @@ impl LoopValues {
         Self { loops: vec![LoopState::default(); cluster.get_loop_id_end() as usize], cluster }
     }
 
+    pub fn replace_cluster(&mut self, cluster: Arc<Cluster>, has_loop: impl Fn(LoopId) -> bool) {
+        self.loops.resize(self.loops.len().max(cluster.get_loop_id_end() as usize), LoopState::default());
+        let removed = (0..).zip(&mut self.loops).filter(|&(loop_id, _)| !has_loop(loop_id));
+        removed.for_each(|(_, state)| *state = LoopState::default());
+        self.cluster = cluster;
+    }
+
     pub fn store_setpoints(&mut self, loop_id: LoopId, setpoints: &[u8]) {
         setpoints.clone_into(&mut self.loops[loop_id as usize].setpoints)
     }
@@ -42,14 +49,9 @@ impl LoopValues {
 
     /// Returns the loops whose last setpoints are a trip, or those of the unknown state.
     pub fn list_tripped_loops(&self) -> Vec<LoopId> {
-        let program = &self.cluster.program;
-        let is_tripped = |setpoints: &[f32]| {
-            program.get_unknown_state_setpoints() == Some(setpoints)
-                || setpoints.iter().enumerate().any(|(index, &value)| program.is_trip(index, value))
-        };
         self.list_setpoints()
             .into_iter()
-            .filter(|(_, setpoints)| is_tripped(setpoints))
+            .filter(|(_, setpoints)| self.cluster.program.are_tripped(setpoints))
             .map(|(loop_id, _)| loop_id)
             .collect()
     }

@@ -72,22 +72,9 @@ pub struct Observer {
 
 impl Observer {
     pub fn new(node: &Node) -> Self {
-        let create_state = |shard: &Shard| ShardState {
-            shard: shard.clone(),
-            clock_offset: 0,
-            shift: 0,
-            links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
-            loops: vec![
-                LoopVotes::default();
-                if shard.devices[0].actuator == node.get_id() { shard.loops.len() } else { 0 }
-            ],
-            punctuality: Punctuality::default(),
-            signed_periods: vec![0; shard.loops.len()],
-            verified_roots: [None; _],
-        };
         Self {
             node: node.clone(),
-            shards: node.get_shards().map(|shard| (shard.id, create_state(shard))).collect(),
+            shards: node.get_shards().map(|shard| (shard.id, ShardState::new(node, shard))).collect(),
             deadlines: DeadlineCounter::default(),
             stalled_loops: BTreeSet::new(),
             failed_steps: FailedSteps::default(),
@@ -101,9 +88,40 @@ impl Observer {
         }
     }
 
+    /// Continues with the shards of `node`, and forgets the loops that it no longer has. Call it before a new shard runs.
+    pub fn replace_node(&mut self, node: &Node) {
+        let mut previous_states = std::mem::take(&mut self.shards);
+        for shard in node.get_shards() {
+            let mut state = ShardState::new(node, shard);
+            let is_continued = |previous: &ShardState| {
+                previous.shard.loops == shard.loops && previous.shard.replicas == shard.replicas
+            };
+            if let Some(mut previous) = previous_states.remove(&shard.id).filter(is_continued) {
+                state.links.iter_mut().for_each(|(peer, link)| *link = previous.links.remove(peer).unwrap_or_default());
+                state = ShardState { shard: state.shard, links: state.links, ..previous };
+            }
+            self.shards.insert(shard.id, state);
+        }
+        let has_loop =
+            |loop_id: LoopId| node.cluster.find_shard(loop_id).is_some_and(|shard| self.shards.contains_key(&shard.id));
+        self.stalled_loops.retain(|&loop_id| has_loop(loop_id));
+        self.stale_inputs.replace_program(&node.cluster.program, has_loop);
+        self.late_outputs.retain_loops(has_loop);
+        self.loop_values.replace_cluster(node.cluster.clone(), has_loop);
+        for loop_id in self.lost_state.list_loops().into_iter().filter(|&loop_id| !has_loop(loop_id)) {
+            self.lost_state.end_listing(loop_id, &mut self.alarms);
+        }
+        self.alarms.retain_loops(has_loop);
+        let has_peer = |peer: &NodeId| self.shards.values().any(|state| state.links.contains_key(peer));
+        self.totals.peers.retain(|peer, _| has_peer(peer));
+        self.totals.clock_offsets_ns.retain(|peer, _| has_peer(peer));
+        self.node = node.clone();
+    }
+
+    /// Ignores a block of a shard that the node no longer has.
     pub fn observe_block(&mut self, shard: ShardId, bytes: &[u8]) -> Result<(), DecodeError> {
         let block = Block::parse(bytes)?;
-        let (clock, state) = (block.clock, self.shards.get_mut(&shard).expect("a node records only its own shards"));
+        let (clock, Some(state)) = (block.clock, self.shards.get_mut(&shard)) else { return Ok(()) };
         (state.clock_offset, state.shift) = (clock.get_offset(), block.shift);
         for item in block.read_items() {
             match item? {
@@ -288,6 +306,22 @@ impl Observer {
 }
 
 impl ShardState {
+    fn new(node: &Node, shard: &Shard) -> Self {
+        Self {
+            shard: shard.clone(),
+            clock_offset: 0,
+            shift: 0,
+            links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
+            loops: vec![
+                LoopVotes::default();
+                if shard.devices[0].actuator == node.get_id() { shard.loops.len() } else { 0 }
+            ],
+            punctuality: Punctuality::default(),
+            signed_periods: vec![0; shard.loops.len()],
+            verified_roots: [None; _],
+        }
+    }
+
     fn report_links(&self, monotonic: Time, timeout: Time) -> BTreeMap<NodeId, LinkReport> {
         let report_link = |(&peer, link): (&NodeId, &LinkState)| {
             let others =
