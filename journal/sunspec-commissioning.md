@@ -45,7 +45,7 @@ and would let any silent model delay a trip by `timeout_ms`, so they stay.
   therefore lets the timer expire first: some equipment might restart only a running timer. The exception is a disabled
   function whose expiry would copy `EnaRvrt` to its enable flag, and so undo the action at the panel.
 - **Reversed power is the one latch.** At 0 kW no register shows it, and without the latch the site would ramp into it again
-  every few seconds. A restart of the node clears it, which permits one more excursion.
+  every few seconds. The node saves it ([gateway-stored-reversal](bugs/gateway-stored-reversal.md)).
 - **Commissioning enables, since it must measure,** through the same list of writes as `arm`, and disables again what it found
   disabled. It closes only with `--close`: `--yes` in a script must not close a contactor that a person has opened.
 - **Reactive power that model 701 does not show is only a warning,** if the active power has been proven. The timer must

@@ -181,6 +181,8 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [gateway-16](gateway-16-trip-during-precharge.md): A trip during the precharge locked out
 - [gateway-17](gateway-17-check-sunspec.md): `check-sunspec` passed equipment on which the nodes cannot run
 - [gateway-18](gateway-18-held-trip.md): The gateway replaced a held trip with the declared safe value
+- [gateway-discarded-alarms](gateway-discarded-alarms.md): A discarded response took its alarms with it
+- [gateway-stored-reversal](gateway-stored-reversal.md): A restart of the actuator node forgot reversed power
 - [gateway-19](gateway-19-late-write-cycle.md): The feedback stayed valid while a write cycle waited
 - [gateway-20](gateway-20-slow-write-cycle.md): The revert timer expired in every write cycle
 - [gateway-21](gateway-21-idle-connection.md): SIGTERM on a closed connection wrote no safe value

@@ -148,6 +148,19 @@ impl ChannelMapping {
         self.terms.iter().map(move |term| term.decode_value(&find_model))
     }
 
+    /// As [`Self::decode_terms`], with only the flags that have the higher of their two values.
+    pub fn decode_raised_flags<'a>(
+        &self,
+        find_model: impl Fn(u16) -> Result<&'a [u16]>,
+    ) -> impl Iterator<Item = Option<f64>> {
+        self.terms.iter().map(move |term| match *term {
+            Term::Flag { then, otherwise, .. } => {
+                term.decode_value(&find_model).ok().filter(|&value| value == then.max(otherwise))
+            }
+            _ => None,
+        })
+    }
+
     pub fn decode_value<'a>(&self, find_model: impl Fn(u16) -> Result<&'a [u16]>) -> Result<f32> {
         Ok(self.decode_terms(find_model).sum::<Result<f64>>()? as f32)
     }

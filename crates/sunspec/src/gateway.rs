@@ -6,6 +6,7 @@ use crate::connection::Connection;
 use crate::loop_state::LoopState;
 use crate::poller::Poller;
 use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
+use crate::reversal_file::ReversalFile;
 use crate::scheduler::Scheduler;
 use crate::sensor::GatewaySensor;
 use crate::writer::Writer;
@@ -119,14 +120,18 @@ impl Gateway {
         let read_configuration = Mutex::new(daemon.create_configuration_reader());
         let read_operator_key = move || read_configuration.lock()().operator_public_key;
         add_handlers(&mut daemon.handlers, daemon.node.public_key, read_operator_key, states.clone())?;
+        let reversals = ReversalFile::read_from_directory(daemon.get_data_directory());
+        let keys = self.loop_indexes.values().map(|&index| format_loop_name(&self.groups[0], index));
+        let _saving_thread = reversals.clone().start_saving(states.clone(), keys.collect())?;
         let result = daemon.run_named_actuator(|name| {
             let shown_name = format!("{}/{}", self.groups[0].site.name, name.name);
-            let (state, actuator) = LoopState::new(shown_name, &self.groups, &cluster.program, self.period);
+            let key = format_loop_name(&self.groups[0], self.loop_indexes[name.name]);
+            let (mut state, actuator) = LoopState::new(shown_name, &self.groups, &cluster.program, self.period);
+            state.reversal = reversals.find_reversal(&key);
             if self.groups.iter().any(|group| !group.setpoints.is_empty()) {
                 let state = self
                     .start_writers(name, state, scheduler)
                     .inspect_err(|error| health.create_reporter(name).report_error(error));
-                let key = format_loop_name(&self.groups[0], self.loop_indexes[name.name]);
                 states.lock().insert(key, state.map_err(|error| error.to_string()));
             }
             Ok(Box::new(actuator))

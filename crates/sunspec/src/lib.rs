@@ -20,6 +20,7 @@ mod poller;
 mod read_back_lag;
 mod records;
 mod response_filter;
+mod reversal_file;
 mod saturation;
 mod scheduler;
 mod sensor;

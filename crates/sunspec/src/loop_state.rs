@@ -1,5 +1,5 @@
-//! The state machine that the writers of one loop share. It follows from the last reads and setpoints, so a restarted
-//! node needs no stored state: the equipment's own registers say whether it is armed.
+//! The state machine that the writers of one loop share. It follows from the last reads and setpoints, and the
+//! equipment's own registers say whether it is armed. Only reversed power is stored.
 //!
 //! While the equipment does not have the agreed setpoints, the loop gets no feedback, and each such interruption is long
 //! enough to make the controller ramp up from 0.

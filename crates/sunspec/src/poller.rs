@@ -26,10 +26,16 @@ const CONNECTION_LIMIT_BACKOFF: Duration = Duration::from_secs(60);
 struct Responses {
     /// By model id: the start and the filtered result of its last read.
     models: BTreeMap<u16, (Instant, Result<Vec<u16>>)>,
+    /// By model id: the unfiltered response to its last read. A flag that it raises always counts.
+    unfiltered_models: BTreeMap<u16, Option<Vec<u16>>>,
     heartbeat: Heartbeat,
 }
 
 impl Responses {
+    fn find_unfiltered_model(&self, model_id: u16) -> Result<&[u16]> {
+        self.unfiltered_models.get(&model_id).and_then(Option::as_deref).context("no response")
+    }
+
     fn find_model(&self, model_id: u16) -> Result<&[u16]> {
         let (_, result) = self.models.get(&model_id).with_context(|| format!("model {model_id} has not been read"))?;
         let model = result.as_ref().map_err(|error| anyhow!("{error:#}"))?;
@@ -75,13 +81,14 @@ impl PollState {
     }
 
     fn record_response(&mut self, model_id: u16, polled_at: Instant, response: Result<Vec<u16>>) {
+        let has_response = response.is_ok();
+        self.responses.unfiltered_models.insert(model_id, response.as_ref().ok().cloned());
         let result = self.filter.filter_response(model_id, response);
         if let (802, Ok(model)) = (model_id, &result) {
             self.responses.heartbeat.record_response(model);
         }
-        let is_usable = result.is_ok();
         self.responses.models.insert(model_id, (polled_at, result));
-        if is_usable {
+        if has_response {
             self.publish_readings(Some(model_id));
         }
     }
@@ -108,7 +115,11 @@ impl PollState {
                     output.refreshed_at = is_refreshed.then_some(oldest_poll).or(output.refreshed_at);
                     (is_refreshed || value != output.sender.last_value).then_some((value, oldest_poll))
                 }
-                None => mapping.complete_sum(&terms, output.complete_terms.as_deref()).map(|value| (value, now)),
+                None => {
+                    let flags = mapping.decode_raised_flags(|id| responses.find_unfiltered_model(id));
+                    let terms = Vec::from_iter(terms.iter().zip(flags).map(|(term, flag)| term.or(flag)));
+                    mapping.complete_sum(&terms, output.complete_terms.as_deref()).map(|value| (value, now))
+                }
             };
             if let Some((value, polled_at)) = reading {
                 output.sender.send_reading(Reading { value, polled_at });
@@ -246,7 +257,11 @@ impl Poller {
         let state = PollState {
             group: group.clone(),
             filter: ResponseFilter::new(group.clone()),
-            responses: Responses { models: BTreeMap::new(), heartbeat: Heartbeat::new(group.heartbeat_timeout) },
+            responses: Responses {
+                models: BTreeMap::new(),
+                unfiltered_models: BTreeMap::new(),
+                heartbeat: Heartbeat::new(group.heartbeat_timeout),
+            },
             outputs: outputs.collect(),
             delegated_model_ids: BTreeSet::new(),
             limit_reached_at: None,
@@ -370,9 +385,12 @@ mod tests {
         let mut fixture = Fixture::new(&create_group(), |_| true);
         [701, 802].into_iter().for_each(|model_id| fixture.record_read(model_id, Some(&[])));
         assert_eq!(fixture.read_channels()[FREQUENCY], Some(60.0));
-        for (voltage, alarms, expected) in
-            [(400, 1 << 6, (None, None)), (0, 0, (Some(0.0), None)), (30, 1 << 6, (Some(30.0), Some(7.0)))]
-        {
+        for (voltage, alarms, expected) in [
+            (400, 0, (None, None)),
+            (400, 1 << 6, (None, Some(7.0))),
+            (0, 0, (Some(0.0), None)),
+            (30, 1 << 6, (Some(30.0), Some(7.0))),
+        ] {
             fixture.record_read(701, None);
             fixture.record_read(
                 701,
@@ -385,26 +403,50 @@ mod tests {
 
     #[test]
     fn an_implausible_channel_of_another_node_discards_a_response_also_after_failed_reads() {
-        let mut fixture = Fixture::new(&create_group(), |index| index == BATTERY_ALARMS);
+        let mut fixture = Fixture::new(&create_group(), |index| index == SWITCH_STATUS);
         for outage in [Duration::ZERO, Duration::from_millis(1100)] {
             fixture.record_read(802, None);
             std::thread::sleep(outage);
             fixture.record_read(701, Some(&[]));
-            fixture.record_read(802, Some(&[("802.V", 65534), ("802.Evt1", 2)]));
-            assert_eq!(fixture.read_channels()[BATTERY_ALARMS], None);
+            fixture.record_read(802, Some(&[("802.V", 65534), ("802.State", 1)]));
+            assert_eq!(fixture.read_channels()[SWITCH_STATUS], None);
         }
-        fixture.record_read(802, Some(&[("802.Evt1", 2)]));
-        assert_eq!(fixture.read_channels()[BATTERY_ALARMS], Some(1.0));
+        fixture.record_read(802, Some(&[("802.State", 1)]));
+        assert_eq!(fixture.read_channels()[SWITCH_STATUS], Some(1.0));
     }
 
     #[test]
-    #[should_panic(expected = "the alarm has not reached a step")]
-    fn known_issue_an_alarm_beside_an_implausible_reading_reaches_a_step() {
-        let mut fixture = Fixture::new(&create_group(), |_| true);
+    fn an_alarm_beside_an_implausible_reading_reaches_a_step() {
+        for (model_id, changes, channel_index, expected) in [
+            (802, [("802.V", 65534), ("802.Evt1", 2)], BATTERY_ALARMS, 1.0),
+            (802, [("802.V", 65534), ("802.State", 99)], BATTERY_ALARMS, 1.0),
+            (802, [("802.State", 77), ("802.Evt1", 2)], BATTERY_ALARMS, 1.0),
+            (701, [("701.Hz", 0), ("701.InvSt", 6)], BATTERY_ALARMS, 1.0),
+            (701, [("701.Hz", 0), ("701.Alrm", 1 << 6)], SWITCH_STATUS, 7.0),
+        ] {
+            for has_read_before in [false, true] {
+                let mut fixture = Fixture::new(&create_group(), |_| true);
+                if has_read_before {
+                    [701, 802].into_iter().for_each(|model_id| fixture.record_read(model_id, Some(&[])));
+                    fixture.read_channels();
+                }
+                fixture.record_read(model_id, Some(&changes));
+                [model_id, 701, 802].into_iter().for_each(|model_id| fixture.record_read(model_id, Some(&[])));
+                // Beside the emergency stop, a switch that was never read counts as open.
+                let expected = if channel_index == SWITCH_STATUS && !has_read_before { 5.0 } else { expected };
+                assert_eq!(fixture.read_channels()[channel_index], Some(expected), "{changes:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_alarm_of_a_battery_without_a_heartbeat_reaches_a_step() {
+        let mut fixture = Fixture::new(&Arc::new(create_example_group().1), |_| true);
         fixture.record_read(701, Some(&[]));
-        fixture.record_read(802, Some(&[("802.V", 65534), ("802.Evt1", 2)]));
-        fixture.record_read(802, Some(&[]));
-        assert_eq!(fixture.read_channels()[BATTERY_ALARMS], Some(1.0), "the alarm has not reached a step");
+        for (events, expected) in [(0, None), (2, Some(1.0))] {
+            fixture.record_read(802, Some(&[("802.Evt1", events)]));
+            assert_eq!(fixture.read_channels()[BATTERY_ALARMS], expected);
+        }
     }
 
     #[test]

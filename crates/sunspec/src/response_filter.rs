@@ -1,4 +1,5 @@
-//! Discards implausible responses, by the same rule on the sensor nodes and the actuator node.
+//! Discards implausible responses, by the same rule on the sensor nodes and the actuator node. The poller still
+//! passes on the flags that such a response raises.
 
 use crate::configuration::EquipmentGroup;
 use crate::points::{Kind, POINTS, get_point};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A response with an implausible reading is discarded whole, unless that reading has been implausible for this long.
+/// A response with an implausible reading is discarded, unless that reading has been implausible for this long.
 /// It is then a real state, and the status bits beside it must reach the protection.
 const IMPLAUSIBLE_TIMEOUT: Duration = Duration::from_secs(1);
 const GRID_VOLTAGES: [&str; 5] = ["LLV", "LNV", "VL1", "VL2", "VL3"];
