@@ -38,7 +38,7 @@ pub struct ApplyArguments {
     /// Merge shards that have consecutive loops and the same replicas, as far as shard_size and sites_per_shard allow
     #[arg(long)]
     merge_shards: bool,
-    /// Replace the changes of an `apply` that this file does not include
+    /// Replace the changes of another `apply`, and parameters that were edited on the hosts
     #[arg(long)]
     supersede: bool,
     /// The former file or a node's applied.toml, for a change while no replica is running

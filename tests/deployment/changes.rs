@@ -144,6 +144,7 @@ fn a_trip_between_apply_and_the_restart_outlasts_a_controller_that_keeps_nothing
     assert_eq!(site.fetch_loop_commands(["site0/1"]), [None]);
     let refusal = site.run_command("dispatch --loop 0 active_power_kw=5 reactive_power_kvar=0 mode=1", 1);
     assert!(refusal.contains("trip"), "{refusal}");
+    site.wait_for_recovery();
 }
 
 #[test]
@@ -259,4 +260,20 @@ fn apply_refuses_a_library_that_a_host_lacks() {
     fs::copy(site.get_path("workstation/quorumloop.toml"), site.get_path("quorumloop.toml")).unwrap();
     site.wait_for_recovery();
     assert_eq!(site.fetch_commands()[0]["values"][0][1], 5.0);
+}
+
+#[test]
+fn a_tripped_loop_that_is_removed_and_added_again_needs_a_reset() {
+    let mut site = Site::install_hosts(2);
+    site.run_command("trip --loop site0/1", 0);
+    for (old, new) in [("loop_count = 2", "loop_count = 1"), ("loop_count = 1", "loop_count = 2")] {
+        site.edit_configuration(old, new);
+        site.run_command("apply --allow-removal", 0);
+        site.restart_hosts();
+    }
+    site.wait_for_recovery();
+    let refusal = site.run_command("dispatch --loop site0/1 active_power_kw=5 reactive_power_kvar=0 mode=1", 1);
+    assert!(refusal.contains("reset"), "{refusal}");
+    site.run_command("reset --loop site0/1", 0);
+    site.command_loop("site0/1", 5, 1);
 }

@@ -11,6 +11,7 @@ mod revision;
 pub use columns::Column;
 pub use conversion::StoredParts;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Once};
@@ -18,7 +19,7 @@ use std::sync::{Arc, Once};
 use arrayvec::ArrayVec;
 
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::commands::get_frame_size;
+use crate::commands::{CommandState, get_frame_size};
 use crate::control_law::{BINDING_SIZE, ControlLaw};
 use crate::erased_controller::{ErasedController, NativeController};
 use crate::isolation::{Function, Isolation, Isolations};
@@ -47,6 +48,8 @@ pub struct Program {
     revision: ControllerRevision,
     initial_state: InitialState,
     bindings: Bindings,
+    /// See [`Self::with_initial_trips`].
+    initial_trips: Arc<BTreeSet<u32>>,
     is_isolated: bool,
 }
 
@@ -85,6 +88,7 @@ impl Program {
             isolations,
             initial_state,
             bindings: Bindings::default(),
+            initial_trips: Arc::default(),
         })
     }
 
@@ -118,6 +122,11 @@ impl Program {
     /// Returns the program whose states end with `bindings[loop_id]`, which names what they belong to.
     pub fn with_bindings(&self, bindings: Bindings) -> Self {
         Self { bindings, ..self.clone() }
+    }
+
+    /// Returns the program in which the initial state of exactly `loop_ids` has an operator's trip.
+    pub fn with_initial_trips(&self, loop_ids: impl IntoIterator<Item = u32>) -> Self {
+        Self { initial_trips: Arc::new(loop_ids.into_iter().collect()), ..self.clone() }
     }
 
     /// Returns the value at the end of the state of `loop_id`; 0 unless [`with_bindings`](Self::with_bindings) has set one.
@@ -215,6 +224,11 @@ impl Program {
     pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         state.fill(0);
         state[self.law.state_size - BINDING_SIZE..].copy_from_slice(&self.get_binding(loop_id).to_le_bytes());
+        if self.initial_trips.contains(&loop_id) {
+            let commands =
+                CommandState { is_tripped: true, has_had_command: true, trip_count: 1, ..Default::default() };
+            commands.encode(&mut state[self.law.get_command_range()]);
+        }
         let (mut held, controller_state, _) = self.law.split_state(state);
         held.increase_ages(AGE_UNKNOWN);
         match self.initial_state {

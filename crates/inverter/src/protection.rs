@@ -227,7 +227,7 @@ impl Protection {
                     self.phase = if is_stopped { Phase::RECONNECTING } else { Phase::SYNCHRONIZING };
                 }
                 (TripEvidence::Held(Mode::Trip), _) if !is_tripped || self.is_grid_trip != 0 => {
-                    self.start_trip(Cause::UNRECORDED, true)
+                    self.start_trip(if input.is_operator_tripped { Cause::OPERATOR } else { Cause::UNRECORDED }, true)
                 }
                 _ if is_tripped => {}
                 (TripEvidence::Held(_), _) => self.start_trip(Cause::UNRECORDED, false),

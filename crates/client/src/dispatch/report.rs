@@ -68,7 +68,8 @@ pub fn list_commands(node: &Node) -> BTreeMap<LoopId, CommandReport> {
     let create_entry = |loop_id| {
         let status = node.command_mailbox.read_status(loop_id)?;
         let (state, time) = (status.certified.decode_commands()?, status.certified.time);
-        let (change_period, _) = state.find_last_change()?;
+        // No command has caused the trip of an initial state.
+        let change_period = state.find_last_change().map(|(period, _)| period).or(state.is_tripped.then_some(0))?;
         let find_period =
             |utc: Option<Time>| Some(timing.get_period(utc? - time.find_offset()? + timing.period_ns - 1));
         let in_force = state.find_entry_in_force(time.get_interval()).map(|entry| CommandInForce {

@@ -2,6 +2,7 @@
 //!
 //! The nodes keep running with their former descriptors, so commands and trips up to their stop are in their stored state.
 
+mod host_edits;
 mod messages;
 mod running;
 mod summary;
@@ -235,7 +236,7 @@ fn report_plan(
     base: &Plan,
     configuration: &Configuration,
     table: &RootTable,
-    survey: &Survey,
+    replica_texts: &[String],
     output: &mut dyn Write,
 ) -> Result<()> {
     let plan = &*configuration.plan;
@@ -243,7 +244,7 @@ fn report_plan(
         return Ok(writeln!(output, "The file has not changed since generation {}.", plan.generation)?);
     }
     let mut changes = summary::describe_changes(base, plan);
-    changes.extend(summary::describe_setting_changes(&survey.download_replica_texts(), &configuration.text)?);
+    changes.extend(summary::describe_setting_changes(replica_texts, &configuration.text)?);
     writeln!(output, "Generation {} follows generation {}.", plan.generation, base.generation)?;
     changes.iter().try_for_each(|change| writeln!(output, "  {change}"))?;
     let idle_names =
@@ -306,7 +307,11 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
     configuration.check_loops()?;
-    report_plan(base, configuration, table, survey, output)?;
+    let replica_texts = &survey.download_replica_texts();
+    report_plan(base, configuration, table, replica_texts, output)?;
+    if !options.supersedes && !is_repetition {
+        host_edits::check_host_edits(replica_texts, base, &plan, table)?;
+    }
 
     let removed_loops = list_examples(summary::list_missing_loops(base, &plan).into_iter());
     ensure!(

@@ -70,8 +70,11 @@ pub fn describe_changes(base: &Plan, plan: &Plan) -> Vec<String> {
     let renames = base_sites.get_names().filter_map(|(loop_id, former)| {
         sites.find_name(loop_id).filter(|&name| name != former).map(|name| format!("{former} to {name}"))
     });
+    let initial_trips = plan.descriptors.iter().flat_map(|it| it.initial_trips.range(base.next_ids.r#loop..));
+    let initial_trips = initial_trips.filter_map(|&loop_id| Some(sites.find_name(loop_id)?.to_string()));
     let lists = [
         ("add loops, without a command", list_missing_loops(plan, base)),
+        ("start in an operator's trip, because they succeed removed loops", initial_trips.collect()),
         ("remove loops, with their commands and trips", list_missing_loops(base, plan)),
         ("rename loops", renames.collect()),
         ("add nodes", list_nodes(plan, base)),
@@ -83,9 +86,9 @@ pub fn describe_changes(base: &Plan, plan: &Plan) -> Vec<String> {
 }
 
 /// Returns one line for each setting outside the descriptors in which `text` differs from one of `former_texts`.
-pub fn describe_setting_changes(former_texts: &BTreeSet<String>, text: &str) -> Result<BTreeSet<String>> {
+pub fn describe_setting_changes(former_texts: &[String], text: &str) -> Result<BTreeSet<String>> {
     let (file, mut lines) = (SettingsFile::parse_text(text)?, BTreeSet::new());
-    for former in former_texts.iter().filter_map(|text| SettingsFile::parse_text(text).ok()) {
+    for former in BTreeSet::from_iter(former_texts).into_iter().filter_map(|text| SettingsFile::parse_text(text).ok()) {
         let (former_settings, settings) =
             (former.list_unplanned_settings(&file), file.list_unplanned_settings(&former));
         for Difference { name, running, configured } in former_settings.list_differences(&settings) {

@@ -104,8 +104,8 @@ impl<'a> Survey<'a> {
         self.views.iter().any(|view| view.report.is_some())
     }
 
-    /// Returns the distinct files that the replicas have. Some settings change without `apply`, so those can differ from the base.
-    pub fn download_replica_texts(&self) -> BTreeSet<String> {
+    /// Returns the file of each replica that has one. Some settings change without `apply`, so those can differ from the base.
+    pub fn download_replica_texts(&self) -> Vec<String> {
         let replicas = Vec::from_iter(self.views.iter().filter(|view| view.node.kind == NodeKind::Replica));
         let download_text = |view: &&NodeView| view.download_file().ok().map(|file| file.text);
         map_in_parallel(&replicas, CLIENT_THREAD_COUNT, download_text).into_iter().flatten().collect()

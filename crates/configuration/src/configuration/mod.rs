@@ -5,6 +5,7 @@ mod flight_recorder;
 pub mod layout;
 mod loading;
 mod nodes;
+pub(crate) mod parameters;
 mod placeholder;
 mod placement;
 pub mod plan;
@@ -216,6 +217,8 @@ impl Configuration {
         } else {
             sites::assign_parameters(&program, &table, requests, &sites)?
         };
+        let program =
+            program.with_initial_trips(plan.descriptors.iter().flat_map(|it| it.initial_trips.iter().copied()));
         let mut registration = registration.clone();
         registration.program = program.clone();
         let planned_timing = plan.get_program().get_timing();

@@ -96,7 +96,16 @@ pub fn create_initial_plan(
         shard,
         program: program.clone(),
         predecessors: Vec::new(),
+        initial_trips: Default::default(),
     };
     let descriptors = shards.into_iter().map(create_descriptor).collect();
-    Ok(Plan { generation: 0, source_hash: 0, node_ids, next_ids, descriptors })
+    Ok(Plan {
+        generation: 0,
+        source_hash: 0,
+        node_ids,
+        next_ids,
+        parameters_hash: None,
+        removed_names: None,
+        descriptors,
+    })
 }

@@ -5,7 +5,7 @@ use quorumloop_controller::{ControllerIdentity, Program};
 use quorumloop_engine::{CHECKPOINT_VERSION, Layout, Predecessor, Shard, Sites, Timing, hash_state};
 use quorumloop_wire::{ClusterId, Digest, Keyring, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use toml_edit::DocumentMut;
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop descriptor 1";
@@ -51,6 +51,9 @@ pub struct Descriptor {
     pub program: ShardProgram,
     /// Kept until a later `apply` finds that 3 members have saved a certificate of each loop under this descriptor.
     pub predecessors: Vec<Predecessor>,
+    /// The loops whose initial state is an operator's trip, because their equipment may have had one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub initial_trips: BTreeSet<LoopId>,
 }
 
 impl Descriptor {
@@ -79,6 +82,12 @@ pub struct Plan {
     /// By name. A replica that holds no shard has none.
     pub node_ids: BTreeMap<String, NodeId>,
     pub next_ids: NextIds,
+    /// Of the parameter values of all loops when the file was applied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parameters_hash: Option<u64>,
+    /// The `SITE/NAME` of each removed loop whose name no loop has. See [`Self::find_removed_names`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removed_names: Option<BTreeSet<String>>,
     /// In loop order; never empty.
     #[serde(skip)]
     pub descriptors: Vec<Descriptor>,
@@ -143,7 +152,8 @@ impl AppliedTable {
             |json: String| SignedJson { signature: signer.as_ref().map_or(Vec::new(), |sign| sign(&json)), json };
         let shard = plan.descriptors.iter().map(|descriptor| Ok(sign_json(serde_json::to_string(descriptor)?)));
         let shard = shard.collect::<Result<Vec<_>>>()?;
-        let plan = Plan { descriptors: Vec::new(), node_ids: plan.node_ids.clone(), ..*plan };
+        let (node_ids, removed_names) = (plan.node_ids.clone(), plan.removed_names.clone());
+        let plan = Plan { descriptors: Vec::new(), node_ids, removed_names, ..*plan };
         let header = PlanHeader { plan, descriptors_digest: digest_descriptors(&shard) };
         Ok(Self { plan: sign_json(serde_json::to_string(&header)?), shard })
     }
@@ -205,9 +215,9 @@ impl Plan {
     /// Checks what [`quorumloop_engine::Cluster::new`] does not, and what is used before that.
     fn check_descriptors(&self) -> Result<()> {
         ensure!(!self.descriptors.is_empty(), "it has no descriptor");
-        let (node_ids, mut loop_id_end) = (std::collections::BTreeSet::from_iter(self.node_ids.values()), 0);
+        let (node_ids, mut loop_id_end) = (BTreeSet::from_iter(self.node_ids.values()), 0);
         ensure!(node_ids.len() == self.node_ids.len(), "two nodes have the same id");
-        for Descriptor { shard, sites, program, predecessors } in &self.descriptors {
+        for Descriptor { shard, sites, program, predecessors, .. } in &self.descriptors {
             let device_loops = shard.devices.iter().flat_map(|device| device.loops.clone());
             let is_valid = std::mem::replace(&mut loop_id_end, shard.loops.end) <= shard.loops.start
                 && sites.get_names().map(|(loop_id, _)| loop_id).eq(shard.loops.clone())
@@ -227,6 +237,12 @@ impl Plan {
 
     pub fn list_sites(&self) -> Sites {
         self.descriptors.iter().flat_map(|descriptor| descriptor.sites.get_names()).collect()
+    }
+
+    /// Returns `None` if a release that kept no names has removed loops. Any name may then be that of a removed loop.
+    pub fn find_removed_names(&self) -> Option<BTreeSet<String>> {
+        let has_all_loops = || self.list_sites().get_names().count() == self.next_ids.r#loop as usize;
+        self.removed_names.clone().or_else(|| has_all_loops().then(BTreeSet::new))
     }
 
     /// Returns the newest generation in which a shard has changed.

@@ -1,6 +1,7 @@
 //! Plans the generation that follows another. Ids, members and ports stay wherever the file allows it.
 
 use super::file::RootTable;
+use super::parameters::{hash_parameters, list_loop_parameters};
 use super::plan::{Descriptor, NextIds, Plan, ShardProgram};
 use super::sites::SiteRequest;
 use anyhow::{Context, Result, bail, ensure};
@@ -122,6 +123,11 @@ impl<'a> Planner<'a> {
                     ensure!(
                         is_free,
                         "cannot rename {former}: the file must have {name}, and no loop may have that name yet"
+                    );
+                    ensure!(
+                        !self.base.removed_names.as_ref().is_some_and(|names| names.contains(&name.to_string())),
+                        "cannot rename {former}: {name} is the name of a removed loop, whose equipment may be tripped. \
+                         Choose another name, or remove {former} and add {name}"
                     );
                 }
                 entry.into_iter().for_each(|((_, name), site)| add_loop(loop_id, name, site, Some(descriptor)));
@@ -289,6 +295,36 @@ impl<'a> Planner<'a> {
         Ok(shards)
     }
 
+    /// Returns the loops that start in an operator's trip. A new loop does if it has the name or the actuator node of a removed
+    /// one, because the equipment's former state is unknown.
+    fn list_initial_trips(&self, sites: &Sites, shards: &[Shard]) -> BTreeSet<LoopId> {
+        let (removed_names, mut former_sites) = (self.base.find_removed_names(), HashMap::new());
+        for Descriptor { shard, sites, .. } in &self.base.descriptors {
+            let find_site = |device: &Device| Some((device.actuator, sites.find_name(device.loops.start)?.site_id));
+            former_sites.extend(shard.devices.iter().filter_map(find_site));
+        }
+        let mut loops =
+            BTreeSet::from_iter(self.base.descriptors.iter().flat_map(|it| it.initial_trips.iter().copied()));
+        for device in shards.iter().flat_map(|shard| &shard.devices) {
+            let is_successor = |name: LoopName| {
+                removed_names.as_ref().is_none_or(|names| names.contains(&name.to_string()))
+                    || former_sites.get(&device.actuator).is_some_and(|&site_id| site_id != name.site_id)
+            };
+            let new_loops = device.loops.clone().filter(|&loop_id| loop_id >= self.base.next_ids.r#loop);
+            loops.extend(new_loops.filter(|&loop_id| sites.find_name(loop_id).is_some_and(is_successor)));
+        }
+        loops
+    }
+
+    /// Returns [`Plan::removed_names`] for the loops `sites`.
+    fn list_removed_names(&self, sites: &Sites) -> Option<BTreeSet<String>> {
+        let (mut names, base_sites) = (self.base.find_removed_names()?, self.base.list_sites());
+        let removed_loops = base_sites.get_names().filter(|&(loop_id, _)| sites.find_name(loop_id).is_none());
+        names.extend(removed_loops.map(|(_, name)| name.to_string()));
+        sites.get_names().for_each(|(_, name)| _ = names.remove(&name.to_string()));
+        Some(names)
+    }
+
     /// Returns the plan of the next generation. A shard that is as in the base keeps its own generation.
     pub fn plan_revision(&self, source_hash: u64) -> Result<Plan> {
         let generation = self.base.generation.checked_add(1).context("all generations have been used")?;
@@ -304,10 +340,12 @@ impl<'a> Planner<'a> {
         let shards = self.create_shards(&drafts, &node_ids, next_shard_id)?;
         let used_ids = BTreeSet::from_iter(shards.iter().flat_map(Shard::get_nodes));
         node_ids.retain(|_, id| used_ids.contains(id));
+        let initial_trips = self.list_initial_trips(&sites, &shards);
 
         let create_descriptor = |(shard, draft): (Shard, Draft)| {
             let (sites, program) = (sites.select_loops(shard.loops.clone()), self.program.clone());
-            let mut descriptor = Descriptor { shard, sites, program, predecessors: Vec::new() };
+            let initial_trips = initial_trips.range(shard.loops.clone()).copied().collect();
+            let mut descriptor = Descriptor { shard, sites, program, predecessors: Vec::new(), initial_trips };
             let is_unchanged = |origin: &Descriptor| {
                 (&origin.shard, &origin.sites, &origin.program)
                     == (&descriptor.shard, &descriptor.sites, &descriptor.program)
@@ -332,6 +370,8 @@ impl<'a> Planner<'a> {
             descriptor
         };
         let descriptors = shards.into_iter().zip(drafts).map(create_descriptor).collect();
-        Ok(Plan { generation, source_hash, node_ids, next_ids, descriptors })
+        let parameters_hash = Some(hash_parameters(&list_loop_parameters(self.table, &sites)));
+        let removed_names = self.list_removed_names(&sites);
+        Ok(Plan { generation, source_hash, node_ids, next_ids, parameters_hash, removed_names, descriptors })
     }
 }

@@ -204,7 +204,7 @@ fn no_device_node_gets_the_loops_of_another_site() {
 }
 
 #[test]
-fn the_plan_lists_a_parameter_that_only_the_replicas_files_have() {
+fn a_parameter_that_only_the_replicas_files_have_is_not_replaced() {
     let mut deployment = Deployment::new(4, 1, 1);
     deployment.apply_file(&ApplyOptions::default()).unwrap();
     let text = deployment.read_text();
@@ -215,10 +215,63 @@ fn the_plan_lists_a_parameter_that_only_the_replicas_files_have() {
     assert_eq!(Vec::from_iter(running.list_differences(&configured).iter().map(|it| it.name)), ["set of parameters"]);
 
     deployment.write_text(&text.replacen("loop_count = 1", "loop_count = 2", 1));
-    let plan = deployment.apply_file(&ApplyOptions { is_dry_run: true, ..Default::default() }).unwrap();
+    let error = deployment.apply_file(&ApplyOptions::default()).unwrap_err();
+    assert!(error.contains("rated_power_kw of site0/0 is 1000 there and unset here"), "{error}");
+    let plan =
+        deployment.apply_file(&ApplyOptions { is_dry_run: true, supersedes: true, ..Default::default() }).unwrap();
     let lines = Vec::from_iter(plan.lines().filter(|line| line.starts_with("  change")));
     assert_eq!(lines, ["  change site site0: parameters.rated_power_kw from 1000 to unset"]);
     assert!(plan.contains("also trips each loop with a command"), "{plan}");
+
+    // Once an `apply` has signed the value, the next may change it.
+    for value in [1000, 2000] {
+        deployment
+            .edit_configuration("loop_count = 2", &format!("loop_count = 2\nparameters.rated_power_kw = {value} #"));
+        deployment.write_text(&deployment.read_text().replace("#\nparameters.rated_power_kw = 1000", "#"));
+        deployment.apply_file(&ApplyOptions::default()).unwrap();
+        (0..4).for_each(|index| store_file(&deployment, &format!("replica{index}")));
+    }
+}
+
+#[test]
+fn a_first_apply_does_not_replace_the_parameters_of_the_replicas() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    let text = deployment.read_text();
+    deployment.edit_configuration("loop_count = 1", "loop_count = 1\nparameters.rated_power_kw = 1000");
+    store_file(&deployment, "replica0");
+    let edited_text = deployment.read_text();
+    let dry_run = &ApplyOptions { is_dry_run: true, ..Default::default() };
+    deployment.write_text(&text);
+    deployment.apply_file(dry_run).expect("one replica may be faulty");
+    deployment.write_text(&edited_text);
+    store_file(&deployment, "replica1");
+    deployment.write_text(&text);
+    assert!(deployment.apply_file(dry_run).unwrap_err().contains("parameters that no `apply` has signed"));
+}
+
+#[test]
+fn only_the_successor_of_a_removed_loop_starts_in_a_trip() {
+    let mut deployment = Deployment::new(4, 1, 3);
+    let mut apply_edit = |old: &str, new: &str, renames: &[(&str, &str)]| {
+        deployment.edit_configuration(old, new);
+        let renames = renames.iter().map(|&(old, new)| (old.into(), new.into())).collect();
+        deployment.apply_file(&create_options(RevisionOptions { renames, ..Default::default() }))?;
+        let cluster = &deployment.configuration.cluster;
+        let is_tripped = |&loop_id: &u32| {
+            let state = &mut vec![0; cluster.settings.state_size];
+            cluster.program.write_initial_state(loop_id, state);
+            cluster.program.get_command_state(state).is_tripped
+        };
+        let names = cluster.get_loops().filter(is_tripped).map(|id| cluster.get_loop_name(id).to_string());
+        Ok::<_, String>(Vec::from_iter(names))
+    };
+    assert_eq!(apply_edit("loop_count = 3", "loops = ['0']", &[]).unwrap(), [""; 0]);
+    assert_eq!(apply_edit("['0']", "['0', 'a']", &[]).unwrap(), [""; 0]);
+    assert_eq!(apply_edit("'a']", "'a', '1', 'b']", &[]).unwrap(), ["site0/1"]);
+    let error = apply_edit("'b']", "'2']", &[("site0/b", "2")]).unwrap_err();
+    assert!(error.contains("site0/2 is the name of a removed loop"), "{error}");
+    assert_eq!(apply_edit("'2']", "'2'] ", &[]).unwrap(), ["site0/1", "site0/2"]);
+    assert_eq!(apply_edit("name = \"site0\"", "name = 'other'", &[]).unwrap().len(), 4);
 }
 
 #[test]
