@@ -21,7 +21,7 @@ pub mod server;
 
 pub use address::Address;
 pub use configuration::{
-    Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, RunningController, Site, TripCondition, layout,
-    plan, read_text, settings, stored,
+    Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, RunningController, Site, TelemetrySettings,
+    TripCondition, layout, plan, read_text, settings, stored,
 };
 pub use replacement::replace_node;

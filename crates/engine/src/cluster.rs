@@ -268,6 +268,7 @@ pub struct Node {
     /// Must be freshly random in every process: it makes the MAC nonces unique.
     pub nonce_seed: u128,
     pub command_mailbox: Arc<CommandMailbox>,
+    pub samples: Arc<crate::SampleQueues>,
     /// [`Self::new`] gives none.
     pub handover: Option<Arc<Handover>>,
     pub start_conditions: Arc<crate::StartConditions>,
@@ -328,6 +329,7 @@ impl Node {
             handover: None,
             saved_timelines: Arc::default(),
             command_mailbox,
+            samples: crate::SampleQueues::new(worker_count).into(),
         })
     }
 

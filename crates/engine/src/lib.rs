@@ -26,6 +26,7 @@ mod record;
 mod replica;
 mod reply_pacer;
 mod roots;
+mod samples;
 mod schedule;
 mod sensor;
 mod simulation_guard;
@@ -59,6 +60,7 @@ pub use record::{
     hash_state,
 };
 pub use replica::{classify_step_error, create_replica_workers};
+pub use samples::{SampleBuffer, SampleHeader, SamplePlan, SampleQueues, is_sample_period};
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;
 pub use start_conditions::StartConditions;

@@ -69,6 +69,8 @@ pub struct RootTable {
     pub recording_budget_mib: Option<u64>,
     #[serde(default)]
     pub flight_recorder: FlightRecorderSettings,
+    #[serde(default)]
+    pub telemetry: crate::TelemetrySettings,
     pub checkpoint_interval_ms: Option<u64>,
     /// Holds the last setpoints through a few misses, which spares the equipment a full step for each. It is off because the
     /// promise is a safe default from the first miss. Turn it on if such a step harms more than a short time without

@@ -13,6 +13,7 @@ pub(crate) mod revision;
 pub mod settings;
 mod sites;
 pub mod stored;
+mod telemetry;
 
 use anyhow::{Context, Result, bail, ensure};
 pub(crate) use file::DEFAULT_DATA_DIRECTORY;
@@ -36,6 +37,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+pub use telemetry::TelemetrySettings;
 
 pub(crate) const DEFAULT_RECORDING_BUDGET_MIB: u64 = 1024;
 
@@ -68,6 +70,8 @@ pub struct Configuration {
     pub recording_budget_mib: u64,
     /// When a node saves the recording of an incident.
     pub flight_recorder: FlightRecorderSettings,
+    /// What a replica keeps in its history.
+    pub telemetry: TelemetrySettings,
     /// `None` derives it from the size of the checkpoints.
     pub checkpoint_interval: Option<Duration>,
     /// The `controller_library` has not been loaded.
@@ -198,6 +202,7 @@ impl Configuration {
         let step_timeout = convert_step_timeout(table.step_timeout_us)?;
         let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
         check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
+        table.telemetry.check_values(&registration.program)?;
         table.flight_recorder.check_values(registration.program.get_description())?;
         table
             .checkpoint_interval_ms
@@ -252,6 +257,7 @@ impl Configuration {
             operator_public_key: table.operator_public_key,
             recording_budget_mib,
             flight_recorder: table.flight_recorder,
+            telemetry: table.telemetry,
             checkpoint_interval: table.checkpoint_interval_ms.map(Duration::from_millis),
             has_placeholder: false,
             plan: plan.into(),

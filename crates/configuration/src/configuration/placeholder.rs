@@ -108,7 +108,7 @@ impl Configuration {
         path: &Path,
         registration: &Registration,
     ) -> Result<Self> {
-        (table.ride_through, table.flight_recorder) = Default::default();
+        (table.ride_through, table.flight_recorder, table.telemetry) = Default::default();
         table.ignores_parameters = true;
         Ok(Self { has_placeholder: true, ..Self::convert_table(table, text, path, registration)? })
     }

@@ -220,6 +220,7 @@ impl SettingsFile {
     pub fn merge_reloadable_settings(&self, revision: &Self, node: &NodeConfiguration) -> Result<String> {
         let mut root = self.root.clone();
         copy_keys(&revision.root, &mut root, list_reloadable_keys(node.kind));
+        copy_keys(&revision.root, &mut root, &["telemetry"]);
         // Only turning the recording on or off needs a restart.
         if self.get_recording_budget_mib() > 0 && revision.get_recording_budget_mib() > 0 {
             copy_keys(&revision.root, &mut root, &[RECORDING_BUDGET_KEY]);

@@ -2,7 +2,7 @@
 
 use super::outbox::Outbox;
 use crate::constants::RECORDED_CHECKPOINT_STRIDE;
-use crate::{BlockWriter, Cluster, Decision, Node, Record, Shard, StartConditions, hash_state};
+use crate::{BlockWriter, Cluster, Decision, Node, Record, SampleQueues, Shard, StartConditions, hash_state};
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet};
 use quorumloop_wire::{
     Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats, hash_frame, truncate_digest,
@@ -17,6 +17,7 @@ pub struct VisitEffects<'a> {
     shard: &'a Shard,
     cluster: &'a Cluster,
     start_conditions: &'a StartConditions,
+    samples: &'a SampleQueues,
     /// Loops that have executed a slot whose setpoints must be signed.
     pub outputs: LoopSet,
 }
@@ -29,6 +30,7 @@ impl<'a> VisitEffects<'a> {
             shard,
             cluster: &node.cluster,
             start_conditions: &node.start_conditions,
+            samples: &node.samples,
             outputs: LoopSet::EMPTY,
         }
     }
@@ -96,6 +98,11 @@ impl Effects for VisitEffects<'_> {
         let loop_index = self.shard.find_loop_index(execution.loop_id).expect("the loop belongs to the visited shard");
         self.outputs.set_member(loop_index, execution.is_output);
         self.block.push_record(&Record::Decision(describe_execution(execution, &mut self.outbox.scratch)));
+        let (timing, period) = (self.cluster.settings.timing, execution.input.period);
+        if self.samples.is_due(period, timing) {
+            let position = (self.shard.id.into(), execution.loop_id, period);
+            self.samples.record_sample((&self.cluster.program, timing), position, execution.state, execution.setpoints);
+        }
         if let Some(evidence) = execution.evidence {
             let ages = self.cluster.program.get_channel_ages(execution.state);
             let ages = if ages.iter().fold(0, |bits, byte| bits | byte) == 0 { &[] } else { ages };
