@@ -238,6 +238,7 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
             .collect(),
         shards: cluster.shards.clone(),
         sites: Some(cluster.get_sites().clone()),
+        revisions: Vec::new(),
         parameters: cluster.list_parameter_values(),
         alternative_keys: alternative_keys.clone(),
         incident: part.describe_incident(),

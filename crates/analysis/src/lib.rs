@@ -9,6 +9,7 @@ pub mod recorded_controller;
 mod recorder;
 pub mod replay;
 pub mod report;
+mod revisions;
 mod summary;
 mod timed_load;
 pub mod utc_time;

@@ -1,12 +1,13 @@
 //! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
 
 use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
+use crate::revisions::append_added_shards;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, ParameterValues, ProfileBuilder, Registration, Registry};
 use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, LOOP_ID_END_MAX, Shard, Sites, place_devices};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_files::recording;
-use quorumloop_scenario::{Scenario, get_replica_node};
+use quorumloop_scenario::{Revision, Scenario, get_replica_node};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -73,14 +74,18 @@ fn get_default_shard_size() -> usize {
 }
 
 /// What a scenario cannot say about a recording that was merged from deployed nodes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Deployment {
     /// By node id.
     pub node_names: Vec<String>,
+    /// Those of all generations, each as it was first described.
     #[serde(deserialize_with = "deserialize_shards")]
     pub shards: Vec<Shard>,
     /// Version 1 has none.
     pub sites: Option<Sites>,
+    /// The changes after the oldest generation that a node has recorded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revisions: Vec<Revision>,
     /// The values that differ from the defaults, and the loops that have them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub parameters: Vec<(ParameterValues, Vec<LoopId>)>,
@@ -137,6 +142,7 @@ impl From<&NodeKeys> for PublicKey {
 pub struct Setup {
     pub manifest: Manifest,
     pub scenario: Arc<Scenario>,
+    /// With the shards and the loops of all generations.
     pub cluster: Arc<Cluster>,
     pub registration: Registration,
     pub controller_match: ControllerMatch,
@@ -235,6 +241,7 @@ impl Setup {
             &manifest.scenario_directory,
             registry,
         )?;
+        ensure!(scenario.changes.is_empty(), "the nodes of a scenario cannot follow a [[change]] yet");
         let fingerprint = scenario.registration.program.get_fingerprint();
         ensure!(
             fingerprint.to_be_bytes() == manifest.controller_fingerprint,
@@ -284,7 +291,14 @@ impl Setup {
         let shards = match &manifest.deployment {
             Some(deployment) => deployment.shards.clone(),
             None => {
-                place_devices(&scenario.list_devices(), manifest.shard_size, manifest.shard_count_min, &replica_nodes)
+                let mut shards = place_devices(
+                    &scenario.list_devices(),
+                    manifest.shard_size,
+                    manifest.shard_count_min,
+                    &replica_nodes,
+                );
+                append_added_shards(&mut shards, &scenario, manifest.shard_size, &replica_nodes)?;
+                shards
             }
         };
         ensure!(
@@ -313,6 +327,8 @@ impl Setup {
             }
             None => cluster,
         };
-        Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration, controller_match })
+        let setup =
+            Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration, controller_match };
+        setup.check_revisions().map(|()| setup)
     }
 }

@@ -386,7 +386,8 @@ fn check_entries(
             }
             let ignored_node = exclusions[index].first().map(|&(_, node)| node);
             match entry {
-                Entry::Block { node, .. } | Entry::Process { node, .. } if Some(node) == ignored_node => {}
+                Entry::Block { node, .. } | Entry::Process { node, .. } | Entry::Generation { node, .. }
+                    if Some(node) == ignored_node => {}
                 _ => send_entry(entry)?,
             }
         }

@@ -1,11 +1,12 @@
 //! The result of a run, as `report.json` and as a summary. `README.md` defines each key.
 
 use anyhow::{Context, Result};
-use quorumloop_scenario::Scenario;
+use quorumloop_scenario::{Revision, Scenario};
 use quorumloop_wire::{LoopId, Period};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 pub const FILE_NAME: &str = "report.json";
@@ -39,6 +40,8 @@ pub struct Report {
     #[serde(default)]
     pub late_count: u64,
     pub timed_load: Option<TimedLoad>,
+    #[serde(default)]
+    pub changes: Vec<ChangeReport>,
     pub stale_input_count: u64,
     pub stale_ppm: f64,
     /// On the loops whose sensors and sensor links have no fault in the scenario.
@@ -112,6 +115,23 @@ pub struct TimedLoad {
     pub resumption_periods: Option<Period>,
     /// From the end of the load to the end of the last missed period, whatever its cause; 0 if none is later.
     pub recovery_periods: Period,
+}
+
+/// A new generation of the descriptors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeReport {
+    pub revision: Revision,
+    /// By name, for each node that had recorded an earlier generation: the period in which it got this one.
+    pub arrival_periods: BTreeMap<String, Period>,
+    /// The period by which every added loop had had a setpoint.
+    pub start_period: Option<Period>,
+}
+
+impl ChangeReport {
+    /// From the first node's to the last node's.
+    pub fn find_arrival_periods(&self) -> Option<RangeInclusive<Period>> {
+        Some(*self.arrival_periods.values().min()?..=*self.arrival_periods.values().max()?)
+    }
 }
 
 /// The steps from the tick to the application. Each lasts from the end of the one before.
@@ -244,18 +264,22 @@ pub enum Check {
     RejoinTime,
     RecoveryTime,
     StallAlarm,
+    RemovedLoop,
+    NewLoopCommand,
+    UntouchedLoop,
+    StartTime,
 }
 
 impl Check {
     pub fn get_promise(self) -> u8 {
         use Check::*;
         match self {
-            VoteSignature | VoteQuorum | DecidedOutput => 1,
+            VoteSignature | VoteQuorum | DecidedOutput | RemovedLoop => 1,
             Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | StaleFeedback | Reexecution | EpochOrigin
-            | CommandLost => 2,
+            | CommandLost | NewLoopCommand => 2,
             PeriodOrder => 3,
-            Deadline | MissSignal | SafeDefault | UnexplainedMiss | Overload => 4,
-            Certificate | VoteBeforeRejoin | RejoinTime | RecoveryTime | StallAlarm => 5,
+            Deadline | MissSignal | SafeDefault | UnexplainedMiss | Overload | UntouchedLoop => 4,
+            Certificate | VoteBeforeRejoin | RejoinTime | RecoveryTime | StallAlarm | StartTime => 5,
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Formats a report for a terminal.
 
-use crate::report::{Latency, Report};
+use crate::report::{ChangeReport, Latency, Report};
 use crate::verdict::Verdict;
+use quorumloop_scenario::Revision;
 use serde::Serialize;
 use std::fmt;
 
@@ -12,6 +13,24 @@ fn format_counts(counts: &impl Serialize) -> String {
     let object = serde_json::to_value(counts).unwrap_or_default();
     let pairs = object.as_object().into_iter().flatten();
     pairs.map(|(name, count)| format!("{name} {count}")).collect::<Vec<_>>().join(", ")
+}
+
+fn format_changes(changes: &[ChangeReport]) -> String {
+    if changes.is_empty() {
+        return String::new();
+    }
+    let count_loops =
+        |count: fn(&Revision) -> usize| changes.iter().map(|change| count(&change.revision)).sum::<usize>();
+    let measure_start = |change: &ChangeReport| Some(change.start_period? - change.find_arrival_periods()?.start());
+    let start_periods_max = changes.iter().filter_map(measure_start).max();
+    format!(
+        "{}; loops added {}, removed {}, renamed {}{}",
+        changes.len(),
+        count_loops(|revision| revision.added_loops.len()),
+        count_loops(|revision| revision.removed_loops.len()),
+        count_loops(|revision| revision.renamed_loops.len()),
+        start_periods_max.map_or(String::new(), |count| format!("; longest start {count} periods"))
+    )
 }
 
 impl fmt::Display for Report {
@@ -35,6 +54,7 @@ impl fmt::Display for Report {
             ),
             ("causes", format_counts(&self.miss_causes)),
             ("timed load", self.timed_load.map_or(String::new(), |load| load.to_string())),
+            ("changes", format_changes(&self.changes)),
             ("stale", format!("{stale_input_count} inputs ({stale_ppm:.1} ppm)")),
             ("latency", format!("p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")),
             ("sensors", sensor_delay.unwrap_or_default()),

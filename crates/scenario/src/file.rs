@@ -1,5 +1,6 @@
 //! Parses and validates a scenario file. Every error names the key and its value.
 
+use crate::changes::ChangeTable;
 use crate::commands::{CommandTable, TripTable};
 use crate::events::EventTable;
 use crate::faults::{FaultTable, end_faults_at_restarts};
@@ -76,6 +77,7 @@ struct ScenarioTable {
     command: Vec<CommandTable>,
     trip: Vec<TripTable>,
     reset: Vec<TripTable>,
+    change: Vec<ChangeTable>,
     load: Vec<LoadTable>,
     event: Vec<EventTable>,
     fault: Vec<FaultTable>,
@@ -120,6 +122,7 @@ impl Default for ScenarioTable {
             command: Vec::new(),
             trip: Vec::new(),
             reset: Vec::new(),
+            change: Vec::new(),
             load: Vec::new(),
             event: Vec::new(),
             fault: Vec::new(),
@@ -243,11 +246,14 @@ impl Scenario {
             ride_through: None,
             latch_resets: Vec::new(),
             commands: Vec::new(),
+            initial_counts: (table.loop_count, table.device_count),
+            changes: Vec::new(),
             loads: Vec::new(),
             events: Vec::new(),
             faults: Vec::new(),
             has_random_faults: table.random_faults.is_some(),
         };
+        scenario.convert_changes(table.change, [LOOP_COUNT_MAX, DEVICE_COUNT_MAX])?;
         scenario.loads = convert_tables("load", table.load, |load| scenario.convert_load(load))?;
         let reads_traces = matches!(access, Access::Files(_));
         scenario.events = convert_tables("event", table.event, |event| scenario.convert_event(event, reads_traces))?;

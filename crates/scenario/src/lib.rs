@@ -1,5 +1,6 @@
 //! A validated scenario: the load, the grid events and the faults of one run. `docs/scenarios.md` describes the file.
 
+mod changes;
 mod commands;
 mod events;
 mod faults;
@@ -10,6 +11,7 @@ mod random_faults;
 mod ranges;
 mod scheduled_command;
 
+pub use changes::{Change, Revision};
 pub use file::ScenarioError;
 pub use loops::Loops;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
@@ -37,7 +39,10 @@ pub struct Scenario {
     pub directory: PathBuf,
     pub seed: u64,
     pub duration: Time,
+    /// With those that `changes` add, like `device_count`.
     pub loop_count: usize,
+    /// The loops and the devices at the start.
+    pub initial_counts: (usize, usize),
     pub timing: Timing,
     /// The name of `registration`.
     pub controller: String,
@@ -77,6 +82,8 @@ pub struct Scenario {
     pub latch_resets: Vec<Time>,
     /// In order of their activation.
     pub commands: Vec<ScheduledCommand>,
+    /// In order. Each makes the next generation.
+    pub changes: Vec<Change>,
     pub loads: Vec<Load>,
     pub events: Vec<Event>,
     /// In order of their start.

@@ -3,6 +3,7 @@
 use crate::Scenario;
 use quorumloop_engine::{Device, Role, split_evenly};
 use quorumloop_wire::{LoopId, NodeId};
+use std::ops::Range;
 
 /// The nodes of device 0. Those of further devices follow the replicas, as in a deployment.
 pub const SENSOR_NODE: NodeId = 0;
@@ -51,7 +52,9 @@ impl Scenario {
     }
 
     fn get_device_index(&self, loop_id: LoopId) -> usize {
-        ((loop_id as usize + 1) * self.device_count - 1) / self.loop_count
+        let (loop_count, device_count) = self.initial_counts;
+        let added_to = self.find_adding_change(loop_id).map(|change| change.device_index);
+        added_to.unwrap_or(((loop_id as usize + 1) * device_count - 1) / loop_count)
     }
 
     /// The first sensor node and the first actuator node of a loop.
@@ -83,16 +86,18 @@ impl Scenario {
         Some((if index % 2 == 0 { Role::Sensor } else { Role::Actuator }, index / 2))
     }
 
-    pub fn list_devices(&self) -> Vec<Device> {
+    pub fn create_device(&self, index: usize, loops: Range<LoopId>) -> Device {
         let source_count = self.registration.program.get_description().sources.len();
-        let loops = split_evenly(self.loop_count, self.device_count).map(|loops| loops.start as _..loops.end as _);
-        let create_device = |(index, loops)| {
-            let [sensor, actuator] = self.get_device_nodes(index);
-            let [second_sensor, second_actuator] = self.find_second_nodes(index);
-            let second_sources = second_sensor.map_or(Vec::new(), |_| vec![second_sensor; source_count]);
-            Device { loops, sources: vec![sensor; source_count], actuator, second_sources, second_actuator }
-        };
-        loops.enumerate().map(create_device).collect()
+        let [sensor, actuator] = self.get_device_nodes(index);
+        let [second_sensor, second_actuator] = self.find_second_nodes(index);
+        let second_sources = second_sensor.map_or(Vec::new(), |_| vec![second_sensor; source_count]);
+        Device { loops, sources: vec![sensor; source_count], actuator, second_sources, second_actuator }
+    }
+
+    /// Those at the start.
+    pub fn list_devices(&self) -> Vec<Device> {
+        let loops = split_evenly(self.initial_counts.0, self.initial_counts.1).enumerate();
+        loops.map(|(index, loops)| self.create_device(index, loops.start as _..loops.end as _)).collect()
     }
 
     pub fn get_node_name(&self, node_id: NodeId) -> String {

@@ -6,7 +6,7 @@ use quorumloop_engine::{Block, Clock};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_scenario::FaultKind;
 use quorumloop_wire::{NodeId, Period, ShardId, Time};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Keeps sums of times from overflowing.
@@ -57,6 +57,10 @@ pub struct Coverage {
     pub usage: Option<Usage>,
     pub lost_block_count: u64,
     pub disk_alarm_nodes: BTreeSet<NodeId>,
+    /// The newest that each node has had.
+    generations: BTreeMap<NodeId, u32>,
+    /// By generation: when it first reached each node that had recorded an earlier one.
+    pub arrival_times: BTreeMap<u32, BTreeMap<NodeId, Time>>,
 }
 
 impl Coverage {
@@ -70,6 +74,8 @@ impl Coverage {
             usage: None,
             lost_block_count: 0,
             disk_alarm_nodes: BTreeSet::new(),
+            generations: BTreeMap::new(),
+            arrival_times: BTreeMap::new(),
         })
     }
 
@@ -94,7 +100,17 @@ impl Coverage {
                 self.check_role(node, shard)?;
                 self.lost_block_count = self.lost_block_count.saturating_add(block_count);
             }
-            Entry::Generation { at, .. } => self.note_time(at)?,
+            Entry::Generation { node, generation, at } => {
+                self.note_time(at)?;
+                let newest = self.generations.entry(node).or_insert(generation);
+                let is_reached = |number: &u32| (*newest < *number) && *number <= generation;
+                if *newest < generation {
+                    for number in self.setup.get_revisions().map(|revision| revision.generation).filter(is_reached) {
+                        self.arrival_times.entry(number).or_default().insert(node, at);
+                    }
+                    *newest = generation;
+                }
+            }
             Entry::End(usage) => self.usage = Some(usage),
         }
         Ok(())

@@ -48,7 +48,7 @@ pub struct History {
     /// Periods of the first and the last decided slot of any epoch.
     decided_periods: Option<(Period, Period)>,
     capacity: usize,
-    has_healthy_sensors: bool,
+    pub has_healthy_sensors: bool,
 }
 
 impl History {

@@ -5,6 +5,7 @@ use super::condition::Condition;
 use super::faults::FaultCursor;
 use super::findings::Context;
 use super::injected_delays::InjectedDelays;
+use super::lifetime::{Lifetime, Phase};
 use super::probe::Miss;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
 use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, SENSOR_ROLE, get_device_role};
@@ -47,6 +48,8 @@ pub struct Liveness {
     is_down: [bool; ROLE_COUNT],
     /// The last period that a stopped sensor node affects.
     sensor_down_until: Period,
+    /// The last period in which an interruption is attributed to a new generation.
+    changed_until: Period,
 }
 
 /// The loads under which a step that starts in `period`, from time 0, takes longer than a period. Its record may never come.
@@ -84,6 +87,7 @@ impl Liveness {
             injected_delays: InjectedDelays::default(),
             is_down: [false; _],
             sensor_down_until: 0,
+            changed_until: Period::MIN,
         }
     }
 
@@ -130,16 +134,21 @@ impl Liveness {
         }
     }
 
-    /// Call once for each period, in order.
+    /// Call once for each period, in order. `lifetimes` are those of the whole shard. Returns the number of misses.
     pub fn check_period(
         &mut self,
         setup: &Setup,
         shard: &Shard,
         period: Period,
         facts: &PeriodFacts,
+        lifetimes: &mut [Lifetime],
         context: &mut Context,
-    ) {
+    ) -> u64 {
         self.update_conditions(setup, shard, period, facts);
+        if facts.has_new_generation {
+            self.changed_until = period + RECOVERY_PERIODS_MAX;
+        }
+        let mut missed_count = 0;
         let mut evidence = facts.timing_evidence.unite_evidence(facts.device_evidence[self.device_index]);
         let overlong_loads = select_overlong_loads(&setup.scenario, period - self.first_period);
         if overlong_loads.clone().next().is_some() {
@@ -151,6 +160,12 @@ impl Liveness {
         let late_hops = Some(evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
         for (index, loop_id) in shard.loops.clone().enumerate() {
             let shard_index = self.first_index + index;
+            let lifetime = &mut lifetimes[shard_index];
+            let phase = lifetime.follow_application(period, facts.applied.contains(shard_index), context.statistics);
+            if period >= lifetime.periods.end {
+                lifetime.leave_out_period(loop_id, period, context.statistics);
+                continue;
+            }
             let select = |sets| select_loop(sets, shard_index);
             let mut condition = self.loops[index].condition;
             select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
@@ -175,6 +190,7 @@ impl Liveness {
             }
             let loop_period = LoopPeriod {
                 period,
+                phase,
                 condition,
                 outputs: select(&facts.outputs),
                 restarts: select(&facts.restarts),
@@ -199,6 +215,21 @@ impl Liveness {
             if external_delays.find_cause(suspects).is_some() {
                 state.excused_until = period + ASYNCHRONY_PERIODS;
             }
+            let is_overdue = phase == Phase::Starting && lifetime.is_start_overdue(period);
+            if phase == Phase::Absent || phase == Phase::Starting && !is_overdue {
+                if phase == Phase::Starting && !facts.signalled.contains(shard_index) && !self.is_down[ACTUATOR_ROLE] {
+                    context.report_absence(Check::MissSignal, period, format_args!("not signalled during the start"));
+                }
+                lifetime.leave_out_period(loop_id, period, context.statistics);
+                continue;
+            }
+            if period <= self.changed_until && state.recovery.is_undisturbed(&loop_period) {
+                for replica in select(&facts.installations).iter() {
+                    let detail =
+                        format_args!("replica {replica} had to replace its state after a change of other loops");
+                    context.report_absence(Check::UntouchedLoop, period, detail);
+                }
+            }
             let late_cause = late_hops.and_then(|hops| hops.find_cause(suspects));
             context.statistics.late_count += u64::from(late_cause.is_some());
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
@@ -213,6 +244,8 @@ impl Liveness {
                 context.statistics.count_unrecorded_periods(period..period + 1, 1);
             }
             let is_missed = loop_period.is_missed && !is_unrecorded;
+            missed_count += u64::from(is_missed);
+            context.statistics.applied_count += u64::from(!loop_period.is_missed);
             if !is_missed {
                 (state.consecutive_miss_count, state.step_failure_until) = (0, Period::MIN);
                 state.attributor.note_application(loop_period.outputs);
@@ -226,6 +259,7 @@ impl Liveness {
             context.statistics.inconclusive_count += u64::from(miss.is_some_and(has_unknown_origin));
             context.statistics.probe.note_verdict(loop_id, period, miss);
         }
+        missed_count
     }
 
     fn check_miss(
@@ -261,6 +295,11 @@ impl Liveness {
                 context.report_absence(Check::StallAlarm, period, format_args!("the loop is stalled without an alarm"))
             }
             Some(_) => {}
+            None if loop_period.phase == Phase::Starting => {
+                let detail =
+                    format_args!("a new loop has no setpoint {RECOVERY_PERIODS_MAX} periods after its nodes got it");
+                context.report_absence(Check::StartTime, period, detail)
+            }
             None if state.recovery.suspects.is_empty()
                 || state.consecutive_miss_count >= RECOVERY_PERIODS_MAX as u64 =>
             {
@@ -272,6 +311,10 @@ impl Liveness {
                 Some(symptom) => {
                     let detail = format_args!("missed in an overload that the scenario does not inject: {symptom}");
                     context.report_absence(Check::Overload, period, detail)
+                }
+                None if period <= self.changed_until => {
+                    let detail = format_args!("missed after a change, with faulty replicas {:?}", condition.faulty);
+                    context.report_absence(Check::UntouchedLoop, period, detail)
                 }
                 None => {
                     let detail = format_args!("missed within all bounds, with faulty replicas {:?}", condition.faulty);

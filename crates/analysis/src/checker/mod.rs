@@ -17,6 +17,7 @@ mod frames;
 mod history;
 mod injected_delays;
 mod late_hops;
+mod lifetime;
 mod liveness;
 mod node_state;
 mod outcome;
@@ -70,9 +71,10 @@ impl Checker {
                 self.shard.start_periods(first_period);
                 statistics.time_series.iter_mut().for_each(|time_series| time_series.start_periods(first_period));
             }
-            Entry::Process { node, change, at } => self.shard.note_process_change(node, change, at, statistics),
+            Entry::Process { node, change, at } => self.shard.follow_process(node, change, at, statistics),
+            Entry::Generation { node, generation, at } => self.shard.note_generation(node, generation, at, statistics),
             Entry::Lost { .. } => self.shard.note_lost_blocks(),
-            Entry::Generation { .. } | Entry::End(_) => {}
+            Entry::End(_) => {}
         }
         Ok(())
     }

@@ -43,6 +43,8 @@ pub struct Probe {
     pub steps: Vec<Step>,
     /// One for each checked period, in order, and later than the period's step.
     pub verdicts: Vec<(Period, Option<Miss>)>,
+    /// The last period that has no verdict, because the loop had not started or was removed.
+    pub uncounted_period: Option<Period>,
 }
 
 impl Probe {

@@ -2,6 +2,7 @@
 
 use super::condition::Condition;
 use super::findings::Context;
+use super::lifetime::Phase;
 use super::timing_evidence::{ASYNCHRONY_PERIODS, TimingEvidence};
 use crate::report::{Check, REJOIN_PERIODS_MAX};
 use quorumloop_engine::Shard;
@@ -16,6 +17,7 @@ const HANDOVER_PERIODS: Period = 4;
 /// What is known about one loop in one period.
 pub struct LoopPeriod {
     pub period: Period,
+    pub phase: Phase,
     pub condition: Condition,
     pub outputs: ReplicaSet,
     pub restarts: ReplicaSet,
@@ -80,6 +82,13 @@ impl Recovery {
         self.outage.is_some()
     }
 
+    /// True if no recent fault, delay or inconsistent input can have left a replica behind.
+    pub fn is_undisturbed(&self, facts: &LoopPeriod) -> bool {
+        self.suspects == ReplicaSet::ALL
+            && !self.is_recovering()
+            && self.disturbed_at < facts.period - ASYNCHRONY_PERIODS
+    }
+
     /// The replicas whose delays say nothing about the correct nodes, if one of them is the faulty one.
     pub fn get_suspects(&self, condition: Condition) -> ReplicaSet {
         if self.suspects.is_empty() { condition.suspects } else { self.suspects }
@@ -140,7 +149,8 @@ impl Recovery {
             return !is_absent;
         }
         let Some(timer) = &mut self.rejoins[replica] else { return false };
-        if condition.suspects.is_empty() || condition.liars.contains(replica) {
+        // A new loop has no state to rejoin from.
+        if facts.phase != Phase::Running || condition.suspects.is_empty() || condition.liars.contains(replica) {
             *timer = Timer { started_at: period, undisturbed_count: 0 };
         }
         context.statistics.rejoin_periods_max = context.statistics.rejoin_periods_max.max(period - timer.started_at);

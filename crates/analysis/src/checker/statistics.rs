@@ -5,12 +5,12 @@ use super::probe::Probe;
 use crate::html::TimeSeries;
 use crate::manifest::Setup;
 use crate::report::{
-    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, HostStalls, Latency, MissCause, MissedPeriod, Report, Stage,
-    TimedLoad, Violation, get_miss_interval_ms,
+    Alarms, Attribution, ChangeReport, Discontinuity, EXAMPLE_COUNT_MAX, HostStalls, Latency, MissCause, MissedPeriod,
+    Report, Stage, TimedLoad, Violation, get_miss_interval_ms,
 };
 use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
-use quorumloop_scenario::Scenario;
+use quorumloop_scenario::{Revision, Scenario};
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -88,6 +88,11 @@ pub struct Statistics {
     pub unrecorded_count: u64,
     /// The loop periods whose numbers an earlier timeline had used.
     pub reused_period_count: u64,
+    /// The loop periods before a new loop's first setpoint and after a removal, and those of them with healthy sensors.
+    pub uncounted_count: u64,
+    pub healthy_uncounted_count: u64,
+    /// By generation: how many of its new loops have had a setpoint, and the absolute period of the last first one.
+    starts: BTreeMap<u32, (usize, Period)>,
     pub early_applied_count: u64,
     pub consecutive_miss_max: u64,
     pub miss_causes: BTreeMap<MissCause, u64>,
@@ -165,6 +170,28 @@ impl Statistics {
         add_examples(&mut self.discontinuities, [discontinuity]);
     }
 
+    pub fn note_start(&mut self, generation: u32, period: Period) {
+        self.add_starts(generation, (1, period));
+    }
+
+    fn add_starts(&mut self, generation: u32, (loop_count, period): (usize, Period)) {
+        let starts = self.starts.entry(generation).or_default();
+        *starts = (starts.0 + loop_count, starts.1.max(period));
+    }
+
+    fn list_changes(&self, setup: &Setup, coverage: &Coverage) -> Vec<ChangeReport> {
+        let first_period = coverage.scheduled_periods.start;
+        let create_report = |revision: &Revision| {
+            let times = coverage.arrival_times.get(&revision.generation).into_iter().flatten();
+            let arrivals = times
+                .map(|(&node, &at)| (setup.get_node_name(node), setup.scenario.timing.get_period(at) - first_period));
+            let starts = self.starts.get(&revision.generation).filter(|starts| starts.0 == revision.added_loops.len());
+            let start_period = starts.map(|&(_, period)| period - first_period);
+            ChangeReport { revision: revision.clone(), arrival_periods: arrivals.collect(), start_period }
+        };
+        setup.get_revisions().map(create_report).collect()
+    }
+
     pub fn merge_statistics(mut self, other: Self) -> Self {
         self.time_series.iter_mut().zip(other.time_series).for_each(|(sum, part)| sum.merge_series(part));
         self.latency.merge_latencies(other.latency);
@@ -172,6 +199,9 @@ impl Statistics {
         self.applied_count += other.applied_count;
         self.unrecorded_count += other.unrecorded_count;
         self.reused_period_count += other.reused_period_count;
+        self.uncounted_count += other.uncounted_count;
+        self.healthy_uncounted_count += other.healthy_uncounted_count;
+        other.starts.into_iter().for_each(|(generation, starts)| self.add_starts(generation, starts));
         self.early_applied_count += other.early_applied_count;
         self.consecutive_miss_max = self.consecutive_miss_max.max(other.consecutive_miss_max);
         add_counts(&mut self.miss_causes, other.miss_causes);
@@ -207,13 +237,15 @@ impl Statistics {
         self.stage_latencies.iter_mut().chain([&mut self.latency]).for_each(Durations::flush_run);
         let (periods, usage) = (coverage.get_checked_periods(), coverage.usage.unwrap_or_default());
         let (loop_count, period_count) = (setup.scenario.loop_count, periods.end - periods.start);
-        let loop_period_count = loop_count as u64 * period_count as u64 + self.reused_period_count;
+        let loop_period_count =
+            loop_count as u64 * period_count as u64 + self.reused_period_count - self.uncounted_count;
+        let changes = self.list_changes(setup, coverage);
         let missed_count = self.miss_causes.values().sum();
         self.violations.iter_mut().for_each(|violation| violation.period -= periods.start);
         self.discontinuities.iter_mut().for_each(|discontinuity| discontinuity.period -= periods.start);
         let attribution = self.miss_attribution.into_iter();
         let missed_periods = self.missed_periods.into_iter().take(MISSED_PERIOD_COUNT_MAX);
-        let healthy_loop_period_count = self.healthy_loop_count * period_count as u64;
+        let healthy_loop_period_count = self.healthy_loop_count * period_count as u64 - self.healthy_uncounted_count;
         let report = Report {
             loop_count,
             sensor_delay_us: setup.scenario.timing.sensor_delay_ns as f64 / 1e3,
@@ -228,6 +260,7 @@ impl Statistics {
             miss_causes: self.miss_causes,
             late_count: self.late_count,
             timed_load: None,
+            changes,
             stale_input_count: self.stale_input_count,
             stale_ppm: divide_counts(self.stale_input_count * 1_000_000, loop_period_count),
             healthy_stale_input_count: self.healthy_stale_input_count,

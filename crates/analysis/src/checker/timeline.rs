@@ -26,6 +26,10 @@ pub struct PeriodFacts {
     /// The actuator stored the replica's vote.
     pub votes: [LoopSet; REPLICA_COUNT],
     pub restarts: [LoopSet; REPLICA_COUNT],
+    /// The replica replaced its state by a certificate's.
+    pub installations: [LoopSet; REPLICA_COUNT],
+    /// One of the running nodes got another generation.
+    pub has_new_generation: bool,
     pub failed_steps: [LoopSet; REPLICA_COUNT],
     /// One of the failures is a crash or a timeout, after which the replica restarts the loop.
     pub aborted_steps: LoopSet,
@@ -59,6 +63,8 @@ impl Default for PeriodFacts {
             outputs: [LoopSet::EMPTY; _],
             votes: [LoopSet::EMPTY; _],
             restarts: [LoopSet::EMPTY; _],
+            installations: [LoopSet::EMPTY; _],
+            has_new_generation: false,
             failed_steps: [LoopSet::EMPTY; _],
             aborted_steps: LoopSet::EMPTY,
             slow_steps: LoopSet::EMPTY,

@@ -74,6 +74,11 @@ pub enum Line<'a> {
         setpoints: Floats<'a>,
         time_us: i64,
     },
+    Generation {
+        node: String,
+        generation: u32,
+        time_us: i64,
+    },
     Rejoined {
         r#loop: LoopId,
         replica: usize,

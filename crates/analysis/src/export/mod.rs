@@ -19,6 +19,7 @@ use quorumloop_wire::{
     SignedBatch, Time, VerifyingKey, truncate_frame_digest,
 };
 use serde_json::value::to_raw_value;
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
@@ -183,6 +184,7 @@ impl<W: Write> Exporter<'_, W> {
         let shards = &setup.cluster.shards;
         let is_selected = |shard: &Shard| shard.loops.clone().any(|loop_id| self.loops[loop_id as usize].is_some());
         let selection: Vec<_> = shards.iter().map(|shard| is_selected(shard).then_some(shard)).collect();
+        let mut generations = BTreeMap::new();
         while reader.read_chunk(|entry| {
             coverage.note_entry(&entry)?;
             self.printer.periods = coverage.scheduled_periods.clone();
@@ -192,6 +194,13 @@ impl<W: Write> Exporter<'_, W> {
                     .find_shard_index(shard)
                     .and_then(|index| selection[index])
                     .map_or(Ok(()), |shard| self.export_block(shard, node, bytes)),
+                Entry::Generation { node, generation, at }
+                    if generations.insert(node, generation).is_some_and(|previous| previous != generation)
+                        && !self.printer.periods.is_empty() =>
+                {
+                    let (node, time_us) = (setup.get_node_name(node), self.printer.convert_time(at));
+                    Ok(self.printer.print_line(&Line::Generation { node, generation, time_us })?)
+                }
                 _ => Ok(()),
             }
         })? {}

@@ -13,6 +13,13 @@ const NAMED_LOOP_COUNT: usize = 8;
 const OPERATOR_TRIP_INDEX: u32 = u64::BITS;
 const OPERATOR_TRIP_TEXT: &str = "tripped by the operator";
 
+pub fn format_loops<'a>(loop_ids: impl ExactSizeIterator<Item = &'a LoopId>) -> String {
+    let loop_count = loop_ids.len();
+    let named = Vec::from_iter(loop_ids.take(NAMED_LOOP_COUNT).map(LoopId::to_string));
+    let rest = if loop_count > named.len() { format!(" and {} more", loop_count - named.len()) } else { String::new() };
+    format!("{} {}{rest}", if loop_count == 1 { "loop" } else { "loops" }, named.join(", "))
+}
+
 /// By the index of a condition, and then by loop: the first and the last period, from time 0, in which it held.
 #[derive(Default)]
 pub struct ConditionSpans(BTreeMap<u32, BTreeMap<LoopId, RangeInclusive<Period>>>);
@@ -66,13 +73,9 @@ impl ConditionSpans {
                     table {
                         tr { th {} th {} th.number { "from" } th.number { "until" } }
                         @for (first_period, last_period, (text, is_critical), spans) in rows {
-                            @let loop_ids = Vec::from_iter(spans.keys().take(NAMED_LOOP_COUNT).map(LoopId::to_string));
                             tr {
                                 td.alert[is_critical] { (text) }
-                                td {
-                                    (if spans.len() == 1 { "loop " } else { "loops " }) (loop_ids.join(", "))
-                                    @if spans.len() > loop_ids.len() { " and " (spans.len() - loop_ids.len()) " more" }
-                                }
+                                td { (format_loops(spans.keys())) }
                                 td.number { (format_time(first_period)) }
                                 td.number { (format_time(last_period + 1)) }
                             }

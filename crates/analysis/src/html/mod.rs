@@ -1,5 +1,6 @@
 //! `report.html`: one file with inline SVG and no script. `maud` escapes every value, so a user's text stays text.
 
+mod changes;
 pub mod chart;
 mod conditions;
 mod latency;
@@ -60,6 +61,7 @@ fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Mark
             body {
                 (render_header(setup, report, verdict, time_series.get_start_time()))
                 (time_series.conditions.render_table(setup))
+                (changes::render_table(setup, report))
                 (render_figures(report, period_us))
                 (render_violations(report))
                 section {

@@ -82,6 +82,9 @@ impl Results<'_> {
                 self.requested_row = Some(row);
             }
         }
+        if let Some(true_period) = probe.uncounted_period.take() {
+            self.rows.take_row(true_period, None);
+        }
         Ok(())
     }
 }
@@ -96,7 +99,7 @@ impl<'a> Replayer<'a> {
         checker.get_probe().loop_id = Some(loop_id);
         let results = Results {
             rows: RowQueue::new(loop_id, &setup.cluster.settings),
-            summary: Summary::new(loop_id),
+            summary: Summary::new(setup, loop_id),
             csv_file: csv_path.map(|path| CsvFile::create(path, subject)).transpose()?,
             requested_period: period,
             requested_row: None,
@@ -165,7 +168,9 @@ impl<'a> Replayer<'a> {
         let Some(evidence) = self.evidence else { return Ok(Replay { summary, explanation: None }) };
         let row = requested_row.with_context(|| {
             let (period, period_count) = (evidence.period, summary.period_count);
-            format!("period {period} is not in the recording, which has {period_count} periods, counted from 0")
+            let (first_period, changes) = (summary.first_period, summary.changes.join("; "));
+            let changes = if changes.is_empty() { changes } else { format!(" of this loop ({changes})") };
+            format!("period {period} is not in the recording, which has {period_count} periods{changes}, counted from {first_period}")
         })?;
         let explanation = Explanation { subject: self.subject, row: &row, evidence: &evidence }.to_string();
         Ok(Replay { summary, explanation: Some(explanation) })

@@ -2,6 +2,7 @@
 
 use super::rows::Row;
 use crate::checker::Reexecution;
+use crate::manifest::Setup;
 use crate::report::{EXAMPLE_COUNT_MAX, MissCause, get_variant_name};
 use crate::utc_time::UtcTime;
 use quorumloop_wire::{LoopId, Period};
@@ -14,6 +15,9 @@ pub struct Summary {
     pub loop_id: LoopId,
     /// Time 0; `None` in a simulation.
     pub start_time: Option<UtcTime>,
+    /// What the generations did to the loop. It has no periods before its first setpoint and after its removal.
+    pub changes: Vec<String>,
+    pub first_period: Period,
     pub period_count: u64,
     pub missed_count: u64,
     /// Periods of which the actuator has no record.
@@ -42,12 +46,23 @@ pub struct ConditionSpan {
 }
 
 impl Summary {
-    pub(super) fn new(loop_id: LoopId) -> Self {
-        Self { loop_id, ..Self::default() }
+    pub(super) fn new(setup: &Setup, loop_id: LoopId) -> Self {
+        let changes = setup.get_revisions().flat_map(|revision| {
+            let verbs = [
+                revision.added_loops.contains(&loop_id).then(|| "added".into()),
+                revision.renamed_loops.get(&loop_id).map(|name| format!("renamed to {name:?}")),
+                revision.removed_loops.contains(&loop_id).then(|| "removed".into()),
+            ];
+            verbs.into_iter().flatten().map(|verb| format!("{verb} in generation {}", revision.generation))
+        });
+        Self { loop_id, changes: changes.collect(), ..Self::default() }
     }
 
     pub(super) fn note_row(&mut self, row: &Row) {
         let reexecution = row.step.as_ref().map(|step| step.reexecution);
+        if self.period_count == 0 {
+            self.first_period = row.period;
+        }
         self.period_count += 1;
         self.unrecorded_count += u64::from(row.is_unrecorded());
         self.reproduced_count += u64::from(reexecution == Some(Reexecution::Reproduced));
@@ -89,6 +104,9 @@ impl fmt::Display for Summary {
             "loop {loop_id}: {period_count} periods{start}, {missed_count} missed{}",
             unrecorded.unwrap_or_default()
         )?;
+        if !self.changes.is_empty() {
+            writeln!(formatter, "  {}; its first period is {}", self.changes.join("; "), self.first_period)?;
+        }
         let mut unlisted_count = missed_count;
         for (Range { start, end }, cause) in &self.miss_runs {
             let periods =

@@ -20,10 +20,8 @@ fn check_trace(trace: &Trace, missing_nodes: &[NodeId]) -> Report {
     let (loop_count, directory) = (trace.setup.cluster.get_loop_count(), tempfile::tempdir().unwrap());
     let duration_ms = 2 * trace.setup.scenario.get_period_count() as u32;
     let mut manifest = trace.setup.manifest.clone();
-    let (node_names, parameters, alternative_keys, sites, incident, damaged_segments) = Default::default();
     let shards = trace.setup.cluster.shards.clone();
-    manifest.deployment =
-        Some(Deployment { node_names, parameters, shards, sites, alternative_keys, incident, damaged_segments });
+    manifest.deployment = Some(Deployment { shards, ..Deployment::default() });
     (manifest.scenario, manifest.monotonic_offset) = (format_scenario(duration_ms, loop_count, &[]), None);
     manifest.write_to(directory.path()).unwrap();
     let mut writer = RecordingWriter::create(directory.path(), 64).unwrap();

@@ -299,15 +299,7 @@ fn a_late_hop_without_a_measured_stall_is_inconclusive_in_a_deployment() {
     let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
     let trace = plant_late_hop(&trace, MISSED_PERIOD, 1, 500_000);
     let shards = trace.setup.cluster.get_shards_of(0).cloned().collect();
-    let deployment = Deployment {
-        node_names: Vec::new(),
-        shards,
-        sites: None,
-        parameters: Vec::new(),
-        alternative_keys: Vec::new(),
-        incident: None,
-        damaged_segments: Vec::new(),
-    };
+    let deployment = Deployment { shards, ..Deployment::default() };
     let trace = trace.edit_manifest(|manifest| manifest.deployment = Some(deployment));
     assert_eq!(trace.create_report().inconclusive_count, 1);
     let trace = plant_evidence(&trace, MISSED_PERIOD, |_| Record::HostStall { duration: 1_500_000 });

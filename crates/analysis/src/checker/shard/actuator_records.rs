@@ -117,6 +117,7 @@ impl ShardChecker {
             loops.add_member(index);
             (count, early_count) = (count + 1, early_count + u64::from(early_slot.is_some()));
         }
+        self.check_removals(visit, period, loops, statistics);
         if let Some(facts) = self.timeline.find_facts(period - visit.period_shift) {
             facts.applied |= loops;
             statistics.progress.applied_count += count;

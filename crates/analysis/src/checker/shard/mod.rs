@@ -2,6 +2,7 @@
 
 mod actuator_records;
 mod decisions;
+mod generations;
 mod nodes;
 mod pending_votes;
 mod replica_records;
@@ -15,6 +16,7 @@ use super::feedback::{FeedbackCheck, FeedbackLayout};
 use super::findings::{Context, Findings};
 use super::history::History;
 use super::late_hops::LateHops;
+use super::lifetime::Lifetime;
 use super::liveness::Liveness;
 use super::node_state::NodeState;
 use super::replica::ReplicaState;
@@ -27,6 +29,7 @@ use super::timing_evidence::{Delay, TimingEvidence};
 use crate::checker::votes::PendingVote;
 use crate::manifest::Setup;
 use anyhow::{Context as _, Error, Result, anyhow, bail};
+use generations::Generations;
 use quorumloop_engine::{Block, Clock, Item, Record, Shard, Timing};
 use quorumloop_protocol::LoopSet;
 use quorumloop_scenario::{Fault, FaultKind};
@@ -121,6 +124,9 @@ pub struct ShardChecker {
     verifier: SignatureVerifier,
     feedback_layout: FeedbackLayout,
     loops: Vec<LoopState>,
+    /// By loop index.
+    lifetimes: Vec<Lifetime>,
+    generations: Generations,
     /// By role.
     nodes: Vec<NodeState>,
     timeline: Timeline,
@@ -157,7 +163,10 @@ impl ShardChecker {
         let is_step = |fault: &Fault| matches!(fault.kind, FaultKind::ClockOffset(_));
         let knows_deadlines = setup.manifest.has_timeline || !scenario.faults.iter().any(is_step);
         let findings = Findings::new(setup.manifest.monotonic_offset.is_none() || !knows_deadlines);
-        Ok(Self {
+        let generations = Generations::new(setup, shard, role_count);
+        let mut checker = Self {
+            lifetimes: vec![Lifetime::new(generations.adding_generation); shard.loops.len()],
+            generations,
             shard: shard.clone(),
             timing: scenario.timing,
             knows_deadlines,
@@ -181,7 +190,9 @@ impl ShardChecker {
             pending_votes: Vec::new(),
             earlier_evidence: BTreeMap::new(),
             outputs_before_rejoin: LoopSet::EMPTY,
-        })
+        };
+        checker.mark_nodes_without_shard();
+        Ok(checker)
     }
 
     pub fn start_periods(&mut self, first_period: Period) {
@@ -246,6 +257,7 @@ impl ShardChecker {
         let block = Block::parse(bytes)?;
         let role = find_role(&self.shard, node).context("the node has no role in the shard")?;
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
+        self.admit_node(node, role, time, statistics);
         self.advance_time(time, statistics);
         if role < REPLICA_COUNT && !self.pending_votes.is_empty() {
             self.check_pending_votes(role, time, self.nodes[role].created_at.is_some_and(|at| at <= time), statistics);
@@ -321,7 +333,9 @@ impl ShardChecker {
         let skipped_periods = open_periods.start..open_periods.end.min(end_period);
         if !skipped_periods.is_empty() {
             open_periods.start = skipped_periods.end;
-            statistics.count_unrecorded_periods(skipped_periods, self.shard.loops.len() as u64);
+            for lifetime in &mut self.lifetimes {
+                statistics.count_unrecorded_periods(lifetime.skip_periods(&skipped_periods), 1);
+            }
         }
     }
 
@@ -354,14 +368,11 @@ impl ShardChecker {
                 findings,
                 statistics,
             };
-            let earlier_count = context.statistics.unrecorded_count;
+            let mut missed_count = 0;
             for (shard, liveness) in &mut self.liveness {
-                liveness.check_period(setup, shard, period, &facts, context);
+                missed_count += liveness.check_period(setup, shard, period, &facts, &mut self.lifetimes, context);
             }
-            let applied_count = facts.applied.into_iter().count() as u64;
-            context.statistics.applied_count += applied_count;
-            let unrecorded_count = context.statistics.unrecorded_count - earlier_count;
-            if let missed_count @ 1.. = self.shard.loops.len() as u64 - applied_count - unrecorded_count {
+            if missed_count > 0 {
                 context.statistics.count_missed_period(period - context.periods.start, &setup.scenario, missed_count);
             }
         }
@@ -376,6 +387,11 @@ impl ShardChecker {
             let context = &mut self.reporter.open_context(loop_id, statistics);
             state.history.finish_checks(context);
             state.feedback.iter_mut().for_each(|feedback| feedback.finish_checks(context));
+        }
+        for (state, lifetime) in self.loops.iter().zip(&self.lifetimes) {
+            statistics.uncounted_count += lifetime.uncounted_period_count;
+            statistics.healthy_uncounted_count +=
+                lifetime.uncounted_period_count * u64::from(state.history.has_healthy_sensors);
         }
         self.reporter.findings.finish_checks(statistics);
     }

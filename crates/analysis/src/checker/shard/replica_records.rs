@@ -86,7 +86,11 @@ impl ShardChecker {
         match certificate.filter(|certificate| self.verifier.verify_certificate(certificate)) {
             Some(certificate) => {
                 state.commands.check_installation(&certificate, &self.shard.replicas, context);
-                state.history.store_certificate(&certificate, context)
+                state.history.store_certificate(&certificate, context);
+                self.check_inheritance(visit, &certificate, statistics);
+                self.timeline.update_periods(visit.period..=visit.period, |facts| {
+                    facts.installations[replica].add_member(index)
+                });
             }
             // It may have been signed with keys that no recorded configuration has.
             None if is_deployment

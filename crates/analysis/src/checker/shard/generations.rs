@@ -1,0 +1,183 @@
+//! Follows which generation each of a shard's nodes runs. A node without the shard counts as stopped, and one that gets
+//! it as a new process, so all other checks apply to a new shard as they do after a restart of every node.
+
+use super::{ShardChecker, Visit};
+use crate::checker::roles::{ACTUATOR_ROLE, RoleIndex, find_role, split_role};
+use crate::checker::statistics::Statistics;
+use crate::checker::timeline::Timeline;
+use crate::manifest::Setup;
+use crate::recorded_controller::ControllerMatch;
+use crate::report::Check;
+use quorumloop_engine::Shard;
+use quorumloop_files::entry::ProcessChange;
+use quorumloop_protocol::LoopSet;
+use quorumloop_wire::{Certificate, LoopId, NodeId, Period, QUORUM_SIZE, REPLICA_COUNT, Time};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Default)]
+struct NodeGeneration {
+    /// Of the present process, once an entry has named it.
+    generation: Option<u32>,
+    lacks_shard: bool,
+    has_had_shard: bool,
+    /// The node has certainly never had the shard before this time.
+    lacked_shard_until: Time,
+}
+
+struct Removal {
+    generation: u32,
+    /// By role: since when its present process has that generation, or [`Time::MAX`].
+    times: Vec<Time>,
+}
+
+pub struct Generations {
+    /// `None` if the shard exists from the start of the recording.
+    pub adding_generation: Option<u32>,
+    /// By role.
+    nodes: Vec<NodeGeneration>,
+    /// By loop index.
+    removals: BTreeMap<usize, Removal>,
+}
+
+impl Generations {
+    pub fn new(setup: &Setup, shard: &Shard, role_count: usize) -> Self {
+        let adding_generation = setup.find_adding_generation(shard);
+        let removals = setup.get_revisions().flat_map(|revision| {
+            let indexes = revision.removed_loops.iter().filter_map(|&loop_id| shard.find_loop_index(loop_id));
+            indexes
+                .map(|index| (index, Removal { generation: revision.generation, times: vec![Time::MAX; role_count] }))
+        });
+        Self { adding_generation, nodes: vec![NodeGeneration::default(); role_count], removals: removals.collect() }
+    }
+}
+
+/// A real node's entry comes some periods after its change. Returns the period in which the actuator node has given the
+/// removed loop its last safe setpoints, if that is its last record of the loop up to `period`.
+fn find_last_signal(timeline: &mut Timeline, index: usize, period: Period) -> Option<Period> {
+    let mut facts = (0..=period).rev().map_while(|period| {
+        timeline
+            .find_facts(period)
+            .map(|facts| (period, facts.applied.contains(index), facts.signalled.contains(index)))
+    });
+    let (period, is_applied, _) = facts.find(|&(_, is_applied, is_signalled)| is_applied || is_signalled)?;
+    Some(period + Period::from(is_applied))
+}
+
+impl ShardChecker {
+    /// The nodes that a scenario's change adds have no entry until then.
+    pub(super) fn mark_nodes_without_shard(&mut self) {
+        if self.generations.adding_generation.is_some() && self.reporter.setup.manifest.deployment.is_none() {
+            self.generations.nodes.iter_mut().for_each(|node| node.lacks_shard = true);
+            self.nodes.iter_mut().for_each(|node| node.down_since = Some(0));
+        }
+    }
+
+    /// Passes on a change of a process, unless that process lacks the shard.
+    pub fn follow_process(&mut self, node: NodeId, change: ProcessChange, at: Time, statistics: &mut Statistics) {
+        let Some(role) = find_role(&self.shard, node) else { return };
+        let state = &mut self.generations.nodes[role];
+        if state.lacks_shard && !state.has_had_shard {
+            state.lacked_shard_until = at;
+        }
+        if matches!(change, ProcessChange::Killed | ProcessChange::Created) {
+            (state.generation, state.lacks_shard) = (None, false);
+        }
+        if change == ProcessChange::Created {
+            self.generations.removals.values_mut().for_each(|removal| removal.times[role] = Time::MAX);
+        }
+        if !state.lacks_shard {
+            self.note_process_change(node, change, at, statistics);
+        }
+    }
+
+    pub fn note_generation(&mut self, node: NodeId, generation: u32, at: Time, statistics: &mut Statistics) {
+        let Some(role) = find_role(&self.shard, node) else { return };
+        let state = &mut self.generations.nodes[role];
+        let previous = state.generation.replace(generation);
+        if previous == Some(generation) {
+            return;
+        }
+        if Some(generation) >= self.generations.adding_generation {
+            self.admit_node(node, role, at, statistics);
+        } else if previous.is_none() && !std::mem::replace(&mut state.lacks_shard, true) {
+            self.note_process_change(node, ProcessChange::Killed, at, statistics);
+        }
+        self.advance_time(at, statistics);
+        let period = self.timing.get_period(at);
+        if let Some(facts) = self.timeline.find_facts(period).filter(|_| previous.is_some()) {
+            facts.has_new_generation = true;
+        }
+        let is_entry_late = previous.is_some() && !self.is_simulated() && split_role(role).0 == ACTUATOR_ROLE;
+        let own_indexes = self.get_loop_indexes(role);
+        for (&index, removal) in self.generations.removals.iter_mut().filter(|(_, it)| it.generation <= generation) {
+            if removal.times[role] == Time::MAX {
+                removal.times[role] = at;
+                let is_own = is_entry_late && own_indexes.contains(&index);
+                let end = if is_own { find_last_signal(&mut self.timeline, index, period) } else { None };
+                let periods = &mut self.lifetimes[index].periods;
+                periods.end = periods.end.min(end.unwrap_or(period));
+            }
+        }
+    }
+
+    /// The node has the shard at `at`. A block can show that before the node's entry does.
+    #[inline]
+    pub(super) fn admit_node(&mut self, node: NodeId, role: RoleIndex, at: Time, statistics: &mut Statistics) {
+        let state = &mut self.generations.nodes[role];
+        if state.has_had_shard && !state.lacks_shard {
+            return;
+        }
+        let is_first = !std::mem::replace(&mut state.has_had_shard, true);
+        if std::mem::take(&mut state.lacks_shard) {
+            state.lacked_shard_until = if is_first { at } else { state.lacked_shard_until };
+            self.note_process_change(node, ProcessChange::Created, at, statistics);
+        }
+        if split_role(role).0 == ACTUATOR_ROLE {
+            let (period, indexes) = (self.timing.get_period(at), self.get_loop_indexes(role));
+            for lifetime in &mut self.lifetimes[indexes] {
+                lifetime.periods.start = lifetime.periods.start.min(period);
+            }
+        }
+    }
+
+    /// Checks that none of `loops`, which the actuator node has applied for `period`, was removed before that period.
+    #[inline]
+    pub(super) fn check_removals(
+        &mut self,
+        visit: &Visit,
+        period: Period,
+        loops: LoopSet,
+        statistics: &mut Statistics,
+    ) {
+        let tick = self.timing.get_tick(period - visit.period_shift);
+        for (&index, Removal { generation, times }) in &self.generations.removals {
+            if loops.contains(index) && times[visit.role] <= tick {
+                let context = &mut self.reporter.open_context(self.shard.loops.start + index as LoopId, statistics);
+                let detail = format_args!("applied a setpoint although generation {generation} has removed the loop");
+                context.report_violation(Check::RemovedLoop, period, detail);
+            }
+        }
+    }
+
+    /// Checks that the verified `certificate` of a new loop has no command from before that loop existed.
+    pub(super) fn check_inheritance(&mut self, visit: &Visit, certificate: &Certificate, statistics: &mut Statistics) {
+        let Some(generation) = self.generations.adding_generation else { return };
+        let context = &mut self.reporter.open_context(certificate.checkpoint.loop_id, statistics);
+        if context.controller_match != ControllerMatch::Same {
+            return context.count_unverified();
+        }
+        let get_time = |node: &NodeGeneration| match node.lacks_shard && !node.has_had_shard {
+            true => visit.clock.now - visit.clock_offset,
+            false => node.lacked_shard_until,
+        };
+        let mut times = Vec::from_iter(self.generations.nodes[..REPLICA_COUNT].iter().map(get_time));
+        // Until then fewer than a quorum had the shard, so no command can have been decided.
+        let quorum_period = self.timing.get_period(*times.select_nth_unstable(QUORUM_SIZE - 1).1) + visit.period_shift;
+        let last_change = context.cluster.program.get_command_state(certificate.state).find_last_change();
+        if let Some((period, _)) = last_change.filter(|&(period, _)| period < quorum_period) {
+            let age = quorum_period - period;
+            let detail = format_args!("has a command from {age} periods before generation {generation} added the loop");
+            context.report_violation(Check::NewLoopCommand, visit.period, detail);
+        }
+    }
+}
