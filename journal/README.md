@@ -82,6 +82,7 @@ describes the code at the time of writing, and later entries replace some of the
 
 ## Operations
 
+- [backup-and-restore](backup-and-restore.md): a restore is a generation whose loops start tripped, under new bindings.
 - [deployment](deployment.md): a replica is judged by the actuator and its peers, over a TCP management port.
 - [false-reports](false-reports.md): gaps of a recording, slight loss, link outages and an actuator node's downtime are measured directly.
 - [host-failures](host-failures.md): a node starts although the network, DNS or clock is not ready.

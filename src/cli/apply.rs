@@ -1,4 +1,4 @@
-//! The command `apply`.
+//! The commands `apply` and `restore`.
 
 use super::deployment::ConfigurationArguments;
 use anyhow::{Context, Result};
@@ -51,12 +51,28 @@ pub struct ApplyArguments {
     configuration: ConfigurationArguments,
 }
 
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// A directory that `quorumloop backup` has written
+    backup_directory: PathBuf,
+    #[command(flatten)]
+    apply: ApplyArguments,
+}
+
 fn parse_rename(text: &str) -> Result<(String, String)> {
     let (former_name, name) = text.rsplit_once('=').context("expected SITE/OLD=NEW")?;
     Ok((former_name.into(), name.into()))
 }
 
 pub fn apply_configuration(arguments: ApplyArguments, registry: &Registry) -> Result<ExitCode> {
+    apply_change(arguments, None, registry)
+}
+
+pub fn restore_backup(arguments: RestoreArguments, registry: &Registry) -> Result<ExitCode> {
+    apply_change(arguments.apply, Some(arguments.backup_directory), registry)
+}
+
+fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, registry: &Registry) -> Result<ExitCode> {
     let retention = arguments.keep.map(|kept_state| match kept_state {
         KeptState::Everything => Retention::Everything,
         KeptState::Commands => Retention::Commands,
@@ -73,6 +89,7 @@ pub fn apply_configuration(arguments: ApplyArguments, registry: &Registry) -> Re
         allows_removal: arguments.allow_removal,
         supersedes: arguments.supersede,
         base_path: arguments.from,
+        backup_directory,
         key_path: arguments.key_file,
     };
     let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut std::io::stdout())?;

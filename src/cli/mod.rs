@@ -1,6 +1,7 @@
 //! The command line.
 
 mod apply;
+mod backup;
 #[cfg(feature = "modules")]
 mod build_controller;
 mod check;
@@ -84,6 +85,10 @@ enum Command {
     Status(operations::StatusArguments),
     /// Plan, check and sign the changes of the configuration file, and send them to the nodes for their next start
     Apply(apply::ApplyArguments),
+    /// Write the configuration and the loops' saved states to a new directory, while the nodes run
+    Backup(backup::BackupArguments),
+    /// Give every loop its state from a backup, and an operator's trip
+    Restore(apply::RestoreArguments),
     /// Give a node a new key and address in the configuration, to replace its host
     Replace(operations::ReplaceArguments),
     /// Make every node save the recent past that it keeps in memory; exit with 1 if one does not
@@ -123,6 +128,8 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => operations::show_status(arguments, registry),
         Command::Apply(arguments) => apply::apply_configuration(arguments, registry),
+        Command::Backup(arguments) => backup::run_backup(arguments, registry),
+        Command::Restore(arguments) => apply::restore_backup(arguments, registry),
         Command::Replace(arguments) => operations::replace_host(arguments, registry),
         Command::SaveRecording(arguments) => incidents::save_recordings(arguments, registry),
         Command::Merge(arguments) => operations::merge_directory(arguments, registry),

@@ -11,7 +11,7 @@ mod revision;
 pub use columns::Column;
 pub use conversion::StoredParts;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Once};
@@ -50,6 +50,8 @@ pub struct Program {
     bindings: Bindings,
     /// See [`Self::with_initial_trips`].
     initial_trips: Arc<BTreeSet<u32>>,
+    /// By loop id: what a loop starts with instead of the controller's initial state.
+    start_states: Arc<BTreeMap<u32, Vec<u8>>>,
     is_isolated: bool,
 }
 
@@ -89,6 +91,7 @@ impl Program {
             initial_state,
             bindings: Bindings::default(),
             initial_trips: Arc::default(),
+            start_states: Arc::default(),
         })
     }
 
@@ -127,6 +130,11 @@ impl Program {
     /// Returns the program in which the initial state of exactly `loop_ids` has an operator's trip.
     pub fn with_initial_trips(&self, loop_ids: impl IntoIterator<Item = u32>) -> Self {
         Self { initial_trips: Arc::new(loop_ids.into_iter().collect()), ..self.clone() }
+    }
+
+    /// Returns the program whose loops start with `states`, by loop id, if those have the size of its states.
+    pub fn with_start_states(&self, states: BTreeMap<u32, Vec<u8>>) -> Self {
+        Self { start_states: states.into(), ..self.clone() }
     }
 
     /// Returns the value at the end of the state of `loop_id`; 0 unless [`with_bindings`](Self::with_bindings) has set one.
@@ -222,8 +230,23 @@ impl Program {
     /// Overwrites `state` with the state of loop `loop_id` before its first step. It panics unless
     /// [`check_loops`](Self::check_loops) accepts that loop.
     pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
-        state.fill(0);
+        match self.start_states.get(&loop_id).filter(|start_state| start_state.len() == state.len()) {
+            Some(start_state) => {
+                state.copy_from_slice(start_state);
+                self.write_binding(loop_id, state);
+            }
+            None => self.write_declared_state(loop_id, state),
+        }
+    }
+
+    fn write_binding(&self, loop_id: u32, state: &mut [u8]) {
         state[self.law.state_size - BINDING_SIZE..].copy_from_slice(&self.get_binding(loop_id).to_le_bytes());
+    }
+
+    /// As [`Self::write_initial_state`], whatever [`Self::with_start_states`] has set.
+    fn write_declared_state(&self, loop_id: u32, state: &mut [u8]) {
+        state.fill(0);
+        self.write_binding(loop_id, state);
         if self.initial_trips.contains(&loop_id) {
             let commands =
                 CommandState { is_tripped: true, has_had_command: true, trip_count: 1, ..Default::default() };

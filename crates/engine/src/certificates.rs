@@ -8,8 +8,8 @@ use crate::{Cluster, DropReason, Node, Predecessor};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Conversion, ConversionError, Program, STATE_SIZE_MAX};
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Digest, LoopId, MerkleTree, NodeId, PublicKey, REPLICA_COUNT, ReplicaSet,
-    Root, ShardId, VerifyingKey,
+    Certificate, Checkpoint, CheckpointId, Digest, Keyring, LoopId, MerkleTree, NodeId, PublicKey, REPLICA_COUNT,
+    ReplicaSet, Root, ShardId, VerifyingKey,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -133,7 +133,9 @@ impl CertificateOpener {
     ) -> Result<(Checkpoint, ReplicaSet), OpenError> {
         let (cluster, certificate) = (&*node.cluster, &Certificate::parse(bytes).map_err(DropReason::from)?);
         let shard = cluster.find_shard(loop_id).ok_or(DropReason::OutOfRange)?;
-        let Err(mut reason) = self.verify_present_certificate(node, loop_id, bytes, certificate, may_verify) else {
+        let Err(mut reason) =
+            self.verify_present_certificate(cluster, &node.keyring, loop_id, bytes, certificate, may_verify)
+        else {
             state.copy_from_slice(certificate.state);
             return Ok((certificate.checkpoint, certificate.get_signers()));
         };
@@ -176,24 +178,29 @@ impl CertificateOpener {
 
     /// True if `bytes` can be opened without a predecessor or a former key.
     pub fn is_of_present_layout(&mut self, node: &Node, loop_id: LoopId, bytes: &[u8]) -> bool {
+        self.is_certified(&node.cluster, &node.keyring, loop_id, bytes)
+    }
+
+    /// As [`Self::is_of_present_layout`], for a client. `keyring` has the keys of the loop's replicas.
+    pub fn is_certified(&mut self, cluster: &Cluster, keyring: &Keyring, loop_id: LoopId, bytes: &[u8]) -> bool {
         Certificate::parse(bytes).is_ok_and(|certificate| {
-            self.verify_present_certificate(node, loop_id, bytes, &certificate, &mut || true).is_ok()
+            self.verify_present_certificate(cluster, keyring, loop_id, bytes, &certificate, &mut || true).is_ok()
         })
     }
 
     fn verify_present_certificate(
         &mut self,
-        node: &Node,
+        cluster: &Cluster,
+        keyring: &Keyring,
         loop_id: LoopId,
         bytes: &[u8],
         certificate: &Certificate,
         may_verify: &mut dyn FnMut() -> bool,
     ) -> Result<(), DropReason> {
-        let cluster = &node.cluster;
         let shard = cluster.find_shard(loop_id).filter(|_| cluster.is_current_certificate(loop_id, bytes));
         let replicas = &shard.ok_or(DropReason::OutOfRange)?.replicas;
         let is_signed =
-            |node_id, root: &Root| root.verify_signature(&cluster.id, node_id, node.keyring.get_verifying_key(node_id));
+            |node_id, root: &Root| root.verify_signature(&cluster.id, node_id, keyring.get_verifying_key(node_id));
         verify_quorum(certificate, replicas, is_signed, &mut self.roots, &mut self.tree, may_verify)
     }
 }

@@ -57,7 +57,7 @@ impl Layout {
 
     /// Returns `None` if the controller has no revision. Its states then have no binding.
     pub fn find_binding(&self, name: LoopName) -> Option<u64> {
-        self.controller.revision.map(|revision| name.compute_binding(revision.fingerprint, self.period_ns))
+        self.controller.revision.map(|revision| self.sites.compute_binding(name, revision.fingerprint, self.period_ns))
     }
 
     /// True if `certificate` claims to be one of `loop_id` under this layout.

@@ -71,13 +71,15 @@ pub struct LoopRun {
 pub struct Sites {
     /// In the order of the ids.
     runs: Vec<LoopRun>,
+    /// Of the last `quorumloop restore`, or 0. It is part of each binding, so nothing that was signed before is valid.
+    restore_id: u64,
     /// By `SITE/NAME`.
     loop_ids: OnceLock<HashMap<String, LoopId>>,
 }
 
 impl PartialEq for Sites {
     fn eq(&self, other: &Self) -> bool {
-        self.runs == other.runs
+        self.runs == other.runs && self.restore_id == other.restore_id
     }
 }
 
@@ -100,19 +102,33 @@ impl<'a> FromIterator<(LoopId, LoopName<'a>)> for Sites {
                 }),
             }
         }
-        Self { runs, loop_ids: OnceLock::new() }
+        Self { runs, ..Self::default() }
     }
 }
 
 impl Sites {
     /// Names the loops of each site from 0. The ranges must be ascending.
     pub fn new_numbered<'a>(sites: impl IntoIterator<Item = (&'a str, Range<LoopId>)>) -> Self {
-        let create_run = |(site_id, loops): (&str, _)| StoredRun(site_id.into(), loops, StoredNames::default());
-        Self { runs: sites.into_iter().map(create_run).map(LoopRun::from).collect(), loop_ids: OnceLock::new() }
+        let create_run = |(site_id, loops): (&str, _)| StoredRun(site_id.into(), loops, StoredNames::default(), None);
+        Self { runs: sites.into_iter().map(create_run).map(LoopRun::from).collect(), ..Self::default() }
     }
 
     pub(crate) fn new_single(shards: &[Shard]) -> Self {
         Self::new_numbered([(DEFAULT_SITE_ID, 0..shards.last().map_or(0, |shard| shard.loops.end))])
+    }
+
+    #[must_use]
+    pub fn with_restore_id(self, restore_id: u64) -> Self {
+        Self { restore_id, ..self }
+    }
+
+    pub fn get_restore_id(&self) -> u64 {
+        self.restore_id
+    }
+
+    /// Returns [`LoopName::compute_binding`] for the time since the last restore.
+    pub(crate) fn compute_binding(&self, name: LoopName, controller_fingerprint: u64, period_ns: Time) -> u64 {
+        name.compute_binding(controller_fingerprint, period_ns) ^ self.restore_id
     }
 
     pub fn get_runs(&self) -> &[LoopRun] {
@@ -127,14 +143,14 @@ impl Sites {
 
     /// Returns the table of only `loops`.
     pub fn select_loops(&self, loops: Range<LoopId>) -> Self {
-        loops.filter_map(|loop_id| Some((loop_id, self.find_name(loop_id)?))).collect()
+        Self::from_iter(loops.filter_map(|id| Some((id, self.find_name(id)?)))).with_restore_id(self.restore_id)
     }
 
     /// By loop id; 0 in a gap.
     pub(crate) fn compute_bindings(&self, controller_fingerprint: u64, period_ns: Time) -> Arc<[u64]> {
         let mut bindings = vec![0; self.runs.last().map_or(0, |run| run.loops.end as usize)];
         for (loop_id, name) in self.get_names() {
-            bindings[loop_id as usize] = name.compute_binding(controller_fingerprint, period_ns);
+            bindings[loop_id as usize] = self.compute_binding(name, controller_fingerprint, period_ns);
         }
         bindings.into()
     }
@@ -150,8 +166,14 @@ impl Sites {
     }
 }
 
+/// The last field is [`Sites::restore_id`].
 #[derive(Serialize, Deserialize)]
-struct StoredRun(String, Range<LoopId>, #[serde(default)] StoredNames);
+struct StoredRun(
+    String,
+    Range<LoopId>,
+    #[serde(default)] StoredNames,
+    #[serde(default, skip_serializing_if = "Option::is_none")] Option<u64>,
+);
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
@@ -167,7 +189,7 @@ impl Default for StoredNames {
 }
 
 impl From<StoredRun> for LoopRun {
-    fn from(StoredRun(site_id, loops, names): StoredRun) -> Self {
+    fn from(StoredRun(site_id, loops, names, _): StoredRun) -> Self {
         let names = match names {
             StoredNames::FirstNumber(first) => (u64::from(first)..).take(loops.len()).map(|n| n.to_string()).collect(),
             StoredNames::List(names) => names,
@@ -178,12 +200,18 @@ impl From<StoredRun> for LoopRun {
 
 impl From<Sites> for Vec<StoredRun> {
     fn from(sites: Sites) -> Self {
+        let restore_id = Some(sites.restore_id).filter(|&id| id != 0);
         let store_run = |LoopRun { site_id, loops, names }| {
             let has_numbers_from = |&first: &LoopId| {
                 (u64::from(first)..).zip(&names).all(|(number, name)| parse_index(name).map(u64::from) == Some(number))
             };
             let first_number = names.first().and_then(|name| parse_index(name)).filter(has_numbers_from);
-            StoredRun(site_id, loops, first_number.map_or(StoredNames::List(names), StoredNames::FirstNumber))
+            StoredRun(
+                site_id,
+                loops,
+                first_number.map_or(StoredNames::List(names), StoredNames::FirstNumber),
+                restore_id,
+            )
         };
         sites.runs.into_iter().map(store_run).collect()
     }
@@ -194,7 +222,7 @@ impl TryFrom<Vec<StoredRun>> for Sites {
 
     fn try_from(runs: Vec<StoredRun>) -> Result<Self, String> {
         let mut end = 0;
-        for StoredRun(site_id, loops, names) in &runs {
+        for StoredRun(site_id, loops, names, _) in &runs {
             let has_names = !matches!(names, StoredNames::List(names) if names.len() != loops.len());
             if loops.start < end || loops.is_empty() || loops.end > LOOP_ID_END_MAX || !has_names {
                 return Err(format!(
@@ -204,6 +232,7 @@ impl TryFrom<Vec<StoredRun>> for Sites {
             }
             end = loops.end;
         }
-        Ok(Self { runs: runs.into_iter().map(LoopRun::from).collect(), loop_ids: OnceLock::new() })
+        let restore_id = runs.first().and_then(|run| run.3).unwrap_or(0);
+        Ok(Self { runs: runs.into_iter().map(LoopRun::from).collect(), restore_id, loop_ids: OnceLock::new() })
     }
 }

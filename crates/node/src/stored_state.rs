@@ -5,7 +5,7 @@ use crate::checkpoint_writer::{Preparation, read_saved_generation};
 use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError};
 use quorumloop_controller::{ControllerRevision, ConversionError};
 use quorumloop_engine::{
-    CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, SigningKeys,
+    CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, SigningKeys, Sites,
 };
 use quorumloop_migration::{ReleaseContext, check_data_directory, convert_state, read_checkpoints};
 use quorumloop_wire::LoopId;
@@ -187,7 +187,8 @@ fn list_stored_predecessors(file: &CheckpointFile, node: &Node, present: &Layout
         for mut predecessor in file.predecessors.iter().chain(&writer).filter_map(|it| it.select_loops(&shard.loops)) {
             predecessor.retention = predecessor.retention.or_else(|| find_retention(&predecessor.layout));
             let names = predecessor.layout.sites.get_names();
-            predecessor.layout.sites = names.filter(|&(id, name)| present.sites.find_name(id) == Some(name)).collect();
+            let sites: Sites = names.filter(|&(id, name)| present.sites.find_name(id) == Some(name)).collect();
+            predecessor.layout.sites = sites.with_restore_id(present.sites.get_restore_id());
             if !predecessors[first_index..].contains(&predecessor) {
                 predecessors.push(predecessor);
             }
@@ -290,8 +291,11 @@ pub fn load_stored_state(
         Err(error) => return Err(error.into()),
     };
     let (loss, saved_generation) = (result.as_ref().err().copied(), read_saved_generation(&path));
-    let file = &result.unwrap_or(CheckpointFile { generation: saved_generation, ..CheckpointFile::default() });
-    check_succession(file, saved_generation, &cluster)?;
+    let file = result.unwrap_or(CheckpointFile { generation: saved_generation, ..CheckpointFile::default() });
+    check_succession(&file, saved_generation, &cluster)?;
+    let restore_id = cluster.get_sites().get_restore_id();
+    let is_restored = file.layout.as_ref().is_some_and(|layout| layout.sites.get_restore_id() != restore_id);
+    let file = &if is_restored { CheckpointFile::default() } else { file };
     let mut stored = take_over_file(node, file)?;
     await_remaining_members(node, file);
 
@@ -305,11 +309,12 @@ pub fn load_stored_state(
     stored.timelines = periods;
 
     stored.loss = loss.or(stored.loss);
-    let preparation = stored.loss.map(|loss| match loss {
-        StateLoss::Missing => Preparation::CreateDirectory,
-        StateLoss::Unreadable => Preparation::RenameUnreadableFile,
-        StateLoss::Corrupt | StateLoss::Invalid(_) => Preparation::WriteBackup(previous_bytes),
-    });
+    let preparation = match stored.loss {
+        None if !is_restored => None,
+        Some(StateLoss::Missing) => Some(Preparation::CreateDirectory),
+        Some(StateLoss::Unreadable) => Some(Preparation::RenameUnreadableFile),
+        None | Some(StateLoss::Corrupt | StateLoss::Invalid(_)) => Some(Preparation::WriteBackup(previous_bytes)),
+    };
     let new_generation = Some(cluster.generation).filter(|&generation| generation != saved_generation);
     stored.writer = CheckpointWriter::new(path, preparation, new_generation);
     // An unreadable file stays in place until there is a state to replace it.

@@ -2,13 +2,16 @@
 //!
 //! The nodes keep running with their former descriptors, so commands and trips up to their stop are in their stored state.
 
+mod backup;
 mod host_edits;
 mod messages;
+mod restore;
 mod running;
 mod summary;
 mod survey;
 
 pub use crate::configuration::revision::RevisionOptions;
+pub use backup::{BackupSummary, create_backup};
 pub use messages::{ConfigurationStore, hash_file};
 
 use crate::configuration::file::RootTable;
@@ -21,6 +24,7 @@ use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
+use backup::Backup;
 use messages::{Bytes, Order, UPLOAD_CHUNK_SIZE};
 use quorumloop_controller::Registry;
 use quorumloop_engine::{LoopName, hash_state};
@@ -40,6 +44,8 @@ pub struct ApplyOptions {
     pub supersedes: bool,
     /// A file with the configuration that the nodes have.
     pub base_path: Option<PathBuf>,
+    /// Makes the change a restore of the backup in this directory.
+    pub backup_directory: Option<PathBuf>,
     /// By default `keys/operator.key` beside the configuration file.
     pub key_path: Option<PathBuf>,
 }
@@ -231,19 +237,20 @@ fn report_distribution(
     Ok(is_complete)
 }
 
-/// Writes the plan and its cost.
+/// Writes the plan, starting with `changes`, and its cost.
 fn report_plan(
     base: &Plan,
     configuration: &Configuration,
     table: &RootTable,
     replica_texts: &[String],
+    mut changes: Vec<String>,
     output: &mut dyn Write,
 ) -> Result<()> {
     let plan = &*configuration.plan;
     if plan.generation == base.generation {
         return Ok(writeln!(output, "The file has not changed since generation {}.", plan.generation)?);
     }
-    let mut changes = summary::describe_changes(base, plan);
+    changes.extend(summary::describe_changes(base, plan));
     changes.extend(summary::describe_setting_changes(replica_texts, &configuration.text)?);
     writeln!(output, "Generation {} follows generation {}.", plan.generation, base.generation)?;
     changes.iter().try_for_each(|change| writeln!(output, "  {change}"))?;
@@ -289,6 +296,12 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     let operator_key = &read_key_file(&key_path, OPERATOR_NAME, &table.operator_public_key)?;
 
     let survey = &Survey::new(nodes, &table.cluster_id, &table.get_data_directory(path));
+    let backup = options.backup_directory.as_deref().map(Backup::read_from_directory).transpose()?;
+    let mut options = options.clone();
+    if let (Some(directory), None, false) = (&options.backup_directory, &options.base_path, survey.has_report()) {
+        options.base_path = Some(restore::select_newer_file(path, directory)?);
+    }
+    let options = &options;
     let base = &select_base(file.as_ref(), table, survey, options, registry)?;
     survey.check_keys()?;
     let settled_shards = &survey.list_settled_shards(base);
@@ -297,6 +310,11 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     let planner = Planner { base, settled_shards, table, requests, program, options: revision_options };
     let mut plan = planner.plan_revision(source_hash)?;
     check_device_nodes(base, &plan)?;
+    let (program, retention) = (&registration.program, options.revision.retention);
+    let restore_lines = match &backup {
+        Some(backup) => restore::insert_backup(&mut plan, backup, &table.cluster_id, program, retention)?,
+        None => restore::convert_start_states(&mut plan, base, program, retention).map(|()| Vec::new())?,
+    };
     let is_repetition = base.generation > 0
         && (plan.source_hash, plan.get_shard_generation()) == (base.source_hash, base.get_shard_generation());
     if is_repetition {
@@ -308,7 +326,7 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     configuration.check_trips()?;
     configuration.check_loops()?;
     let replica_texts = &survey.download_replica_texts();
-    report_plan(base, configuration, table, replica_texts, output)?;
+    report_plan(base, configuration, table, replica_texts, restore_lines, output)?;
     if !options.supersedes && !is_repetition {
         host_edits::check_host_edits(replica_texts, base, &plan, table)?;
     }
@@ -322,7 +340,8 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     let layout = configuration.cluster.get_layout();
     let has_conversion = |it: &_| !layout.has_same_program(it);
     ensure!(
-        options.revision.retention.is_none()
+        retention.is_none()
+            || backup.is_some()
             || configuration.cluster.predecessors.iter().any(|it| has_conversion(&it.layout)),
         "--keep needs another controller or period than that of the stored state"
     );

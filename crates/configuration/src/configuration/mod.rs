@@ -12,6 +12,7 @@ pub mod plan;
 pub(crate) mod revision;
 pub mod settings;
 mod sites;
+pub(crate) mod start_state;
 pub mod stored;
 mod telemetry;
 
@@ -226,6 +227,7 @@ impl Configuration {
             program.with_initial_trips(plan.descriptors.iter().flat_map(|it| it.initial_trips.iter().copied()));
         let mut registration = registration.clone();
         registration.program = program.clone();
+        let program = program.with_start_states(plan.list_start_states()?);
         let planned_timing = plan.get_program().get_timing();
         let unapplied_change = sites::find_changed_site(&plan, requests, &sites)
             .or_else(|| (timing != planned_timing).then(|| "period_us, delay_bound_us or sensor_delay_us".into()));

@@ -97,6 +97,7 @@ pub fn create_initial_plan(
         program: program.clone(),
         predecessors: Vec::new(),
         initial_trips: Default::default(),
+        start_states: Default::default(),
     };
     let descriptors = shards.into_iter().map(create_descriptor).collect();
     Ok(Plan {

@@ -1,5 +1,6 @@
 //! The descriptors of all shards, and the table `applied` in which the configuration file has them, signed.
 
+use super::start_state::StartState;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{ControllerIdentity, Program};
 use quorumloop_engine::{CHECKPOINT_VERSION, Layout, Predecessor, Shard, Sites, Timing, hash_state};
@@ -54,6 +55,9 @@ pub struct Descriptor {
     /// The loops whose initial state is an operator's trip, because their equipment may have had one.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub initial_trips: BTreeSet<LoopId>,
+    /// What its loops start with instead of the controller's initial state. They are kept for as long.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub start_states: BTreeMap<LoopId, StartState>,
 }
 
 impl Descriptor {
@@ -236,7 +240,15 @@ impl Plan {
     }
 
     pub fn list_sites(&self) -> Sites {
-        self.descriptors.iter().flat_map(|descriptor| descriptor.sites.get_names()).collect()
+        let names = self.descriptors.iter().flat_map(|descriptor| descriptor.sites.get_names());
+        Sites::from_iter(names).with_restore_id(self.descriptors[0].sites.get_restore_id())
+    }
+
+    /// Leaves out those that another release has arranged.
+    pub(crate) fn list_start_states(&self) -> Result<BTreeMap<LoopId, Vec<u8>>> {
+        let descriptors = self.descriptors.iter().filter(|it| it.program.checkpoint_version == CHECKPOINT_VERSION);
+        let states = descriptors.flat_map(|descriptor| &descriptor.start_states);
+        states.map(|(&loop_id, state)| Ok((loop_id, state.decompress_state(self.get_program().state_size)?))).collect()
     }
 
     /// Returns `None` if a release that kept no names has removed loops. Any name may then be that of a removed loop.

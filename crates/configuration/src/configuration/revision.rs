@@ -4,6 +4,7 @@ use super::file::RootTable;
 use super::parameters::{hash_parameters, list_loop_parameters};
 use super::plan::{Descriptor, NextIds, Plan, ShardProgram};
 use super::sites::SiteRequest;
+use super::start_state::StartState;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Retention;
 use quorumloop_engine::{
@@ -143,7 +144,7 @@ impl<'a> Planner<'a> {
             add_loop(*next_id, name, site, None);
             *next_id += 1;
         }
-        Ok((names.into_iter().collect(), parts))
+        Ok((Sites::from_iter(names).with_restore_id(base_sites.get_restore_id()), parts))
     }
 
     fn may_join(&self, parts: &[Part], part: &Part, node_ids: &BTreeMap<String, NodeId>) -> bool {
@@ -210,6 +211,14 @@ impl<'a> Planner<'a> {
             }
         }
         predecessors.iter().filter_map(|predecessor| predecessor.select_loops(&draft.get_loops())).collect()
+    }
+
+    fn list_start_states(&self, draft: &Draft) -> BTreeMap<LoopId, StartState> {
+        let states = draft.parts.iter().flat_map(|part| {
+            let origin = part.origin.filter(|origin| !self.settled_shards.contains(&origin.shard.id));
+            origin.into_iter().flat_map(|origin| origin.start_states.range(part.loops.clone()))
+        });
+        states.map(|(&loop_id, state)| (loop_id, state.clone())).collect()
     }
 
     /// Gives each shard 4 of `replicas`, of which at most one is new to it.
@@ -344,8 +353,10 @@ impl<'a> Planner<'a> {
 
         let create_descriptor = |(shard, draft): (Shard, Draft)| {
             let (sites, program) = (sites.select_loops(shard.loops.clone()), self.program.clone());
+            let start_states = self.list_start_states(&draft);
             let initial_trips = initial_trips.range(shard.loops.clone()).copied().collect();
-            let mut descriptor = Descriptor { shard, sites, program, predecessors: Vec::new(), initial_trips };
+            let mut descriptor =
+                Descriptor { shard, sites, program, predecessors: Vec::new(), initial_trips, start_states };
             let is_unchanged = |origin: &Descriptor| {
                 (&origin.shard, &origin.sites, &origin.program)
                     == (&descriptor.shard, &descriptor.sites, &descriptor.program)

@@ -51,7 +51,7 @@ impl Program {
     ) -> Result<(), ConversionError> {
         let revision = self.get_revision();
         let shape = conversion.stored_controller.revision.as_ref().unwrap_or(revision);
-        self.write_initial_state(conversion.loop_id, state);
+        self.write_declared_state(conversion.loop_id, state);
         if !matches!(conversion.retention, Some(Retention::Commands | Retention::Nothing)) {
             self.convert_controller_state(conversion, parts.controller, self.law.split_state(state).1)?;
             if shape.channel_hash == revision.channel_hash {

@@ -27,8 +27,9 @@ impl LostStateMonitor {
         }
         let mut initial_state = vec![0; state.len()];
         cluster.program.write_initial_state(loop_id, &mut initial_state);
-        if state == initial_state {
-            let is_state_lost = self.started_loops.contains(&loop_id);
+        let is_state_lost = self.started_loops.contains(&loop_id);
+        // A loop that starts in an operator's trip, as after a restore, is listed as tripped.
+        if state == initial_state && (is_state_lost || !cluster.program.get_command_state(state).is_tripped) {
             let start = InitialStart { time: cluster.settings.timing.get_tick(checkpoint.period), is_state_lost };
             self.add_start(loop_id, start, alarms);
         }

@@ -1,0 +1,196 @@
+//! `quorumloop backup`, and the directory that it writes.
+//!
+//! That is no data directory, so it cannot be copied into place. Only `restore` reads it, which trips every loop.
+
+use super::messages::Bytes;
+use super::survey::{NodeView, Survey};
+use crate::configuration::{list_examples, read_text};
+use crate::management::CLIENT_THREAD_COUNT;
+use crate::parallel::map_in_parallel;
+use crate::{Configuration, NodeKind};
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_engine::{CertificateOpener, Layout};
+use quorumloop_node::{create_directory_durably, sync_parent_directory, write_atomically};
+use quorumloop_wire::{Certificate, ClusterId, Keyring, LoopId, NodeId, QUORUM_SIZE, SecretKey};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+const VERSION: u32 = 1;
+const STATES_FILE_NAME: &str = "states.json";
+pub const CONFIGURATION_FILE_NAME: &str = "quorumloop.toml";
+/// Files beside the configuration that the nodes need, if they exist.
+const OPTIONAL_FILE_NAMES: [&str; 1] = ["equipment.toml"];
+/// Loops that have just started or changed have no saved checkpoint yet.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The file [`STATES_FILE_NAME`].
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    version: u32,
+    #[serde(with = "hex")]
+    pub(super) cluster_id: ClusterId,
+    pub(super) layout: Layout,
+    /// The newest certified checkpoint of each loop.
+    pub(super) certificates: BTreeMap<LoopId, Bytes>,
+}
+
+#[derive(Serialize)]
+pub struct BackupSummary {
+    pub directory: PathBuf,
+    pub generation: u32,
+    pub loop_count: usize,
+    /// Loops of which fewer than 3 replicas have sent a checkpoint. Those can lack the latest changes.
+    pub uncertain_loop_count: usize,
+    /// The names of the files in `directory`.
+    pub files: Vec<String>,
+}
+
+/// Refuses a file that lacks loops of the nodes, or has others.
+fn check_generation(configuration: &Configuration, survey: &Survey) -> Result<()> {
+    let path = configuration.path.display();
+    ensure!(survey.has_report(), "no node of {path} answers, and none has its data directory on this host");
+    let file = configuration.create_applied_file()?;
+    if let Some((name, rival)) = survey.find_rival(Some(&file), &configuration.operator_public_key) {
+        bail!(
+            "{name} has generation {} from an `apply` that {path} lacks: use the file of that `apply`",
+            rival.generation
+        );
+    }
+    let initial_plan = (file.plan.generation == 0).then(|| survey.find_initial_plan().ok()).flatten();
+    ensure!(
+        initial_plan.is_none_or(|plan| plan.descriptors == file.plan.descriptors),
+        "{path} has other loops or settings than the replicas: undo the edit, or run `quorumloop apply`"
+    );
+    Ok(())
+}
+
+/// Returns each loop's newest valid certificate, and the number of its replicas that have sent a valid one.
+fn fetch_newest_certificates(
+    configuration: &Configuration,
+    survey: &Survey,
+    operator_key: &SecretKey,
+) -> Result<BTreeMap<LoopId, (Vec<u8>, usize)>> {
+    let cluster = &*configuration.cluster;
+    let replicas = Vec::from_iter(survey.views.iter().filter(|view| view.node.kind == NodeKind::Replica));
+    let keys = replicas.iter().map(|view| (view.node.id, view.node.public_key));
+    let keyring = &Keyring::new(cluster.id, NodeId::MAX, operator_key, keys)?;
+    let fetch_valid_certificates = |view: &&NodeView| {
+        let (mut certificates, mut opener) =
+            (view.fetch_certificates(cluster.get_loop_id_end(), operator_key)?, CertificateOpener::default());
+        certificates.retain(|&loop_id, bytes| opener.is_certified(cluster, keyring, loop_id, bytes));
+        anyhow::Ok(certificates)
+    };
+    let (mut newest, mut errors) = (BTreeMap::<_, (Vec<u8>, usize)>::new(), Vec::new());
+    let get_position = |bytes: &[u8]| Certificate::parse_checkpoint(bytes).ok().map(|checkpoint| checkpoint.id);
+    for (view, result) in replicas.iter().zip(map_in_parallel(&replicas, CLIENT_THREAD_COUNT, fetch_valid_certificates))
+    {
+        let result =
+            result.map_err(|error| errors.push(format!("{}: {}", view.node.name, format!("{error:#}").escape_debug())));
+        for (loop_id, bytes) in result.unwrap_or_default() {
+            let (newest_bytes, replica_count) = newest.entry(loop_id).or_default();
+            *replica_count += 1;
+            if get_position(&bytes) > get_position(newest_bytes) {
+                *newest_bytes = bytes;
+            }
+        }
+    }
+    let missing_loops = cluster.get_loops().filter(|loop_id| !newest.contains_key(loop_id));
+    let names = list_examples(missing_loops.map(|loop_id| cluster.get_loop_name(loop_id).to_string()));
+    let causes = String::from_iter(errors.first().map(|error| format!(" ({error})")));
+    ensure!(
+        names.is_empty(),
+        "no replica has saved a checkpoint of {names} under generation {}{causes}. Wait until `quorumloop status` shows those \
+         loops running",
+        cluster.generation
+    );
+    Ok(newest)
+}
+
+/// Returns the name and the contents of each file beside the states.
+fn read_companion_files(configuration: &Configuration) -> Result<Vec<(String, Vec<u8>)>> {
+    let optional_paths = OPTIONAL_FILE_NAMES.map(|name| configuration.get_directory().join(name));
+    let paths = optional_paths.iter().filter(|path| path.exists()).chain(&configuration.controller_library);
+    let read_file = |path: &PathBuf| {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok((path.file_name().unwrap_or_default().to_string_lossy().into_owned(), bytes))
+    };
+    let file = (CONFIGURATION_FILE_NAME.into(), configuration.text.clone().into_bytes());
+    std::iter::once(Ok(file)).chain(paths.map(read_file)).collect()
+}
+
+/// `directory` appears with all of `files`, or not at all.
+fn write_directory(directory: &Path, files: &[(String, Vec<u8>)]) -> std::io::Result<()> {
+    let directory = &std::path::absolute(directory)?;
+    let parent = directory.parent().unwrap_or(directory);
+    create_directory_durably(parent)?;
+    let temporary = tempfile::Builder::new().prefix(".incomplete-backup").tempdir_in(parent)?;
+    files.iter().try_for_each(|(name, bytes)| write_atomically(&temporary.path().join(name), bytes))?;
+    std::fs::rename(temporary.path(), directory)?;
+    sync_parent_directory(directory)
+}
+
+/// Writes the loops' newest saved states and the configuration to the new `directory`. The nodes keep running.
+pub fn create_backup(
+    configuration: &Configuration,
+    operator_key: &SecretKey,
+    directory: &Path,
+) -> Result<BackupSummary> {
+    let is_free = !directory.exists() || directory.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+    ensure!(is_free, "{} exists and is not an empty directory: name a new one", directory.display());
+    let (cluster, mut files) = (&configuration.cluster, read_companion_files(configuration)?);
+    let survey = &Survey::new(&configuration.nodes, &cluster.id, &configuration.data_directory);
+    check_generation(configuration, survey)?;
+    let (deadline, is_running) = (Instant::now() + CHECKPOINT_TIMEOUT, survey.views.iter().any(|view| view.is_running));
+    let newest = loop {
+        match fetch_newest_certificates(configuration, survey, operator_key) {
+            Err(_) if is_running && Instant::now() < deadline => std::thread::sleep(RETRY_INTERVAL),
+            result => break result?,
+        }
+    };
+    let (loop_count, uncertain_loop_count) =
+        (newest.len(), newest.values().filter(|(_, replica_count)| *replica_count < QUORUM_SIZE).count());
+    let certificates = newest.into_iter().map(|(loop_id, (bytes, _))| (loop_id, Bytes(bytes))).collect();
+    let backup = Backup { version: VERSION, cluster_id: cluster.id, layout: cluster.get_layout(), certificates };
+    files.push((STATES_FILE_NAME.into(), serde_json::to_vec(&backup)?));
+    write_directory(directory, &files).with_context(|| format!("cannot write {}", directory.display()))?;
+    let files = files.into_iter().map(|(name, _)| name).collect();
+    Ok(BackupSummary {
+        directory: directory.into(),
+        generation: cluster.generation,
+        loop_count,
+        uncertain_loop_count,
+        files,
+    })
+}
+
+impl Backup {
+    /// Checks each state against its digest.
+    pub fn read_from_directory(directory: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Header {
+            version: u32,
+        }
+        let path = directory.join(STATES_FILE_NAME);
+        let text = read_text(&path).context("expected a directory that `quorumloop backup` has written")?;
+        let parse_text = || {
+            let Header { version } = serde_json::from_str(&text).context("it is damaged")?;
+            ensure!(version == VERSION, "its format version is {version}, and this program reads version {VERSION}");
+            let backup: Self = serde_json::from_str(&text).context("it is damaged")?;
+            ensure!(backup.layout.period_ns > 0, "it is damaged: period_ns is {}", backup.layout.period_ns);
+            for (loop_id, name) in backup.layout.sites.get_names() {
+                let certificate = backup.find_certificate(loop_id);
+                let is_valid = certificate.is_some_and(|it| backup.layout.is_certificate_of(loop_id, &it));
+                ensure!(is_valid, "the state of {name} is damaged");
+            }
+            Ok(backup)
+        };
+        parse_text().with_context(|| path.display().to_string())
+    }
+
+    pub(super) fn find_certificate(&self, loop_id: LoopId) -> Option<Certificate<'_>> {
+        Certificate::parse(&self.certificates.get(&loop_id)?.0).ok()
+    }
+}

@@ -1,0 +1,36 @@
+# Backup and restore
+
+## Problem
+
+The manual said to stop all nodes and copy their data directories. That is an outage, and putting the copies back undid every later
+trip: a loop resumed with the backup's run command. A restore must leave each loop in an operator's trip, whatever the disks
+hold and whatever one liar presents.
+
+## Options
+
+None was measured; they differ in safety.
+
+| Option | Why not |
+|---|---|
+| Copy the certificates to the replicas, and send `trip` after the start | The loops run under the old command until the trip arrives, or for good if the client is killed |
+| Copy them, with a marker that makes a replica trip the state as it loads it | The same certificate is still valid without the marker, so a liar can offer it, or a newer one, at the cold start |
+| Accept only certificates of an epoch above the restore's time | Epoch numbers follow clocks, which can be wrong after the loss of all disks |
+| Have running replicas sign the converted states | It adds a second way to start an epoch, beside the modelled one |
+| Remove all loops, and add them under new ids | A program may select its equipment by loop id |
+| **New bindings, and start states in the signed descriptors** | Chosen |
+
+## Decision
+
+A restore is one more generation. A random restore id goes into every loop's binding, which signatures on checkpoints and commands
+already cover, so nothing from before is valid. No protocol rule changes: the loops start as at a first start, and only their
+initial state differs. Each has a random command version, so restoring one backup twice does not make a recorded `reset` valid again.
+
+The id is part of the table of loop names, because that table already reaches the checkpoint file, the descriptors and the
+recordings. The states travel in the configuration file, so that a replica cannot have the descriptor without them. As an
+artifact, they could be missing on two replicas, and the first epoch would never get three equal votes.
+
+The states need no signature of a replica once they are in a backup, so a restore works after every replica's key has been replaced.
+`backup` verifies the signatures, so a liar cannot forge a state, and takes the newest, so it cannot offer an old one.
+
+A backup is not laid out as a data directory, so that it cannot be copied into place. Nothing can tell four rolled-back disks from four
+that were switched off, and the promises list that as past the fault limit.
