@@ -4,7 +4,7 @@ use super::faults::{FaultCursor, is_corruption};
 use super::roles::{RoleIndex, find_role};
 use quorumloop_engine::Shard;
 use quorumloop_protocol::LoopSet;
-use quorumloop_scenario::{Fault, FaultKind, Scenario};
+use quorumloop_scenario::{Fault, Scenario};
 use quorumloop_wire::{Period, Time};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -26,7 +26,7 @@ pub struct NodeState {
     pub stepped_period: Period,
     /// Of a replica: the `clock_offset` of its outputs, by the period from which it applies.
     pub output_offsets: BTreeMap<Period, Time>,
-    /// Neither the scenario nor the machine has stepped the clock.
+    /// The machine's own clock has not been stepped, so the true time of each period is known.
     pub has_true_clock: bool,
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
     pub is_always_correct: bool,
@@ -48,13 +48,12 @@ impl NodeState {
     }
 
     pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex, role_count: usize) -> Self {
-        let faults =
+        let mut faults =
             scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));
-        let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
         let is_wrong = |fault: &Fault| fault.kind.is_lie() || is_corruption(&fault.kind);
-        let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
+        let is_always_correct = !faults.any(is_wrong);
         Self {
-            has_true_clock: !has_clock_fault,
+            has_true_clock: true,
             is_always_correct,
             has_false_times: vec![false; role_count],
             late_periods: vec![None; role_count],

@@ -17,7 +17,7 @@ pub struct ReplicaState {
     /// Period and signers of the last installed certificate.
     origin: (Period, ReplicaSet),
     pub has_rejoined: bool,
-    /// The last period for which the replica may not sign.
+    /// The last period of true time for which the replica may not sign.
     fence: Period,
     /// An output that only a `Rejoined` record later in its block can justify.
     output_before_rejoin: Option<Period>,
@@ -49,14 +49,15 @@ impl ReplicaState {
         (self.has_rejoined, self.output_before_rejoin) = (true, None);
     }
 
-    /// `previous` is the replica's last executed or installed slot. Returns true if [`Self::end_block`] must follow.
+    /// `previous` is the replica's last executed or installed slot, and `period_shift` how far its timeline is ahead of true time,
+    /// if that is known. Returns true if [`Self::end_block`] must follow.
     #[inline]
     pub fn check_sequence(
         &mut self,
         replica: usize,
         previous: CheckpointId,
         decision: &Decision,
-        has_true_clock: bool,
+        period_shift: Option<Period>,
         context: &mut Context,
     ) -> bool {
         let Decision { position, period, is_output, .. } = *decision;
@@ -65,11 +66,10 @@ impl ReplicaState {
             let detail = format_args!("replica {replica} executed slot {slot} after slot {previous_slot}");
             context.report_absence(Check::SlotOrder, period, detail);
         }
-        if !has_true_clock {
-            // The fence moves with the clock.
-            self.fence = 0;
-        }
-        if is_output && period <= self.fence && context.cluster.settings.replica_count > 1 {
+        if is_output
+            && period_shift.is_some_and(|shift| period - shift <= self.fence)
+            && context.cluster.settings.replica_count > 1
+        {
             let detail = format_args!("replica {replica} signed for a period in which it may have voted before");
             context.report_violation(Check::VoteBeforeRejoin, period, detail);
         }

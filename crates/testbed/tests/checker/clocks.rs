@@ -108,3 +108,35 @@ fn a_recording_with_wall_clock_times_has_unverified_deadlines_instead_of_violati
     assert!(trace.create_report().violation_count > 0);
     assert!(trace.edit_manifest(|manifest| manifest.has_timeline = false).expect_violations(&[]).unverified_count > 0);
 }
+
+#[test]
+fn a_clock_fault_exempts_a_replica_from_no_check() {
+    for offset_us in [0, -37_000_000, 37_000_000] {
+        let format_step =
+            |node| format!("kind = 'clock_offset', node = '{}', offset_us = {offset_us}", get_node_name(node));
+        let mut faults = Vec::from_iter((0..6).map(format_step));
+        faults.push("at_ms = 600, duration_ms = 10, kind = 'crash', node = 'replica0'".into());
+        let trace = Trace::simulate(760, &Vec::from_iter(faults.iter().map(String::as_str)));
+        trace.expect_clean();
+        let expect_detail = |trace: Trace, expected: &str| {
+            let report = trace.create_report();
+            assert!(report.violations.iter().any(|it| it.detail.contains(expected)), "{offset_us}: {report}");
+        };
+
+        // The restarted replica claims the slots that it replays as its outputs.
+        let early = trace.edit_records(|origin, record| match record {
+            Record::Decision(decision) if origin.period > 300 => decision.is_output = true,
+            _ => {}
+        });
+        expect_detail(early, "in which it may have voted before");
+        let silent = trace.edit_records(|origin, record| match record {
+            Record::Decision(decision) if origin.period == 290 => decision.is_output = false,
+            _ => {}
+        });
+        expect_detail(silent, "for which it was not voting");
+        // The order of slots has a check of its own, and the last periods have no slot after them.
+        let undecided =
+            trace.remove_records(|origin, record| origin.period >= 379 && matches!(record, Record::Decision(_)));
+        expect_detail(undecided, "no correct replica decided this period");
+    }
+}

@@ -43,7 +43,13 @@ impl ShardChecker {
                 }
             }
             let previous = std::mem::replace(&mut history.positions[replica], position);
-            if state.check_sequence(replica, previous, &decision, node.has_true_clock, context) {
+            if state.check_sequence(
+                replica,
+                previous,
+                &decision,
+                node.has_true_clock.then_some(visit.period_shift),
+                context,
+            ) {
                 self.outputs_before_rejoin.add_member(index);
             }
             // The unreplicated baseline has no other replica to define the history.
