@@ -237,7 +237,7 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
             .map(|node_id| configuration.find_node(node_id).map_or_else(String::new, |node| node.name.clone()))
             .collect(),
         shards: cluster.shards.clone(),
-        sites: Some(cluster.get_sites().clone()),
+        sites: Some(cluster.get_bound_sites().clone()),
         revisions: Vec::new(),
         parameters: cluster.list_parameter_values(),
         alternative_keys: alternative_keys.clone(),

@@ -111,6 +111,18 @@ impl Program {
         Self { is_isolated: is_isolated && self.get_module_hash().is_none(), ..self.clone() }
     }
 
+    /// True if the step processes of this program give `loop_ids` the parameters that they have in `other`.
+    pub fn can_share_processes(&self, other: &Self, mut loop_ids: impl Iterator<Item = u32>) -> bool {
+        !self.is_isolated
+            || loop_ids.all(|id| self.get_profile(id).parameter_set == other.get_profile(id).parameter_set)
+    }
+
+    /// Returns this program with the step processes of `running`, since a process with threads and keys must fork no others.
+    /// See [`can_share_processes`](Self::can_share_processes).
+    pub fn with_processes_of(&self, running: &Self) -> Self {
+        Self { isolation: running.isolation.clone(), isolations: running.isolations.clone(), ..self.clone() }
+    }
+
     /// See [`with_isolation`](Self::with_isolation).
     #[inline]
     pub fn is_isolated(&self) -> bool {

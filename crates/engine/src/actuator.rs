@@ -54,6 +54,15 @@ pub trait ActuatorDevice: Send {
     }
 }
 
+/// Takes the place of a masked loop's device. It has no size, so a worker can box it without allocating.
+struct NoDevice;
+
+impl ActuatorDevice for NoDevice {
+    fn apply_setpoints(&mut self, _: Period, _: &[f32]) {}
+
+    fn signal_miss(&mut self, _: Period, _: &[f32]) {}
+}
+
 struct Loop {
     actuator: Actuator,
     device: Box<dyn ActuatorDevice>,
@@ -69,10 +78,12 @@ struct ActuatorShard {
     /// The clock's offset when the lane's timer was set.
     timer_offset: Time,
     unused_votes: UnusedVotes,
+    /// They have no device any more, and nothing is done or recorded for them.
+    masked_loops: LoopSet,
 }
 
 struct ActuatorService {
-    shared: Arc<[SharedLane]>,
+    shared: Arc<[Arc<SharedLane>]>,
     verifier: VoteVerifier,
     /// Indexes of the inbox's datagrams whose signature is valid.
     verified: Vec<usize>,
@@ -83,6 +94,7 @@ struct ActuatorService {
     setpoint_bytes: Vec<u8>,
 }
 
+/// A worker drops the device of a loop that a [successor](Node::create_successor) masks, so that must not block.
 pub fn create_actuator_workers(
     node: Node,
     clock: Clock,
@@ -94,7 +106,9 @@ pub fn create_actuator_workers(
         let timeline = LaneTimeline::new(&node, shard, clock);
         let clock = timeline.timeline.convert_clock(clock);
         let loops = shard.loops.clone().map(|loop_id| {
-            let (device, held) = (create_device(loop_id), HeldSetpoints::new(&cluster.program, cluster.ride_through));
+            let device =
+                if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) };
+            let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
             let silent_until = if held.is_state_unknown() { clock.monotonic + SILENT_START_NS } else { Time::MIN };
             let saved_period = node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period);
             Loop {
@@ -105,10 +119,21 @@ pub fn create_actuator_workers(
             }
         });
         let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
-        Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset, unused_votes })
+        Lane::new(
+            &node,
+            shard,
+            ActuatorShard {
+                loops: loops.collect(),
+                timeline,
+                timer_offset,
+                unused_votes,
+                masked_loops: LoopSet::EMPTY,
+            },
+        )
     };
-    let lanes = node.get_shards().map(create_lane).collect();
-    let shared: Arc<[_]> = node.get_shards().map(|shard| SharedLane::new(&node, shard, clock)).collect();
+    let lanes = node.get_new_shards().map(create_lane).collect();
+    let shared: Arc<[_]> =
+        node.share_parts(node.get_new_shards().map(|shard| SharedLane::new(&node, shard, clock))).into();
     create_workers(node, lanes, |node| ActuatorService {
         shared: shared.clone(),
         verifier: VoteVerifier::new(),
@@ -163,7 +188,12 @@ impl ActuatorService {
         let WorkerContext { pool, inbox, sender, block, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return };
-        let ActuatorShard { loops, timeline, timer_offset, unused_votes } = &mut *state;
+        let ActuatorShard { loops, timeline, timer_offset, unused_votes, masked_loops } = &mut *state;
+        for loop_index in pool.masked_loops[lane_index] - *masked_loops {
+            loops[loop_index].device = Box::new(NoDevice);
+            self.shared[lane_index].demand.mask_loop(loop_index);
+            masked_loops.add_member(loop_index);
+        }
         let clock = timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
         let timeline = &mut timeline.timeline;
         block.start_shifted_block(clock, clock.now - wall.now);
@@ -192,15 +222,17 @@ impl ActuatorService {
             let missing_loops = loops.iter().filter(|state| state.actuator.get_applied_period() < period - 1);
             node.cluster.program.prepare_safe_setpoints(missing_loops.map(|state| state.held.get_values()));
         }
+        let loop_count = loops.len();
         if !ready_loops.is_empty() {
-            for loop_index in ready_loops.into_iter().take(loops.len()) {
+            for loop_index in (ready_loops - *masked_loops).into_iter().take_while(|&index| index < loop_count) {
                 self.poll_loop(lane.shard.loops.start + loop_index as LoopId, &mut loops[loop_index], visit);
                 self.shared[lane_index].demand.publish_loop(loop_index, &loops[loop_index].actuator);
             }
             self.shared[lane_index].demand.publish_needed_replicas(period);
         }
         if is_due {
-            let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));
+            let active_loops = loops.iter().enumerate().filter(|&(index, _)| !masked_loops.contains(index));
+            let wake_times = active_loops.map(|(_, state)| state.actuator.get_wake_time(clock));
             lane.wake_at.store(wake_times.fold(timeline.get_request_time(), Time::min), Relaxed);
         } else if timeline.get_request_time() < lane.wake_at.load(Relaxed) {
             lane.wake_at.store(timeline.get_request_time(), Relaxed);
@@ -235,7 +267,7 @@ impl ActuatorService {
                 }
                 return;
             }
-            let origin = (&lane.shard, &self.shared[lane_index], link);
+            let origin = (&lane.shard, &*self.shared[lane_index], link);
             match self.verifier.verify_batch(&pool.node, origin, datagram, period, host) {
                 Ok(is_verified) => self.verified.extend(is_verified.then_some(datagram.index)),
                 Err(reason) => lane.count_drops(link, reason, 1),

@@ -4,6 +4,7 @@ use crate::challenges::Challenges;
 use crate::constants::THREAD_KEY_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::reply_pacer::ReplyPacer;
+use crate::shard_runtimes::ShardRuntimes;
 use crate::simulation_guard::DeviceKind;
 use crate::{CommandMailbox, DEVICE_COUNT_MAX, Handover, Predecessor, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
 use crate::{LOOP_ID_END_MAX, assign_ports};
@@ -32,6 +33,8 @@ pub enum ClusterError {
          {DEVICE_COUNT_MAX} devices, and each of its roles on a different known node"
     )]
     InvalidShard(ShardId),
+    #[error("the node must restart, because {0}")]
+    NeedsRestart(String),
     #[error(transparent)]
     Key(#[from] KeyError),
 }
@@ -52,6 +55,7 @@ pub struct Cluster {
     /// One for each of `shards`.
     fingerprints: Vec<Fingerprint>,
     /// The bindings in `program` follow from these.
+    bound_sites: Sites,
     sites: Sites,
     /// Of the descriptors; 0 until the operator has signed some.
     pub generation: u32,
@@ -113,6 +117,7 @@ impl Cluster {
         let cluster = Self {
             device_shards: device_shards.collect(),
             shard_indexes,
+            bound_sites: Sites::default(),
             sites: Sites::default(),
             generation: 0,
             predecessors: Vec::new(),
@@ -148,12 +153,14 @@ impl Cluster {
         Self { ride_through, ..self }
     }
 
-    /// Names the loops, which binds their states to those names. `sites` must name every loop.
+    /// Names the loops, which binds their states to those names. `sites` must name every loop, masked ones too, as it was
+    /// before a [rename](Shard::renamed_loops).
     #[must_use]
     pub fn with_sites(mut self, sites: Sites) -> Self {
         let period_ns = self.settings.timing.period_ns;
         let bindings = sites.compute_bindings(self.program.get_fingerprint(), period_ns);
-        (self.program, self.sites) = (self.program.with_period(period_ns).with_bindings(bindings), sites);
+        self.sites = sites.list_present_names(self.shards.iter());
+        (self.program, self.bound_sites) = (self.program.with_period(period_ns).with_bindings(bindings), sites);
         self.fingerprints = self.shards.iter().map(|shard| self.compute_fingerprint(shard)).collect();
         self
     }
@@ -166,7 +173,7 @@ impl Cluster {
                 device.sources.iter().copied().chain(device.get_actuators()).map(i64::from).chain(second_sensors);
             nodes.chain([device.loops.start.into(), device.loops.end.into()])
         });
-        let names = shard.loops.clone().map(|loop_id| self.get_loop_name(loop_id).compute_binding(0, 0) as i64);
+        let names = shard.loops.clone().map(|loop_id| self.get_bound_name(loop_id).compute_binding(0, 0) as i64);
         let placement = shard.replicas.iter().map(|&id| i64::from(id)).chain(devices).chain(names);
         let parameter_hashes =
             shard.loops.clone().flat_map(|loop_id| self.program.get_profile(loop_id).parameter_set.get_hash());
@@ -198,17 +205,28 @@ impl Cluster {
         self.program.list_parameter_values(self.get_loops())
     }
 
+    /// The present names of the loops that are not masked.
     pub fn get_sites(&self) -> &Sites {
         &self.sites
     }
 
-    /// In ascending order.
+    /// What [`Self::with_sites`] has got.
+    pub fn get_bound_sites(&self) -> &Sites {
+        &self.bound_sites
+    }
+
+    /// True if the cluster has the loop, and it is not masked.
+    pub fn has_loop(&self, loop_id: LoopId) -> bool {
+        self.find_shard(loop_id).is_some_and(|shard| !shard.masked_loops.contains(&loop_id))
+    }
+
+    /// Those that are not masked, in ascending order.
     pub fn get_loops(&self) -> impl Iterator<Item = LoopId> + Clone {
-        self.shards.iter().flat_map(|shard| shard.loops.clone())
+        self.shards.iter().flat_map(Shard::get_active_loops)
     }
 
     pub fn get_loop_count(&self) -> LoopId {
-        self.shards.iter().map(|shard| shard.loops.len() as LoopId).sum()
+        self.shards.iter().map(|shard| shard.count_active_loops(&shard.loops) as LoopId).sum()
     }
 
     /// The length of a table that is indexed by loop id.
@@ -237,7 +255,7 @@ impl Cluster {
         self.get_shards_of(node_id).map(|shard| usize::from(shard.port_offsets[&node_id]) + 1).max().unwrap_or(0)
     }
 
-    /// The number of loops in which `node_id` has a role.
+    /// The number of loops in which `node_id` has a role, masked ones included.
     pub fn count_loops_of(&self, node_id: NodeId) -> usize {
         self.get_shards_of(node_id).map(|shard| shard.loops.len()).sum()
     }
@@ -279,7 +297,9 @@ pub struct Node {
     /// By shard id. Only the entries of this node's shards change.
     pub timelines: Arc<[Arc<PublishedTimeline>]>,
     /// By shard id.
-    pub challenges: Arc<[Challenges]>,
+    pub challenges: Arc<[Arc<Challenges>]>,
+    /// See [`Self::share_parts`].
+    pub runtimes: Arc<ShardRuntimes>,
     /// By replica node.
     pub reply_pacers: Arc<BTreeMap<NodeId, Arc<ReplyPacer>>>,
     pub device_kind: DeviceKind,
@@ -303,11 +323,16 @@ impl Node {
             map_in_parallel(&chunks, chunks.len(), create_keyring).into_iter().collect::<Result<_, _>>()?;
         let keyring = Arc::new(keyrings.into_iter().reduce(Keyring::merge_peers).expect("node_ids has the node"));
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
-        let timelines = (0..cluster.get_shard_id_end()).map(|_| Arc::default()).collect();
         // The nonces disclose most of their seed, but nobody else can sign it.
         let process_secret = keyring.sign_bytes(&[&b"quorumloop challenge"[..], &nonce_seed.to_le_bytes()].concat());
-        let shard_ids = (0..=ShardId::MAX).take(cluster.get_shard_id_end());
-        let challenges = shard_ids.map(|shard_id| Challenges::new(&process_secret, shard_id)).collect();
+        // Ids are never reused, so the unused entries share their memory.
+        let (timeline, challenge) = (Arc::default(), Arc::new(Challenges::new(&process_secret, ShardId::MAX)));
+        let (mut timelines, mut challenges) =
+            (vec![timeline; cluster.get_shard_id_end()], vec![challenge; cluster.get_shard_id_end()]);
+        for &Shard { id, .. } in cluster.get_shards_of(node_id) {
+            timelines[usize::from(id)] = Arc::default();
+            challenges[usize::from(id)] = Challenges::new(&process_secret, id).into();
+        }
         let (settings, shards) = (&cluster.settings, cluster.get_shards_of(node_id));
         let loop_count = cluster.count_loops_of(node_id);
         let mut reply_pacers = BTreeMap::new();
@@ -316,11 +341,12 @@ impl Node {
         }
         let (device_kind, is_stopping) = (DeviceKind::default(), Arc::default());
         Ok(Self {
-            start_conditions: crate::StartConditions::new(cluster.get_loop_id_end()).into(),
+            start_conditions: crate::StartConditions::new(cluster.get_shards_of(node_id)).into(),
+            runtimes: Arc::default(),
             cluster,
             keyring,
-            timelines,
-            challenges,
+            timelines: timelines.into(),
+            challenges: challenges.into(),
             reply_pacers: reply_pacers.into(),
             worker_count,
             nonce_seed,

@@ -114,3 +114,5 @@ pub const WITNESS_PERIODS: Period = 8;
 pub const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
 /// The recorded bytes of a failed step's cause. A panic's message has any length, and recording it must not allocate.
 pub const CAUSE_SIZE_MAX: usize = 240;
+/// For this long a worker that has a successor waits for an idle moment without suspended steps.
+pub const RETIREMENT_PERIODS: Period = 16;

@@ -14,6 +14,12 @@ pub type LinkSet = u128;
 pub trait Worker: Send {
     /// Does one short unit of work, if there is any. Only a slow control step makes it long.
     fn poll(&mut self, host: &mut dyn Host) -> Poll;
+
+    /// Returns true if the worker of a [successor](crate::Node::create_successor) can take this one's place now. Call it after
+    /// each poll until it does, which takes a few periods at most, and then poll this one no more.
+    fn try_retire(&mut self, _host: &mut dyn Host) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

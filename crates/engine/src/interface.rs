@@ -33,10 +33,10 @@ impl Cluster {
     pub fn find_interface_hash(&self, shard: &Shard, node_ids: [NodeId; 2]) -> Option<u32> {
         let device_index = node_ids.into_iter().find_map(|node_id| shard.find_device_index(node_id))?;
         let loops = shard.devices[device_index].loops.clone();
-        let first_name = self.get_loop_name(loops.start);
+        let first_name = self.get_bound_name(loops.start);
         let first_loop_id = loops.start.checked_sub(first_name.index).unwrap_or(loops.start);
         let mut text = format_site_row(first_name.site_id, first_loop_id, self.settings.timing.period_ns);
-        for (loop_id, name) in loops.map(|loop_id| (loop_id, self.get_loop_name(loop_id))) {
+        for (loop_id, name) in loops.map(|loop_id| (loop_id, self.get_bound_name(loop_id))) {
             if name.index != loop_id - first_loop_id {
                 text += &format!("loop\t{loop_id}\t{}\n", name.name);
             }

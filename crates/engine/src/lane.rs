@@ -39,12 +39,15 @@ pub struct InputClaim {
 }
 
 pub struct Lane<State> {
+    /// As it was when the lane was created. Only its masked and renamed loops can have changed since.
     pub shard: Shard,
     /// The sensor nodes, the replicas, then the actuator nodes in the order of their devices.
     pub links: Vec<Link>,
     /// By device: the links to its actuator nodes.
     actuator_links: Vec<LinkSet>,
     pub queue: FairQueue,
+    /// That of the node which has created the lane, so that a successor continues its nonces.
+    pub nonce_seed: u128,
     pub timeline: Arc<PublishedTimeline>,
     state: CachePadded<SpinMutex<State>>,
     /// See [`Self::try_claim_input`].
@@ -119,6 +122,7 @@ impl<State> Lane<State> {
         }
         Self {
             shard: shard.clone(),
+            nonce_seed: node.nonce_seed,
             actuator_links,
             queue: FairQueue::new(node.cluster.settings.timing, &datagram_rates),
             links,

@@ -86,14 +86,19 @@ impl Cluster {
             controller: self.program.get_identity(),
             state_size: self.settings.state_size,
             period_ns: self.settings.timing.period_ns,
-            sites: self.get_sites().clone(),
+            sites: self.get_bound_sites().clone(),
             shards: self.shards.iter().map(|shard| (shard.loops.clone(), shard.replicas.clone())).collect(),
         }
     }
 
-    /// Panics if there is no such loop.
+    /// Returns the present name, or the bound one of a masked loop. Panics if there is no such loop.
     pub fn get_loop_name(&self, loop_id: LoopId) -> LoopName<'_> {
-        self.get_sites().find_name(loop_id).expect("the loop belongs to a site")
+        self.get_sites().find_name(loop_id).unwrap_or_else(|| self.get_bound_name(loop_id))
+    }
+
+    /// Returns the name that the loop's state and links are bound to. Panics if there is no such loop.
+    pub fn get_bound_name(&self, loop_id: LoopId) -> LoopName<'_> {
+        self.get_bound_sites().find_name(loop_id).expect("the loop belongs to a site")
     }
 
     /// Returns a hash of the loop's name, the controller and the period. Signatures on checkpoints and commands cover

@@ -463,22 +463,16 @@ fn compare_fingerprints(received: Fingerprint, expected: Fingerprint) -> Result<
 }
 
 /// Authenticates and sends a worker's datagrams.
-pub struct Sender {
-    nonce_seed: u128,
-}
+pub struct Sender;
 
 impl Sender {
-    pub fn new(node: &Node) -> Self {
-        Self { nonce_seed: node.nonce_seed }
-    }
-
     /// Reserves the next `count` nonces of a link. They are consecutive, so that the peer can detect a loss.
     #[inline]
     fn reserve_nonces<State>(&self, lane: &Lane<State>, link_index: usize, count: usize) -> NonceSequence {
         // The streams below `1 << 24` are those of injected faults.
         let stream = 1 << 24 | u128::from(lane.shard.id) << 8 | link_index as u128;
         let sent_count = lane.links[link_index].sent_count.fetch_add(count as u64, Relaxed);
-        NonceSequence::new(self.nonce_seed.wrapping_add(stream << 64 | u128::from(sent_count)))
+        NonceSequence::new(lane.nonce_seed.wrapping_add(stream << 64 | u128::from(sent_count)))
     }
 
     /// Sends `buffer` on the links whose role passes `is_recipient`, and empties it.

@@ -146,6 +146,17 @@ impl Sites {
         Self::from_iter(loops.filter_map(|id| Some((id, self.find_name(id)?)))).with_restore_id(self.restore_id)
     }
 
+    /// Returns the present names of the loops of `shards` that are not masked. This table has their bound names.
+    pub fn list_present_names<'a>(&'a self, shards: impl Iterator<Item = &'a Shard>) -> Self {
+        let list_names = |shard: &'a Shard| {
+            shard.get_active_loops().filter_map(|loop_id| {
+                let LoopName { site_id, name, .. } = self.find_name(loop_id)?;
+                Some((loop_id, LoopName::new(site_id, shard.renamed_loops.get(&loop_id).map_or(name, String::as_str))))
+            })
+        };
+        shards.flat_map(list_names).collect()
+    }
+
     /// By loop id; 0 in a gap.
     pub(crate) fn compute_bindings(&self, controller_fingerprint: u64, period_ns: Time) -> Arc<[u64]> {
         let mut bindings = vec![0; self.runs.last().map_or(0, |run| run.loops.end as usize)];

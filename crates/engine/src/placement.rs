@@ -47,6 +47,14 @@ pub struct Shard {
     /// Each node's UDP port for this shard, less the port of its address. [`assign_ports`] adds the missing ones.
     #[serde(default)]
     pub port_offsets: BTreeMap<NodeId, u16>,
+    /// Those of `loops` that have been removed while the shard ran. They keep their place in it, but have no devices, take no
+    /// command and appear in no report.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub masked_loops: BTreeSet<LoopId>,
+    /// The present name within its site of each loop that has been renamed while the shard ran. Its state and its links stay
+    /// bound to the former name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub renamed_loops: BTreeMap<LoopId, String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +111,18 @@ impl Shard {
     /// Returns a shard of generation 0, without ports. `devices` must not be empty.
     pub fn new(id: ShardId, replicas: Vec<NodeId>, devices: Vec<Device>) -> Self {
         let loops = devices[0].loops.start..devices[devices.len() - 1].loops.end;
-        Self { id, loops, replicas, devices, generation: 0, port_offsets: BTreeMap::new() }
+        let (port_offsets, masked_loops, renamed_loops) = Default::default();
+        Self { id, loops, replicas, devices, generation: 0, port_offsets, masked_loops, renamed_loops }
+    }
+
+    /// The loops that are not masked, in ascending order.
+    pub fn get_active_loops(&self) -> impl Iterator<Item = LoopId> + Clone {
+        self.loops.clone().filter(|loop_id| !self.masked_loops.contains(loop_id))
+    }
+
+    /// Counts those of `loops` that are not masked. `loops` must be a part of the shard's.
+    pub fn count_active_loops(&self, loops: &Range<LoopId>) -> usize {
+        loops.len() - self.masked_loops.range(loops.clone()).count()
     }
 
     /// Returns the index of the device that the sensor or actuator node `node_id` belongs to.
@@ -132,6 +151,12 @@ impl Shard {
             devices: vec![device.clone()],
             generation: self.generation,
             port_offsets: nodes.filter_map(|node_id| Some((node_id, *self.port_offsets.get(&node_id)?))).collect(),
+            masked_loops: self.masked_loops.range(device.loops.clone()).copied().collect(),
+            renamed_loops: self
+                .renamed_loops
+                .range(device.loops.clone())
+                .map(|(&id, name)| (id, name.clone()))
+                .collect(),
         }
     }
 
@@ -172,6 +197,7 @@ impl Shard {
         let append_loops =
             |start, Device { loops, .. }: &Device| (loops.start == start && !loops.is_empty()).then_some(loops.end);
         (1..=SHARD_SIZE_MAX).contains(&self.loops.len())
+            && self.masked_loops.iter().chain(self.renamed_loops.keys()).all(|loop_id| self.loops.contains(loop_id))
             && self.devices.len() <= DEVICE_COUNT_MAX
             && self.devices.iter().all(|device| [0, device.sources.len()].contains(&device.second_sources.len()))
             && nodes.len() - self.replicas.len() <= DEVICE_NODE_COUNT_MAX

@@ -1,10 +1,10 @@
 //! Which lane a worker serves next: its usual ones, then those whose lease has expired or whose work is overdue.
 
-use crate::constants::{LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY};
+use crate::constants::{LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY, RETIREMENT_PERIODS};
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::parallel::map_in_parallel;
-use crate::{BlockWriter, Host, Node, Poll, Worker};
+use crate::{BlockWriter, Host, LoopSet, Node, Poll, Shard, Worker};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::Timing;
 use quorumloop_wire::Time;
@@ -25,7 +25,9 @@ struct Lease {
 /// What the workers of a node share.
 pub struct WorkerPool<State> {
     pub node: Node,
-    pub lanes: Vec<Lane<State>>,
+    pub lanes: Vec<Arc<Lane<State>>>,
+    /// By lane: the indexes of [`Shard::masked_loops`].
+    pub masked_loops: Vec<LoopSet>,
     leases: Vec<CachePadded<Lease>>,
 }
 
@@ -95,7 +97,7 @@ impl LaneAssignment {
 
 /// What a role does with its lanes.
 pub trait Service: Send + 'static {
-    type State: Send;
+    type State: Send + 'static;
 
     /// How long a worker may go without renewing its lease before others take over its lanes.
     fn get_lease_duration(timing: Timing) -> Time;
@@ -122,6 +124,16 @@ pub trait Service: Send + 'static {
     /// True between two time slices of a step. The lease and the announced work then stay as the last slice has left them.
     fn holds_step(&self) -> bool {
         false
+    }
+
+    /// True if the node's workers have steps between two time slices.
+    fn has_suspended_steps(&self) -> bool {
+        false
+    }
+
+    /// Drops the suspended steps that this worker can reach, and has their lanes repeat them. Returns false to be called again.
+    fn abandon_steps(&mut self, _: &WorkerPool<Self::State>) -> bool {
+        true
     }
 
     /// Gives the held step its next time slice if that precedes serving the lanes, and returns true if it has.
@@ -155,6 +167,9 @@ struct ScheduledWorker<S: Service> {
     served_at: Option<Time>,
     /// Of the consecutive polls that have served a lane. See [`Record::Busy`](crate::Record::Busy).
     busy_duration: Time,
+    is_idle: bool,
+    /// The monotonic time from which it retires even though it has work.
+    retirement_due_at: Option<Time>,
 }
 
 /// It has room for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
@@ -162,14 +177,18 @@ pub fn create_block_writer(node: &Node) -> BlockWriter {
     BlockWriter::new((1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size))
 }
 
+/// `new_lanes` has the lanes of [`Node::get_new_shards`].
 pub fn create_workers<S: Service>(
     node: Node,
-    lanes: Vec<Lane<S::State>>,
+    new_lanes: Vec<Lane<S::State>>,
     create_service: impl Fn(&Node) -> S + Sync,
 ) -> Vec<Box<dyn Worker>> {
     let create_lease = |_| Lease { expires_at: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
     let lease_duration = S::get_lease_duration(node.cluster.settings.timing);
-    let pool = Arc::new(WorkerPool { leases: (0..node.worker_count).map(create_lease).collect(), node, lanes });
+    let list_masked = |shard: &Shard| shard.masked_loops.iter().filter_map(|&id| shard.find_loop_index(id)).collect();
+    let (lanes, masked_loops) = (node.share_parts(new_lanes), node.get_shards().map(list_masked).collect());
+    let leases = (0..node.worker_count).map(create_lease).collect();
+    let pool = Arc::new(WorkerPool { leases, node, lanes, masked_loops });
     let create_worker = |&index: &usize| -> Box<dyn Worker> {
         let (usual_lanes, mut other_lanes): (Vec<_>, Vec<_>) =
             (0..pool.lanes.len()).partition(|&lane| pool.node.get_usual_worker(lane) == index);
@@ -180,7 +199,7 @@ pub fn create_workers<S: Service>(
         let context = WorkerContext {
             pool: pool.clone(),
             inbox: Inbox::new(&pool.node),
-            sender: Sender::new(&pool.node),
+            sender: Sender,
             block: create_block_writer(&pool.node),
             assignment: LaneAssignment { index, usual_lanes, other_lanes, lease_duration, has_announced_work: false },
         };
@@ -193,6 +212,8 @@ pub fn create_workers<S: Service>(
             has_skipped_lane: false,
             served_at: None,
             busy_duration: 0,
+            is_idle: false,
+            retirement_due_at: None,
         })
     };
     map_in_parallel(&Vec::from_iter(0..pool.node.worker_count), pool.node.worker_count, create_worker)
@@ -294,6 +315,7 @@ impl<S: Service> Worker for ScheduledWorker<S> {
             }
         }
         let held_step = self.service.holds_step();
+        self.is_idle = false;
         if !held_step {
             self.context.assignment.renew_lease(&self.pool, now);
         } else if self.service.continue_step(&mut self.context, now, host) {
@@ -310,6 +332,21 @@ impl<S: Service> Worker for ScheduledWorker<S> {
             self.pool.leases[assignment.index].overdue_at.store(Time::MAX, Relaxed);
         }
         let is_throttled = std::mem::take(&mut self.has_skipped_lane);
+        self.is_idle = result.is_err();
         result.map_or_else(|wake_at| Poll::Idle { wake_at, is_throttled }, |()| Poll::Busy)
+    }
+
+    fn try_retire(&mut self, host: &mut dyn Host) -> bool {
+        let (now, timing) = (host.read_clock().monotonic, self.pool.node.cluster.settings.timing);
+        let is_overdue = now >= *self.retirement_due_at.get_or_insert(now + timing.get_tick(RETIREMENT_PERIODS));
+        // The successor's caches are cold, so it should not start within the hops of a period.
+        let is_quiet = |lane: &Arc<Lane<S::State>>| {
+            (now + lane.timeline.get_offset()).rem_euclid(timing.period_ns) >= timing.get_hop_time(0, 4)
+        };
+        let is_convenient =
+            self.is_idle && !self.service.has_suspended_steps() && self.pool.lanes.first().is_none_or(is_quiet);
+        (is_convenient || is_overdue)
+            && self.service.find_unfinished_lane().is_none()
+            && self.service.abandon_steps(&self.pool)
     }
 }

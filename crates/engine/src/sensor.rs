@@ -6,7 +6,7 @@ use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::{DeviceKind, push_announcement};
 use crate::timeline::{ClockOutbox, LaneTimeline};
-use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use crate::{DropReason, Host, LoopSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;
 use quorumloop_protocol::{Clock, FRAME_PERIODS, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Period, Reader, ReplicaSet, Sample, Time, decode_floats};
@@ -18,6 +18,15 @@ pub trait SensorDevice: Send {
     /// Writes the readings of `period`, whose tick has just passed, one per declared channel. A reading that is not
     /// finite is invalid. `applied` holds the setpoints that the actuator last reported. Returns false to send nothing.
     fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool;
+}
+
+/// Takes the place of a masked loop's device. It has no size, so a worker can box it without allocating.
+struct NoDevice;
+
+impl SensorDevice for NoDevice {
+    fn read_channels(&mut self, _: Period, _: &[f32], _: &mut [f32]) -> bool {
+        false
+    }
 }
 
 struct Loop {
@@ -41,6 +50,7 @@ struct SensorShard {
     /// Monotonic. A frame with an unconfirmed time may have been taken for any earlier tick.
     reserved_until: Time,
     feedback_kind: Kind,
+    masked_loops: LoopSet,
 }
 
 /// What sampling needs of the controller's description, so that no period searches that.
@@ -97,6 +107,7 @@ struct SensorService {
     clock_outbox: ClockOutbox,
 }
 
+/// A worker drops the device of a loop that a [successor](Node::create_successor) masks, so that must not block.
 pub fn create_sensor_workers(
     node: Node,
     wall: Clock,
@@ -105,7 +116,7 @@ pub fn create_sensor_workers(
     let (program, timing) = (&node.cluster.program, node.cluster.settings.timing);
     let create_lane = |shard: &Shard| {
         let create_loop = |loop_id| Loop {
-            device: create_device(loop_id),
+            device: if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) },
             feedback_age: FeedbackAge::default(),
             has_readings: false,
         };
@@ -120,10 +131,11 @@ pub fn create_sensor_workers(
             reserved_until: Time::MIN,
             sampled_period: timing.get_period(wall.now),
             feedback_kind: node.device_kind.get_feedback_kind(),
+            masked_loops: LoopSet::EMPTY,
         };
         Lane::new(&node, shard, state)
     };
-    let lanes = node.get_shards().map(create_lane).collect();
+    let lanes = node.get_new_shards().map(create_lane).collect();
     create_workers(node, lanes, |_| SensorService {
         frames: DatagramBuffer::new(SHARD_SIZE_MAX),
         clock_outbox: ClockOutbox::new(),
@@ -193,6 +205,17 @@ impl SensorShard {
         self.sampled_period = period;
     }
 
+    /// Gives `masked_loops` invalid readings. Without frames, the replicas would wait for them in every period.
+    fn mask_loops(&mut self, masked_loops: LoopSet, may_send: bool) {
+        (masked_loops - self.masked_loops).into_iter().for_each(|index| self.loops[index].device = Box::new(NoDevice));
+        self.masked_loops |= masked_loops;
+        for index in self.masked_loops {
+            self.loops[index].has_readings = may_send;
+            self.channels[index * self.sampling_plan.channel_count..][..self.sampling_plan.channel_count]
+                .fill(f32::NAN);
+        }
+    }
+
     /// Appends the frames of this node's sources to `buffer`, and passes each to `record`.
     fn encode_frames(&self, shard: &Shard, buffer: &mut DatagramBuffer, mut record: impl FnMut(Sample)) {
         let loops = shard.loops.clone().zip(self.channels.chunks_exact(self.sampling_plan.channel_count));
@@ -249,6 +272,7 @@ impl Service for SensorService {
             let may_send = state.reserve_period(timing.get_tick(period) - clock.get_offset(), timing);
             state.sample_loops(node, period, may_send);
             host.note_work(Work::Messages(state.loops.len()));
+            state.mask_loops(pool.masked_loops[lane_index], may_send);
             let recipients = (0..lane.shard.replicas.len()).collect::<ReplicaSet>();
             state.encode_frames(&lane.shard, &mut self.frames, |sample| {
                 block.push_record(&Record::Frame { sample, recipients })

@@ -51,6 +51,11 @@ impl VoteDemand {
         self.loops[loop_index].suspects.store(actuator.get_suspects().to_bits(), Relaxed);
     }
 
+    /// No vote is needed for the loop any more.
+    pub fn mask_loop(&self, loop_index: usize) {
+        self.loops[loop_index].applied_period.store(Period::MAX, Relaxed);
+    }
+
     /// Call after [`Self::publish_loop`], and at each tick.
     pub fn publish_needed_replicas(&self, period: Period) {
         let bits = self.loops.iter().fold(0, |bits, demand| bits | demand.get_needed_replicas(period).to_bits());

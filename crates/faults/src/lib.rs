@@ -128,6 +128,10 @@ struct FaultyWorker {
 }
 
 impl Worker for FaultyWorker {
+    fn try_retire(&mut self, host: &mut dyn Host) -> bool {
+        self.inner.try_retire(host)
+    }
+
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let state = &mut self.state;
         let now = host.read_clock().monotonic;

@@ -83,6 +83,10 @@ impl MeterTarget {
 }
 
 impl Worker for WorkMeter {
+    fn try_retire(&mut self, host: &mut dyn Host) -> bool {
+        self.inner.try_retire(host)
+    }
+
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let clock = host.read_clock();
         if clock.now >= self.deadline {

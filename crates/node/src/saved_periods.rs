@@ -44,7 +44,7 @@ impl SavedPeriods {
 
     /// Returns the newer valid copy, or no entries. A file of an earlier release may need `layouts`.
     pub(crate) fn read_from_directory(data_directory: &Path, cluster: &Cluster, layouts: &[&Layout]) -> Self {
-        let (sites, period_ns) = (cluster.get_sites(), cluster.settings.timing.period_ns);
+        let (sites, period_ns) = (cluster.get_bound_sites(), cluster.settings.timing.period_ns);
         let context = PeriodsContext { sites, period_ns, layouts, wall_time: read_system_clock().now };
         Self::read_file(&Self::get_path(data_directory), &cluster.id, &context)
     }

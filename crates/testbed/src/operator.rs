@@ -55,6 +55,10 @@ impl OperatorWorker {
 }
 
 impl Worker for OperatorWorker {
+    fn try_retire(&mut self, host: &mut dyn Host) -> bool {
+        self.inner.try_retire(host)
+    }
+
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let remaining = &self.scenario.commands[self.next_index..];
         if !remaining.is_empty()

@@ -63,7 +63,7 @@ impl Cluster {
     /// Returns a cluster with which to sign commands for replicas whose controller has `fingerprint`.
     pub fn bind_to_controller(&self, fingerprint: u64) -> Self {
         let (bindings, mut cluster) =
-            (self.get_sites().compute_bindings(fingerprint, self.settings.timing.period_ns), self.clone());
+            (self.get_bound_sites().compute_bindings(fingerprint, self.settings.timing.period_ns), self.clone());
         cluster.program = self.program.with_bindings(bindings);
         cluster
     }
@@ -137,6 +137,20 @@ impl CommandMailbox {
         }
     }
 
+    /// Returns the mailbox of the node in `cluster`, which shares the shards that this one has.
+    pub(crate) fn create_successor(&self, cluster: &Arc<Cluster>, node_id: NodeId) -> Self {
+        let mut successor = Self::new(cluster, node_id);
+        for shard in &mut successor.shards {
+            self.find_shard(shard.loops.start).into_iter().for_each(|(former, _)| *shard = former.clone());
+        }
+        successor
+    }
+
+    /// As [`Self::find_shard`], unless the loop is masked.
+    fn find_active_shard(&self, loop_id: LoopId) -> Option<(&Arc<ShardMailbox>, usize)> {
+        self.find_shard(loop_id).filter(|_| self.cluster.has_loop(loop_id))
+    }
+
     pub(super) fn find_shard(&self, loop_id: LoopId) -> Option<(&Arc<ShardMailbox>, usize)> {
         let shard = self.shards.iter().find(|shard| shard.loops.contains(&loop_id))?;
         Some((shard, (loop_id - shard.loops.start) as usize))
@@ -144,7 +158,7 @@ impl CommandMailbox {
 
     /// Returns `None` if the node has no replica of the loop.
     pub fn read_status(&self, loop_id: LoopId) -> Option<CommandStatus> {
-        self.find_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
+        self.find_active_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
     }
 
     /// Returns the loops whose newest certified state gives no command, because that depends on a time which it lacks.
@@ -155,26 +169,28 @@ impl CommandMailbox {
         };
         self.shards.iter().flat_map(move |shard| {
             let indexes = (0..shard.loops.len()).filter(move |&index| lacks_time(&shard.lock_status(index).certified));
-            indexes.map(|index| shard.loops.start + index as LoopId)
+            indexes.map(|index| shard.loops.start + index as LoopId).filter(|&loop_id| self.cluster.has_loop(loop_id))
         })
     }
 
     /// Returns each loop on which a condition has started again while it was still published, with the last such time.
     pub fn read_condition_recurrences(&self) -> impl Iterator<Item = (LoopId, u64)> {
         let times = self.shards.iter().flat_map(|shard| shard.loops.clone().zip(&shard.condition_recurrence_times));
-        times.map(|(loop_id, time)| (loop_id, time.load(SeqCst))).filter(|&(_, time)| time != 0)
+        times
+            .map(|(loop_id, time)| (loop_id, time.load(SeqCst)))
+            .filter(|&(loop_id, time)| time != 0 && self.cluster.has_loop(loop_id))
     }
 
     /// Returns each loop with the mask of the controller's conditions in its newest certified state.
     pub fn read_condition_masks(&self) -> impl Iterator<Item = (LoopId, u64)> {
         let masks = self.shards.iter().flat_map(|shard| shard.loops.clone().zip(&shard.condition_masks));
-        masks.map(|(loop_id, mask)| (loop_id, mask.load(SeqCst)))
+        masks.map(|(loop_id, mask)| (loop_id, mask.load(SeqCst))).filter(|&(loop_id, _)| self.cluster.has_loop(loop_id))
     }
 
     /// Makes the replica offer `command`, which the caller must have verified. `period` is the current one. The step
     /// decides whether it takes effect. Returns false if the replica already had it.
     pub fn submit_command(&self, loop_id: LoopId, command: &Command, period: Period) -> Result<bool, SubmissionError> {
-        let (shard, index) = self.find_shard(loop_id).ok_or(SubmissionError::UnknownLoop(loop_id))?;
+        let (shard, index) = self.find_active_shard(loop_id).ok_or(SubmissionError::UnknownLoop(loop_id))?;
         let mut status = shard.lock_status(index);
         status.drop_finished_commands(period);
         let is_new = !status.submitted.contains(command)

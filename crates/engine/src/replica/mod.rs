@@ -36,7 +36,7 @@ use visit::{Outcome, Task, Visit};
 struct ReplicaService {
     backlogs: Arc<Backlogs>,
     /// By lane.
-    shards: Arc<[ShardCopies]>,
+    shards: Arc<[Arc<ShardCopies>]>,
     visit: Visit,
     signed: DatagramBuffer,
     /// The lane for which `steps` or `verifier` hold results.
@@ -59,7 +59,7 @@ pub fn create_replica_workers<'a>(
     let (mut opener, mut stored_state) = (CertificateOpener::default(), vec![0; node.cluster.settings.state_size]);
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
-    let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
+    let shards: Vec<_> = node.get_new_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
     let states =
         map_in_parallel(&shards, node.worker_count, |(shard, states)| create_state(&node, shard, states, clock));
     let create_copies = |(shard, mut state): (&Shard, ReplicaShard)| {
@@ -80,18 +80,19 @@ pub fn create_replica_workers<'a>(
         }
         ShardCopies::new(&node, shard, state)
     };
-    let shards: Arc<[_]> = node.get_shards().zip(states).map(create_copies).collect();
+    let shards: Arc<[_]> = node.share_parts(node.get_new_shards().zip(states).map(create_copies)).into();
     if needs_standbys(&node) {
         let (node, shards) = (node.clone(), shards.clone());
         host.defer_allocation(Box::new(move || {
-            for (shard, copies) in node.get_shards().zip(&*shards) {
+            for (shard, copies) in node.get_shards().zip(&*shards).filter(|(it, _)| !node.runtimes.is_inherited(it.id))
+            {
                 let states = vec![vec![0; node.cluster.settings.state_size]; shard.loops.len()];
                 copies.allocate_standby(&node, shard, create_state(&node, shard, &states, clock));
             }
         }));
     }
-    let lanes: Vec<_> = node.get_shards().map(|shard| Lane::new(&node, shard, ())).collect();
-    let (backlogs, offered_steps) = (Arc::new(Backlogs::new(lanes.len())), Arc::new(OfferedSteps::default()));
+    let lanes: Vec<_> = node.get_new_shards().map(|shard| Lane::new(&node, shard, ())).collect();
+    let (backlogs, offered_steps) = (Arc::new(Backlogs::new(shards.len())), Arc::new(OfferedSteps::default()));
     create_workers(node, lanes, |node| ReplicaService {
         backlogs: backlogs.clone(),
         shards: shards.clone(),
@@ -302,6 +303,18 @@ impl Service for ReplicaService {
 
     fn holds_step(&self) -> bool {
         self.suspended_steps.held_step.is_some()
+    }
+
+    fn has_suspended_steps(&self) -> bool {
+        !self.suspended_steps.is_empty()
+    }
+
+    fn abandon_steps(&mut self, pool: &WorkerPool<()>) -> bool {
+        let Some(steps) = self.suspended_steps.take_steps() else { return false };
+        // A repeat skips a step that still exists.
+        let lane_indexes = Vec::from_iter(steps.into_iter().map(|step| step.lane_index));
+        lane_indexes.into_iter().for_each(|index| pool.lanes[index].needs_repeat.store(true, Relaxed));
+        true
     }
 
     fn continue_step(&mut self, context: &mut WorkerContext<()>, now: Time, host: &mut dyn Host) -> bool {

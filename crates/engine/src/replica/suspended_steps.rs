@@ -220,6 +220,12 @@ impl SuspendedSteps {
         }
     }
 
+    /// Takes this worker's steps and the offered ones. Returns `None` if a stalled worker holds the lock.
+    pub fn take_steps(&mut self) -> Option<Vec<SuspendedStep>> {
+        self.unoffered_steps.extend(self.held_step.take());
+        self.offered_steps.update_steps(&mut self.unoffered_steps, std::mem::take)
+    }
+
     /// Drops `step`, which has [expired](Urgency::Expired), unless it is retained until it ends. If it is computing a table, the
     /// process that replaces its own would start that again, and be killed in turn.
     pub fn expire_step(&mut self, step: SuspendedStep, worker_count: usize, now: Time) {

@@ -170,6 +170,7 @@ pub struct TestCluster {
     registration: Registration,
     /// By node id.
     workers: [Vec<Box<dyn Worker>>; 6],
+    nodes: HashMap<NodeId, Node>,
     world: World,
     /// The part of `stored_count` of the second worker. Without a stall, that worker only replays visits.
     pub replayed_count: usize,
@@ -208,6 +209,7 @@ impl TestCluster {
             cluster: Arc::new(cluster.unwrap()),
             registration,
             workers: Default::default(),
+            nodes: HashMap::new(),
             world,
             replayed_count: 0,
         };
@@ -217,8 +219,38 @@ impl TestCluster {
 
     pub fn restart_node(&mut self, node_id: NodeId) {
         let node = Node::new(self.cluster.clone(), node_id, &create_secret_key(node_id), 2, self.world.now as u128);
+        self.workers[usize::from(node_id)] = self.create_workers(node.unwrap());
+    }
+
+    /// Replaces the node's workers one by one with those of its successor in [`Self::cluster`].
+    pub fn change_node(&mut self, node_id: NodeId) {
+        let node =
+            self.nodes[&node_id].create_successor(&self.cluster, &create_secret_key(node_id), self.world.now as u128);
+        for (index, worker) in self.create_workers(node.unwrap()).into_iter().enumerate() {
+            let faults = &Faults::default();
+            loop {
+                self.run_for(POLL_INTERVAL, faults);
+                let host = &mut TestHost {
+                    node_id,
+                    shard: &self.cluster.shards[0],
+                    world: &mut self.world,
+                    faults,
+                    stall: None,
+                };
+                if self.workers[usize::from(node_id)][index].try_retire(host) {
+                    break;
+                }
+            }
+            self.workers[usize::from(node_id)][index] = worker;
+            self.run_periods(3, faults);
+        }
+    }
+
+    fn create_workers(&mut self, node: Node) -> Vec<Box<dyn Worker>> {
+        let node_id = node.get_id();
+        self.nodes.insert(node_id, node.clone());
         let (shard, world, faults) = (&self.cluster.shards[0], &mut self.world, &Faults::default());
-        let (node, host) = (node.unwrap(), &mut TestHost { node_id, shard, world, faults, stall: None });
+        let host = &mut TestHost { node_id, shard, world, faults, stall: None };
         let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
             Box::new(PlantSensors(self.registration.create_plant(&PlantSettings {
                 loop_id,
@@ -226,11 +258,11 @@ impl TestCluster {
                 noise_scale: 1.0,
             })))
         };
-        self.workers[usize::from(node_id)] = match node_id {
+        match node_id {
             SENSORS => create_sensor_workers(node, host.read_clock(), create_sensors),
             ACTUATOR => create_actuator_workers(node, host.read_clock(), |_| Box::new(IdleActuator)),
             _ => create_replica_workers(node, host, |_| None),
-        };
+        }
     }
 
     /// Delivers the first datagrams that `sender` has sent to each replica again.

@@ -5,4 +5,5 @@ mod device_input;
 mod device_links;
 mod replica_links;
 mod standby;
+mod succession;
 mod takeover;
