@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+mod arbitration;
 mod checker;
 pub mod export;
 pub mod html;

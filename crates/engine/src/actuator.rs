@@ -3,6 +3,7 @@
 use crate::constants::{SILENT_START_NS, WITNESS_PERIODS};
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
+use crate::pair_feedback::ReportKind;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::DeviceKind;
 use crate::timeline::{ClockOutbox, LaneTimeline};
@@ -26,6 +27,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 ///
 /// If the controller has trips, a new process signals no miss until its first application, for at most 1 s: it does not know
 /// what the equipment holds.
+///
+/// If the site has two actuator nodes, send each miss with the period of this process's last application, so that the equipment
+/// can arbitrate.
 pub trait ActuatorDevice: Send {
     /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum
     /// signed.
@@ -70,6 +74,8 @@ struct Loop {
     held: HeldSetpoints,
     /// Monotonic. Until then a miss is not signalled, so that a restart of this node alone trips nothing.
     silent_until: Time,
+    /// The period of the device's last application, or 0. `None` unless the site has two actuator nodes.
+    paired_period: Option<Period>,
 }
 
 struct ActuatorShard {
@@ -116,6 +122,7 @@ pub fn create_actuator_workers(
                 device,
                 held,
                 silent_until,
+                paired_period: shard.devices[0].second_actuator.map(|_| 0),
             }
         });
         let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
@@ -304,15 +311,16 @@ impl ActuatorService {
                 None => return,
                 Some(Action::Apply { epoch, period, setpoints, voters }) => {
                     if visit.is_refusing || !state.held.apply_setpoints(decode_floats(setpoints)) {
-                        self.signal_miss(loop_id, state, period, 1, visit);
+                        let kind = if visit.is_refusing { ReportKind::Missed } else { ReportKind::Refused };
+                        self.signal_miss(loop_id, state, (period, 1), kind, visit);
                         continue;
                     }
                     let deadline = visit.timing.get_tick(period + 1) - visit.clock.get_offset();
                     state.device.apply_setpoints_before(period, deadline, state.held.get_values());
-                    state.silent_until = Time::MIN;
+                    (state.silent_until, state.paired_period) = (Time::MIN, state.paired_period.map(|_| period));
                     let delay = visit.latest_clock.monotonic - visit.clock.monotonic;
                     visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
-                    self.finish_period(loop_id, period, state);
+                    self.finish_period(loop_id, period, ReportKind::Applied, state);
                     visit.update_latest_clock();
                     visit.is_clock_fresh = true;
                     if let lateness @ 0.. = visit.latest_clock.monotonic - deadline {
@@ -323,7 +331,7 @@ impl ActuatorService {
                     }
                 }
                 Some(Action::SignalMiss { first_period, period_count }) => {
-                    self.signal_miss(loop_id, state, first_period, period_count, visit)
+                    self.signal_miss(loop_id, state, (first_period, period_count), ReportKind::Missed, visit)
                 }
             }
         }
@@ -333,8 +341,8 @@ impl ActuatorService {
         &mut self,
         loop_id: LoopId,
         state: &mut Loop,
-        first_period: Period,
-        period_count: i64,
+        (first_period, period_count): (Period, i64),
+        kind: ReportKind,
         visit: &mut Visit,
     ) {
         let last_period = first_period + period_count - 1;
@@ -342,7 +350,7 @@ impl ActuatorService {
         state.held.note_misses(period_count);
         if visit.latest_clock.monotonic >= state.silent_until {
             state.device.signal_miss(last_period, state.held.get_values());
-            self.finish_period(loop_id, last_period, state);
+            self.finish_period(loop_id, last_period, kind, state);
         } else {
             self.push_empty_feedback();
         }
@@ -358,12 +366,19 @@ impl ActuatorService {
 
     /// Follows each application and each miss.
     #[inline]
-    fn finish_period(&mut self, loop_id: LoopId, period: Period, Loop { held, device, .. }: &mut Loop) {
+    fn finish_period(&mut self, loop_id: LoopId, period: Period, kind: ReportKind, state: &mut Loop) {
+        let Loop { held, device, paired_period, .. } = state;
         if held.is_latched() && device.is_reset_requested(period) {
             held.reset_latch();
         }
         if device.is_output_confirmed() {
-            self.push_feedback(loop_id, period, device.get_clamped_setpoints().unwrap_or(held.get_values()));
+            let source = if paired_period.is_some() { kind } else { ReportKind::Unpaired } as usize;
+            let setpoints = device.get_clamped_setpoints().unwrap_or(held.get_values());
+            self.push_feedback(
+                (loop_id, period, source),
+                setpoints,
+                paired_period.filter(|_| kind != ReportKind::Applied),
+            );
         } else {
             self.push_empty_feedback();
         }
@@ -377,14 +392,14 @@ impl ActuatorService {
     }
 
     #[inline]
-    fn push_feedback(&mut self, loop_id: LoopId, period: Period, setpoints: &[f32]) {
-        Sample::encode_in_buffer(
-            &mut self.feedback,
-            self.feedback_kind,
-            (loop_id, period, 0),
-            setpoints.len(),
-            |values| values.iter_mut().zip(setpoints).for_each(|(bytes, value)| *bytes = value.to_le_bytes()),
-        );
+    fn push_feedback(&mut self, key: (LoopId, Period, usize), setpoints: &[f32], applied_period: Option<Period>) {
+        let value_count = setpoints.len() + applied_period.map_or(0, |_| size_of::<Period>() / size_of::<f32>());
+        Sample::encode_in_buffer(&mut self.feedback, self.feedback_kind, key, value_count, |values| {
+            values.iter_mut().zip(setpoints).for_each(|(bytes, value)| *bytes = value.to_le_bytes());
+            if let Some(period) = applied_period {
+                values[setpoints.len()..].as_flattened_mut().copy_from_slice(&period.to_le_bytes());
+            }
+        });
     }
 }
 

@@ -19,6 +19,7 @@ mod link;
 mod loop_names;
 mod loss_detector;
 mod output_sender;
+mod pair_feedback;
 mod parallel;
 mod placement;
 mod published_timeline;

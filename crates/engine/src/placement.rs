@@ -242,7 +242,10 @@ pub fn place_devices(
     replica_nodes: &[NodeId],
 ) -> Vec<Shard> {
     let device_size = devices.iter().map(|device| device.loops.len()).max().unwrap_or(1);
-    let required_count = match (shard_size / device_size).min(DEVICE_COUNT_MAX) {
+    // A pair of each role has 4 nodes. A configuration's planner limits sites with more.
+    let has_pairs = devices.iter().all(|device| device.second_actuator.is_some() && !device.second_sources.is_empty());
+    let count_max = if has_pairs { DEVICE_NODE_COUNT_MAX / 4 } else { DEVICE_COUNT_MAX };
+    let required_count = match (shard_size / device_size).min(count_max) {
         0 => devices.len() * device_size.div_ceil(shard_size),
         device_count_max => devices.len().div_ceil(device_count_max),
     };

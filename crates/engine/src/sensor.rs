@@ -3,6 +3,7 @@
 use crate::feedback::FeedbackAge;
 use crate::lane::Lane;
 use crate::link::Datagram;
+use crate::pair_feedback::PairFeedback;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::{DeviceKind, push_announcement};
 use crate::timeline::{ClockOutbox, LaneTimeline};
@@ -16,7 +17,8 @@ use std::sync::atomic::Ordering::Relaxed;
 /// The sensors of one loop. It is called under the shard's lock, so it must return within microseconds.
 pub trait SensorDevice: Send {
     /// Writes the readings of `period`, whose tick has just passed, one per declared channel. A reading that is not
-    /// finite is invalid. `applied` holds the setpoints that the actuator last reported. Returns false to send nothing.
+    /// finite is invalid. `applied` holds the setpoints that the actuator last reported, or what the equipment makes of
+    /// two actuator nodes. Returns false to send nothing.
     fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool;
 }
 
@@ -32,8 +34,18 @@ impl SensorDevice for NoDevice {
 struct Loop {
     device: Box<dyn SensorDevice>,
     feedback_age: FeedbackAge,
+    /// Replaces `feedback_age` if the site has two actuator nodes.
+    pair: Option<Box<PairFeedback>>,
     /// The loop's part of `channels` holds the readings of the sampled period.
     has_readings: bool,
+}
+
+impl Loop {
+    /// True if no actuator node has sent a recent report.
+    #[inline]
+    fn is_silent(&self, period: Period) -> bool {
+        !self.pair.as_ref().map_or(self.feedback_age.has_recent_report(period), |pair| pair.has_recent_report(period))
+    }
 }
 
 struct SensorShard {
@@ -118,6 +130,7 @@ pub fn create_sensor_workers(
         let create_loop = |loop_id| Loop {
             device: if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) },
             feedback_age: FeedbackAge::default(),
+            pair: shard.devices[0].second_actuator.map(|_| PairFeedback::new(program, wall.monotonic).into()),
             has_readings: false,
         };
         let sampling_plan = SamplingPlan::new(&node, shard);
@@ -143,7 +156,12 @@ pub fn create_sensor_workers(
 }
 
 impl SensorShard {
-    fn store_feedback(&mut self, lane: &Lane<Self>, datagram: Datagram, period: Period) -> Result<(), DropReason> {
+    fn store_feedback(
+        &mut self,
+        (node, lane): (&Node, &Lane<Self>),
+        datagram: Datagram,
+        (period, clock): (Period, Clock),
+    ) -> Result<(), DropReason> {
         match (datagram.kind, lane.links[datagram.link_index].role) {
             (kind, Role::Actuator) if kind == self.feedback_kind => {}
             (Kind::Feedback | Kind::Simulated, Role::Actuator) => return Err(DropReason::DevicesDiffer),
@@ -155,6 +173,13 @@ impl SensorShard {
             let loop_index = lane.shard.find_loop_index(sample.loop_id).ok_or(DropReason::OutOfRange)?;
             let applied = &mut self.applied[loop_index * self.sampling_plan.setpoint_count..]
                 [..self.sampling_plan.setpoint_count];
+            if let Some(pair) = &mut self.loops[loop_index].pair {
+                let node_index = usize::from(lane.links[datagram.link_index].peer != lane.shard.devices[0].actuator);
+                result = pair
+                    .store_report(&node.cluster.program, (node_index, &sample), (period, clock), applied)
+                    .and(result);
+                continue;
+            }
             if sample.values.len() != size_of_val(applied) {
                 return Err(DropReason::Malformed);
             }
@@ -183,23 +208,32 @@ impl SensorShard {
         is_unused
     }
 
-    fn sample_loops(&mut self, node: &Node, period: Period, may_send: bool) {
+    fn sample_loops(&mut self, node: &Node, (period, clock): (Period, Clock), may_send: bool) {
+        let program = &node.cluster.program;
         let loops = self.loops.iter().zip(self.applied.chunks_exact(self.sampling_plan.setpoint_count));
-        let silent_loops = loops.filter(|(state, _)| !state.feedback_age.has_recent_report(period));
-        node.cluster.program.prepare_safe_setpoints(silent_loops.map(|(_, applied)| applied));
+        let silent_loops = loops.filter(|(state, _)| state.is_silent(period));
+        program.prepare_safe_setpoints(silent_loops.map(|(_, applied)| applied));
         let applied = self.applied.chunks_exact_mut(self.sampling_plan.setpoint_count);
         let channels = self.channels.chunks_exact_mut(self.sampling_plan.channel_count);
         for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {
-            // A silent actuator applies nothing, and what it holds is unknown.
-            let has_feedback = state.feedback_age.has_recent_report(period);
-            if !has_feedback {
-                node.cluster.program.write_safe_setpoints(applied);
-            }
+            let is_silent = state.is_silent(period);
+            let feedback = match &state.pair {
+                Some(pair) => {
+                    pair.poll_watchdog(program, period, applied);
+                    pair.find_feedback(program, (period, clock), applied)
+                }
+                // A silent actuator applies nothing, and what it holds is unknown.
+                None if is_silent => {
+                    program.write_safe_setpoints(applied);
+                    None
+                }
+                None => Some(&*applied),
+            };
             state.has_readings = state.device.read_channels(period, applied, channels)
                 && may_send
-                && (has_feedback || node.device_kind != DeviceKind::Simulated);
+                && (!is_silent || node.device_kind != DeviceKind::Simulated);
             for &(channel, setpoint) in &self.sampling_plan.feedback_channels {
-                channels[channel] = if has_feedback { applied[setpoint] } else { f32::NAN };
+                channels[channel] = feedback.map_or(f32::NAN, |values| values[setpoint]);
             }
         }
         self.sampled_period = period;
@@ -259,7 +293,7 @@ impl Service for SensorService {
         block.start_shifted_block(clock, clock.now - wall.now);
         let (period, is_repeat) = (timing.get_period(clock.now), lane.take_repeat(block));
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Clock) {
-            if let Err(reason) = state.store_feedback(lane, datagram, period) {
+            if let Err(reason) = state.store_feedback((node, lane), datagram, (period, clock)) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         }
@@ -270,7 +304,7 @@ impl Service for SensorService {
             && timing.get_tick(period) - clock.get_offset() > state.started_at;
         if is_new_period {
             let may_send = state.reserve_period(timing.get_tick(period) - clock.get_offset(), timing);
-            state.sample_loops(node, period, may_send);
+            state.sample_loops(node, (period, clock), may_send);
             host.note_work(Work::Messages(state.loops.len()));
             state.mask_loops(pool.masked_loops[lane_index], may_send);
             let recipients = (0..lane.shard.replicas.len()).collect::<ReplicaSet>();

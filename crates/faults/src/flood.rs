@@ -76,7 +76,7 @@ fn push_foreign_input(outgoing: &mut Outgoing) {
         let time = cluster.settings.timing.get_tick(outgoing.period + 3) + outgoing.random.i64(0..3_600_000_000_000);
         return ClockMessage { time, ..ClockMessage::default() }.encode_in_buffer(outgoing.buffer);
     }
-    let devices = outgoing.shard.devices.iter().filter(|device| !device.sources.contains(&node_id));
+    let devices = outgoing.shard.devices.iter().filter(|device| !device.has_sensor(node_id));
     let loop_id = outgoing.random.choice(Vec::from_iter(devices)).expect("the shard has another device").loops.start;
     for (source, declared) in cluster.program.get_description().sources.iter().enumerate() {
         let (key, value_count) = ((loop_id, outgoing.period + 1, source), declared.channel_indexes.len());

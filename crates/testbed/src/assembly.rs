@@ -99,7 +99,10 @@ pub fn assemble_workers(
         Arc::new(move || Some(timing.get_period(origin()? + clock_offset + timing.period_ns / 2)));
     let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
         let noise_scale = scenario.get_noise_scale(loop_id);
-        let plant = setup.registration.create_plant(&PlantSettings { loop_id, seed: scenario.seed, noise_scale });
+        // The second sensor node of a pair measures with other noise.
+        let is_second = scenario.get_loop_nodes(loop_id)[0] != node.get_id();
+        let seed = if is_second { !scenario.seed } else { scenario.seed };
+        let plant = setup.registration.create_plant(&PlantSettings { loop_id, seed, noise_scale });
         let events = scenario.events.iter().filter(|event| event.loops.contains(loop_id));
         let traces = events.filter_map(|event| Some((event.at, event.trace.clone()?)));
         Box::new(ScenarioSensors {

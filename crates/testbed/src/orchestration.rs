@@ -77,7 +77,8 @@ impl StartDetector {
     pub fn new(shards: &[Shard], program: &Program) -> Self {
         let waiting = shards.iter().flat_map(|shard| {
             let replicas = shard.replicas.iter().map(|&node| (node, shard.loops.clone()));
-            let nodes = replicas.chain(shard.devices.iter().map(|device| (device.actuator, device.loops.clone())));
+            let devices = shard.devices.iter();
+            let nodes = replicas.chain(devices.flat_map(|it| it.get_actuators().map(|node| (node, it.loops.clone()))));
             nodes.flat_map(|(node, loops)| loops.map(move |loop_id| (node, loop_id)))
         });
         let mut unknown_state_setpoints = Vec::new();

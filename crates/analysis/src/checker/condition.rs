@@ -1,10 +1,10 @@
 //! Which replicas of one loop are faulty, and whether the loop is within the fault limit.
 
 use super::faults::FaultCursor;
-use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex, find_role, select_replicas};
+use super::roles::{ROLE_COUNT, RoleIndex, find_role, select_replicas};
 use quorumloop_engine::Shard;
 use quorumloop_scenario::{FaultKind, Link, Scenario};
-use quorumloop_wire::{LoopId, REPLICA_COUNT, ReplicaSet};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ReplicaSet};
 
 /// The state of one loop's replicas and links, as far as the scenario and the driver determine it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,10 +37,10 @@ impl Condition {
         absent: ReplicaSet::EMPTY,
     };
 
-    /// `shard` must have only the loop's device.
+    /// The condition for the actuator node `actuator`. `shard` must have only the loop's device.
     pub fn new(
         scenario: &Scenario,
-        shard: &Shard,
+        (shard, actuator): (&Shard, NodeId),
         loop_id: LoopId,
         faults: &FaultCursor,
         is_down: [bool; ROLE_COUNT],
@@ -63,18 +63,19 @@ impl Condition {
             FaultKind::Link(link) if link.loss > 0.0 || link.delay + link.jitter > bound => Some((fault, link)),
             _ => None,
         });
-        condition.add_links(shard, links.clone().map(|(fault, link)| (link, fault.loops.contains(loop_id))));
-        let actuator = Some(shard.devices[0].actuator);
+        condition
+            .add_links((shard, actuator), links.clone().map(|(fault, link)| (link, fault.loops.contains(loop_id))));
         let mut floods = faults.get_faults(scenario).filter(|fault| matches!(fault.kind, FaultKind::Flood { .. }));
-        condition.add_request_links(shard, links.map(|(_, link)| link), floods.any(|fault| fault.node == actuator));
+        let request_links = links.map(|(_, link)| link).filter(|link| link.senders.contains(&actuator));
+        condition.add_request_links(shard, request_links, floods.any(|fault| fault.node == Some(actuator)));
         condition
     }
 
     /// Adds impaired links, each with whether its `loops` key selects this loop.
-    fn add_links<'a>(&mut self, shard: &Shard, links: impl Iterator<Item = (&'a Link, bool)>) {
+    fn add_links<'a>(&mut self, (shard, actuator): (&Shard, NodeId), links: impl Iterator<Item = (&'a Link, bool)>) {
         let (mut endpoints, mut unreachable) = (ReplicaSet::EMPTY, [ReplicaSet::EMPTY; REPLICA_COUNT]);
         for (link, is_loop_selected) in links {
-            for roles @ [sender, recipient] in get_link_roles(shard, link, is_loop_selected) {
+            for roles @ [sender, recipient] in get_link_roles(shard, link, is_loop_selected.then_some(actuator)) {
                 self.add_fault(shard, select_replicas(roles));
                 endpoints = unite_sets(endpoints, select_replicas(roles));
                 if link.loss >= 1.0 {
@@ -96,7 +97,6 @@ impl Condition {
         links: impl Iterator<Item = &'a Link> + Clone,
         is_flooding: bool,
     ) {
-        let links = links.filter(|link| link.senders.contains(&shard.devices[0].actuator));
         for (replica, node) in shard.replicas.iter().enumerate() {
             if is_flooding || links.clone().any(|link| link.recipients.contains(node)) {
                 self.add_fault(shard, ReplicaSet::from_replica(replica));
@@ -123,10 +123,11 @@ impl Condition {
 }
 
 /// The sender and the recipient of each link that a deadline depends on. No deadline depends on a sensor link.
-fn get_link_roles(shard: &Shard, link: &Link, is_loop_selected: bool) -> impl Iterator<Item = [RoleIndex; 2]> {
+fn get_link_roles(shard: &Shard, link: &Link, actuator: Option<NodeId>) -> impl Iterator<Item = [RoleIndex; 2]> {
     let senders = link.senders.iter().filter_map(|&node| find_role(shard, node)).filter(|&role| role < REPLICA_COUNT);
-    let recipients = link.recipients.iter().filter_map(|&node| find_role(shard, node));
-    let recipients = recipients.filter(move |&role| role < REPLICA_COUNT || role == ACTUATOR_ROLE && is_loop_selected);
+    let recipients =
+        link.recipients.iter().filter(move |&&node| shard.replicas.contains(&node) || actuator == Some(node));
+    let recipients = recipients.filter_map(|&node| find_role(shard, node));
     let pairs = senders.flat_map(move |sender| recipients.clone().map(move |recipient| [sender, recipient]));
     pairs.filter(|[sender, recipient]| sender != recipient)
 }

@@ -1,9 +1,9 @@
 //! What the scenario's faults mean for one shard and one loop.
 
-use quorumloop_engine::Shard;
+use quorumloop_engine::{Role, Shard};
 use quorumloop_protocol::LoopSet;
 use quorumloop_scenario::{Fault, FaultKind, Scenario};
-use quorumloop_wire::{LoopId, Time};
+use quorumloop_wire::{LoopId, NodeId, Time};
 use std::ops::Range;
 
 pub fn get_faulty_loops(shard: &Shard, fault: &Fault) -> LoopSet {
@@ -22,11 +22,11 @@ pub fn is_corruption(kind: &FaultKind) -> bool {
 
 /// True if the fault can keep a frame of the loop from a replica or change it.
 pub fn affects_sensors(scenario: &Scenario, fault: &Fault, loop_id: LoopId) -> bool {
-    let [sensor, _] = scenario.get_loop_nodes(loop_id);
+    let is_sensor = |&node: &NodeId| scenario.find_loop_role(node, loop_id) == Some(Role::Sensor);
     fault.loops.contains(loop_id)
         && match &fault.kind {
-            FaultKind::Link(link) => link.senders.contains(&sensor),
-            _ => fault.node == Some(sensor),
+            FaultKind::Link(link) => link.senders.iter().any(is_sensor),
+            _ => fault.node.iter().any(is_sensor),
         }
 }
 

@@ -3,6 +3,7 @@
 use super::findings::Context;
 use crate::report::Check;
 use quorumloop_controller::Description;
+use quorumloop_engine::Device;
 use quorumloop_protocol::FRAME_PERIODS;
 use quorumloop_scenario::{Fault, FaultKind, Scenario};
 use quorumloop_wire::{LoopId, Period, Sample};
@@ -46,6 +47,15 @@ pub struct Feedback {
     hash: u64,
 }
 
+impl Feedback {
+    /// True if this frame's feedback can come from `report`.
+    #[inline]
+    fn has_report(&self, report: &Self) -> bool {
+        (report.hash, report.source) == (self.hash, self.source)
+            && (self.period - FRAME_PERIODS..=self.period + 1).contains(&report.period)
+    }
+}
+
 /// Hashes the `f32` values of `bytes` at `indexes`. Returns `None` if all are NaN or one is missing.
 #[inline]
 fn hash_values(bytes: &[u8], indexes: impl Iterator<Item = usize>) -> Option<u64> {
@@ -67,16 +77,21 @@ pub struct FeedbackCheck {
     last_frame_period: Period,
     /// Frames that no report matches so far, in period order.
     unmatched: VecDeque<Feedback>,
+    /// The loop has two sensor or actuator nodes, so neither queue is in period order, and no report shows that others are complete.
+    has_pair: bool,
+    has_second_actuator: bool,
 }
 
 impl FeedbackCheck {
-    pub fn for_loop(scenario: &Scenario, loop_id: LoopId) -> Option<Self> {
+    pub fn for_loop(scenario: &Scenario, device: &Device, loop_id: LoopId) -> Option<Self> {
         let prevents_check = |fault: &Fault| match fault.kind {
             FaultKind::DivergentSensor { .. } => fault.loops.contains(loop_id),
-            FaultKind::ClockOffset(_) => scenario.get_loop_nodes(loop_id).map(Some).contains(&fault.node),
+            FaultKind::ClockOffset(_) => device.get_nodes().any(|node| fault.node == Some(node)),
             _ => false,
         };
-        (!scenario.faults.iter().any(prevents_check)).then(Self::default)
+        let has_second_actuator = device.second_actuator.is_some();
+        let has_pair = has_second_actuator || !device.second_sources.is_empty();
+        (!scenario.faults.iter().any(prevents_check)).then(|| Self { has_pair, has_second_actuator, ..Self::default() })
     }
 
     /// The actuator applied or held `setpoints` in `period`.
@@ -84,7 +99,11 @@ impl FeedbackCheck {
     pub fn note_report(&mut self, layout: &FeedbackLayout, period: Period, setpoints: &[u8], context: &mut Context) {
         for SourceLayout { source, channels } in &layout.0 {
             if let Some(hash) = hash_values(setpoints, channels.iter().map(|&(_, setpoint)| setpoint)) {
-                self.reports.push_back(Feedback { period, source: *source, hash });
+                let report = Feedback { period, source: *source, hash };
+                self.reports.push_back(report);
+                if self.has_pair {
+                    self.unmatched.retain(|frame| !frame.has_report(&report));
+                }
             }
             if self.reports.len() > QUEUE_CAPACITY {
                 let oldest = self.reports.pop_front().expect("the queue is full");
@@ -92,13 +111,16 @@ impl FeedbackCheck {
             }
         }
         // Later reports are too new for these frames.
-        while let Some(frame) = self.unmatched.pop_front_if(|frame| frame.period < period) {
+        while let Some(frame) = self.unmatched.pop_front_if(|frame| !self.has_pair && frame.period < period) {
             self.check_frame(frame, context);
         }
     }
 
     #[inline]
-    pub fn note_frame(&mut self, frame: Feedback, context: &mut Context) {
+    pub fn note_frame(&mut self, layout: &FeedbackLayout, frame: Feedback, context: &mut Context) {
+        if self.has_pair {
+            return self.note_frame_of_pair(layout, frame, context);
+        }
         if frame.period < self.last_frame_period {
             // The timeline has moved back, so neither queue is in period order up to there.
             self.evicted_period = self.evicted_period.max(self.last_frame_period);
@@ -114,14 +136,34 @@ impl FeedbackCheck {
         }
     }
 
+    fn note_frame_of_pair(&mut self, layout: &FeedbackLayout, frame: Feedback, context: &mut Context) {
+        if self.reports.iter().rev().any(|report| frame.has_report(report)) {
+            return;
+        }
+        // After lost state, a silent actuator node counts as unknown.
+        if let Some(unknown) =
+            context.cluster.program.get_unknown_state_setpoints().filter(|_| self.has_second_actuator)
+        {
+            let bytes = Vec::from_iter(unknown.iter().flat_map(|value| value.to_le_bytes()));
+            let channels = layout.0.iter().filter(|it| it.source == frame.source).flat_map(|it| &it.channels);
+            if hash_values(&bytes, channels.map(|&(_, setpoint)| setpoint)) == Some(frame.hash) {
+                return;
+            }
+        }
+        if self.evicted_period >= frame.period - FRAME_PERIODS {
+            return context.count_unverified();
+        }
+        self.unmatched.push_back(frame);
+        if self.unmatched.len() > QUEUE_CAPACITY {
+            report_stale_feedback(self.unmatched.pop_front().expect("the queue is full"), context);
+        }
+    }
+
     #[inline]
     fn check_frame(&mut self, frame: Feedback, context: &mut Context) {
         let first_period = frame.period - FRAME_PERIODS;
         while self.reports.pop_front_if(|report| report.period < first_period).is_some() {}
-        let is_match = |report: &Feedback| {
-            (report.hash, report.source) == (frame.hash, frame.source)
-                && (first_period..=frame.period + 1).contains(&report.period)
-        };
+        let is_match = |report: &Feedback| frame.has_report(report);
         // A frame usually has the report of the previous period, and is checked after that of the next.
         let usual_report = self.reports.get(self.reports.len().wrapping_sub(3));
         if usual_report.is_some_and(is_match)
@@ -132,16 +174,20 @@ impl FeedbackCheck {
         if self.evicted_period >= first_period {
             return context.count_unverified();
         }
-        let detail = format_args!(
-            "the feedback of source {} is not what the actuator applied or held in the last {FRAME_PERIODS} periods",
-            frame.source
-        );
-        context.report_absence(Check::StaleFeedback, frame.period, detail);
+        report_stale_feedback(frame, context);
     }
 
     pub fn finish_checks(&mut self, context: &mut Context) {
         while let Some(frame) = self.unmatched.pop_front_if(|frame| frame.period < context.periods.end) {
-            self.check_frame(frame, context);
+            if self.has_pair { report_stale_feedback(frame, context) } else { self.check_frame(frame, context) }
         }
     }
+}
+
+#[cold]
+fn report_stale_feedback(Feedback { period, source, .. }: Feedback, context: &mut Context) {
+    let detail = format_args!(
+        "the feedback of source {source} is not what the actuator applied or held in the last {FRAME_PERIODS} periods"
+    );
+    context.report_absence(Check::StaleFeedback, period, detail);
 }

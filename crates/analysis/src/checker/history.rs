@@ -30,6 +30,8 @@ pub struct Application {
     pub latency: Time,
     /// One of the voters never lies, so a decision must exist.
     pub has_correct_voter: bool,
+    /// The loop's other actuator node has applied this period before.
+    pub is_repeat: bool,
 }
 
 pub struct History {
@@ -291,7 +293,7 @@ impl History {
             let detail = format_args!("the setpoints that replicas {voters:?} signed are not the decided output");
             context.report_violation(Check::DecidedOutput, vote.period, detail);
         }
-        if context.periods.contains(&vote.period) {
+        if context.periods.contains(&vote.period) && !application.is_repeat {
             let is_stale = slot.outcome.frames[..context.cluster.program.get_description().sources.len()].contains(&0);
             let statistics = &mut *context.statistics;
             statistics.stale_input_count += u64::from(is_stale);

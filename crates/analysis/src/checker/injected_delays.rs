@@ -132,12 +132,14 @@ impl InjectedDelays {
     }
 
     fn add_hop_delays(&mut self, scenario: &Scenario, shard: &Shard, faults: &FaultCursor) {
-        let (faults, actuator) = (faults.get_faults(scenario), shard.devices[0].actuator);
-        let is_flooding = |fault: &Fault| fault.node == Some(actuator) && matches!(fault.kind, FaultKind::Flood { .. });
+        let (faults, device) = (faults.get_faults(scenario), &shard.devices[0]);
+        let is_flooding = |fault: &Fault| {
+            fault.node.is_some_and(|node| device.has_actuator(node)) && matches!(fault.kind, FaultKind::Flood { .. })
+        };
         if faults.clone().any(is_flooding) {
             self.loops.iter_mut().for_each(|evidence| evidence.add_delay(Delay::Overload, ReplicaSet::EMPTY));
         }
-        for &node in shard.replicas.iter().chain(&shard.devices[0].sources).chain([&actuator]) {
+        for node in shard.get_nodes() {
             if faults.clone().any(|fault| fault.kind.stalls_node(node)) {
                 let involved = select_replicas(find_role(shard, node));
                 self.loops.iter_mut().for_each(|evidence| evidence.add_delay(Delay::NodeStall, involved));
@@ -146,7 +148,7 @@ impl InjectedDelays {
         let is_relevant = |fault: &&Fault| matches!(fault.kind, FaultKind::Link(_));
         let faults: Vec<_> = faults.filter(is_relevant).collect();
         for &sender in &shard.replicas {
-            for &recipient in shard.replicas.iter().chain([&actuator]).filter(|&&recipient| recipient != sender) {
+            for recipient in shard.replicas.iter().copied().chain(device.get_actuators()).filter(|&id| id != sender) {
                 let involved =
                     select_replicas([sender, recipient].into_iter().filter_map(|node| find_role(shard, node)));
                 for (evidence, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {

@@ -8,7 +8,7 @@ use super::injected_delays::InjectedDelays;
 use super::lifetime::{Lifetime, Phase};
 use super::probe::Miss;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
-use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, SENSOR_ROLE, get_device_role};
+use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, SENSOR_ROLE, list_device_roles};
 use super::timeline::{PeriodFacts, select_loop};
 use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEvidence};
 use crate::manifest::{Driver, Setup};
@@ -45,7 +45,10 @@ pub struct Liveness {
     loops: Vec<LoopState>,
     faults: FaultCursor,
     injected_delays: InjectedDelays,
+    /// A pair of nodes is down only if both are.
     is_down: [bool; ROLE_COUNT],
+    /// By actuator node.
+    are_actuators_down: [bool; 2],
     /// The last period that a stopped sensor node affects.
     sensor_down_until: Period,
     /// The last period in which an interruption is attributed to a new generation.
@@ -86,6 +89,7 @@ impl Liveness {
             faults: FaultCursor::default(),
             injected_delays: InjectedDelays::default(),
             is_down: [false; _],
+            are_actuators_down: [false; _],
             sensor_down_until: 0,
             changed_until: Period::MIN,
         }
@@ -99,17 +103,28 @@ impl Liveness {
         }
     }
 
-    /// True if the actuator node was down while a replica, which would have recorded its clock requests, was recording.
-    fn is_actuator_silent(&self, facts: &PeriodFacts) -> bool {
-        facts.silent_roles >> get_device_role(ACTUATOR_ROLE, self.device_index) & 1 == 1
-            && !facts.applied.contains(self.first_index)
-            && !facts.signalled.contains(self.first_index)
-            && facts.outputs.iter().any(|loops| !loops.is_empty())
+    /// Returns whether each actuator node was down while a replica, which would have recorded its clock requests, was recording.
+    /// A second node that does not exist counts as silent.
+    fn find_silent_actuators(&self, shard: &Shard, facts: &PeriodFacts) -> [bool; 2] {
+        let mut roles = list_device_roles(&shard.devices[0], self.device_index, ACTUATOR_ROLE);
+        facts.signalled.each_ref().map(|signalled| {
+            roles.next().is_none_or(|role| {
+                facts.silent_roles.contains(role)
+                    && !facts.applied.contains(self.first_index)
+                    && !signalled.contains(self.first_index)
+                    && facts.outputs.iter().any(|loops| !loops.is_empty())
+            })
+        })
     }
 
     fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, facts: &PeriodFacts) {
-        let mut is_down = facts.get_stops(self.device_index);
-        is_down[ACTUATOR_ROLE] |= self.is_actuator_silent(facts);
+        let list_stops = |role| {
+            list_device_roles(&shard.devices[0], self.device_index, role).map(|role| facts.down_roles.contains(role))
+        };
+        let mut are_actuators_down = self.find_silent_actuators(shard, facts);
+        are_actuators_down.iter_mut().zip(list_stops(ACTUATOR_ROLE)).for_each(|(is_down, is_stop)| *is_down |= is_stop);
+        let mut is_down = std::array::from_fn(|role| list_stops(role).all(|is_stop| is_stop));
+        is_down[ACTUATOR_ROLE] = are_actuators_down == [true; 2];
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
@@ -118,10 +133,16 @@ impl Liveness {
         if setup.manifest.deployment.is_none() {
             self.injected_delays.update_delays(setup, shard, &self.faults, interval, has_other_faults);
         }
-        if has_other_faults || is_down != self.is_down {
-            self.is_down = is_down;
+        if has_other_faults || (is_down, are_actuators_down) != (self.is_down, self.are_actuators_down) {
+            (self.is_down, self.are_actuators_down) = (is_down, are_actuators_down);
             for (state, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
-                state.condition = Condition::new(scenario, shard, loop_id, &self.faults, is_down);
+                // One actuator node suffices, so the best condition among the running ones counts.
+                let conditions =
+                    shard.devices[0].get_actuators().zip(are_actuators_down).map(|(actuator, is_stopped)| {
+                        (is_stopped, Condition::new(scenario, (shard, actuator), loop_id, &self.faults, is_down))
+                    });
+                let best = conditions.max_by_key(|(is_stopped, condition)| (!is_stopped, condition.suspects.len()));
+                state.condition = best.expect("a device has an actuator node").1;
                 state.has_inconsistent_sources = self.faults.has_inconsistent_sources(scenario, loop_id)
                     || scenario
                         .commands
@@ -154,7 +175,7 @@ impl Liveness {
         if overlong_loads.clone().next().is_some() {
             evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
-        let is_actuator_silent = self.is_actuator_silent(facts);
+        let are_actuators_silent = self.find_silent_actuators(shard, facts);
         let has_delay = evidence != TimingEvidence::default();
         let needs_injection = has_delay && setup.manifest.driver == Driver::Simulate;
         let late_hops = Some(evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
@@ -217,7 +238,7 @@ impl Liveness {
             }
             let is_overdue = phase == Phase::Starting && lifetime.is_start_overdue(period);
             if phase == Phase::Absent || phase == Phase::Starting && !is_overdue {
-                if phase == Phase::Starting && !facts.signalled.contains(shard_index) && !self.is_down[ACTUATOR_ROLE] {
+                if phase == Phase::Starting && !facts.is_signalled(shard_index) && !self.is_down[ACTUATOR_ROLE] {
                     context.report_absence(Check::MissSignal, period, format_args!("not signalled during the start"));
                 }
                 lifetime.leave_out_period(loop_id, period, context.statistics);
@@ -235,11 +256,10 @@ impl Liveness {
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
                 context.statistics.stalled_loops.insert(loop_id);
             }
-            // In a deployment, only the actuator's own record or its silence shows that a period was missed.
+            // In a deployment, only each actuator's own record or its silence shows that a period was missed.
             let is_unrecorded = loop_period.is_missed
                 && setup.manifest.deployment.is_some()
-                && !facts.signalled.contains(shard_index)
-                && !is_actuator_silent;
+                && (0..2).any(|node| !facts.signalled[node].contains(shard_index) && !are_actuators_silent[node]);
             if is_unrecorded {
                 context.statistics.count_unrecorded_periods(period..period + 1, 1);
             }
@@ -285,7 +305,7 @@ impl Liveness {
         let cause = latch.or(step_failure).or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
         let state = &mut self.loops[index];
         state.consecutive_miss_count += 1;
-        if !facts.signalled.contains(shard_index) && cause != Some(MissCause::ActuatorDown) {
+        if !facts.is_signalled(shard_index) && cause != Some(MissCause::ActuatorDown) {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;

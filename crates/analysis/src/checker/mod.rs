@@ -10,6 +10,7 @@ mod condition;
 mod coverage;
 mod digest_cache;
 mod epoch_log;
+mod equipment;
 mod faults;
 mod feedback;
 mod findings;

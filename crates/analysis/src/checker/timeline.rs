@@ -1,7 +1,7 @@
 //! What the records say about each period of one shard, from when they arrive until its deadlines are checked.
 
 use super::late_hops::LateHops;
-use super::roles::{ROLE_COUNT, RoleIndex, get_device_role, select_replicas, split_role};
+use super::roles::{RoleIndex, select_replicas, split_role};
 use super::timing_evidence::{Delay, TimingEvidence};
 use crate::report::Stage;
 use quorumloop_engine::{DEVICE_COUNT_MAX, SHARD_SIZE_MAX};
@@ -13,11 +13,15 @@ use std::ops::{Range, RangeInclusive};
 /// Records for periods further ahead of true time come from a wrong clock, and count for no period.
 const LOOKAHEAD_PERIODS: Period = 256;
 
+type RoleSet = LoopSet;
+const _: () = assert!(REPLICA_COUNT + 4 * DEVICE_COUNT_MAX <= SHARD_SIZE_MAX, "a RoleSet holds each role");
+
 /// The arrays of sets are indexed by replica.
 #[derive(Clone)]
 pub struct PeriodFacts {
     pub applied: LoopSet,
-    pub signalled: LoopSet,
+    /// By actuator node of a pair.
+    pub signalled: [LoopSet; 2],
     /// The ride-through policy refused setpoints.
     pub latched: LoopSet,
     pub stall_alarms: LoopSet,
@@ -36,11 +40,11 @@ pub struct PeriodFacts {
     /// The loop's own step exceeded its time on some replica.
     pub slow_steps: LoopSet,
     pub corruptions: [LoopSet; REPLICA_COUNT],
-    /// Bit `i`: the node of role `i` was stopped during some of the period.
-    down_roles: u128,
+    /// The nodes that were stopped during some of the period.
+    pub down_roles: RoleSet,
+    /// The deployed actuator nodes that neither recorded nor were heard.
+    pub silent_roles: RoleSet,
     /// The delays that concern all loops, and by device those that concern only its loops.
-    /// By role: a deployed actuator node that neither recorded nor was heard.
-    pub silent_roles: u128,
     pub timing_evidence: TimingEvidence,
     pub device_evidence: [TimingEvidence; DEVICE_COUNT_MAX],
     /// Empty in virtual time. They become evidence once the records of all nodes have arrived.
@@ -57,7 +61,7 @@ impl Default for PeriodFacts {
     fn default() -> Self {
         Self {
             applied: LoopSet::EMPTY,
-            signalled: LoopSet::EMPTY,
+            signalled: [LoopSet::EMPTY; _],
             latched: LoopSet::EMPTY,
             stall_alarms: LoopSet::EMPTY,
             outputs: [LoopSet::EMPTY; _],
@@ -69,8 +73,8 @@ impl Default for PeriodFacts {
             aborted_steps: LoopSet::EMPTY,
             slow_steps: LoopSet::EMPTY,
             corruptions: [LoopSet::EMPTY; _],
-            down_roles: 0,
-            silent_roles: 0,
+            down_roles: RoleSet::EMPTY,
+            silent_roles: RoleSet::EMPTY,
             device_evidence: [TimingEvidence::default(); _],
             timing_evidence: TimingEvidence::default(),
             late_hops: LateHops::default(),
@@ -89,13 +93,15 @@ impl PeriodFacts {
     }
 
     pub fn mark_stop(&mut self, role: RoleIndex, is_down: bool) {
-        self.down_roles |= u128::from(is_down) << role;
+        if is_down {
+            self.down_roles.add_member(role);
+        }
     }
 
-    /// Returns which of the replicas and of one device's nodes were stopped, by their roles in a shard with only that device.
+    /// True if an actuator node has signalled the loop's miss.
     #[inline]
-    pub fn get_stops(&self, device_index: usize) -> [bool; ROLE_COUNT] {
-        std::array::from_fn(|role| self.down_roles >> get_device_role(role, device_index) & 1 == 1)
+    pub fn is_signalled(&self, loop_index: usize) -> bool {
+        self.signalled.iter().any(|loops| loops.contains(loop_index))
     }
 }
 

@@ -217,7 +217,7 @@ impl<W: Write> Exporter<'_, W> {
         let block = Block::parse(bytes)?;
         let clock_offset = self.step_meter.measure_offset(block.clock);
         let time = block.clock.now - clock_offset;
-        if let Some(Device { loops, .. }) = shard.devices.iter().find(|device| device.actuator == node) {
+        if let Some(Device { loops, .. }) = shard.devices.iter().find(|device| device.has_actuator(node)) {
             let period_shift = self.printer.setup.scenario.timing.round_to_periods(clock_offset);
             self.period_shifts[loops.start as usize..loops.end as usize].fill(period_shift);
         }

@@ -2,6 +2,7 @@
 
 use super::Stops;
 use super::conditions::ConditionSpans;
+use crate::arbitration::OutputSelector;
 use crate::manifest::Setup;
 use quorumloop_controller::commands::CommandState;
 use quorumloop_engine::{Cluster, Item, Record, Timing};
@@ -82,6 +83,7 @@ pub struct TimeSeries {
     periods: Range<Period>,
     pub loop_id: LoopId,
     cluster: Arc<Cluster>,
+    outputs: OutputSelector,
     /// By source. A divergent sensor records variants after the true frame of this period.
     sampled_periods: [Period; SOURCE_COUNT_MAX],
     stops: Stops,
@@ -99,6 +101,7 @@ impl TimeSeries {
             periods: 0..0,
             loop_id,
             cluster: setup.cluster.clone(),
+            outputs: OutputSelector::default(),
             sampled_periods: [0; _],
             stops: Stops::default(),
             conditions: ConditionSpans::default(),
@@ -152,11 +155,17 @@ impl TimeSeries {
                         bucket.latency_us.add_value((time.saturating_add(row.delay) - tick) as f64 / 1e3)
                     })
                 });
-                run.for_each(|row| self.note_setpoints(row.loop_id, true_period..true_period + 1, row.setpoints));
+                run.for_each(|row| {
+                    if row.loop_id == self.loop_id && self.outputs.select_application(node, run.period) {
+                        self.note_setpoints(true_period..true_period + 1, row.setpoints)
+                    }
+                });
             }
-            Item::Record(Record::Missed { loop_id, first_period, period_count, setpoints }) => {
+            Item::Record(Record::Missed { loop_id, first_period, period_count, setpoints })
+                if loop_id == self.loop_id && self.outputs.select_miss(node) =>
+            {
                 let first_period = first_period - period_shift;
-                self.note_setpoints(loop_id, first_period..first_period + period_count, setpoints)
+                self.note_setpoints(first_period..first_period + period_count, setpoints)
             }
             Item::Record(Record::Rejoined { .. }) => self
                 .update_bucket(timing.get_period(time) - period_shift, |bucket| {
@@ -200,13 +209,11 @@ impl TimeSeries {
     }
 
     #[inline]
-    fn note_setpoints(&mut self, loop_id: LoopId, periods: Range<Period>, setpoints: &[u8]) {
-        if loop_id == self.loop_id {
-            let description = self.cluster.program.get_description();
-            let indexes = description.channels.len()..description.channels.len() + description.setpoints.len();
-            for period in periods.start.max(self.periods.start)..periods.end.min(self.periods.end) {
-                self.add_signals(period, indexes.clone(), setpoints);
-            }
+    fn note_setpoints(&mut self, periods: Range<Period>, setpoints: &[u8]) {
+        let description = self.cluster.program.get_description();
+        let indexes = description.channels.len()..description.channels.len() + description.setpoints.len();
+        for period in periods.start.max(self.periods.start)..periods.end.min(self.periods.end) {
+            self.add_signals(period, indexes.clone(), setpoints);
         }
     }
 

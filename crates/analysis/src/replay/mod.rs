@@ -127,7 +127,7 @@ impl<'a> Replayer<'a> {
         if let Entry::Block { node, bytes, .. } = entry {
             let block = Block::parse(bytes)?;
             let time = get_true_time(&self.subject.setup.manifest, block.clock);
-            if node == self.subject.shard.devices[0].actuator {
+            if self.subject.shard.devices[0].has_actuator(node) {
                 self.note_shift(&block, time);
             }
             for record in block {

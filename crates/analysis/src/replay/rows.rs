@@ -1,6 +1,7 @@
 //! Holds a period's step and actuation until the checker's verdict on it, which is at most some thousand periods later.
 
 use super::shifts::{Shift, Shifts};
+use crate::arbitration::OutputSelector;
 use crate::checker::{Miss, Outcome, Reexecution, Step};
 use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_controller::commands::Command;
@@ -57,13 +58,24 @@ pub struct RowQueue {
     decisions: BTreeMap<Period, BTreeMap<NodeId, Outcome>>,
     /// By last period, each with its first period: one record can signal many misses.
     actuations: BTreeMap<Period, (Period, Actuation)>,
+    outputs: OutputSelector,
 }
 
 impl RowQueue {
     pub fn new(loop_id: LoopId, settings: &Settings) -> Self {
-        let (steps, decisions, actuations) = Default::default();
+        let (steps, decisions, actuations, outputs) = Default::default();
         let (timing, vote_quorum) = (settings.timing, settings.get_vote_quorum());
-        Self { loop_id, timing, vote_quorum, periods: 0..0, shifts: Shifts::default(), steps, decisions, actuations }
+        Self {
+            loop_id,
+            timing,
+            vote_quorum,
+            periods: 0..0,
+            shifts: Shifts::default(),
+            steps,
+            decisions,
+            actuations,
+            outputs,
+        }
     }
 
     /// The absolute periods of the rows, under the latest shift.
@@ -87,13 +99,17 @@ impl RowQueue {
                 self.decisions.entry(decision.period).or_default().insert(node, Outcome::new(&decision));
             }
             Record::Applied { loop_id, period, voters, delay, setpoints, .. }
-                if loop_id == self.loop_id && self.get_absolute_periods().contains(&period) =>
+                if loop_id == self.loop_id
+                    && self.outputs.select_application(node, period)
+                    && self.get_absolute_periods().contains(&period) =>
             {
                 let latency = Some(time.saturating_add(delay) - self.timing.get_tick(period));
                 self.actuations.insert(period, (period, Actuation { setpoints: setpoints.into(), latency, voters }));
             }
             Record::Missed { loop_id, first_period, period_count, setpoints }
-                if loop_id == self.loop_id && first_period < self.get_absolute_periods().end =>
+                if loop_id == self.loop_id
+                    && self.outputs.select_miss(node)
+                    && first_period < self.get_absolute_periods().end =>
             {
                 let actuation = Actuation { setpoints: setpoints.into(), latency: None, voters: ReplicaSet::EMPTY };
                 self.actuations.entry(first_period + period_count - 1).or_insert((first_period, actuation));

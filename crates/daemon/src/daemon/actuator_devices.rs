@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// The time for a device's own thread to output the safe setpoints before the process exits.
 const FLUSH_DURATION: Duration = Duration::from_millis(250);
+/// The time between the last application of a node that has a partner and its final miss.
+const HANDOVER_PERIOD_COUNT: Period = 4;
 
 struct DeviceState {
     device: Box<dyn ActuatorDevice>,
@@ -77,6 +79,8 @@ pub struct ActuatorDevices {
     pub period_writes: WriteMonitor,
     /// The node's first period, for a device that has had no call.
     first_period: Period,
+    /// The site has two actuator nodes.
+    has_partner: bool,
     latches: Vec<(LoopId, Arc<AtomicBool>)>,
     released_states: (Sender<DeviceState>, Receiver<DeviceState>),
 }
@@ -84,13 +88,22 @@ pub struct ActuatorDevices {
 impl ActuatorDevices {
     pub fn new(cluster: Arc<Cluster>, first_period: Period) -> Self {
         let period_writes = WriteMonitor::default();
-        Self { cluster, period_writes, first_period, latches: Vec::new(), released_states: channel() }
+        Self {
+            cluster,
+            period_writes,
+            first_period,
+            has_partner: false,
+            latches: Vec::new(),
+            released_states: channel(),
+        }
     }
 
     pub fn wrap_device(&mut self, loop_id: LoopId, device: Box<dyn ActuatorDevice>) -> Box<dyn ActuatorDevice> {
         let program = &self.cluster.program;
         let setpoints =
             program.get_unknown_state_setpoints().map_or_else(|| program.get_default_setpoints(), Vec::from);
+        let shard = self.cluster.find_shard(loop_id);
+        self.has_partner |= shard.is_some_and(|shard| shard.get_device(loop_id).second_actuator.is_some());
         let is_latched = Arc::<AtomicBool>::default();
         self.latches.push((loop_id, is_latched.clone()));
         Box::new(ObservedDevice {
@@ -113,6 +126,11 @@ impl Drop for ActuatorDevices {
     /// Nothing runs a ramp after the exit, so a ride-through policy does not apply.
     fn drop(&mut self) {
         let (program, mut states) = (&self.cluster.program, Vec::from_iter(self.released_states.1.try_iter()));
+        if self.has_partner {
+            // The equipment ignores the miss once the other node has applied a later period.
+            let delay_ns = self.cluster.settings.timing.get_tick(HANDOVER_PERIOD_COUNT);
+            std::thread::sleep(Duration::from_nanos(delay_ns as u64));
+        }
         for DeviceState { device, period, setpoints } in &mut states {
             if program.get_unknown_state_setpoints() != Some(setpoints) {
                 program.write_final_safe_setpoints(setpoints);

@@ -314,7 +314,7 @@ impl ShardState {
             links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
             loops: vec![
                 LoopVotes::default();
-                if shard.devices[0].actuator == node.get_id() { shard.loops.len() } else { 0 }
+                if shard.devices[0].has_actuator(node.get_id()) { shard.loops.len() } else { 0 }
             ],
             punctuality: Punctuality::default(),
             signed_periods: vec![0; shard.loops.len()],

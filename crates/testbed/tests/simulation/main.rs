@@ -6,6 +6,8 @@ mod command_campaign;
 mod contested_steps;
 mod deadlines;
 mod delivery;
+mod device_pair_campaign;
+mod device_pairs;
 mod devices;
 mod excess_input;
 mod execution;

@@ -2,6 +2,7 @@
 
 use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
+use crate::checker::roles::get_pair_index;
 use crate::checker::statistics::Statistics;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::votes::PendingVote;
@@ -34,7 +35,7 @@ impl ShardChecker {
             }
             Record::Latched { loop_id } => {
                 let index = self.create_loop_indexer(visit)(loop_id)?;
-                self.loops[index].actuation.has_recorded_latch = true;
+                self.loops[index].get_actuation(visit.role).has_recorded_latch = true;
             }
             _ => bail!("an actuator node cannot record {record:?}"),
         }
@@ -56,7 +57,7 @@ impl ShardChecker {
                 continue;
             };
             let state = &mut self.loops[index];
-            let vote = state.actuation.store_vote(replica, &statement, current_period);
+            let vote = state.get_actuation(visit.role).store_vote(replica, &statement, current_period);
             if statement.early_slot.is_some() {
                 // A correct replica can vote early for a value that is never decided.
                 continue;
@@ -102,20 +103,27 @@ impl ShardChecker {
             let (index, vote) = (get_index(loop_id)?, Vote { period, epoch, output_hash: hash_output(setpoints) });
             let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(loop_id, statistics));
             let latency = (visit.clock.now + delay).saturating_sub(self.timing.get_tick(period));
-            let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
-            state.actuation.check_application(period, setpoints, self.knows_deadlines.then_some(latency), context);
-            state.actuation.check_elapsed_time(period, latency, lag, context);
+            let Support { signers, early_slot } = state.get_actuation(visit.role).check_quorum(vote, voters, context);
+            state.get_actuation(visit.role).check_application(
+                period,
+                setpoints,
+                self.knows_deadlines.then_some(latency),
+                context,
+            );
+            state.get_actuation(visit.role).check_elapsed_time(period, latency, lag, context);
             if let Some(feedback) = &mut state.feedback {
                 feedback.note_report(&self.feedback_layout, period, setpoints, context);
             }
             let has_correct_voter = signers.is_empty() || signers.to_bits() & !possible_liars.to_bits() != 0;
-            let application = Application { vote, voters, early_slot, latency, has_correct_voter };
+            let is_repeat = state.equipment.as_mut().is_some_and(|it| it.check_application(vote, context));
+            let application = Application { vote, voters, early_slot, latency, has_correct_voter, is_repeat };
             state.history.check_application(application, context);
-            if let Some(reused_periods) = &mut state.reused_periods {
+            if let Some(reused_periods) = state.reused_periods.get_mut(get_pair_index(visit.role)) {
                 reused_periods.note_application(period, context.statistics);
             }
             loops.add_member(index);
-            (count, early_count) = (count + 1, early_count + u64::from(early_slot.is_some()));
+            count += u64::from(!is_repeat);
+            early_count += u64::from(!is_repeat && early_slot.is_some());
         }
         self.check_removals(visit, period, loops, statistics);
         if let Some(facts) = self.timeline.find_facts(period - visit.period_shift) {
@@ -136,22 +144,22 @@ impl ShardChecker {
     ) -> Result<()> {
         let (index, Range { start, end }) = (self.create_loop_indexer(visit)(loop_id)?, periods);
         let context = &mut self.reporter.open_context(loop_id, statistics);
-        let is_latched = self.loops[index].actuation.note_refusal(start, setpoints, context);
-        self.loops[index].actuation.check_miss(start, end - start, setpoints, context);
+        let is_latched = self.loops[index].get_actuation(visit.role).note_refusal(start, setpoints, context);
+        self.loops[index].get_actuation(visit.role).check_miss(start, end - start, setpoints, context);
         if let Some(feedback) = &mut self.loops[index].feedback {
             feedback.note_report(&self.feedback_layout, end - 1, setpoints, context);
         }
         let (true_start, true_end) = (start - visit.period_shift, end - visit.period_shift);
         let mut ordered_count = 0;
         self.timeline.update_periods(true_start..=true_end - 1, |facts| {
-            ordered_count += u64::from(!facts.signalled.contains(index) && !facts.applied.contains(index));
-            facts.signalled.add_member(index);
+            ordered_count += u64::from(!facts.is_signalled(index) && !facts.applied.contains(index));
+            facts.signalled[get_pair_index(visit.role)].add_member(index);
             if is_latched {
                 facts.latched.add_member(index);
             }
         });
         statistics.progress.missed_count += ordered_count;
-        if let Some(reused_periods) = &mut self.loops[index].reused_periods {
+        if let Some(reused_periods) = self.loops[index].reused_periods.get_mut(get_pair_index(visit.role)) {
             reused_periods.note_misses(start..end, ordered_count, self.timing, statistics);
         }
         // The node stalled for a whole period before this visit, or within the visit until after a deadline. A latched

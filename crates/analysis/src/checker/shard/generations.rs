@@ -55,9 +55,7 @@ impl Generations {
 /// removed loop its last safe setpoints, if that is its last record of the loop up to `period`.
 fn find_last_signal(timeline: &mut Timeline, index: usize, period: Period) -> Option<Period> {
     let mut facts = (0..=period).rev().map_while(|period| {
-        timeline
-            .find_facts(period)
-            .map(|facts| (period, facts.applied.contains(index), facts.signalled.contains(index)))
+        timeline.find_facts(period).map(|facts| (period, facts.applied.contains(index), facts.is_signalled(index)))
     });
     let (period, is_applied, _) = facts.find(|&(_, is_applied, is_signalled)| is_applied || is_signalled)?;
     Some(period + Period::from(is_applied))

@@ -11,6 +11,7 @@ mod sensor_records;
 use super::actuation::Actuation;
 use super::commands::CommandDurability;
 use super::coverage::{Coverage, StepMeter, get_true_time};
+use super::equipment::EquipmentCheck;
 use super::faults::affects_sensors;
 use super::feedback::{FeedbackCheck, FeedbackLayout};
 use super::findings::{Context, Findings};
@@ -21,7 +22,9 @@ use super::liveness::Liveness;
 use super::node_state::NodeState;
 use super::replica::ReplicaState;
 use super::reused_periods::ReusedPeriods;
-use super::roles::{ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, select_replicas, split_role};
+use super::roles::{
+    ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, get_pair_index, select_replicas, split_role,
+};
 use super::signatures::SignatureVerifier;
 use super::statistics::Statistics;
 use super::timeline::Timeline;
@@ -46,15 +49,24 @@ struct LoopState {
     actuator_role: RoleIndex,
     history: History,
     replicas: [ReplicaState; REPLICA_COUNT],
-    actuation: Actuation,
-    /// `None` unless the recording is of a deployment.
-    reused_periods: Option<ReusedPeriods>,
+    /// These two are by actuator node. The second is empty unless the recording is of a deployment.
+    actuations: Vec<Actuation>,
+    reused_periods: Vec<ReusedPeriods>,
+    /// `None` unless the loop has two actuator nodes.
+    equipment: Option<EquipmentCheck>,
     commands: CommandDurability,
     /// By replica: the period and the duration of its last [`Record::LateStep`].
     late_steps: [Option<(Period, Time)>; REPLICA_COUNT],
     aborts: [AbortedSteps; REPLICA_COUNT],
     /// `None` if a fault of the scenario alters the frames, or separates their periods from the actuator's.
     feedback: Option<FeedbackCheck>,
+}
+
+impl LoopState {
+    #[inline]
+    fn get_actuation(&mut self, role: RoleIndex) -> &mut Actuation {
+        &mut self.actuations[get_pair_index(role)]
+    }
 }
 
 /// The periods of one replica's aborted steps. To repeat a step for which it has restarted the loop is no new fault.
@@ -147,6 +159,8 @@ impl ShardChecker {
         let (cluster, scenario) = (&setup.cluster, &setup.scenario);
         let loops = shard.loops.clone().map(|loop_id| {
             let has_healthy_sensors = !scenario.faults.iter().any(|fault| affects_sensors(scenario, fault, loop_id));
+            let (device, is_deployment) = (shard.get_device(loop_id), setup.manifest.deployment.is_some());
+            let actuators = device.get_actuators();
             LoopState {
                 actuator_role: get_device_role(ACTUATOR_ROLE, shard.get_device_index(loop_id)),
                 history: History::new(cluster, loop_id, scenario.loop_count, has_healthy_sensors),
@@ -154,9 +168,10 @@ impl ShardChecker {
                 commands: CommandDurability::default(),
                 late_steps: Default::default(),
                 aborts: Default::default(),
-                actuation: Actuation::new(cluster),
-                reused_periods: setup.manifest.deployment.is_some().then(ReusedPeriods::default),
-                feedback: FeedbackCheck::for_loop(scenario, loop_id),
+                actuations: actuators.clone().map(|_| Actuation::new(cluster)).collect(),
+                reused_periods: actuators.filter(|_| is_deployment).map(|_| ReusedPeriods::default()).collect(),
+                equipment: device.second_actuator.map(|_| EquipmentCheck::default()),
+                feedback: FeedbackCheck::for_loop(scenario, device, loop_id),
             }
         });
         let role_count = get_device_role(SENSOR_ROLE, shard.devices.len());
@@ -220,7 +235,8 @@ impl ShardChecker {
 
     pub fn note_lost_blocks(&mut self) {
         self.reporter.findings.note_gap();
-        self.loops.iter_mut().for_each(|state| state.actuation.is_latch_known = false);
+        let actuations = self.loops.iter_mut().flat_map(|state| &mut state.actuations);
+        actuations.for_each(|actuation| actuation.is_latch_known = false);
     }
 
     pub fn get_violation_count(&self) -> u64 {

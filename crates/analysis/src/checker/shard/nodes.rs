@@ -5,7 +5,7 @@ use crate::checker::faults::get_faulty_loops;
 use crate::checker::late_hops::LateHops;
 use crate::checker::node_state::NodeState;
 use crate::checker::roles::{
-    ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, select_replicas, split_role,
+    ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_pair_index, list_device_roles, select_replicas, split_role,
 };
 use crate::checker::statistics::Statistics;
 use crate::checker::timeline::PeriodFacts;
@@ -42,7 +42,7 @@ impl ShardChecker {
             // Only its records end, and a miss that it has signalled has another cause.
             ProcessChange::Killed if is_deployment && is_actuator => {
                 let indexes = self.get_loop_indexes(role);
-                self.loops[indexes].iter_mut().for_each(|state| state.actuation.is_latch_known = false);
+                self.loops[indexes].iter_mut().for_each(|state| state.get_actuation(role).is_latch_known = false);
             }
             ProcessChange::Killed | ProcessChange::Paused => {
                 // A stall that the signal interrupts leaves no evidence, and a miss is signalled after its period.
@@ -84,7 +84,7 @@ impl ShardChecker {
     fn end_actuator_silence(&mut self, role: RoleIndex, now: Time, started_at: Time) {
         if let Some(periods) = self.find_actuator_silence(role, now) {
             let periods = *periods.start()..=self.timing.get_period(started_at);
-            self.timeline.update_periods(periods, |facts| facts.silent_roles |= 1 << role);
+            self.timeline.update_periods(periods, |facts| facts.silent_roles.add_member(role));
         }
     }
 
@@ -147,7 +147,10 @@ impl ShardChecker {
     /// Adds the stops and stalls that cover `period` and have not ended.
     pub(super) fn add_open_stops(&self, period: Period, facts: &mut PeriodFacts) {
         let (deadline, now) = (self.timing.get_tick(period + 1), self.timing.get_tick(self.timeline.current_period));
-        let roles = (0..self.shard.replicas.len()).chain(SENSOR_ROLE..self.nodes.len());
+        let device_roles = self.shard.devices.iter().enumerate().flat_map(|(index, device)| {
+            [SENSOR_ROLE, ACTUATOR_ROLE].into_iter().flat_map(move |role| list_device_roles(device, index, role))
+        });
+        let roles = (0..self.shard.replicas.len()).chain(device_roles);
         for (role, state) in roles.map(|role| (role, &self.nodes[role])) {
             let is_silent = |since: Time| self.get_silence_duration().is_none_or(|duration| now - since > duration);
             let is_down = state.down_since.is_some_and(|down_since| down_since < deadline && is_silent(down_since))
@@ -156,7 +159,9 @@ impl ShardChecker {
                 || self.suspended_periods.contains(&period);
             facts.mark_stop(role, is_down);
             let silence = self.find_actuator_silence(role, now);
-            facts.silent_roles |= u128::from(silence.is_some_and(|periods| periods.contains(&period))) << role;
+            if silence.is_some_and(|periods| periods.contains(&period)) {
+                facts.silent_roles.add_member(role);
+            }
             if !self.is_simulated() && state.last_block_at < deadline {
                 let has_hung = now - state.last_block_at.max(state.created_at.unwrap_or(0)) > HANG_TIME;
                 if role >= REPLICA_COUNT {
@@ -186,6 +191,12 @@ impl ShardChecker {
         if clock_offset != state.clock_offset {
             self.note_timeline_move(&visit);
         }
+        if let (ACTUATOR_ROLE, Some(index)) = split_role(role)
+            && self.shard.devices[index].second_actuator.is_some()
+        {
+            let indexes = self.get_loop_indexes(role);
+            self.reporter.period_shifts[indexes].fill(period_shift);
+        }
         if let Some(created_at) = created_at {
             self.start_process(&visit, self.timing.get_period(created_at));
         }
@@ -214,12 +225,12 @@ impl ShardChecker {
             return;
         }
         let indexes = self.get_loop_indexes(visit.role);
-        let previous_shift = self.reporter.period_shifts[indexes.start];
+        let previous_shift = self.timing.round_to_periods(visit.clock_offset - distance);
         self.reporter.period_shifts[indexes.clone()].fill(visit.period_shift);
         if visit.period_shift != previous_shift || distance.abs() > self.timing.delay_bound_ns {
             // The actuator's ticks have moved, so one of these true periods may have none of its periods.
             self.timeline.update_periods(visit.period - 2..=visit.period + 1, |facts| {
-                indexes.clone().for_each(|index| facts.signalled.add_member(index))
+                indexes.clone().for_each(|index| facts.signalled[get_pair_index(visit.role)].add_member(index))
             });
         }
     }
@@ -230,7 +241,7 @@ impl ShardChecker {
         for state in &mut self.loops[indexes] {
             match split_role(visit.role).0 {
                 SENSOR_ROLE => {}
-                ACTUATOR_ROLE => state.actuation.note_new_process(cluster),
+                ACTUATOR_ROLE => state.get_actuation(visit.role).note_new_process(cluster),
                 replica => {
                     state.replicas[replica].note_restart(created_period);
                     state.aborts[replica] = Default::default();
@@ -281,9 +292,9 @@ impl ShardChecker {
                 ) => state.has_false_times[peer] = true,
                 (FaultKind::Link(link), _) if link.delay + link.jitter > 0 => {
                     let is_sensor = |&node: &NodeId| matches!(scenario.find_device(node), Some((Role::Sensor, _)));
-                    let devices = link.senders.iter().filter_map(|&sender| shard.find_device_index(sender));
-                    for device_index in devices.filter(|_| link.senders.iter().all(is_sensor)) {
-                        state.has_false_times[get_device_role(SENSOR_ROLE, device_index)] = true;
+                    let roles = link.senders.iter().filter_map(|&sender| find_role(shard, sender));
+                    for sensor_role in roles.filter(|_| link.senders.iter().all(is_sensor)) {
+                        state.has_false_times[sensor_role] = true;
                     }
                 }
                 _ => {}

@@ -21,7 +21,11 @@ impl ShardChecker {
             if let Some(feedback) = state.feedback.as_mut().filter(|_| visit.role >= REPLICA_COUNT)
                 && let Some(frame) = self.feedback_layout.find_feedback(&sample)
             {
-                feedback.note_frame(frame, &mut self.reporter.open_context(sample.loop_id, statistics));
+                feedback.note_frame(
+                    &self.feedback_layout,
+                    frame,
+                    &mut self.reporter.open_context(sample.loop_id, statistics),
+                );
             }
             state.history.frames.store_frame(&sample);
         }
