@@ -35,6 +35,11 @@ impl CheckpointWriter {
         Self { path, preparation, new_generation }
     }
 
+    /// The next file is the first of `generation`.
+    pub(crate) fn start_generation(&mut self, generation: u32) {
+        self.new_generation = Some(generation);
+    }
+
     fn run_preparation(&self, preparation: &Preparation) -> io::Result<()> {
         let kept_path = match preparation {
             Preparation::CreateDirectory => return create_directory_durably(&self.path.with_file_name("")),

@@ -10,9 +10,9 @@ use rustix::time::{ClockId, clock_gettime};
 use spin::mutex::SpinMutex;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// Two readings further apart than this were interrupted, and say nothing about the offset between the clocks.
 const CLOCK_PAIR_TOLERANCE: Time = 2_000;
@@ -53,9 +53,9 @@ struct Resources {
     network: Network,
     rings: RecordRings,
     store: CheckpointStore,
-    sleepers: Vec<CachePadded<Sleeper>>,
+    sleepers: Arc<[CachePadded<Sleeper>]>,
     /// The calls of [`Host::wake_workers`], which end [`SystemHost::spin_if_spare`].
-    wake_count: CachePadded<AtomicU32>,
+    wake_count: Arc<CachePadded<AtomicU32>>,
     /// By worker; empty unless the node is a replica.
     step_runners: Vec<StepRunner>,
     deferred_allocation: SpinMutex<Option<Box<dyn FnOnce() + Send>>>,
@@ -79,6 +79,20 @@ pub struct SystemHost {
     last_wake_count: u32,
 }
 
+fn list_replicated_loops(node: &Node) -> impl Iterator<Item = LoopId> {
+    node.get_shards().filter(|shard| shard.replicas.contains(&node.get_id())).flat_map(|shard| shard.loops.clone())
+}
+
+fn get_certificate_size_max(node: &Node) -> usize {
+    Certificate::get_size_max(node.cluster.settings.state_size)
+}
+
+/// Only a replica has some.
+fn create_step_runners(node: &Node) -> io::Result<Vec<StepRunner>> {
+    let runner_count = list_replicated_loops(node).next().map_or(0, |_| node.worker_count);
+    (0..runner_count).map(|_| StepRunner::new(&node.cluster.program)).collect()
+}
+
 impl SystemHost {
     pub fn new(node: &Node, network: Network, rings: RecordRings) -> io::Result<Self> {
         let create_sleeper = |_| {
@@ -86,35 +100,61 @@ impl SystemHost {
             Ok(Sleeper { is_sleeping: false.into(), wake_event }.into())
         };
         let sleepers = (0..node.worker_count).map(create_sleeper).collect::<io::Result<_>>()?;
-        let is_replicated = |shard: &Shard| shard.replicas.contains(&node.get_id());
-        let replicated = node.get_shards().filter(|shard| is_replicated(shard));
-        let size_max = Certificate::get_size_max(node.cluster.settings.state_size);
-        let store = CheckpointStore::new(replicated.flat_map(|shard| shard.loops.clone()), size_max);
-        let runner_count = if node.get_shards().any(is_replicated) { node.worker_count } else { 0 };
-        let step_runners =
-            (0..runner_count).map(|_| StepRunner::new(&node.cluster.program)).collect::<io::Result<_>>()?;
-        let polled_lanes = vec![false; node.get_shards().count()];
-        let resources = Arc::new(Resources {
-            node: node.clone(),
+        let store = CheckpointStore::new(list_replicated_loops(node), get_certificate_size_max(node));
+        let (step_runners, wake_count) = (create_step_runners(node)?, Arc::default());
+        let (node, deferred_allocation) = (node.clone(), None.into());
+        Ok(Self::from_resources(Resources {
+            node,
             network,
             rings,
             store,
             sleepers,
             step_runners,
-            deferred_allocation: None.into(),
-            wake_count: Default::default(),
-        });
-        Ok(Self {
-            resources,
+            deferred_allocation,
+            wake_count,
+        }))
+    }
+
+    fn from_resources(resources: Resources) -> Self {
+        Self {
+            polled_lanes: vec![false; resources.node.get_shards().count()],
+            resources: resources.into(),
             worker_index: 0,
             clock: read_system_clock(),
-            polled_lanes,
             is_throttled: false,
             has_own_core: false,
             stall_duration: 0,
             has_polled: false,
             last_wake_count: 0,
-        })
+        }
+    }
+
+    /// Returns the host of `node`, which is a [successor](Node::create_successor) of this host's. `network` is its own.
+    pub(crate) fn create_successor(&self, node: &Node, network: Network) -> io::Result<Self> {
+        let Resources { network: former_network, rings, store, sleepers, wake_count, step_runners, .. } =
+            &*self.resources;
+        let find_lane =
+            |shard: &Shard| node.runtimes.is_inherited(shard.id).then(|| former_network.get_lane_index(shard.id));
+        Ok(Self::from_resources(Resources {
+            node: node.clone(),
+            network,
+            rings: rings.create_successor(node, &Vec::from_iter(node.get_shards().map(find_lane)))?,
+            store: store.create_successor(list_replicated_loops(node), get_certificate_size_max(node)),
+            sleepers: sleepers.clone(),
+            wake_count: wake_count.clone(),
+            // Step processes keep the tables that they have computed.
+            step_runners: if node.cluster.program.is_isolated() {
+                step_runners.clone()
+            } else {
+                create_step_runners(node)?
+            },
+            deferred_allocation: None.into(),
+        }))
+    }
+
+    /// True if both are of the same generation of one node.
+    pub fn has_same_resources(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.resources, &other.resources)
     }
 
     pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {
@@ -188,6 +228,25 @@ impl SystemHost {
                 (_, false) => {}
             }
         }
+    }
+}
+
+/// The host of a node's newest generation, for the threads that outlast a change.
+#[derive(Clone)]
+pub struct CurrentHost(Arc<Mutex<SystemHost>>);
+
+impl CurrentHost {
+    pub fn new(host: &SystemHost) -> Self {
+        Self(Arc::new(host.clone().into()))
+    }
+
+    /// A clone keeps the sockets and rings of stopped shards, so drop it soon.
+    pub fn get_host(&self) -> SystemHost {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(crate) fn replace_host(&self, host: &SystemHost) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = host.clone();
     }
 }
 

@@ -7,6 +7,7 @@ mod duty_limit;
 mod host;
 mod network;
 mod process_usage;
+mod replacement;
 mod ring;
 mod runtime;
 mod saved_periods;
@@ -25,7 +26,7 @@ pub use durable_files::{
     create_directory_durably, create_write_timeout, replace_contents, sync_parent_directory, write_atomically,
     write_with_timeout,
 };
-pub use host::{SystemHost, read_system_clock};
+pub use host::{CurrentHost, SystemHost, read_system_clock};
 pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE};
 pub use process_usage::ProcessUsage;
 pub use ring::RecordRings;
@@ -33,7 +34,7 @@ pub use runtime::{Polling, Runtime, Scheduling, count_cores, draw_random_bytes};
 pub use saved_periods::{AppliedPeriods, SavedPeriods, read_boot_id};
 pub use saving::{PERIOD_SAVE_INTERVAL, SAVE_DURATION_MAX, STOP_TIMEOUT};
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
-pub use startup::{NodeSettings, OpenNode, StartupError, raise_descriptor_limit, reserve_descriptors};
+pub use startup::{NodeSettings, OpenNode, StartupError, open_successor, raise_descriptor_limit, reserve_descriptors};
 pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};
 pub use stored_state::{StateLoss, StoredState, describe_conversion_failure, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;

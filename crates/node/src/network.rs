@@ -14,6 +14,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 /// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
@@ -50,17 +51,19 @@ struct Link {
 }
 
 struct Lane {
+    local: SocketAddr,
     links: Vec<Link>,
     epoll: OwnedFd,
     /// See [`Network::enable_direct_polling`].
     is_polled_directly: AtomicBool,
 }
 
+#[derive(Default)]
 pub struct Network {
-    lanes: Vec<Lane>,
+    lanes: Vec<Arc<Lane>>,
     /// By shard id.
     lane_indexes: Vec<usize>,
-    send_error_count: AtomicU64,
+    send_error_count: Arc<AtomicU64>,
 }
 
 impl Link {
@@ -139,10 +142,8 @@ impl Link {
 
 impl Lane {
     fn open(local: SocketAddr, remotes: Vec<(NodeId, u16, SocketAddr)>) -> io::Result<Self> {
-        // The links share the port with each other, but must not share it with another process.
-        drop(UdpSocket::bind(local)?);
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let mut lane = Self { links: Vec::new(), epoll, is_polled_directly: false.into() };
+        let mut lane = Self { local, links: Vec::new(), epoll, is_polled_directly: false.into() };
         for (peer, port_offset, remote) in remotes {
             let link = Link::open(peer, port_offset, local, remote)?;
             epoll::add(
@@ -161,20 +162,34 @@ impl Network {
     /// `addresses` has each node's first address, by node id. A peer whose IP address is unspecified or has no route
     /// is unreachable until [`Self::move_peer`].
     pub fn open(node: &Node, addresses: &[SocketAddr]) -> Result<Self, NetworkError> {
+        Self::default().open_successor(node, addresses)
+    }
+
+    /// As [`Self::open`], but shares the sockets of the shards that the successor `node` continues.
+    pub(crate) fn open_successor(&self, node: &Node, addresses: &[SocketAddr]) -> Result<Self, NetworkError> {
         let lane_indexes = vec![0; node.cluster.get_shard_id_end()];
-        let mut network = Self { lanes: Vec::new(), lane_indexes, send_error_count: 0.into() };
+        let mut network = Self { lanes: Vec::new(), lane_indexes, send_error_count: self.send_error_count.clone() };
         for shard in node.get_shards() {
+            network.lane_indexes[usize::from(shard.id)] = network.lanes.len();
+            if node.runtimes.is_inherited(shard.id) {
+                network.lanes.push(self.lanes[self.get_lane_index(shard.id)].clone());
+                continue;
+            }
             let get_address = |node_id: NodeId| {
                 let (address, offset) = (addresses[usize::from(node_id)], shard.port_offsets[&node_id]);
                 let port = address.port().checked_add(offset);
                 let port = port.ok_or(NetworkError::PortRange { address, port_count: usize::from(offset) + 1 })?;
                 Ok(SocketAddr::new(address.ip(), port))
             };
-            network.lane_indexes[usize::from(shard.id)] = network.lanes.len();
             let (address, peers) = (get_address(node.get_id())?, shard.get_peers(node.get_id()).into_iter());
             let remotes = peers.map(|peer| Ok((peer, shard.port_offsets[&peer], get_address(peer)?)));
-            let lane = Lane::open(address, remotes.collect::<Result<_, _>>()?);
-            network.lanes.push(lane.map_err(|cause| NetworkError::Socket { address, cause })?);
+            let (remotes, create_error) =
+                (remotes.collect::<Result<_, _>>()?, |cause| NetworkError::Socket { address, cause });
+            // The links share the port with each other, and briefly with a shard that stops, but never with another process.
+            if self.lanes.iter().all(|lane| lane.local != address) {
+                UdpSocket::bind(address).map_err(create_error)?;
+            }
+            network.lanes.push(Lane::open(address, remotes).map_err(create_error)?.into());
         }
         Ok(network)
     }

@@ -2,12 +2,15 @@
 //! drains. Writing takes no system call, and what was written survives a kill or a pause of the node.
 
 use crate::system::mapping::Mapping;
-use quorumloop_engine::{Cluster, Role};
+use crossbeam_utils::CachePadded;
+use quorumloop_engine::{Cluster, Node, Role, Shard};
 use quorumloop_wire::NodeId;
 use rustix::fs::{MemfdFlags, memfd_create};
 use spin::mutex::SpinMutex;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -22,10 +25,35 @@ const SLACK_PERIODS: usize = 512;
 /// Attempts to take a lane's writer lock. The engine already serializes nearly all writes of a lane.
 const LOCK_ATTEMPT_COUNT: usize = 10_000;
 
+struct Ring {
+    mapping: Arc<Mapping>,
+    /// In `mapping`, with the header.
+    words: Range<usize>,
+    writer_lock: CachePadded<SpinMutex<()>>,
+}
+
 pub struct RecordRings {
-    file: File,
-    mapping: Mapping,
-    writer_locks: Vec<crossbeam_utils::CachePadded<SpinMutex<()>>>,
+    /// Has the mailbox, and the rings of the node's first generation.
+    file: Arc<File>,
+    mapping: Arc<Mapping>,
+    /// By lane.
+    rings: Vec<Arc<Ring>>,
+}
+
+/// In bytes. `variant_count` is how many frames a sensor node records for each source and period.
+fn get_ring_size(cluster: &Cluster, shard: &Shard, node_id: NodeId, variant_count: usize) -> usize {
+    let settings = &cluster.settings;
+    let loop_size = match shard.find_role(node_id) {
+        Some(Role::Sensor) => variant_count * (64 + settings.frame_layout.get_total_size()),
+        Some(Role::Actuator) => 128 + 16 * settings.setpoint_count,
+        _ => 96 + 4 * settings.setpoint_count,
+    };
+    (SLACK_PERIODS * (512 + shard.loops.len() * loop_size)).next_multiple_of(4096)
+}
+
+fn create_file(size: usize) -> io::Result<File> {
+    let file = File::from(memfd_create("quorumloop-records", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    file.set_len(size as u64).map(|()| file)
 }
 
 impl RecordRings {
@@ -35,26 +63,35 @@ impl RecordRings {
 
     /// `variant_count` is how many frames a sensor node records for each source and period.
     pub fn create_for_variants(cluster: &Cluster, node_id: NodeId, variant_count: usize) -> io::Result<Self> {
-        let shards = cluster.get_shards_of(node_id);
-        let settings = &cluster.settings;
-        let get_period_size = |shard: &quorumloop_engine::Shard| {
-            let loop_size = match shard.find_role(node_id) {
-                Some(Role::Sensor) => variant_count * (64 + settings.frame_layout.get_total_size()),
-                Some(Role::Actuator) => 128 + 16 * settings.setpoint_count,
-                _ => 96 + 4 * settings.setpoint_count,
-            };
-            512 + shard.loops.len() * loop_size
-        };
-        let ring_size = (SLACK_PERIODS * shards.clone().map(get_period_size).max().unwrap_or(0)).next_multiple_of(4096);
-        let file = File::from(memfd_create("quorumloop-records", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
-        file.set_len((HEADER_WORD_COUNT * 8 + shards.count() * ring_size) as u64)?;
-        Self::open(file, cluster, node_id)
+        let sizes = cluster.get_shards_of(node_id).map(|shard| get_ring_size(cluster, shard, node_id, variant_count));
+        let size = HEADER_WORD_COUNT * 8 + sizes.clone().count() * sizes.max().unwrap_or(0);
+        Self::open(create_file(size)?, cluster, node_id)
     }
 
     /// Opens the [`file`](Self::get_file) of rings that another process created, and continues after their contents.
     pub fn open(file: File, cluster: &Cluster, node_id: NodeId) -> io::Result<Self> {
-        let writer_locks = cluster.get_shards_of(node_id).map(|_| Default::default()).collect();
-        Ok(Self { mapping: Mapping::new(&file)?, file, writer_locks })
+        let (mapping, lane_count) = (Arc::new(Mapping::new(&file)?), cluster.get_shards_of(node_id).count());
+        let word_count = (mapping.get_words().len() - HEADER_WORD_COUNT) / lane_count.max(1);
+        let create_ring = |index| {
+            let start = HEADER_WORD_COUNT + index * word_count;
+            Ring { mapping: mapping.clone(), words: start..start + word_count, writer_lock: Default::default() }.into()
+        };
+        Ok(Self { rings: (0..lane_count).map(create_ring).collect(), mapping, file: file.into() })
+    }
+
+    /// Returns the rings of the successor `node`. `former_lanes` has each of its lanes' index in `self`, unless the lane is new.
+    pub(crate) fn create_successor(&self, node: &Node, former_lanes: &[Option<usize>]) -> io::Result<Self> {
+        let open_ring = |(shard, former_lane): (&Shard, &Option<usize>)| {
+            if let Some(index) = *former_lane {
+                return Ok(self.rings[index].clone());
+            }
+            let mapping = Mapping::new(&create_file(get_ring_size(&node.cluster, shard, node.get_id(), 1))?)?;
+            mapping.touch_pages();
+            Ok(Ring { words: 0..mapping.get_words().len(), mapping: mapping.into(), writer_lock: Default::default() }
+                .into())
+        };
+        let rings = node.get_shards().zip(former_lanes).map(open_ring).collect::<io::Result<_>>()?;
+        Ok(Self { file: self.file.clone(), mapping: self.mapping.clone(), rings })
     }
 
     /// Spares later writes and reads their page faults. The rings may be in use meanwhile.
@@ -73,16 +110,15 @@ impl RecordRings {
 
     #[inline]
     fn get_ring(&self, lane_index: usize) -> (&[AtomicU64], &[AtomicU64]) {
-        let words = &self.mapping.get_words()[HEADER_WORD_COUNT..];
-        let word_count = words.len() / self.writer_locks.len();
-        words[lane_index * word_count..][..word_count].split_at(HEADER_WORD_COUNT)
+        let Ring { mapping, words, .. } = &*self.rings[lane_index];
+        mapping.get_words()[words.clone()].split_at(HEADER_WORD_COUNT)
     }
 
     /// Appends `block`, or counts it as lost if it is empty or the ring is full.
     #[inline]
     pub fn write_block(&self, lane_index: usize, block: &[u8]) {
         let (header, data) = self.get_ring(lane_index);
-        let guard = (0..LOCK_ATTEMPT_COUNT).find_map(|_| self.writer_locks[lane_index].try_lock());
+        let guard = (0..LOCK_ATTEMPT_COUNT).find_map(|_| self.rings[lane_index].writer_lock.try_lock());
         let (written, word_count) = (header[WRITTEN].load(Relaxed), 1 + block.len().div_ceil(8) as u64);
         if block.is_empty() || guard.is_none() || written + word_count - header[READ].load(Acquire) > data.len() as u64
         {

@@ -1,11 +1,12 @@
 //! The threads of a node: one per worker, and two that write checkpoints.
 
-use crate::SystemHost;
 use crate::duty_limit::DutyLimit;
 use crate::host::create_sleep;
+use crate::replacement::Replacement;
 use crate::saving::{DiskThread, SavedData, WriteRequest, save_certificates};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
 use crate::warm_up::WarmUp;
+use crate::{CurrentHost, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
 use quorumloop_wire::Time;
 use rustix::thread::set_current_timer_slack;
@@ -70,7 +71,11 @@ pub struct Scheduling {
 
 /// Running threads. Dropping it stops and joins them.
 pub struct Runtime {
-    host: SystemHost,
+    /// Of the first node.
+    host: CurrentHost,
+    /// By thread.
+    replacements: Vec<Arc<Replacement>>,
+    polling: Polling,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
     last_write: Option<Receiver<io::Result<()>>>,
@@ -109,8 +114,15 @@ impl Runtime {
         scheduling: &Scheduling,
     ) -> io::Result<Self> {
         let (host, stride) = (nodes[0].0.clone(), thread_count.div_ceil(nodes.len()));
-        let mut runtime =
-            Self { host, is_stopping: Arc::default(), threads: Vec::new(), last_write: None, policy: String::new() };
+        let mut runtime = Self {
+            host: CurrentHost::new(&host),
+            replacements: (0..thread_count).map(|_| Arc::default()).collect(),
+            polling: scheduling.polling,
+            is_stopping: Arc::default(),
+            threads: Vec::new(),
+            last_write: None,
+            policy: String::new(),
+        };
         let mut shares: Vec<(Vec<_>, Vec<_>)> = (0..thread_count).map(|_| Default::default()).collect();
         let node_count = nodes.len();
         for (node_index, (host, workers)) in nodes.into_iter().enumerate() {
@@ -124,21 +136,44 @@ impl Runtime {
         }
         let (policy_sender, policies) = channel();
         for (index, (workers, hosts)) in shares.into_iter().enumerate() {
-            let is_stopping = runtime.is_stopping.clone();
+            let (is_stopping, replacement) = (runtime.is_stopping.clone(), runtime.replacements[index].clone());
             let (scheduling, policy_sender) = (scheduling.clone(), policy_sender.clone());
             runtime.spawn_thread(format!("worker{index}"), move || {
                 _ = policy_sender.send(apply_scheduling(&scheduling, index));
                 drop(policy_sender);
-                run_workers(workers, hosts, scheduling.polling, &is_stopping);
+                run_generations(workers, hosts, scheduling.polling, &is_stopping, &replacement);
             })?;
         }
         drop(policy_sender);
         for policy in policies {
             runtime.policy = format!("{} polling, {}", scheduling.polling, policy?);
         }
-        let node = runtime.host.get_node().clone();
+        let node = host.get_node().clone();
         runtime.spawn_thread("keys".into(), move || node.precompute_peer_keys())?;
         Ok(runtime)
+    }
+
+    /// Returns a handle that follows [`Self::replace_workers`].
+    pub fn get_current_host(&self) -> &CurrentHost {
+        &self.host
+    }
+
+    /// Continues with the workers of a successor, and frees the former ones on this thread. The threads must be those of
+    /// [`Self::start_workers`], and `host` is from [`open_successor`](crate::open_successor).
+    pub fn replace_workers(&self, host: &SystemHost, workers: Vec<Box<dyn Worker>>) {
+        let node = host.get_node();
+        node.precompute_peer_keys();
+        host.run_deferred_allocation();
+        if self.polling == Polling::Busy && node.get_shards().count() <= workers.len() {
+            host.get_network().enable_direct_polling();
+        }
+        self.host.replace_host(host);
+        host.get_store().request_save();
+        assert_eq!(workers.len(), self.replacements.len(), "each thread has one worker");
+        for (index, (worker, replacement)) in workers.into_iter().zip(&self.replacements).enumerate() {
+            replacement.offer_worker(worker, host.clone_for_worker(index));
+        }
+        self.replacements.iter().for_each(|replacement| replacement.wait_for_retirement());
     }
 
     /// Passes the newest certificates and periods to `write` periodically, after a command, and once more on shutdown.
@@ -149,7 +184,7 @@ impl Runtime {
         mut write: impl FnMut(WriteRequest) -> io::Result<()> + Send + 'static,
         report: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<()> {
-        let (host, is_stopping) = (self.host.clone(), self.is_stopping.clone());
+        let (host, current_host, is_stopping) = (self.host.get_host(), self.host.clone(), self.is_stopping.clone());
         let ((requests, pending_requests), (result_sender, results)) = (channel(), channel());
         self.spawn_thread("disk".into(), move || {
             pending_requests.iter().for_each(|request| _ = result_sender.send(write(request)))
@@ -159,7 +194,7 @@ impl Runtime {
         let (disk, (last_write_sender, last_write)) = (DiskThread { requests, results }, channel());
         self.last_write = Some(last_write);
         self.spawn_thread("storage".into(), move || {
-            _ = last_write_sender.send(save_certificates(&host, data, &disk, &is_stopping, report));
+            _ = last_write_sender.send(save_certificates((host, &current_host), data, &disk, &is_stopping, report));
         })
     }
 
@@ -212,23 +247,44 @@ fn note_idle_interval(host: &mut SystemHost, started_at: Time, delay_bound: Time
     }
 }
 
-fn run_workers(
+fn run_generations(
     mut workers: Vec<Box<dyn Worker>>,
     mut hosts: Vec<SystemHost>,
     polling: Polling,
     is_stopping: &AtomicBool,
+    replacement: &Replacement,
+) {
+    let period_ns = hosts[0].get_node().cluster.settings.timing.period_ns;
+    let mut duty_limit = has_real_time_policy().then(|| DutyLimit::new(period_ns, hosts[0].read_clock().monotonic));
+    let mut warm_up = (polling == Polling::Busy).then(WarmUp::new);
+    loop {
+        let should_return = |worker: &mut dyn Worker, host: &mut SystemHost| {
+            is_stopping.load(Relaxed) || replacement.is_offered() && worker.try_retire(host)
+        };
+        run_workers((&mut workers, &mut hosts), polling, (&mut duty_limit, &mut warm_up), should_return);
+        if is_stopping.load(Relaxed) {
+            return;
+        }
+        replacement.exchange_worker(&mut workers[0], &mut hosts[0]);
+    }
+}
+
+/// Polls until `should_return` holds for the first worker.
+fn run_workers(
+    (workers, hosts): (&mut [Box<dyn Worker>], &mut [SystemHost]),
+    polling: Polling,
+    (duty_limit, warm_up): (&mut Option<DutyLimit>, &mut Option<WarmUp>),
+    should_return: impl Fn(&mut dyn Worker, &mut SystemHost) -> bool,
 ) {
     let timing = hosts[0].get_node().cluster.settings.timing;
     hosts[0].has_own_core = polling == Polling::Busy && hosts.len() == 1;
-    let sleeping_hosts = hosts.clone();
+    let sleeping_hosts = hosts.to_vec();
     let mut sleep = create_sleep(&sleeping_hosts);
-    let mut duty_limit =
-        has_real_time_policy().then(|| DutyLimit::new(timing.period_ns, hosts[0].read_clock().monotonic));
-    let (mut initialization_at, mut warm_up) = (Time::MIN, (polling == Polling::Busy).then(WarmUp::new));
-    while !is_stopping.load(Relaxed) {
+    let mut initialization_at = Time::MIN;
+    loop {
         let (mut wake_at, mut is_busy, mut has_worked) = (Time::MAX, false, false);
         let polled_at = hosts[0].read_clock().monotonic;
-        for (worker, host) in workers.iter_mut().zip(&mut hosts) {
+        for (worker, host) in workers.iter_mut().zip(&mut *hosts) {
             host.polled_lanes.fill(false);
             let polls = (0..TURN_POLL_COUNT).map(|_| worker.poll(host));
             match polls.inspect(|poll| has_worked |= *poll == Poll::Busy).find(|poll| *poll != Poll::Busy) {
@@ -238,10 +294,13 @@ fn run_workers(
                 _ => is_busy = true,
             }
         }
+        if should_return(&mut *workers[0], &mut hosts[0]) {
+            return;
+        }
         if !has_worked {
             note_idle_interval(&mut hosts[0], polled_at, timing.delay_bound_ns);
         }
-        if let Some(limit) = &mut duty_limit {
+        if let Some(limit) = duty_limit {
             limit.pause_if_due(&mut hosts[0]);
         }
         // Also while it is busy, or a replica that catches up would keep a device node from their common core.
@@ -260,9 +319,9 @@ fn run_workers(
                 clock.monotonic + if slice_count > 0 { 4 * slice_count * time_slice } else { SLEEP_DURATION_MAX };
             continue;
         }
-        if let Some(warm_up) = &mut warm_up {
+        if let Some(warm_up) = warm_up {
             warm_up.prepare_period(&hosts[0], clock.monotonic);
-            if let [host] = &mut hosts[..] {
+            if let [host] = hosts {
                 let started_at = host.read_clock().monotonic;
                 host.spin_if_spare(wake_at.min(clock.monotonic + timing.delay_bound_ns / 10));
                 note_idle_interval(host, started_at, timing.delay_bound_ns);
@@ -282,8 +341,8 @@ fn run_workers(
             duration = duration.max(THROTTLED_SLEEP_DURATION_MIN);
         }
         if duration > 0 {
-            sleep(duration, &hosts);
-            if let Some(limit) = &mut duty_limit {
+            sleep(duration, hosts);
+            if let Some(limit) = duty_limit {
                 limit.note_sleep(clock.monotonic, hosts[0].read_clock().monotonic);
             }
         }

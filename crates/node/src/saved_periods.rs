@@ -77,6 +77,15 @@ impl SavedPeriods {
         self.0.iter().any(|entry| entry.loops.contains(&loop_id))
     }
 
+    /// Drops the entries of the loops that have been removed, whose ids never return.
+    pub(crate) fn retain_loops(&mut self, cluster: &Cluster) {
+        self.0.retain(|entry| {
+            let next_shard =
+                cluster.shards.get(cluster.shards.partition_point(|shard| shard.loops.end <= entry.loops.start));
+            next_shard.is_some_and(|shard| have_common_loop(&shard.loops, &entry.loops))
+        });
+    }
+
     fn select_entries(&self, shard: &Shard) -> impl Iterator<Item = &TimelineEntry> {
         self.0.iter().filter(|entry| have_common_loop(&entry.loops, &shard.loops))
     }
@@ -196,6 +205,9 @@ impl AppliedPeriods {
             let offset = Some(node.timelines[usize::from(shard.id)].get_offset());
             Some(saved_entry.cloned().unwrap_or(TimelineEntry { loops, time, shift: 0, offset }))
         });
+        if node.cluster.generation > 0 {
+            periods.retain_loops(&node.cluster);
+        }
         if periods != self.saved {
             self.writer.write_periods(&periods)?;
             self.saved = periods;

@@ -1,7 +1,7 @@
 //! The loop of the thread that writes a node's certificates and their periods.
 
 use crate::durable_files::create_write_timeout;
-use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_system_clock};
+use crate::{CheckpointFile, CurrentHost, SAVE_INTERVAL, SavedPeriods, SystemHost, read_system_clock};
 use quorumloop_engine::{CertificateOpener, Node, Shard};
 use quorumloop_wire::{Certificate, Checkpoint, LoopId, Period, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +32,8 @@ fn get_default_save_interval(file_size: usize) -> Duration {
 pub(crate) struct WriteRequest {
     pub periods: Option<SavedPeriods>,
     pub checkpoints: Option<Vec<u8>>,
+    /// Present if no earlier `checkpoints` were of this generation.
+    pub new_generation: Option<u32>,
 }
 
 /// The thread that does the writes, so that one which never returns still raises the alarm.
@@ -76,6 +78,24 @@ impl HandoverTracker {
         let loops = node.get_shards().flat_map(|shard| shard.loops.clone());
         let unsettled_loops = loops.map(|loop_id| (loop_id, find_checkpoint(file, loop_id))).collect();
         Self { unsettled_loops, unwritten_loops: BTreeSet::new(), revocation_periods: BTreeMap::new() }
+    }
+
+    /// Makes `file` that of `node`, which succeeds `former`.
+    fn follow_successor(&mut self, former: &Node, node: &Node, file: &mut CheckpointFile) {
+        let loops = BTreeSet::from_iter(node.get_shards().flat_map(|shard| shard.loops.clone()));
+        (file.generation, file.layout) = (node.cluster.generation, Some(node.cluster.get_layout()));
+        file.certificates.retain(|loop_id, _| loops.contains(loop_id));
+        file.initial_starts.retain(|loop_id, _| loops.contains(loop_id));
+        file.lost_loops.retain(|loop_id| loops.contains(loop_id));
+        // A replaced key arrives as an update.
+        let (keys, former_ids) =
+            (node.list_signing_keys(), BTreeSet::from_iter(file.signing_keys.iter().map(|key| key.0)));
+        file.signing_keys.retain(|(node_id, _)| keys.iter().any(|key| key.0 == *node_id));
+        file.signing_keys.extend(keys.into_iter().filter(|(node_id, _)| !former_ids.contains(node_id)));
+        self.unsettled_loops.retain(|loop_id, _| loops.contains(loop_id));
+        self.unwritten_loops.retain(|loop_id| loops.contains(loop_id));
+        let new_loops = loops.into_iter().filter(|&loop_id| former.cluster.find_shard(loop_id).is_none());
+        self.unsettled_loops.extend(new_loops.map(|loop_id| (loop_id, None)));
     }
 
     /// Call it after collecting the certificates, so that `file` names the keys of each. Returns true after a change.
@@ -133,29 +153,36 @@ pub(crate) struct SavedData {
 
 /// Writes periodically, when a worker requests it, and once more after `is_stopping` is set. Returns the result of that.
 pub(crate) fn save_certificates(
-    host: &SystemHost,
+    (mut host, current_host): (SystemHost, &CurrentHost),
     SavedData { mut file, needs_write, mut timelines }: SavedData,
     disk: &DiskThread,
     is_stopping: &AtomicBool,
     mut report: impl FnMut(Option<io::Error>),
 ) -> io::Result<()> {
-    let (node, store) = (host.get_node(), host.get_store());
-    let mut handover = HandoverTracker::new(node, &file);
+    let (mut handover, mut new_generation) = (HandoverTracker::new(host.get_node(), &file), None);
     let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, needs_write, false);
     let started_at = Instant::now();
     let [mut due_at, mut periods_due_at, mut collected_at] = [started_at; _];
     let mut saved_periods = SavedPeriods::default();
     while !is_last {
         if !is_stopping.load(Relaxed) {
-            store.wait_for_request(SAVE_INTERVAL.saturating_sub(collected_at.elapsed()));
+            host.get_store().wait_for_request(SAVE_INTERVAL.saturating_sub(collected_at.elapsed()));
         }
         (is_last, collected_at) = (is_stopping.load(Relaxed), Instant::now());
+        let former_host = std::mem::replace(&mut host, current_host.get_host());
+        let (node, store) = (host.get_node(), host.get_store());
+        if !host.has_same_resources(&former_host) {
+            handover.follow_successor(former_host.get_node(), node, &mut file);
+            timelines.retain_loops(&node.cluster);
+            new_generation = Some(file.generation);
+        }
+        drop(former_host);
         let collection = store.collect_certificates(&mut file);
         timelines.update_timelines(node, read_system_clock().monotonic);
-        let has_new_header = handover.apply_updates(host, &mut file);
+        let has_new_header = handover.apply_updates(&host, &mut file) || new_generation.is_some();
         has_unsaved_changes |= collection.has_changes || has_new_header;
         let is_urgent = has_alarm || is_last || collection.is_requested || has_new_header;
-        let mut request = WriteRequest { periods: None, checkpoints: None };
+        let mut request = WriteRequest { periods: None, checkpoints: None, new_generation: new_generation.take() };
         if has_alarm || (has_unsaved_changes && (is_urgent || collected_at >= due_at)) {
             let bytes = file.encode(&node.cluster.id);
             let interval = store.find_save_interval().unwrap_or(get_default_save_interval(bytes.len()));

@@ -71,6 +71,18 @@ pub fn reserve_descriptors() {
     _ = setrlimit(Resource::Nofile, limit);
 }
 
+/// Opens the sockets and buffers that the node of `host` needs in `cluster`, and changes nothing that runs. Create workers with
+/// the result, and pass both to [`Runtime::replace_workers`]. `addresses` has each node's first address, by node id.
+pub fn open_successor(
+    host: &SystemHost,
+    cluster: &Cluster,
+    secret_key: &SecretKey,
+    addresses: &[SocketAddr],
+) -> Result<SystemHost, StartupError> {
+    let node = host.get_node().create_successor(cluster, secret_key, u128::from_le_bytes(draw_random_bytes()?))?;
+    Ok(host.create_successor(&node, host.get_network().open_successor(&node, addresses)?)?)
+}
+
 impl OpenNode {
     pub fn open(settings: NodeSettings, rings: RecordRings) -> Result<Self, StartupError> {
         let NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory, .. } = settings;
@@ -103,7 +115,8 @@ impl OpenNode {
         self.has_idle_background.then(set_idle_policy).transpose()?;
         let (StoredState { file, needs_write, timelines, mut writer, .. }, mut period_writer) =
             (self.stored, self.period_writer);
-        let write_files = move |WriteRequest { periods, checkpoints }| {
+        let write_files = move |WriteRequest { periods, checkpoints, new_generation }| {
+            new_generation.into_iter().for_each(|generation| writer.start_generation(generation));
             prepare_write()?;
             let period_result = periods.map_or(Ok(()), |periods| period_writer.write_periods(&periods));
             checkpoints.map_or(Ok(()), |bytes| writer.write_file(&bytes)).and(period_result)

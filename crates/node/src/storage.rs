@@ -12,7 +12,7 @@ use std::sync::atomic::{
     AtomicBool,
     Ordering::{AcqRel, Relaxed, Release},
 };
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::Thread;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -154,10 +154,8 @@ pub struct FileUpdates {
     pub initial_starts: Option<BTreeMap<LoopId, InitialStart>>,
 }
 
-/// The hand-over between the workers and the thread that writes.
-pub struct CheckpointStore {
-    /// Sorted by loop. A buffer is empty unless it holds a certificate that has not been collected.
-    buffers: Vec<(LoopId, SpinMutex<Vec<u8>>)>,
+/// What a store shares with its successors.
+struct StoreSignals {
     has_changes: AtomicBool,
     is_requested: AtomicBool,
     save_interval: SpinMutex<Option<Duration>>,
@@ -166,44 +164,58 @@ pub struct CheckpointStore {
     collector: OnceLock<Thread>,
 }
 
+/// The hand-over between the workers and the thread that writes.
+pub struct CheckpointStore {
+    /// Sorted by loop. A buffer is empty unless it holds a certificate that has not been collected.
+    buffers: Vec<(LoopId, Arc<SpinMutex<Vec<u8>>>)>,
+    signals: Arc<StoreSignals>,
+}
+
 impl CheckpointStore {
     pub fn new(loop_ids: impl Iterator<Item = LoopId>, certificate_size_max: usize) -> Self {
-        let create_buffer =
-            |loop_id| (loop_id, SpinMutex::new(quorumloop_engine::allocate_vector(certificate_size_max)));
-        Self {
-            buffers: loop_ids.map(create_buffer).collect(),
+        let signals = StoreSignals {
             has_changes: false.into(),
             is_requested: false.into(),
             save_interval: SpinMutex::new(Some(SAVE_INTERVAL)),
             updates: Mutex::default(),
             collector: OnceLock::new(),
-        }
+        };
+        Self { buffers: Vec::new(), signals: signals.into() }.create_successor(loop_ids, certificate_size_max)
+    }
+
+    /// Returns a store for `loop_ids`, which shares the buffers that this one has for them.
+    pub(crate) fn create_successor(&self, loop_ids: impl Iterator<Item = LoopId>, certificate_size_max: usize) -> Self {
+        let create_buffer = |loop_id| match self.buffers.binary_search_by_key(&loop_id, |buffer| buffer.0) {
+            Ok(index) => self.buffers[index].clone(),
+            Err(_) => (loop_id, SpinMutex::new(quorumloop_engine::allocate_vector(certificate_size_max)).into()),
+        };
+        Self { buffers: loop_ids.map(create_buffer).collect(), signals: self.signals.clone() }
     }
 
     /// Sets the time between periodic writes, and so about what a power loss on every replica rolls back. `None` derives it
     /// from the size of the file. Until this is called it is [`SAVE_INTERVAL`].
     pub fn set_save_interval(&self, interval: Option<Duration>) {
-        *self.save_interval.lock() = interval;
+        *self.signals.save_interval.lock() = interval;
     }
 
     pub(crate) fn find_save_interval(&self) -> Option<Duration> {
-        *self.save_interval.lock()
+        *self.signals.save_interval.lock()
     }
 
     /// The updates are written within [`SAVE_INTERVAL`]. No thread holds the lock while it uses the disk.
     pub fn lock_updates(&self) -> MutexGuard<'_, FileUpdates> {
-        self.updates.lock().unwrap_or_else(PoisonError::into_inner)
+        self.signals.updates.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Has the offered certificates written at once. It does not block.
     pub fn request_save(&self) {
-        self.is_requested.store(true, Release);
-        self.collector.get().into_iter().for_each(Thread::unpark);
+        self.signals.is_requested.store(true, Release);
+        self.signals.collector.get().into_iter().for_each(Thread::unpark);
     }
 
     /// Only one thread may call it. The first call returns at once, since that thread may have missed a request.
     pub(crate) fn wait_for_request(&self, timeout: Duration) {
-        if self.collector.set(std::thread::current()).is_err() {
+        if self.signals.collector.set(std::thread::current()).is_err() {
             std::thread::park_timeout(timeout);
         }
     }
@@ -214,18 +226,18 @@ impl CheckpointStore {
         let Some(mut buffer) = self.buffers[index].1.try_lock() else { return false };
         buffer.clear();
         buffer.extend_from_slice(certificate);
-        self.has_changes.store(true, Relaxed);
+        self.signals.has_changes.store(true, Relaxed);
         true
     }
 
     /// Moves the new certificates into `file`.
     pub(crate) fn collect_certificates(&self, file: &mut CheckpointFile) -> Collection {
-        let is_requested = self.is_requested.swap(false, AcqRel);
-        let mut has_changes = self.has_changes.swap(false, Relaxed);
+        let is_requested = self.signals.is_requested.swap(false, AcqRel);
+        let mut has_changes = self.signals.has_changes.swap(false, Relaxed);
         for (loop_id, buffer) in &self.buffers {
             let Some(mut buffer) = buffer.try_lock() else {
-                self.has_changes.store(true, Relaxed);
-                self.is_requested.fetch_or(is_requested, Relaxed);
+                self.signals.has_changes.store(true, Relaxed);
+                self.signals.is_requested.fetch_or(is_requested, Relaxed);
                 continue;
             };
             if !buffer.is_empty() {
