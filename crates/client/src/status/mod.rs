@@ -2,6 +2,7 @@
 
 mod alarms;
 mod commands;
+mod pairs;
 mod stop_hazard;
 mod table;
 mod verdict;
@@ -63,7 +64,7 @@ pub struct NodeStatus {
     pub stop_hazard: Option<String>,
 }
 
-/// The counts are `None` if the site's actuator node did not answer.
+/// The counts are `None` if no actuator node of the site answered. Of two nodes, the higher count holds.
 #[derive(Debug, Serialize)]
 pub struct SiteStatus {
     pub name: String,
@@ -105,11 +106,12 @@ impl FleetStatus {
             }
             if node.kind != NodeKind::Replica {
                 status.add_device_refusals(configuration, node.id, node_reports);
+                status.evaluate_pair(configuration, node.id, node_reports);
             }
             status
         };
         let nodes: Vec<_> = configuration.nodes.iter().zip(responses).map(evaluate_node).collect();
-        let create_site = |site: &Site| SiteStatus::new(site, reports[usize::from(site.actuator)], &alarms);
+        let create_site = |site: &Site| SiteStatus::new(site, &reports, &alarms);
         let sites: Vec<_> = configuration.sites.iter().map(create_site).collect();
         let commands = commands::group_commands(configuration, &reports);
         let tripped_loops = find_tripped_loops(configuration, &reports, &commands);
@@ -138,7 +140,7 @@ fn find_tripped_loops(
     let groups = commands.iter().filter(|group| group.commands.is_tripped);
     let mut loops = BTreeSet::from_iter(groups.flat_map(|group| &group.loops));
     for site in &configuration.sites {
-        let reported = reports[usize::from(site.actuator)].iter().flat_map(|report| &report.tripped_loops);
+        let reported = pairs::select_serving_reports(site, reports).into_iter().flat_map(|report| &report.tripped_loops);
         loops.extend(reported.filter(|loop_id| site.loops.binary_search(loop_id).is_ok()));
     }
     loops.into_iter().copied().collect()
@@ -237,19 +239,21 @@ impl NodeStatus {
 }
 
 impl SiteStatus {
-    fn new(site: &Site, report: Option<&NodeReport>, alarms: &ConfirmedAlarms) -> Self {
-        let deadlines = report.and_then(|report| report.deadlines.as_ref());
+    fn new(site: &Site, reports: &[Option<&NodeReport>], alarms: &ConfirmedAlarms) -> Self {
+        let report = pairs::select_serving_reports(site, reports).first().copied();
+        let deadlines = site.get_actuators().filter_map(|id| reports[usize::from(id)]?.deadlines.as_ref());
+        let is_unpaired = site.second_actuator.is_none();
         Self {
             name: site.name.clone(),
             loop_count: site.loops.len(),
             controlled_loop_count: report
                 .map(|report| report.shards.values().map(|shard| shard.controlled_loop_count).sum()),
-            applied_count: deadlines.map(|deadlines| deadlines.applied_count),
-            missed_count: deadlines.map(|deadlines| deadlines.missed_count),
-            recent_missed_count: deadlines.map(|deadlines| deadlines.recent_missed_count),
-            has_recurring_misses: deadlines
-                .is_some_and(|deadlines| deadlines.recurring_miss_ppm > MISS_PPM_MAX || deadlines.is_restart_loop),
-            recent_margin_us: deadlines.and_then(|deadlines| deadlines.recent_margin_us),
+            applied_count: deadlines.clone().map(|deadlines| deadlines.applied_count).max(),
+            missed_count: deadlines.clone().map(|deadlines| deadlines.missed_count).max(),
+            recent_missed_count: deadlines.clone().map(|deadlines| deadlines.recent_missed_count).max(),
+            has_recurring_misses: (deadlines.clone())
+                .any(|deadlines| deadlines.recurring_miss_ppm > MISS_PPM_MAX || deadlines.is_restart_loop && is_unpaired),
+            recent_margin_us: deadlines.filter_map(|deadlines| deadlines.recent_margin_us).max(),
             timeline_shift_s: report
                 .and_then(|report| report.shards.values().map(|shard| shard.shift_ns).max())
                 .map(|shift_ns| shift_ns as f64 / 1e9),

@@ -74,7 +74,7 @@ impl Stop<'_> {
         if let Some(peer) = peers.clone().find(|&peer| !is_heard(peer, node_id)) {
             return Some(format!("{} does not confirm that it hears {name}", self.get_name(peer)));
         }
-        for reporter in peers.chain(self.reports.get_witnesses(shard).map(|device| device.actuator)) {
+        for reporter in peers.chain(self.reports.get_witnesses(shard).map(|device| self.reports.select_actuator(shard, device))) {
             if let Some(complaint) = self.reports.find_link(shard, reporter, node_id).and_then(|link| link.complaint) {
                 return Some(format!(
                     "{} reports of {name} that {}",
@@ -91,8 +91,8 @@ impl Stop<'_> {
             };
             shard.replicas.iter().any(may_hear)
         };
-        let mut sensors = shard.devices.iter().flat_map(|device| &device.sources);
-        let sensor = sensors.find(|&&sensor| may_be_heard(sensor) && !is_heard(node_id, sensor))?;
-        Some(format!("{name} does not confirm that it hears {}", self.get_name(*sensor)))
+        let mut sensors = shard.devices.iter().flat_map(|device| device.get_sensors());
+        let sensor = sensors.find(|&sensor| may_be_heard(sensor) && !is_heard(node_id, sensor))?;
+        Some(format!("{name} does not confirm that it hears {}", self.get_name(sensor)))
     }
 }

@@ -34,8 +34,23 @@ impl NodeReports<'_> {
         self.0[usize::from(reporter)]?.shards.get(&shard.id)?.links.get(&peer).copied()
     }
 
+    /// Returns the number of the shard's loops for which `actuator` has recently applied setpoints.
+    pub fn find_controlled_count(self, shard: &Shard, actuator: NodeId) -> Option<usize> {
+        Some(self.0[usize::from(actuator)]?.shards.get(&shard.id)?.controlled_loop_count)
+    }
+
+    /// Of two actuator nodes, returns the one that serves more loops, and then the one that gets more votes.
+    pub fn select_actuator(self, shard: &Shard, device: &Device) -> NodeId {
+        let rank_node = |&node: &NodeId| {
+            let report = self.0[usize::from(node)].map(|report| report.shards.get(&shard.id));
+            let votes = report.flatten().iter().flat_map(|it| it.votes).flatten().map(|it| it.matching_loop_count).sum::<usize>();
+            (report.is_some(), self.find_controlled_count(shard, node), votes, node == device.actuator)
+        };
+        device.get_actuators().max_by_key(rank_node).expect("a device has an actuator node")
+    }
+
     pub fn find_votes(self, shard: &Shard, device: &Device, replica: usize) -> Option<VoteCounts> {
-        Some(self.0[usize::from(device.actuator)]?.shards.get(&shard.id)?.votes?[replica])
+        Some(self.0[usize::from(self.select_actuator(shard, device))]?.shards.get(&shard.id)?.votes?[replica])
     }
 
     /// The others' evidence outlasts a quick restart, which only the replica's own report shows at once.
@@ -46,7 +61,7 @@ impl NodeReports<'_> {
 
     /// No replica can vote on a loop that only the file has.
     fn count_running_loops(self, shard: &Shard, device: &Device) -> usize {
-        let report = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
+        let report = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
         report.and_then(|report| report.actuated_loop_count).unwrap_or(device.loops.len())
     }
 
@@ -58,7 +73,7 @@ impl NodeReports<'_> {
                 |alarm: &Alarm| alarm.find_kind() == Some(AlarmKind::StepFailed) && alarm.loops.contains(loop_id);
             alarms.clone().filter(|alarms| alarms.iter().any(names_loop)).count() >= 2
         };
-        let actuator = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
+        let actuator = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
         let uncontrolled_count = actuator
             .map_or(0, |report| self.count_running_loops(shard, device).saturating_sub(report.controlled_loop_count));
         device.loops.clone().filter(is_failing).take(uncontrolled_count).count()
@@ -73,7 +88,7 @@ impl NodeReports<'_> {
         let failed_count =
             (0..shard.replicas.len()).filter(|&other| evaluate_alone(other).0 >= State::Unreachable).count();
         let is_controlled = |device: &Device| {
-            let report = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
+            let report = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
             report.is_some_and(|report| report.controlled_loop_count > 0)
         };
         match evaluate_alone(replica) {
@@ -87,7 +102,7 @@ impl NodeReports<'_> {
     /// The devices by which the shard's replicas are judged. One that applies nothing while others do is itself at fault.
     pub fn get_witnesses(self, shard: &Shard) -> impl Iterator<Item = &Device> {
         let rank_device = move |device: &Device| {
-            let report = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
+            let report = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
             report.map(|report| report.controlled_loop_count > 0)
         };
         let best_rank = shard.devices.iter().map(rank_device).max();
@@ -104,7 +119,7 @@ impl NodeReports<'_> {
         complaints.sort();
         let complaint = complaints.iter().rev().nth(1).copied();
         let unheard_count = links.iter().filter(|link| !link.is_heard).count();
-        let is_heard_by_actuator = self.find_link(shard, device.actuator, node).is_some_and(|link| link.is_heard);
+        let is_heard_by_actuator = self.find_link(shard, self.select_actuator(shard, device), node).is_some_and(|link| link.is_heard);
         if let Some(complaint) = complaint.filter(|&complaint| complaint > Complaint::AbsentVotes) {
             return (State::Disagreeing, complaint.get_description());
         }
@@ -112,7 +127,7 @@ impl NodeReports<'_> {
             _ if refusals.len() >= 2 => (State::Disagreeing, refusals[0].get_description()),
             Some(votes) if votes.contradicting_loop_count > 0 => (State::Disagreeing, "it signed false setpoints"),
             _ if unheard_count >= 2 => (State::Unreachable, "its peers do not hear it"),
-            None if self.0[usize::from(device.actuator)].is_some() => {
+            None if self.0[usize::from(self.select_actuator(shard, device))].is_some() => {
                 (State::Unknown, "the actuator node does not run a shard of the file")
             }
             None => (State::Unknown, "the actuator node does not answer"),

@@ -11,6 +11,7 @@ mod directory_lock;
 mod failure;
 mod last_run;
 mod orderly_stop;
+mod partner;
 mod peers;
 mod reload;
 mod scheduling;
@@ -338,6 +339,11 @@ impl Daemon {
         if is_replica {
             let configuration = &self.reloader.current_configuration;
             state_claims::start_exchange(&mut handlers, host.get_node(), &open_node.stored, configuration)?;
+        }
+        if node.kind == NodeKind::Actuator {
+            let configuration = self.reloader.current_configuration.clone();
+            let read_configuration = move || configuration.lock().clone();
+            partner::start_miss_exchange(&mut handlers, node.id, telemetry.observer.clone(), read_configuration)?;
         }
         host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;

@@ -61,7 +61,10 @@ impl DeadlineCounter {
         let is_recent = |resumed_at: &Time| monotonic - resumed_at < RECENT_DURATION_S as Time * 1_000_000_000;
         let is_recurring = self.resumption_times.get(&loop_id).is_some_and(is_recent);
         self.totals.missed_count += period_count;
-        for (time, count) in divide_into_seconds(period_count, period_ns, monotonic) {
+        // The misses of a pair of actuator nodes are counted later, when a newer second may have taken an entry.
+        let newest_index = self.seconds.iter().map(|second| second.index).fold(0, i64::max);
+        let is_stored = |&(time, _): &(Time, u64)| newest_index - time / 1_000_000_000 < RECENT_DURATION_S as i64;
+        for (time, count) in divide_into_seconds(period_count, period_ns, monotonic).filter(is_stored) {
             let second = self.open_second(time);
             second.missed_count += count;
             second.recurring_miss_count += if is_recurring { count } else { 0 };

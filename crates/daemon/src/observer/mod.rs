@@ -7,6 +7,7 @@ mod inputs;
 mod late_outputs;
 mod loop_values;
 mod lost_state;
+mod pair_misses;
 mod peers;
 mod punctuality;
 mod votes;
@@ -17,6 +18,8 @@ use inputs::StaleInputs;
 use late_outputs::LateOutputs;
 use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
+pub(crate) use pair_misses::LoopMisses;
+use pair_misses::PairMisses;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use punctuality::Punctuality;
 use quorumloop_alarm::Alarms;
@@ -58,6 +61,8 @@ pub struct Observer {
     node: Node,
     shards: BTreeMap<ShardId, ShardState>,
     deadlines: DeadlineCounter,
+    /// The misses of loops with two actuator nodes reach `deadlines` through this.
+    pub(crate) pair_misses: PairMisses,
     stalled_loops: BTreeSet<LoopId>,
     failed_steps: FailedSteps,
     late_outputs: LateOutputs,
@@ -76,6 +81,7 @@ impl Observer {
             node: node.clone(),
             shards: node.get_shards().map(|shard| (shard.id, ShardState::new(node, shard))).collect(),
             deadlines: DeadlineCounter::default(),
+            pair_misses: PairMisses::new(node.cluster.settings.timing.period_ns),
             stalled_loops: BTreeSet::new(),
             failed_steps: FailedSteps::default(),
             late_outputs: LateOutputs::default(),
@@ -164,10 +170,23 @@ impl Observer {
 
     /// Counts each period between the previous process of this actuator node and this one as a miss of every loop.
     pub(crate) fn count_downtime(&mut self, downtime: Time, monotonic: Time) {
-        let loop_count: usize = self.shards.values().map(|state| state.loops.len()).sum();
+        self.pair_misses.down_since = (downtime > 0).then_some(monotonic - downtime);
+        let unpaired_shards = self.shards.values().filter(|state| !state.has_partner());
+        let loop_count: usize = unpaired_shards.map(|state| state.loops.len()).sum();
         let timing = self.node.cluster.settings.timing;
         let period_count = timing.round_to_periods(downtime) as u64;
         self.deadlines.count_downtime(loop_count as u64, period_count, timing.period_ns, monotonic);
+    }
+
+    /// Counts those of this actuator node's misses that its partner, by its `answer` or its silence, has had too.
+    pub(crate) fn close_pair_misses(&mut self, answer: &BTreeMap<LoopId, LoopMisses>, monotonic: Time) {
+        let timing = self.node.cluster.settings.timing;
+        let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
+        let mut links = self.shards.values().flat_map(|state| state.links.values());
+        let hears_replicas = links.any(|link| link.heard_at.is_some_and(|time| monotonic - time <= timeout));
+        for (loop_id, period_count, time) in self.pair_misses.close_misses(answer, hears_replicas, monotonic) {
+            self.deadlines.count_misses(loop_id, period_count, timing.period_ns, time);
+        }
     }
 
     /// Returns the last period that this process has applied in each of its shards, or 0.
@@ -182,6 +201,9 @@ impl Observer {
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
         for ApplicationRow { loop_id, epoch, delay, setpoints } in run {
             self.loop_values.store_setpoints(loop_id, setpoints);
+            if state.has_partner() {
+                self.pair_misses.note_application(loop_id, period, clock.monotonic);
+            }
             let votes = &mut state.loops[(loop_id - state.shard.loops.start) as usize];
             state.punctuality.note_last_application(votes, clock.monotonic);
             if (1..period - 1).contains(&votes.applied_period) {
@@ -232,6 +254,10 @@ impl Observer {
             {
                 state.punctuality.note_witness_period(timing.get_period(clock.now));
                 state.note_votes(replica, payload, timing.get_period(clock.now))
+            }
+            Record::Missed { loop_id, first_period, period_count, setpoints } if state.has_partner() => {
+                self.loop_values.store_setpoints(loop_id, setpoints);
+                self.pair_misses.note_misses(loop_id, first_period..first_period + period_count, clock.monotonic)
             }
             Record::Missed { loop_id, period_count, setpoints, .. } => {
                 self.loop_values.store_setpoints(loop_id, setpoints);
@@ -320,6 +346,11 @@ impl ShardState {
             signed_periods: vec![0; shard.loops.len()],
             verified_roots: [None; _],
         }
+    }
+
+    /// On an actuator node: whether the site has another one.
+    fn has_partner(&self) -> bool {
+        self.shard.devices[0].second_actuator.is_some()
     }
 
     fn report_links(&self, monotonic: Time, timeout: Time) -> BTreeMap<NodeId, LinkReport> {
