@@ -13,6 +13,8 @@ mod commands;
 mod controllers;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
+#[path = "deployment/device_pairs.rs"]
+mod device_pairs;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/disk_faults.rs"]
 mod disk_faults;

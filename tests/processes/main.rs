@@ -3,6 +3,7 @@
 
 mod benchmark;
 mod commands;
+mod device_pairs;
 mod faults;
 mod fixture;
 mod host_stalls;

@@ -3,6 +3,7 @@
 mod apply;
 mod configuration;
 mod deployment;
+mod device_pairs;
 mod fixture;
 mod management;
 mod stored_state;

@@ -1,0 +1,158 @@
+//! A site with two sensor nodes and two actuator nodes, as separate daemons.
+
+use crate::real_devices::READINGS_FILE;
+use crate::trips::UNKNOWN_STATE_OUTPUT;
+use crate::{NODE_NAMES, Site, wait_until};
+use quorumloop_inverter::site::channel::BATTERY_ALARMS;
+use rustix::process::Signal;
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs;
+
+const DEVICE_NAMES: [&str; 4] = ["actuator0", "actuator1", "sensor0", "sensor1"];
+
+impl Site {
+    fn start_with_pairs() -> Self {
+        let mut site = Self::create_empty();
+        let hosts = "--replicas N.1,N.2,N.3,N.4 --site N.5+N.7,N.6+N.8".replace('N', &site.subnet);
+        site.run_command(&format!("init {hosts} --period-us 20000 --delay-bound-us 2500"), 0);
+        site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+        site.record_continuously();
+        DEVICE_NAMES.iter().for_each(|name| site.start_real_node(name));
+        site.start_replicas();
+        site.wait_for_recovery();
+        site.dispatch_power("--delay-ms 250", 0);
+        site.wait_for_power();
+        site
+    }
+
+    /// Returns the setpoints of each period that either node has applied. Requires that they agree.
+    fn read_equipment_setpoints(&self) -> BTreeMap<i64, String> {
+        let mut applications = BTreeMap::new();
+        for (_, period, setpoints) in self.read_outputs().into_iter().filter(|output| output.0 == "applied") {
+            assert_eq!(*applications.entry(period).or_insert(setpoints.clone()), setpoints, "period {period}");
+        }
+        applications
+    }
+
+    /// Returns the setpoints of the next 25 periods with an application other than that of the unknown state.
+    fn wait_for_applications(&self) -> Vec<String> {
+        let (last_period, mut setpoints) = (*self.read_equipment_setpoints().keys().last().unwrap(), Vec::new());
+        wait_until("25 applications", || {
+            setpoints = self.read_equipment_setpoints().split_off(&(last_period + 1)).into_values().collect();
+            setpoints.retain(|values| values != UNKNOWN_STATE_OUTPUT);
+            setpoints.len() >= 25
+        });
+        setpoints
+    }
+
+    fn count_equipment_misses(&self) -> i64 {
+        let periods = Vec::from_iter(self.read_equipment_setpoints().into_keys());
+        periods[periods.len() - 1] + 1 - periods[0] - periods.len() as i64
+    }
+
+    fn fetch_missed_count(&self) -> i64 {
+        let status: Value = serde_json::from_slice(&self.create_command("status --json").output().unwrap().stdout).unwrap();
+        status["sites"][0]["missed_count"].as_i64().unwrap()
+    }
+}
+
+#[test]
+fn each_device_node_stops_in_turn_and_only_the_misses_of_the_equipment_count() {
+    let mut site = Site::start_with_pairs();
+    for (name, partner, signal) in [
+        ("actuator0", "actuator1", Signal::TERM),
+        ("actuator1", "actuator0", Signal::KILL),
+        ("sensor0", "sensor1", Signal::KILL),
+        ("sensor1", "sensor0", Signal::TERM),
+    ] {
+        site.run_command(&format!("status --safe-to-stop {name} --wait-s 60"), 0);
+        site.stop_node(name, signal);
+        let refusal = site.run_command(&format!("status --safe-to-stop {partner}"), 1);
+        assert!(refusal.contains(&format!("{name} does not answer")), "{refusal}");
+        wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+        assert!(site.wait_for_applications().iter().all(|setpoints| setpoints.split(' ').nth(2) < Some("3")));
+        site.start_real_node(name);
+    }
+    site.wait_for_recovery();
+    site.signal_nodes(&["actuator0"], Signal::STOP);
+    site.wait_for_applications();
+    site.signal_nodes(&["actuator0"], Signal::CONT);
+    site.wait_for_applications();
+    // Each outage above lasted at least 25 periods.
+    assert!(site.fetch_missed_count() < site.count_equipment_misses() + 25);
+
+    let earlier_count = site.count_equipment_misses();
+    site.signal_nodes(&DEVICE_NAMES[..2], Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_millis(700));
+    site.signal_nodes(&DEVICE_NAMES[..2], Signal::CONT);
+    site.wait_for_applications();
+    assert!(site.count_equipment_misses() >= earlier_count + 30);
+    for host in [6, 8] {
+        wait_until("the metric has the misses", || {
+            let metrics = site.scrape_metrics(host);
+            let sample = metrics.lines().find(|line| line.starts_with("quorumloop_missed_periods_total")).unwrap();
+            sample.rsplit(' ').next().unwrap().parse::<i64>().unwrap() >= 30
+        });
+    }
+    assert!(site.fetch_missed_count() >= 30);
+
+    site.stop_all_nodes(Signal::TERM);
+    assert!(site.run_command("check data", 0).contains("violations 0"));
+    assert!(site.run_command("replay data --loop 0", 0).contains("bit for bit, 0 differ"));
+}
+
+#[test]
+fn a_trip_that_only_a_dead_actuator_node_has_applied_outlasts_old_replica_disks() {
+    let mut site = Site::start_with_pairs();
+    let paths = NODE_NAMES[2..].iter().map(|name| site.get_path(&format!("data/{name}/checkpoints")));
+    let files = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    site.signal_nodes(&["actuator0"], Signal::STOP);
+    fs::write(site.get_path("readings.new"), format!("{BATTERY_ALARMS} 1")).unwrap();
+    fs::rename(site.get_path("readings.new"), site.get_path(READINGS_FILE)).unwrap();
+    wait_until("the trip", || site.read_equipment_setpoints().values().any(|setpoints| setpoints.starts_with("0 0 3")));
+    site.stop_replicas(Signal::KILL);
+    DEVICE_NAMES[1..].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    fs::remove_file(site.get_path(READINGS_FILE)).unwrap();
+
+    site.signal_nodes(&["actuator0"], Signal::CONT);
+    DEVICE_NAMES[2..].iter().for_each(|name| site.start_real_node(name));
+    site.start_replicas();
+    let setpoints = site.wait_for_applications();
+    assert!(setpoints.iter().all(|setpoints| setpoints.starts_with("0 0 4")), "{setpoints:?}");
+}
+
+#[test]
+fn apply_adds_a_second_sensor_and_actuator_node() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    // Another deployment supplies the keys.
+    let hosts = "--site N.5+N.7,N.6+N.8".replace('N', &site.subnet);
+    site.run_command(&format!("init other {hosts}"), 0);
+    let other_text = fs::read_to_string(site.get_path("other/quorumloop.toml")).unwrap();
+    site.edit_configuration("[site.actuator]", "[[site.actuator]]");
+    let mut text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    for name in ["sensor1", "actuator1"] {
+        let table = other_text.split("\n\n").find(|table| table.contains(&format!("name = \"{name}\""))).unwrap();
+        text += &format!("\n{table}\npolling = 'sleep'\nworker_count = 1\n");
+        fs::rename(site.get_path(&format!("other/keys/{name}.key")), site.get_path(&format!("keys/{name}.key"))).unwrap();
+    }
+    fs::write(site.get_path("quorumloop.toml"), text).unwrap();
+    let plan = String::from_utf8(site.create_command("apply").output().unwrap().stdout).unwrap();
+    assert!(plan.contains("Generation 1") && plan.contains("sensor1") && plan.contains("actuator1"), "{plan}");
+
+    site.stop_all_nodes(Signal::TERM);
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));
+    site.start_nodes();
+    for name in &NODE_NAMES[..2] {
+        site.run_command(&format!("status --safe-to-stop {name} --wait-s 60"), 0);
+        site.stop_node(name, Signal::TERM);
+    }
+    site.dispatch_power("--delay-ms 250", 0);
+    wait_until("actuator1 applies power", || {
+        let metrics = site.scrape_metrics(8);
+        let sample = metrics.lines().find(|line| line.starts_with("quorumloop_setpoint") && line.contains("active_power"));
+        sample.is_some_and(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 10.0)
+    });
+}
