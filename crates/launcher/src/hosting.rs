@@ -19,11 +19,12 @@ pub(crate) struct ProcessPlan {
 }
 
 /// Each replica has a process. Sensor nodes share one if the scenario stops and starts them at the same times, and so do
-/// actuator nodes. The largest such group of each role gets the plan's workers, and any other one sleeping thread.
+/// actuator nodes. The second nodes of pairs form groups of their own. The largest group of each kind gets the plan's
+/// workers, and any other one sleeping thread.
 pub(crate) fn plan_processes(scenario: &Scenario, plan: &Plan) -> Vec<ProcessPlan> {
     let (all_actions, mut groups) = (plan_process_actions(scenario), Vec::<(_, _, Vec<NodeId>)>::new());
     for node_id in 0..scenario.get_node_count() as NodeId {
-        let role = scenario.find_device(node_id).map(|(role, _)| role);
+        let role = scenario.find_device(node_id).map(|(role, _)| (role, scenario.is_second_node(node_id)));
         let actions = all_actions.iter().filter(|action| action.1 == node_id);
         let actions: Vec<_> = actions.map(|&(at, _, action)| (at, action)).collect();
         match groups.iter_mut().find(|group| role.is_some() && group.0 == role && group.1 == actions) {
@@ -31,14 +32,18 @@ pub(crate) fn plan_processes(scenario: &Scenario, plan: &Plan) -> Vec<ProcessPla
             None => groups.push((role, actions, vec![node_id])),
         }
     }
-    let plan_process = |(role, _, node_ids): &(Option<Role>, _, Vec<NodeId>)| {
+    let plan_process = |(role, _, node_ids): &(Option<(Role, bool)>, _, Vec<NodeId>)| {
         let largest = groups.iter().filter(|group| group.0 == *role).max_by_key(|group| group.2.len());
         let is_largest = largest.is_some_and(|group| group.2 == *node_ids);
+        let get_name = |name: &str| match scenario.has_second_nodes() {
+            true => scenario.get_node_name(node_ids[0]),
+            false => name.into(),
+        };
         let (name, thread_count, polling) = match role {
             None => (scenario.get_node_name(node_ids[0]), plan.replica_worker_count, plan.polling),
             Some(_) if !is_largest => (scenario.get_node_name(node_ids[0]), 1, Polling::Sleep),
-            Some(Role::Sensor) => ("sensors".into(), plan.sensor_worker_count, plan.polling),
-            Some(_) => ("actuators".into(), plan.actuator_worker_count, plan.polling),
+            Some((Role::Sensor, _)) => (get_name("sensors"), plan.sensor_worker_count, plan.polling),
+            Some(_) => (get_name("actuators"), plan.actuator_worker_count, plan.polling),
         };
         ProcessPlan { name, node_ids: node_ids.clone(), is_replica: role.is_none(), thread_count, polling }
     };

@@ -72,6 +72,11 @@ impl Scenario {
         self.find_device_number(node_id).map(|(role, number)| (role, number % self.device_count))
     }
 
+    /// True for the second sensor or actuator node of a device.
+    pub fn is_second_node(&self, node_id: NodeId) -> bool {
+        self.find_device_number(node_id).is_some_and(|(_, number)| number >= self.device_count)
+    }
+
     /// Returns the role and the number in the name of a sensor or actuator node. Second nodes count on from `device_count`.
     fn find_device_number(&self, node_id: NodeId) -> Option<(Role, usize)> {
         if let Some(index) = usize::from(node_id).checked_sub(self.replica_node_count + 2 * self.device_count) {

@@ -100,8 +100,7 @@ pub fn assemble_workers(
     let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
         let noise_scale = scenario.get_noise_scale(loop_id);
         // The second sensor node of a pair measures with other noise.
-        let is_second = scenario.get_loop_nodes(loop_id)[0] != node.get_id();
-        let seed = if is_second { !scenario.seed } else { scenario.seed };
+        let seed = if scenario.is_second_node(node.get_id()) { !scenario.seed } else { scenario.seed };
         let plant = setup.registration.create_plant(&PlantSettings { loop_id, seed, noise_scale });
         let events = scenario.events.iter().filter(|event| event.loops.contains(loop_id));
         let traces = events.filter_map(|event| Some((event.at, event.trace.clone()?)));
