@@ -52,7 +52,8 @@ impl Site {
     }
 
     fn fetch_missed_count(&self) -> i64 {
-        let status: Value = serde_json::from_slice(&self.create_command("status --json").output().unwrap().stdout).unwrap();
+        let status: Value =
+            serde_json::from_slice(&self.create_command("status --json").output().unwrap().stdout).unwrap();
         status["sites"][0]["missed_count"].as_i64().unwrap()
     }
 }
@@ -136,7 +137,8 @@ fn apply_adds_a_second_sensor_and_actuator_node() {
     for name in ["sensor1", "actuator1"] {
         let table = other_text.split("\n\n").find(|table| table.contains(&format!("name = \"{name}\""))).unwrap();
         text += &format!("\n{table}\npolling = 'sleep'\nworker_count = 1\n");
-        fs::rename(site.get_path(&format!("other/keys/{name}.key")), site.get_path(&format!("keys/{name}.key"))).unwrap();
+        fs::rename(site.get_path(&format!("other/keys/{name}.key")), site.get_path(&format!("keys/{name}.key")))
+            .unwrap();
     }
     fs::write(site.get_path("quorumloop.toml"), text).unwrap();
     let plan = String::from_utf8(site.create_command("apply").output().unwrap().stdout).unwrap();
@@ -152,7 +154,8 @@ fn apply_adds_a_second_sensor_and_actuator_node() {
     site.dispatch_power("--delay-ms 250", 0);
     wait_until("actuator1 applies power", || {
         let metrics = site.scrape_metrics(8);
-        let sample = metrics.lines().find(|line| line.starts_with("quorumloop_setpoint") && line.contains("active_power"));
+        let sample =
+            metrics.lines().find(|line| line.starts_with("quorumloop_setpoint") && line.contains("active_power"));
         sample.is_some_and(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 10.0)
     });
 }

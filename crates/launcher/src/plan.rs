@@ -79,7 +79,8 @@ fn count_workers(scenario: &Scenario, workload: &Workload, has_slow_steps: bool,
         (work_us / hop_us).clamp(REDUNDANT_WORKER_COUNT, (5 * scenario.loop_count + 1) as f64)
     });
     // The baseline with one replica gets the workers of one of four.
-    let node_counts = [scenario.replica_node_count.max(REPLICA_COUNT), scenario.sensor_node_count, scenario.actuator_node_count];
+    let node_counts =
+        [scenario.replica_node_count.max(REPLICA_COUNT), scenario.sensor_node_count, scenario.actuator_node_count];
     let fixed_counts = [scenario.worker_count, scenario.sensor_worker_count, scenario.actuator_worker_count];
     // A slow step is executed eagerly only if another worker can run the agreement meanwhile.
     let mut counts = [0, 1, 2].map(|role| fixed_counts[role].unwrap_or(1 + usize::from(role == 0 && has_slow_steps)));
@@ -108,14 +109,18 @@ impl Plan {
         let available_count = core_count.saturating_sub((core_count / RESERVED_CORE_DIVISOR).max(1));
         let [replica_worker_count, sensor_worker_count, actuator_worker_count] =
             count_workers(scenario, &workload, has_slow_steps, available_count);
-        let total_worker_count =
-            scenario.replica_node_count * replica_worker_count + scenario.sensor_node_count * sensor_worker_count + scenario.actuator_node_count * actuator_worker_count;
+        let total_worker_count = scenario.replica_node_count * replica_worker_count
+            + scenario.sensor_node_count * sensor_worker_count
+            + scenario.actuator_node_count * actuator_worker_count;
         let is_automatic = scenario.polling.is_none() && are_free;
         let is_busy = is_automatic && total_worker_count < core_count;
 
         let Workload { replica_us, sensor_us, actuator_us, checker_us } = workload;
         let period_us = timing.period_ns as f64 / 1e3;
-        let total_us = scenario.replica_node_count as f64 * replica_us + scenario.sensor_node_count as f64 * sensor_us + scenario.actuator_node_count as f64 * actuator_us + checker_us;
+        let total_us = scenario.replica_node_count as f64 * replica_us
+            + scenario.sensor_node_count as f64 * sensor_us
+            + scenario.actuator_node_count as f64 * actuator_us
+            + checker_us;
         // Workers that saturate the cores at a higher priority would starve the checker.
         let is_light = !has_heavy_flood(scenario) && total_us <= period_us * core_count as f64 / 2.0;
         let shares_cores = is_automatic && !is_busy && is_light;

@@ -140,7 +140,8 @@ fn find_tripped_loops(
     let groups = commands.iter().filter(|group| group.commands.is_tripped);
     let mut loops = BTreeSet::from_iter(groups.flat_map(|group| &group.loops));
     for site in &configuration.sites {
-        let reported = pairs::select_serving_reports(site, reports).into_iter().flat_map(|report| &report.tripped_loops);
+        let reported =
+            pairs::select_serving_reports(site, reports).into_iter().flat_map(|report| &report.tripped_loops);
         loops.extend(reported.filter(|loop_id| site.loops.binary_search(loop_id).is_ok()));
     }
     loops.into_iter().copied().collect()
@@ -251,8 +252,9 @@ impl SiteStatus {
             applied_count: deadlines.clone().map(|deadlines| deadlines.applied_count).max(),
             missed_count: deadlines.clone().map(|deadlines| deadlines.missed_count).max(),
             recent_missed_count: deadlines.clone().map(|deadlines| deadlines.recent_missed_count).max(),
-            has_recurring_misses: (deadlines.clone())
-                .any(|deadlines| deadlines.recurring_miss_ppm > MISS_PPM_MAX || deadlines.is_restart_loop && is_unpaired),
+            has_recurring_misses: (deadlines.clone()).any(|deadlines| {
+                deadlines.recurring_miss_ppm > MISS_PPM_MAX || deadlines.is_restart_loop && is_unpaired
+            }),
             recent_margin_us: deadlines.filter_map(|deadlines| deadlines.recent_margin_us).max(),
             timeline_shift_s: report
                 .and_then(|report| report.shards.values().map(|shard| shard.shift_ns).max())

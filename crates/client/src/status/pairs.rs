@@ -18,7 +18,8 @@ pub fn select_serving_reports<'a>(site: &Site, reports: &[Option<&'a NodeReport>
 /// Returns the nodes that must do the work of `node_id` while it is stopped, or `None` if some of that work has no other node.
 fn list_partners(shard: &Shard, node_id: NodeId) -> Option<Vec<NodeId>> {
     let device = &shard.devices[0];
-    let sensors = (0..device.sources.len()).map(|source| [Some(device.sources[source]), device.find_second_sensor(source)]);
+    let sensors =
+        (0..device.sources.len()).map(|source| [Some(device.sources[source]), device.find_second_sensor(source)]);
     let pairs = sensors.chain([[Some(device.actuator), device.second_actuator]]);
     let own_pairs = pairs.filter(|pair| pair.contains(&Some(node_id)));
     own_pairs.map(|[first, second]| if first == Some(node_id) { second } else { first }).collect()

@@ -74,7 +74,9 @@ impl Stop<'_> {
         if let Some(peer) = peers.clone().find(|&peer| !is_heard(peer, node_id)) {
             return Some(format!("{} does not confirm that it hears {name}", self.get_name(peer)));
         }
-        for reporter in peers.chain(self.reports.get_witnesses(shard).map(|device| self.reports.select_actuator(shard, device))) {
+        for reporter in
+            peers.chain(self.reports.get_witnesses(shard).map(|device| self.reports.select_actuator(shard, device)))
+        {
             if let Some(complaint) = self.reports.find_link(shard, reporter, node_id).and_then(|link| link.complaint) {
                 return Some(format!(
                     "{} reports of {name} that {}",

@@ -43,7 +43,13 @@ impl NodeReports<'_> {
     pub fn select_actuator(self, shard: &Shard, device: &Device) -> NodeId {
         let rank_node = |&node: &NodeId| {
             let report = self.0[usize::from(node)].map(|report| report.shards.get(&shard.id));
-            let votes = report.flatten().iter().flat_map(|it| it.votes).flatten().map(|it| it.matching_loop_count).sum::<usize>();
+            let votes = report
+                .flatten()
+                .iter()
+                .flat_map(|it| it.votes)
+                .flatten()
+                .map(|it| it.matching_loop_count)
+                .sum::<usize>();
             (report.is_some(), self.find_controlled_count(shard, node), votes, node == device.actuator)
         };
         device.get_actuators().max_by_key(rank_node).expect("a device has an actuator node")
@@ -61,7 +67,8 @@ impl NodeReports<'_> {
 
     /// No replica can vote on a loop that only the file has.
     fn count_running_loops(self, shard: &Shard, device: &Device) -> usize {
-        let report = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
+        let report =
+            self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
         report.and_then(|report| report.actuated_loop_count).unwrap_or(device.loops.len())
     }
 
@@ -73,7 +80,8 @@ impl NodeReports<'_> {
                 |alarm: &Alarm| alarm.find_kind() == Some(AlarmKind::StepFailed) && alarm.loops.contains(loop_id);
             alarms.clone().filter(|alarms| alarms.iter().any(names_loop)).count() >= 2
         };
-        let actuator = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
+        let actuator =
+            self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
         let uncontrolled_count = actuator
             .map_or(0, |report| self.count_running_loops(shard, device).saturating_sub(report.controlled_loop_count));
         device.loops.clone().filter(is_failing).take(uncontrolled_count).count()
@@ -88,7 +96,8 @@ impl NodeReports<'_> {
         let failed_count =
             (0..shard.replicas.len()).filter(|&other| evaluate_alone(other).0 >= State::Unreachable).count();
         let is_controlled = |device: &Device| {
-            let report = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
+            let report = self.0[usize::from(self.select_actuator(shard, device))]
+                .and_then(|report| report.shards.get(&shard.id));
             report.is_some_and(|report| report.controlled_loop_count > 0)
         };
         match evaluate_alone(replica) {
@@ -102,7 +111,8 @@ impl NodeReports<'_> {
     /// The devices by which the shard's replicas are judged. One that applies nothing while others do is itself at fault.
     pub fn get_witnesses(self, shard: &Shard) -> impl Iterator<Item = &Device> {
         let rank_device = move |device: &Device| {
-            let report = self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
+            let report = self.0[usize::from(self.select_actuator(shard, device))]
+                .and_then(|report| report.shards.get(&shard.id));
             report.map(|report| report.controlled_loop_count > 0)
         };
         let best_rank = shard.devices.iter().map(rank_device).max();
@@ -119,7 +129,8 @@ impl NodeReports<'_> {
         complaints.sort();
         let complaint = complaints.iter().rev().nth(1).copied();
         let unheard_count = links.iter().filter(|link| !link.is_heard).count();
-        let is_heard_by_actuator = self.find_link(shard, self.select_actuator(shard, device), node).is_some_and(|link| link.is_heard);
+        let is_heard_by_actuator =
+            self.find_link(shard, self.select_actuator(shard, device), node).is_some_and(|link| link.is_heard);
         if let Some(complaint) = complaint.filter(|&complaint| complaint > Complaint::AbsentVotes) {
             return (State::Disagreeing, complaint.get_description());
         }

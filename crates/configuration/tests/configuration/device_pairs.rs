@@ -29,7 +29,8 @@ fn sensor_nodes_can_divide_the_sources_and_share_only_some() {
     let (_directory, configuration) = initialize_pairs();
     let sources = &configuration.cluster.program.get_description().sources;
     let select_sources = |range: std::ops::Range<usize>| Vec::from_iter(sources[range].iter().map(|it| &it.name));
-    let shared = parse_edit(&configuration, "\"sensor2\"", &format!("\"sensor2\"\nsources = {:?}", select_sources(0..1)));
+    let shared =
+        parse_edit(&configuration, "\"sensor2\"", &format!("\"sensor2\"\nsources = {:?}", select_sources(0..1)));
     let shared = shared.unwrap();
     assert_eq!((shared.sites[0].sources[1], &shared.sites[0].second_sources[..2]), (0, &[Some(6), None][..]));
     let own_sources = format!("\"sensor0\"\nsources = {:?}", select_sources(1..sources.len()));
@@ -47,7 +48,8 @@ fn a_descriptor_without_second_nodes_has_no_further_fields() {
 #[test]
 fn what_a_pair_cannot_do_is_refused_with_the_reason() {
     let (directory, configuration) = initialize_pairs();
-    let get_table = |name: &str| configuration.text.split("\n\n").find(|it| it.contains(&format!("name = \"{name}\""))).unwrap();
+    let get_table =
+        |name: &str| configuration.text.split("\n\n").find(|it| it.contains(&format!("name = \"{name}\""))).unwrap();
     // The tables of the second site move into the first.
     let (second_site, sensor, actuator) = ("[[site]]\nname = \"site1\"", get_table("sensor1"), get_table("actuator1"));
     let third_actuator = actuator.replace("[site.actuator]", "[[site.actuator]]");
@@ -58,7 +60,7 @@ fn what_a_pair_cannot_do_is_refused_with_the_reason() {
         ("name = \"actuator2\"", "nam = \"actuator2\"".into(), "unknown field `nam`"),
         ("name = \"actuator1\"", "nam = \"actuator1\"".into(), "unknown field `nam`"),
     ] {
-        let error = format!("{:#}", parse_edit(&configuration, old, &new).err().expect(expected));
+        let error = format!("{:#}", parse_edit(&configuration, old, &new).expect_err(expected));
         assert!(error.contains(expected), "{error}");
     }
     let first_site = configuration.text.split(second_site).next().unwrap();
