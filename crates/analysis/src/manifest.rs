@@ -3,7 +3,7 @@
 use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
 use crate::revisions::append_added_shards;
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::{Description, ParameterValues, ProfileBuilder, Registration, Registry};
+use quorumloop_controller::{Description, ParameterValues, ProfileBuilder, Program, Registration, Registry};
 use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, LOOP_ID_END_MAX, Shard, Sites, place_devices};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_files::recording;
@@ -201,6 +201,22 @@ impl Manifest {
         .into())
     }
 
+    pub(crate) fn create_cluster(&self, scenario: &Scenario, program: Program, shards: Vec<Shard>) -> Result<Cluster> {
+        let public_keys = self.nodes.iter().map(PublicKey::from).collect();
+        Ok(Cluster::new(
+            self.cluster_id,
+            program,
+            scenario.timing,
+            scenario.mode,
+            scenario.candidate_limit,
+            shards,
+            public_keys,
+        )?
+        .with_early_votes(scenario.early_votes)
+        .with_step_timeout(scenario.step_timeout)
+        .with_ride_through(scenario.ride_through))
+    }
+
     pub fn write_to(&self, directory: &Path) -> Result<()> {
         let path = directory.join(FILE_NAME);
         std::fs::write(&path, serde_json::to_vec_pretty(self)?)
@@ -241,7 +257,6 @@ impl Setup {
             &manifest.scenario_directory,
             registry,
         )?;
-        ensure!(scenario.changes.is_empty(), "the nodes of a scenario cannot follow a [[change]] yet");
         let fingerprint = scenario.registration.program.get_fingerprint();
         ensure!(
             fingerprint.to_be_bytes() == manifest.controller_fingerprint,
@@ -307,18 +322,8 @@ impl Setup {
         );
         let program =
             &registration.program.with_isolation(scenario.isolate_steps || registration.program.is_isolated());
-        let cluster = Cluster::new(
-            manifest.cluster_id,
-            if manifest.deployment.is_some() { program.clone() } else { program.with_demonstration() },
-            scenario.timing,
-            scenario.mode,
-            scenario.candidate_limit,
-            shards,
-            manifest.nodes.iter().map(PublicKey::from).collect(),
-        )?
-        .with_early_votes(scenario.early_votes)
-        .with_step_timeout(scenario.step_timeout)
-        .with_ride_through(scenario.ride_through);
+        let program = if manifest.deployment.is_some() { program.clone() } else { program.with_demonstration() };
+        let cluster = manifest.create_cluster(&scenario, program, shards)?;
         let cluster = match manifest.deployment.as_ref().and_then(|deployment| deployment.sites.clone()) {
             Some(sites) => {
                 let has_same_loops = sites.get_names().map(|(loop_id, _)| loop_id).eq(cluster.get_loops());

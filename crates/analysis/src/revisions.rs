@@ -3,9 +3,10 @@
 
 use crate::manifest::{FILE_NAME, Setup};
 use anyhow::{Result, ensure};
-use quorumloop_engine::{Shard, place_devices};
+use quorumloop_engine::{Cluster, Shard, place_devices};
 use quorumloop_scenario::{Revision, Scenario};
-use quorumloop_wire::{NodeId, ShardId};
+use quorumloop_wire::{LoopId, NodeId, ShardId};
+use std::sync::Arc;
 
 /// Appends the shards of the loops that the scenario's changes add. Each continues the round robin over `replica_nodes`.
 pub(crate) fn append_added_shards(
@@ -20,7 +21,7 @@ pub(crate) fn append_added_shards(
         nodes.rotate_left(shards.len() * quorumloop_wire::REPLICA_COUNT % replica_nodes.len());
         for shard in place_devices(&[device], shard_size, 1, &nodes) {
             ensure!(shards.len() < ShardId::MAX.into(), "the changes need over {} shards", ShardId::MAX);
-            shards.push(Shard { id: shards.len() as ShardId, ..shard });
+            shards.push(Shard { id: shards.len() as ShardId, generation: change.revision.generation, ..shard });
         }
     }
     Ok(())
@@ -37,6 +38,28 @@ impl Setup {
     pub fn find_adding_generation(&self, shard: &Shard) -> Option<u32> {
         let revision = self.get_revisions().find(|revision| revision.added_loops.contains(&shard.loops.start))?;
         Some(revision.generation)
+    }
+
+    /// Returns the cluster that the nodes of `generation` run. A shard stops with the removal of its last loop.
+    pub fn create_cluster(&self, generation: u32) -> Result<Arc<Cluster>> {
+        if self.get_revisions().next().is_none() {
+            return Ok(self.cluster.clone());
+        }
+        let mut shards = self.cluster.shards.clone();
+        let find_index = |&loop_id: &LoopId| self.cluster.shards.partition_point(|shard| shard.loops.end <= loop_id);
+        for revision in self.get_revisions() {
+            let absent_loops =
+                if revision.generation <= generation { &revision.removed_loops } else { &revision.added_loops };
+            absent_loops.iter().for_each(|loop_id| _ = shards[find_index(loop_id)].masked_loops.insert(*loop_id));
+            for (loop_id, name) in revision.renamed_loops.iter().filter(|_| revision.generation <= generation) {
+                shards[find_index(loop_id)].renamed_loops.insert(*loop_id, name.clone());
+            }
+        }
+        shards.retain(|shard| shard.get_active_loops().next().is_some());
+        let loop_ids = shards.iter().flat_map(|shard| shard.loops.clone());
+        let sites = loop_ids.map(|loop_id| (loop_id, self.cluster.get_bound_name(loop_id))).collect();
+        let cluster = self.manifest.create_cluster(&self.scenario, self.cluster.program.clone(), shards)?;
+        Ok(cluster.with_sites(sites).with_generation(generation, Vec::new()).into())
     }
 
     pub(crate) fn check_revisions(&self) -> Result<()> {

@@ -87,8 +87,7 @@ impl BudgetFlooder {
             return;
         }
         *flooded_period = period;
-        let (mut loops, target) =
-            (node.cluster.shards[usize::from(shard)].loops.clone(), Target { node, slot, period });
+        let (mut loops, target) = (node.cluster.get_shard(shard).loops.clone(), Target { node, slot, period });
         let mut token_count = get_flood_cost(loops.len()) + if interval_periods > 1 { SAVED_COST } else { 0 };
         if matches!(input, FloodInput::TinyDatagrams | FloodInput::StaggeredCommits) {
             let is_staggered = input == FloodInput::StaggeredCommits;

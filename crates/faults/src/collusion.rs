@@ -144,7 +144,7 @@ impl Colluder {
     /// Adds the lies of each loop whose first vote of a slot is in `datagrams`, so they are told once per period.
     pub fn send_lies(&self, route: Route, datagrams: &[u8], traffic: &mut ExtraTraffic, host: &mut dyn Host) {
         let node = route.node;
-        let shard = &node.cluster.shards[usize::from(route.header.shard)];
+        let shard = node.cluster.get_shard(route.header.shard);
         let (mut loops, mut signed) = (self.lock_loops(), Vec::new());
         for vote in decode_datagrams(datagrams.chunks(DATAGRAM_SIZE_MAX)) {
             let Some(period) = vote.body.find_observed_period() else { continue };

@@ -52,7 +52,7 @@ impl ExtraTraffic {
             return;
         }
         let node = route.node;
-        let first_loop = node.cluster.shards[usize::from(route.header.shard)].loops.start;
+        let first_loop = node.cluster.get_shard(route.header.shard).loops.start;
         let key = node.keyring.get_outgoing_key(route.peer);
         let datagrams = self.buffer.seal_datagrams(&route.header, key, &mut self.nonces);
         impair_datagrams(route, first_loop, &mut self.random, datagrams, host);

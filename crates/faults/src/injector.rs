@@ -7,12 +7,13 @@ use crate::corruption::Corrupter;
 use crate::links::{DelayQueue, Route};
 use crate::origin::Origin;
 use crate::replay::Replayer;
-use quorumloop_engine::{Block, Node, Record, Shard};
+use quorumloop_engine::{Block, Node, Record};
 use quorumloop_scenario::{Fault, FaultKind, SENSOR_NODE, Scenario};
 use quorumloop_wire::{Header, NodeId, ShardId, Time};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The faults of one node, shared by its workers.
+#[derive(Clone)]
 pub struct Injector {
     pub(crate) node: Node,
     pub(crate) scenario: Arc<Scenario>,
@@ -24,15 +25,31 @@ pub struct Injector {
     pub(crate) is_accomplice: bool,
     /// It follows its decisions in the whole run, to name future slots during the fault.
     pub(crate) signs_future_checkpoints: bool,
-    pub(crate) colluder: Colluder,
-    /// By shard, if the node equivocates at any time.
-    pub(crate) claims: Vec<Option<Mutex<ClaimStore>>>,
+    pub(crate) colluder: Arc<Colluder>,
+    /// By shard id, if the node equivocates at any time.
+    pub(crate) claims: Vec<Option<Arc<Mutex<ClaimStore>>>>,
     /// A simulator takes the delayed datagrams and charges the extra step time itself.
     pub(crate) is_simulated: bool,
     pub(crate) has_common_step_failures: bool,
-    pub(crate) corrupter: Corrupter,
-    pub(crate) replayer: Replayer,
-    pub delay_queue: DelayQueue,
+    pub(crate) corrupter: Arc<Corrupter>,
+    pub(crate) replayer: Arc<Replayer>,
+    pub delay_queue: Arc<DelayQueue>,
+}
+
+/// Returns the stores of [`Injector::claims`], which continue those in `former`.
+fn list_claims(
+    node: &Node,
+    faults: &[Fault],
+    former: &[Option<Arc<Mutex<ClaimStore>>>],
+) -> Vec<Option<Arc<Mutex<ClaimStore>>>> {
+    let equivocates =
+        faults.iter().any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. } | FaultKind::RandomLies { .. }));
+    let mut claims = vec![None; node.cluster.get_shard_id_end()];
+    for shard in node.get_shards().filter(|shard| equivocates && shard.replicas.contains(&node.get_id())) {
+        let former_store = former.get(usize::from(shard.id)).cloned().flatten();
+        claims[usize::from(shard.id)] = former_store.or_else(|| Some(Arc::new(ClaimStore::new(node, shard).into())));
+    }
+    claims
 }
 
 impl Injector {
@@ -53,16 +70,10 @@ impl Injector {
         let is_accomplice = faults.iter().any(|fault| fault.kind == FaultKind::Accomplice);
         let signs_future_checkpoints =
             faults.iter().any(|fault| matches!(fault.kind, FaultKind::FutureCheckpoint { .. }));
-        let equivocates = faults
-            .iter()
-            .any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. } | FaultKind::RandomLies { .. }));
-        let create_claims = |shard: &Shard| {
-            (equivocates && shard.replicas.contains(&node.get_id())).then(|| ClaimStore::new(node, shard).into())
-        };
-        let claims = node.cluster.shards.iter().map(create_claims).collect();
+        let claims = list_claims(node, &faults, &[]);
         let has_common_step_failures =
             faults.iter().any(|fault| matches!(fault.kind, FaultKind::FailStep(_)) && fault.node.is_none());
-        let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
+        let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario).into());
         Arc::new(Self {
             node,
             scenario,
@@ -71,14 +82,19 @@ impl Injector {
             forges_checkpoints,
             is_accomplice,
             signs_future_checkpoints,
-            colluder: Colluder::default(),
+            colluder: Arc::default(),
             claims,
             is_simulated,
             has_common_step_failures,
             corrupter,
-            replayer: Replayer::default(),
-            delay_queue: DelayQueue::default(),
+            replayer: Arc::default(),
+            delay_queue: Arc::default(),
         })
+    }
+
+    /// Returns the injector of `node`, a successor of this one's. Its lies go on from what this one remembers.
+    pub fn create_successor(&self, node: &Node) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), claims: list_claims(node, &self.faults, &self.claims), ..self.clone() })
     }
 
     pub(crate) fn lock_claims(&self, shard: ShardId) -> Option<MutexGuard<'_, ClaimStore>> {
@@ -113,12 +129,10 @@ impl Injector {
         caused_at: Time,
     ) -> Route<'a> {
         let cluster = &self.node.cluster;
-        let fingerprint = match cluster
-            .find_interface_hash(&cluster.shards[usize::from(shard)], [self.node.get_id(), peer])
-        {
+        let fingerprint = match cluster.find_interface_hash(cluster.get_shard(shard), [self.node.get_id(), peer]) {
             Some(hash) => self.node.timelines[usize::from(shard)].get_fingerprint(hash),
             None => {
-                let replica = cluster.shards[usize::from(shard)].replicas.iter().position(|&id| id == peer);
+                let replica = cluster.get_shard(shard).replicas.iter().position(|&id| id == peer);
                 quorumloop_wire::Fingerprint::from_challenge(
                     replica.map_or(0, |replica| self.node.challenges[usize::from(shard)].get_peer_challenge(replica)),
                 )

@@ -201,7 +201,7 @@ impl Host for FaultyHost<'_> {
         }
         if injector.is_accomplice {
             let node = &injector.node;
-            injector.colluder.keep_lies(node, &node.cluster.shards[usize::from(shard)], peer, datagrams.clone());
+            injector.colluder.keep_lies(node, node.cluster.get_shard(shard), peer, datagrams.clone());
         }
         if active.has_kind_anywhere(|kind| *kind == FaultKind::FalseCheckpoint) {
             transport.answer_fetches(injector, active, shard, peer, datagrams, self.host);

@@ -37,7 +37,7 @@ pub fn draw_lies(scenario: &Scenario, fault: &Fault, interval_index: i64) -> Vec
             divide_loops(vec![peer], lies, random);
         }
     }
-    let actuators = scenario.list_devices().into_iter().flat_map(|device| device.get_actuators());
+    let actuators = (0..scenario.device_count).flat_map(|index| scenario.create_device(index, 0..0).get_actuators());
     let lies = vec![vec![], vec![FaultKind::FalseOutput], vec![FaultKind::Omit(vec![MessageClass::Output])]];
     divide_loops(actuators.filter(|&actuator| fault.is_directed_at(actuator)).collect(), lies, random);
     faults

@@ -83,7 +83,7 @@ impl Transport {
         }
         if kind.has_votes() && active.has_kind_anywhere(|fault| *fault == FaultKind::FalseOutput) {
             // A copy under each replica's name, its own included, then the batch itself. Beside a focused liar, the names take turns.
-            let shard = &injector.node.cluster.shards[usize::from(shard)];
+            let shard = injector.node.cluster.get_shard(shard);
             let has_focus =
                 |fault: &FaultKind| matches!(fault, FaultKind::Equivocate { focus_loop_count: Some(_), .. });
             let name_count = if active.has_kind_anywhere(has_focus) { 1 } else { REPLICA_COUNT };
@@ -100,7 +100,7 @@ impl Transport {
         let Self { random, buffer, scratch, groups, block, equivocator, forger, flooder, .. } = self;
         let node = route.node;
         buffer.clear();
-        let shard = &node.cluster.shards[usize::from(route.header.shard)];
+        let shard = node.cluster.get_shard(route.header.shard);
         let shift = node.timelines[usize::from(shard.id)].get_shift();
         let period = node.cluster.settings.timing.get_period(host.read_clock().now + shift);
         let outgoing =
@@ -200,7 +200,7 @@ impl Transport {
 /// Splits `datagrams` if their loops have different link faults.
 fn send_over_link(route: Route, datagrams: &[u8], random: &mut Rng, splitter: &mut Splitter, host: &mut dyn Host) {
     let Route { node, peer, header, .. } = route;
-    let loops = node.cluster.shards[usize::from(header.shard)].loops.clone();
+    let loops = node.cluster.get_shard(header.shard).loops.clone();
     let first_loop = loops.start;
     if route.get_link_faults().all(|fault| fault.loops.0.is_none())
         || loops.clone().all(|loop_id| route.has_same_link_faults(first_loop, loop_id))

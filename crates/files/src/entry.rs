@@ -13,7 +13,7 @@ pub enum Entry<'a> {
     Process { node: NodeId, change: ProcessChange, at: Time },
     /// A node could not record this many blocks of a shard.
     Lost { node: NodeId, shard: ShardId, block_count: u64 },
-    /// The node runs this generation of the descriptors, at the latest since the true time `at`. A node may repeat it.
+    /// All workers of the node run this generation of the descriptors at the true time `at`. A change lies between two of these.
     Generation { node: NodeId, generation: u32, at: Time },
     /// The last entry of a complete recording.
     End(Usage),

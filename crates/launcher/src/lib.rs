@@ -73,6 +73,7 @@ pub fn run_scenario(
     show_status: impl FnMut(Status) + Send,
 ) -> Result<RunResult> {
     scenario.registration.program.check_trips()?;
+    anyhow::ensure!(scenario.changes.is_empty(), "only `simulate` runs a scenario with a [[change]]");
     let program = scenario.registration.program.with_period(scenario.timing.period_ns);
     program.check_loops(0..scenario.loop_count as u32)?;
     raise_descriptor_limit();

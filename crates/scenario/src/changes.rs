@@ -157,6 +157,14 @@ impl Scenario {
         Ok(delays)
     }
 
+    /// Returns the first generation that has the node.
+    pub fn find_first_generation(&self, node_id: NodeId) -> u32 {
+        let device_index =
+            self.find_device(node_id).map(|(_, index)| index).filter(|&index| index >= self.initial_counts.1);
+        let change = device_index.and_then(|index| self.changes.iter().find(|change| change.device_index == index));
+        change.map_or(0, |change| change.revision.generation)
+    }
+
     /// Returns the change that adds the loop, unless it exists from the start.
     pub fn find_adding_change(&self, loop_id: LoopId) -> Option<&Change> {
         let changes = if (loop_id as usize) < self.initial_counts.0 { &[] } else { &self.changes[..] };

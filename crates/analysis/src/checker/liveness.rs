@@ -95,6 +95,13 @@ impl Liveness {
         }
     }
 
+    /// The loop `shard_index`, if it is one of this device, has aborted too many steps by `period`, which is before time 0.
+    pub fn note_earlier_abort(&mut self, shard_index: usize, period: Period) {
+        if let Some(state) = shard_index.checked_sub(self.first_index).and_then(|index| self.loops.get_mut(index)) {
+            state.step_failure_until = period + RECOVERY_PERIODS_MAX;
+        }
+    }
+
     /// Adds the evidence of periods before time 0. Call it before the first period is checked.
     pub fn note_earlier_evidence(&mut self, periods: impl IntoIterator<Item = (Period, TimingEvidence)>) {
         let recent_periods = self.first_period - ASYNCHRONY_PERIODS..self.first_period;

@@ -19,6 +19,10 @@ pub struct VirtualDisk {
     pub contents: Option<Vec<u8>>,
     /// The contents at time 0.
     pub old_contents: Option<Vec<u8>>,
+    /// That of the configuration file, which no disk fault affects. `None` until the node is installed.
+    pub installed_generation: Option<u32>,
+    /// That of the data directory.
+    pub generation: u32,
     /// The write that a slow disk has not finished.
     write: Option<Write>,
     pub has_alarm: bool,
@@ -72,6 +76,9 @@ impl VirtualDisk {
     }
 
     pub fn prepare_restart(&mut self, disk: Disk) {
+        if matches!(disk, Disk::Empty | Disk::Old) {
+            self.generation = self.installed_generation.unwrap_or(0);
+        }
         self.timelines.retain(|_, _| disk == Disk::Intact);
         self.contents = select_disk_contents(disk, self.contents.take(), self.old_contents.clone());
     }

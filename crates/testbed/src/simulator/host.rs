@@ -115,6 +115,8 @@ pub struct Effects {
     pub steps: Vec<(StepContext, Range<Time>)>,
     pub wakes_workers: bool,
     pub save_requested_at: Option<Time>,
+    /// The generation that the last of the node's workers has got, and the time.
+    pub completed_change: Option<(u32, Time)>,
 }
 
 pub struct VirtualHost<'a> {

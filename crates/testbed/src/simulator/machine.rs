@@ -4,14 +4,14 @@ use super::Delivery;
 use super::disk::VirtualDisk;
 use super::host::{Effects, Peripherals, Progress, Socket, Transmission, VirtualHost};
 use super::preemption::PreemptiblePoll;
-use quorumloop_engine::{CommandMailbox, Node, Poll, Worker};
+use quorumloop_engine::{Node, Poll, Worker};
 use quorumloop_faults::origin::get_scenario_time;
 use quorumloop_faults::stall::StallSchedule;
 use quorumloop_faults::{Delayed, Injector};
 use quorumloop_node::SEGMENT_COUNT_MAX;
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// Even a poll that finds nothing takes time, which also guarantees progress.
@@ -23,6 +23,8 @@ pub type EventKey = (Time, u64);
 struct SimulatedWorker {
     /// `None` while `stalled_poll` has it.
     worker: Option<Box<dyn Worker>>,
+    /// Replaces `worker` once that can retire.
+    successor: Option<Box<dyn Worker>>,
     stalled_poll: Option<PreemptiblePoll>,
     stalls: Option<StallSchedule>,
     /// Until this time it is still doing its last poll.
@@ -53,7 +55,10 @@ impl SimulatedWorker {
         }
         let mut worker = self.worker.take().expect("no stalled poll has the worker");
         let mut host = VirtualHost::new(now, window.origin, &window.scenario, peripherals);
-        let poll = worker.poll(&mut host);
+        let mut poll = worker.poll(&mut host);
+        if let Some(successor) = self.successor.take_if(|_| worker.try_retire(&mut host)) {
+            (worker, poll) = (successor, Poll::Busy);
+        }
         Progress { now: host.now, effects: host.effects, result: Some((worker, poll)), is_stalled: false }
     }
 
@@ -68,47 +73,65 @@ impl SimulatedWorker {
 }
 
 pub struct Process {
-    injector: Arc<Injector>,
+    /// Of the newest generation, like `injector`.
+    pub node: Node,
+    pub injector: Arc<Injector>,
     workers: Vec<SimulatedWorker>,
     /// By shard id.
     usual_workers: Vec<usize>,
     pub peripherals: Peripherals,
-    pub command_mailbox: Arc<CommandMailbox>,
-    /// By shard id.
-    pub timelines: Arc<[Arc<quorumloop_engine::PublishedTimeline>]>,
 }
 
 impl Process {
     pub fn new(
-        node: &Node,
+        node: Node,
         scenario: &Scenario,
         injector: Arc<Injector>,
         workers: Vec<Box<dyn Worker>>,
         busy_until: Time,
         peripherals: Peripherals,
     ) -> Self {
-        let shard_count = node.cluster.shards.len();
-        let (mut sockets, mut usual_workers) = (vec![Vec::new(); shard_count], vec![0; shard_count]);
-        for (lane_index, shard) in node.get_shards().enumerate() {
-            sockets[usize::from(shard.id)] = shard.get_peers(node.get_id()).into_iter().map(Socket::new).collect();
-            usual_workers[usize::from(shard.id)] = node.get_usual_worker(lane_index);
-        }
         let workers = workers.into_iter().enumerate().map(|(index, worker)| SimulatedWorker {
             worker: Some(worker),
+            successor: None,
             stalled_poll: None,
             stalls: StallSchedule::new(scenario, node.get_id(), index),
             busy_until,
             next_poll: None,
         });
-        let command_mailbox = node.command_mailbox.clone();
-        Self {
-            injector,
-            workers: workers.collect(),
-            peripherals: Peripherals { sockets, ..peripherals },
-            usual_workers,
-            command_mailbox,
-            timelines: node.timelines.clone(),
+        let workers = workers.collect();
+        let mut process = Self { node, injector, workers, peripherals, usual_workers: Vec::new() };
+        process.open_sockets();
+        process
+    }
+
+    /// Those of stopped shards stay, for the workers that have not retired yet.
+    fn open_sockets(&mut self) {
+        let (node, sockets) = (&self.node, &mut self.peripherals.sockets);
+        sockets.resize(sockets.len().max(node.cluster.get_shard_id_end()), Vec::new());
+        self.usual_workers.resize(sockets.len(), 0);
+        for shard in node.get_new_shards() {
+            sockets[usize::from(shard.id)] = shard.get_peers(node.get_id()).into_iter().map(Socket::new).collect();
         }
+        for (lane_index, shard) in node.get_shards().enumerate() {
+            self.usual_workers[usize::from(shard.id)] = node.get_usual_worker(lane_index);
+        }
+    }
+
+    fn close_stopped_sockets(&mut self) {
+        let shard_ids = BTreeSet::from_iter(self.node.get_shards().map(|shard| usize::from(shard.id)));
+        let sockets = self.peripherals.sockets.iter_mut().enumerate();
+        sockets.filter(|(id, _)| !shard_ids.contains(id)).for_each(|(_, sockets)| sockets.clear());
+    }
+
+    pub fn start_change(&mut self, node: Node, injector: Arc<Injector>, successors: Vec<Box<dyn Worker>>) {
+        (self.node, self.injector) = (node, injector);
+        self.workers.iter_mut().zip(successors).for_each(|(worker, successor)| worker.successor = Some(successor));
+        self.open_sockets();
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.workers.iter().any(|worker| worker.successor.is_some())
     }
 
     pub fn wake_workers(&mut self, at: Time, event_count: &mut u64) {
@@ -117,8 +140,10 @@ impl Process {
 
     fn receive_transmission(&mut self, sender: NodeId, transmission: Transmission, now: Time, event_count: &mut u64) {
         let shard_index = usize::from(transmission.shard);
-        let socket = self.peripherals.sockets[shard_index].iter_mut().find(|socket| socket.peer == sender);
-        socket.expect("links are symmetric").push_datagrams(transmission.datagrams);
+        let mut sockets = self.peripherals.sockets.get_mut(shard_index).into_iter().flatten();
+        // The sender may run another generation.
+        let Some(socket) = sockets.find(|socket| socket.peer == sender) else { return };
+        socket.push_datagrams(transmission.datagrams);
         match &mut self.workers[self.usual_workers[shard_index]] {
             worker if worker.busy_until <= now => worker.schedule_poll(now, event_count),
             _ => self.wake_workers(now, event_count),
@@ -126,6 +151,7 @@ impl Process {
     }
 
     fn poll_worker(&mut self, worker_index: usize, now: Time, window: &Window, event_count: &mut u64) -> Effects {
+        let was_changing = self.workers[worker_index].successor.is_some();
         let Self { injector, workers, peripherals, .. } = self;
         let worker = &mut workers[worker_index];
         let progress = worker.run_poll(now, window, peripherals);
@@ -141,6 +167,10 @@ impl Process {
             effects.delayed_transmissions.extend(transmissions);
         }
         worker.schedule_poll(if let Some(Poll::Idle { wake_at, .. }) = poll { wake_at } else { now }, event_count);
+        if was_changing && !self.is_changing() {
+            effects.completed_change = Some((self.node.cluster.generation, progress.now));
+            self.close_stopped_sockets();
+        }
         if effects.wakes_workers {
             self.wake_workers(now, event_count);
         }
@@ -176,6 +206,9 @@ pub struct Machine {
     pub process: Option<Process>,
     pub is_paused: bool,
     pub disk: VirtualDisk,
+    /// The newest generation that the operator has sent to it.
+    pub due_generation: u32,
+    pub is_delivery_pending: bool,
     /// Datagrams on their way to this machine, with their sender.
     pub arrivals: BTreeMap<EventKey, (NodeId, Transmission)>,
     handled_events: VecDeque<HandledEvent>,

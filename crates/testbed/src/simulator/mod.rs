@@ -1,6 +1,7 @@
 //! Runs a scenario in virtual time: the production engine and real signatures, on simulated cores, links and disks.
 //! The result depends only on the scenario.
 
+mod changes;
 mod costs;
 mod disk;
 mod host;
@@ -30,7 +31,7 @@ use quorumloop_faults::Injector;
 use quorumloop_faults::origin::{Origin, get_scenario_time};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
-use quorumloop_scenario::{Disk, Scenario};
+use quorumloop_scenario::Scenario;
 use quorumloop_wire::{NodeId, SecretKey, ShardId, Time};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -52,6 +53,9 @@ enum Event {
     Act(NodeId, ProcessAction),
     /// The process created at this time starts its workers.
     Boot(NodeId, Time),
+    /// This generation reaches the node.
+    Deliver(NodeId, u32),
+    Redeliver(NodeId),
     SaveCheckpoints,
     /// Sets time 0 once the loops are running.
     CheckStart,
@@ -104,7 +108,7 @@ impl Simulator {
             Manifest::new(Driver::Simulate, scenario, cluster_id, &secret_keys, shard_count, Some(CLOCK_OFFSET));
         let setup = Setup::new_trusted(manifest, registry)?;
         Ok(Self {
-            start_detector: StartDetector::new(&setup.cluster.shards, &setup.cluster.program),
+            start_detector: StartDetector::new(&setup.create_cluster(0)?.shards, &setup.cluster.program),
             machines: secret_keys.iter().map(|_| Machine::default()).collect(),
             setup,
             secret_keys,
@@ -157,13 +161,18 @@ impl Simulator {
         self.origin.get().copied()
     }
 
+    fn create_origin(&self) -> Origin {
+        let origin = self.origin.clone();
+        Arc::new(move || origin.get().copied())
+    }
+
     fn get_scenario_time(&self) -> Time {
         get_scenario_time(self.get_origin(), self.now)
     }
 
     fn handle_events(&mut self, sink: Sink) -> Result<()> {
         for node in 0..self.machines.len() as NodeId {
-            self.schedule_event(self.now, Event::Act(node, ProcessAction::Start(Disk::Empty)));
+            self.schedule_event(self.now, Event::Deliver(node, 0));
         }
         self.schedule_event(self.now, Event::SaveCheckpoints);
         self.schedule_event(self.now, Event::CheckStart);
@@ -173,6 +182,11 @@ impl Simulator {
             match event {
                 Event::Act(node, action) => self.apply_action(node, action, sink)?,
                 Event::Boot(node, created_at) => self.boot_process(node, created_at)?,
+                Event::Deliver(node, generation) => self.deliver_generation(node, generation, sink)?,
+                Event::Redeliver(node) => {
+                    self.machines[usize::from(node)].is_delivery_pending = false;
+                    self.deliver_generation(node, 0, sink)?
+                }
                 Event::SaveCheckpoints => self.save_checkpoints(sink)?,
                 Event::CheckStart => self.check_start(sink)?,
                 Event::End => break,
@@ -202,6 +216,7 @@ impl Simulator {
         for (at, node, action) in orchestration::plan_process_actions(&scenario) {
             self.schedule_event(origin + at, Event::Act(node, action));
         }
+        self.schedule_changes(origin);
         self.schedule_event(origin + scenario.duration + timing.get_tick(orchestration::TRAILING_PERIODS), Event::End);
         for node in 0..self.machines.len() as NodeId {
             self.save_checkpoints_of(node, sink)?;
@@ -216,6 +231,7 @@ impl Simulator {
     fn apply_action(&mut self, node: NodeId, action: ProcessAction, sink: Sink) -> Result<()> {
         let machine = &mut self.machines[usize::from(node)];
         let change = match action {
+            _ if machine.disk.installed_generation.is_none() => return Ok(()),
             ProcessAction::Start(disk) => {
                 machine.disk.prepare_restart(disk);
                 (machine.created_at, machine.process) = (Some(self.now), None);
@@ -242,24 +258,30 @@ impl Simulator {
                 ProcessChange::Resumed
             }
         };
-        sink(Entry::Process { node, change, at: self.now + CLOCK_OFFSET })
+        sink(Entry::Process { node, change, at: self.now + CLOCK_OFFSET })?;
+        if change == ProcessChange::Created {
+            self.record_generation(node, self.machines[usize::from(node)].disk.generation, self.now, sink)?;
+            self.repeat_delivery(node);
+        }
+        Ok(())
     }
 
     fn boot_process(&mut self, node_id: NodeId, created_at: Time) -> Result<()> {
+        let origin = self.create_origin();
         let (setup, machine) = (&self.setup, &mut self.machines[usize::from(node_id)]);
         if machine.created_at != Some(created_at) || machine.process.is_some() {
             return Ok(());
         }
         // Each of several devices is a machine with one core.
-        let is_small = setup.scenario.device_count > 1 && setup.scenario.find_device(node_id).is_some();
+        let has_several_devices = setup.scenario.initial_counts.1 > 1;
+        let is_small = setup.scenario.find_device(node_id).is_some_and(|(_, index)| has_several_devices || index > 0);
         let worker_count = if is_small { 1 } else { setup.scenario.get_simulated_worker_count() };
         let secret_key = &self.secret_keys[usize::from(node_id)];
-        let cluster = self.cluster_overrides.get(&node_id).unwrap_or(&setup.cluster);
-        let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;
+        let cluster = self.cluster_overrides.get(&node_id).cloned();
+        let cluster = cluster.map_or_else(|| setup.create_cluster(machine.disk.generation), Ok)?;
+        let mut node = Node::new(cluster, node_id, secret_key, worker_count, self.random.u128(..))?;
         node.saved_timelines =
             machine.disk.read_timelines(setup.scenario.timing, self.booting_nodes.contains(&node_id)).into();
-        let shared_origin = self.origin.clone();
-        let origin: Origin = Arc::new(move || shared_origin.get().copied());
         let injector = Injector::new(&node, &setup.scenario, origin.clone(), true);
         let saved = machine
             .disk
@@ -272,7 +294,7 @@ impl Simulator {
         let host = &mut VirtualHost::new(self.now, origin(), &setup.scenario, &mut peripherals);
         let workers = assemble_workers(setup, &node, &origin, &injector, &saved, host);
         let busy_until = host.now;
-        machine.process = Some(Process::new(&node, &setup.scenario, injector, workers, busy_until, peripherals));
+        machine.process = Some(Process::new(node, &setup.scenario, injector, workers, busy_until, peripherals));
         self.wake_workers(node_id);
         Ok(())
     }
@@ -285,10 +307,10 @@ impl Simulator {
             process.as_ref().filter(|process| !*is_paused && !process.peripherals.checkpoints.certificates.is_empty())
         {
             disk.save_file(process.peripherals.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
-            disk.save_timelines(if fault.is_none() { &process.timelines } else { &[] }, self.now);
+            disk.save_timelines(if fault.is_none() { &process.node.timelines } else { &[] }, self.now);
             let decode_file = |bytes| CheckpointFile::decode(bytes, &self.setup.cluster.id).ok();
             let saved = LazyCell::new(|| disk.contents.as_deref().and_then(decode_file).unwrap_or_default());
-            process.command_mailbox.note_saved_certificates(|loop_id| saved.find_certificate(loop_id));
+            process.node.command_mailbox.note_saved_certificates(|loop_id| saved.find_certificate(loop_id));
         }
         if disk.has_alarm && !had_alarm {
             sink(Entry::Process { node, change: ProcessChange::DiskAlarm, at: self.now + CLOCK_OFFSET })?;

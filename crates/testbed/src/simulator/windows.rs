@@ -89,7 +89,8 @@ impl Simulator {
             };
             self.start_detector.observe_entry(&entry);
             sink(entry)
-        })
+        })?;
+        effects.completed_change.map_or(Ok(()), |(generation, at)| self.record_generation(node, generation, at, sink))
     }
 
     /// Returns the time at which the last datagram arrives.

@@ -1,5 +1,6 @@
 //! The checker, the recording and the export, on simulated runs and on edited copies of them.
 
+mod changes;
 mod clean_runs;
 mod clocks;
 mod commands;

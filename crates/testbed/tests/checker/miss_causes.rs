@@ -393,3 +393,16 @@ fn repeated_aborts_of_one_step_do_not_explain_a_stall_of_over_250_periods() {
         }
     }
 }
+
+/// A step that never finishes keeps the loop from starting, and time 0 then falls between two of its failures.
+#[test]
+fn a_step_that_timed_out_before_time_0_explains_the_first_misses() {
+    let trace = Trace::simulate(700, &["kind = 'fail_step', failure = 'timeout'"]);
+    let mut entries = trace.get_entries();
+    entries.retain(|entry| !matches!(entry, Entry::Start { .. }));
+    let is_late = |entry: &Entry| matches!(*entry, Entry::Block { node, bytes, .. } if trace.get_origin(node, bytes).period >= 199);
+    entries.insert(entries.iter().position(is_late).unwrap(), Entry::Start { first_period: trace.first_period + 200 });
+    let trace =
+        trace.replace_entries(entries).edit_manifest(|manifest| manifest.scenario = format_scenario(300, 1, &[]));
+    assert_eq!(Vec::from_iter(trace.expect_clean().miss_causes), [(MissCause::StepFailed, 150)]);
+}

@@ -1,6 +1,7 @@
 //! The promises under each fault, on the full stack in virtual time. Each test also shows that its fault took effect.
 
 mod ballot_traffic;
+mod changes;
 mod clocks;
 mod command_campaign;
 mod contested_steps;

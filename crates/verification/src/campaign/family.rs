@@ -48,6 +48,11 @@ pub enum Family {
     LargestShard,
     /// Workers of all nodes that stall at any point, beside one faulty replica or failing steps.
     Stalls,
+    /// As `single-fault`, while loops and devices are added, renamed and removed, on some nodes late. The loops that stay may
+    /// miss no deadline.
+    Changes,
+    /// The same changes during outages, beside a liar and while sensor and actuator nodes stop or lose their disks.
+    ChangesInOutage,
 }
 
 impl Family {

@@ -81,7 +81,7 @@ fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {
     } else if let Some(missed) = missed_periods.find(|missed| missed.period >= first_period) {
         format!("period {} was missed, expected no miss from period {first_period} on", missed.period)
     } else if let Some(loop_id) = unexpected_miss {
-        format!("loop {loop_id} missed a period, although its device has no fault")
+        format!("loop {loop_id} missed a period, although it is within the fault limit")
     } else {
         return Ok(report);
     };

@@ -4,7 +4,6 @@
 use super::{ShardChecker, Visit};
 use crate::checker::roles::{ACTUATOR_ROLE, RoleIndex, find_role, split_role};
 use crate::checker::statistics::Statistics;
-use crate::checker::timeline::Timeline;
 use crate::manifest::Setup;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
@@ -16,8 +15,8 @@ use std::collections::BTreeMap;
 
 #[derive(Clone, Default)]
 struct NodeGeneration {
-    /// Of the present process, once an entry has named it.
-    generation: Option<u32>,
+    /// From the last entry of the present process, with its time.
+    generation: Option<(u32, Time)>,
     lacks_shard: bool,
     has_had_shard: bool,
     /// The node has certainly never had the shard before this time.
@@ -51,16 +50,6 @@ impl Generations {
     }
 }
 
-/// A real node's entry comes some periods after its change. Returns the period in which the actuator node has given the
-/// removed loop its last safe setpoints, if that is its last record of the loop up to `period`.
-fn find_last_signal(timeline: &mut Timeline, index: usize, period: Period) -> Option<Period> {
-    let mut facts = (0..=period).rev().map_while(|period| {
-        timeline.find_facts(period).map(|facts| (period, facts.applied.contains(index), facts.is_signalled(index)))
-    });
-    let (period, is_applied, _) = facts.find(|&(_, is_applied, is_signalled)| is_applied || is_signalled)?;
-    Some(period + Period::from(is_applied))
-}
-
 impl ShardChecker {
     /// The nodes that a scenario's change adds have no entry until then.
     pub(super) fn mark_nodes_without_shard(&mut self) {
@@ -91,8 +80,8 @@ impl ShardChecker {
     pub fn note_generation(&mut self, node: NodeId, generation: u32, at: Time, statistics: &mut Statistics) {
         let Some(role) = find_role(&self.shard, node) else { return };
         let state = &mut self.generations.nodes[role];
-        let previous = state.generation.replace(generation);
-        if previous == Some(generation) {
+        let previous = state.generation.replace((generation, at));
+        if previous.is_some_and(|(previous, _)| previous == generation) {
             return;
         }
         if Some(generation) >= self.generations.adding_generation {
@@ -101,20 +90,15 @@ impl ShardChecker {
             self.note_process_change(node, ProcessChange::Killed, at, statistics);
         }
         self.advance_time(at, statistics);
-        let period = self.timing.get_period(at);
+        // The change has begun after the previous entry.
+        let period = self.timing.get_period(previous.map_or(at, |(_, time)| time));
         if let Some(facts) = self.timeline.find_facts(period).filter(|_| previous.is_some()) {
             facts.has_new_generation = true;
         }
-        let is_entry_late = previous.is_some() && !self.is_simulated() && split_role(role).0 == ACTUATOR_ROLE;
-        let own_indexes = self.get_loop_indexes(role);
         for (&index, removal) in self.generations.removals.iter_mut().filter(|(_, it)| it.generation <= generation) {
-            if removal.times[role] == Time::MAX {
-                removal.times[role] = at;
-                let is_own = is_entry_late && own_indexes.contains(&index);
-                let end = if is_own { find_last_signal(&mut self.timeline, index, period) } else { None };
-                let periods = &mut self.lifetimes[index].periods;
-                periods.end = periods.end.min(end.unwrap_or(period));
-            }
+            removal.times[role] = removal.times[role].min(at);
+            let periods = &mut self.lifetimes[index].periods;
+            periods.end = periods.end.min(period);
         }
     }
 

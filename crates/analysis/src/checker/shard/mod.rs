@@ -215,6 +215,13 @@ impl ShardChecker {
         for (index, device) in self.shard.devices.iter().enumerate() {
             self.liveness.push((self.shard.select_device(device), Liveness::new(&self.shard, index, first_period)));
         }
+        let tolerated_count = usize::from(self.shard.replicas.len() == REPLICA_COUNT);
+        for (index, state) in self.loops.iter().enumerate() {
+            let mut periods = state.aborts.each_ref().map(|aborts| aborts.last_period);
+            if let Some(period) = *periods.select_nth_unstable(REPLICA_COUNT - 1 - tolerated_count).1 {
+                self.liveness.iter_mut().for_each(|(_, liveness)| liveness.note_earlier_abort(index, period));
+            }
+        }
         self.reporter.periods = first_period..first_period + setup.scenario.get_period_count();
         self.reporter.first_periods.push(first_period);
         self.timeline.open_periods = self.reporter.periods.clone();

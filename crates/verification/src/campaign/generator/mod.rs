@@ -1,5 +1,6 @@
 //! Combines faults into scenario files.
 
+mod changes;
 mod past_limit;
 mod timelines;
 mod within_limit;
@@ -43,6 +44,7 @@ struct Generator {
     replica_node_count_max: usize,
     faults: Vec<String>,
     loads: Vec<String>,
+    changes: Vec<String>,
     /// Fault-free periods at the start. All other periods of the generator count from their end.
     lead_periods: Period,
     /// The first period after the last fault.
@@ -81,6 +83,8 @@ impl Case {
             Family::SeveralDevices => generator.add_several_devices(),
             Family::SensorDelay => generator.add_sensor_delay(),
             Family::Stalls => generator.add_stalls(),
+            Family::Changes => generator.add_changes_within_limit(),
+            Family::ChangesInOutage => generator.add_changes_past_limit(),
         }
         let is_within_limit = family.is_within_fault_limit();
         let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
@@ -128,6 +132,7 @@ impl Generator {
             replica_node_count_max: usize::MAX,
             faults: Vec::new(),
             loads: Vec::new(),
+            changes: Vec::new(),
             lead_periods: 0,
             end_period: 0,
         }
@@ -231,6 +236,7 @@ impl Generator {
             ("cost_model", "'optimistic'".into()),
             ("command", format_tables(&commands)),
             ("load", format_tables(&self.loads)),
+            ("change", format_tables(&self.changes)),
             ("fault", format_tables(&self.faults)),
         ];
         let ride_through = random.draw_chance(33).then(|| ("ride_through", "{}".into()));
