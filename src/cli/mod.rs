@@ -13,6 +13,7 @@ mod dispatch_output;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
 mod incidents;
+mod loop_selection;
 mod memory_limit;
 mod operations;
 mod recordings;
@@ -81,7 +82,7 @@ enum Command {
     Arm(sunspec::ArmArguments),
     /// Wait until a time service has synchronized this host's clock; exit with 1 after the timeout
     WaitForClock(clock::WaitForClockArguments),
-    /// Show the state of every node and site; exit with 1 unless all is well
+    /// Show the state of every node, site and loop; exit with 1 unless all is well
     Status(operations::StatusArguments),
     /// Plan, check and sign the changes of the configuration file, and send them to the nodes for their next start
     Apply(apply::ApplyArguments),

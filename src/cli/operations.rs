@@ -1,6 +1,7 @@
 //! The commands `status`, `preflight`, `replace` and `merge`.
 
 use super::deployment::{ConfigurationArguments, read_operator_configuration};
+use super::loop_selection::LoopSelection;
 use super::recordings::{DefaultParts, RecordingArguments};
 use crate::merge::merge_part;
 use anyhow::{Context, Result, ensure};
@@ -27,6 +28,11 @@ pub struct StatusArguments {
     /// Print one JSON object instead of tables
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    selection: LoopSelection,
+    /// List every node, site and loop, however many there are
+    #[arg(long)]
+    all: bool,
     /// Repeat every second
     #[arg(long, conflicts_with_all = ["safe_to_stop", "wait_s"])]
     watch: bool,
@@ -75,8 +81,14 @@ pub struct MergeArguments {
     recording: RecordingArguments,
 }
 
-fn format_status(status: &FleetStatus, is_json: bool) -> Result<String> {
-    Ok(if is_json { serde_json::to_string(status)? } else { status.to_string() })
+fn format_status(mut status: FleetStatus, configuration: &Configuration, arguments: &StatusArguments) -> Result<String> {
+    let loops = arguments.selection.select_loops(configuration)?;
+    status.loops.retain(|status| loops.is_empty() || loops.contains(&status.id));
+    Ok(match arguments.all || !loops.is_empty() {
+        _ if arguments.json => serde_json::to_string(&status)?,
+        true => format!("{status:#}"),
+        false => status.to_string(),
+    })
 }
 
 /// Only `--safe-to-stop` needs the `controller_library`, because the replica cannot restart without it.
@@ -97,8 +109,9 @@ fn read_status_configuration(arguments: &StatusArguments, registry: &Registry) -
 fn watch_status(arguments: &StatusArguments, registry: &Registry) -> Result<ExitCode> {
     let prefix = if std::io::stdout().is_terminal() && !arguments.json { CLEAR_SCREEN } else { "" };
     loop {
-        let status = fetch_status(&read_status_configuration(arguments, registry)?);
-        if writeln!(std::io::stdout(), "{prefix}{}", format_status(&status, arguments.json)?).is_err() {
+        let configuration = read_status_configuration(arguments, registry)?;
+        let text = format_status(fetch_status(&configuration), &configuration, arguments)?;
+        if writeln!(std::io::stdout(), "{prefix}{text}").is_err() {
             return Ok(ExitCode::SUCCESS);
         }
         std::thread::sleep(WATCH_INTERVAL);
@@ -110,7 +123,7 @@ pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<Ex
         return watch_status(&arguments, registry);
     }
     let configuration = read_status_configuration(&arguments, registry)?;
-    let node = arguments.safe_to_stop.map(|name| configuration.get_node_by_name(&name)).transpose()?;
+    let node = arguments.safe_to_stop.as_ref().map(|name| configuration.get_node_by_name(name)).transpose()?;
     let deadline = Instant::now() + Duration::from_secs(arguments.wait_s.into());
     loop {
         let status = fetch_status(&configuration);
@@ -120,7 +133,7 @@ pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<Ex
             let text = match node.filter(|_| !arguments.json).map(|node| (&node.name, &node.stop_hazard)) {
                 Some((name, None)) => format!("It is safe to stop {name}."),
                 Some((name, Some(hazard))) => format!("It is not safe to stop {name}: {hazard}."),
-                None => format_status(&status, arguments.json)?,
+                None => format_status(status, &configuration, &arguments)?,
             };
             // The exit status holds the verdict even if the reader has closed the pipe.
             _ = writeln!(std::io::stdout(), "{text}");

@@ -46,6 +46,7 @@ define_alarm_kinds! {
     CheckpointsUnsaved = "checkpoints_unsaved", Node, "warning", "cannot save checkpoints";
     RecordingFailed = "recording_failed", Node, "warning", "cannot record";
     IncidentUnsaved = "incident_unsaved", Configuration, "warning", "cannot save an incident";
+    HistoryUnsaved = "history_unsaved", Configuration, "warning", "cannot save the history";
     ClockUnsynchronized = "clock_unsynchronized", Node, "critical", "clock is not synchronized";
     ReloadIncomplete = "reload_incomplete", Configuration, "warning", "configuration not applied";
     StaleInput = "stale_input", Loops, "critical", "stale input";

@@ -6,7 +6,7 @@ use quorumloop_configuration::management::{Request, send_requests};
 use quorumloop_configuration::settings::NodeSettings;
 use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_engine::{Cluster, hash_state};
-use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, ShardId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,6 +60,17 @@ pub struct NodeReport {
     pub alarms: Vec<Alarm>,
     /// The loops that have a command in force.
     pub commands: BTreeMap<LoopId, CommandReport>,
+    /// Ascending: the loops for which this actuator node has not recently applied setpoints.
+    pub uncontrolled_loops: Vec<LoopId>,
+    /// What the values of `samples` are.
+    pub columns: Vec<ColumnReport>,
+    /// A replica's samples of the last seconds, oldest first.
+    pub samples: BTreeMap<LoopId, Vec<LoopSample>>,
+    /// By tier: what a replica's history holds.
+    pub history: BTreeMap<String, HistoryUsage>,
+    /// By loop: every channel of the last sample, with NaN for a stale one. Only for the metrics.
+    #[serde(skip)]
+    pub readings: BTreeMap<LoopId, Vec<f32>>,
     /// By loop: the setpoints that an actuator node last applied or held. Only for the metrics.
     #[serde(skip)]
     pub setpoints: BTreeMap<LoopId, Vec<f32>>,
@@ -69,6 +80,32 @@ pub struct NodeReport {
     /// By loop and source: a replica's age of the oldest reading that the controller uses. Only for the metrics.
     #[serde(skip)]
     pub reading_ages_s: BTreeMap<(LoopId, usize), f64>,
+}
+
+/// A channel that the controller has declared for `status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnReport {
+    pub name: String,
+    pub unit: String,
+    pub is_additive: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HistoryUsage {
+    /// In bytes.
+    pub size: u64,
+    pub hour_count: usize,
+}
+
+/// A loop in the first period of a second. Equal on all correct replicas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoopSample {
+    pub period: Period,
+    pub state: String,
+    /// By column; `None` for a stale reading.
+    pub values: Vec<Option<f32>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reconnection_s: Option<u32>,
 }
 
 /// What must be equal on all nodes.
@@ -163,6 +200,7 @@ pub struct Counters {
     pub rejoin_count: u64,
     pub self_repair_count: u64,
     pub lost_block_count: u64,
+    pub lost_sample_count: u64,
     /// The exchanges with equipment that the node's devices have reported.
     pub device_success_count: u64,
     pub device_error_count: u64,

@@ -2,6 +2,7 @@
 
 mod endpoint;
 mod families;
+mod loops;
 
 pub(crate) use endpoint::serve_metrics;
 
@@ -105,6 +106,8 @@ impl Exposition<'_> {
     }
 
     fn add_replica_metrics(&mut self, report: &NodeReport) {
+        self.add_loop_metrics(report);
+        self.add_history_metrics(report);
         let counters = &report.counters;
         self.families.add_value("decisions_total", "Slots decided and executed.", counters.decision_count as f64);
         let help = "Slots that needed a recovery ballot.";

@@ -21,6 +21,7 @@ pub use incident_file::IncidentFile;
 pub use notices::NoticeExchange;
 pub use notices::request_recordings;
 pub use recorder::{Recorder, RecorderInput};
+pub use segments::compute_checkpoint_reserve;
 pub use time_marker::read_time_marker;
 pub use triggers::{Severity, Trigger, TriggerDetector};
 

@@ -121,6 +121,13 @@ pub fn measure_seconds(seconds: &[&mut Second]) -> u64 {
     seconds.iter().map(|second| second.get_size() as u64).sum()
 }
 
+/// Returns the bytes of `space` that must stay free for a node's checkpoints.
+pub fn compute_checkpoint_reserve(configuration: &Configuration, space: DiskSpace) -> u64 {
+    let certificate_size = Certificate::get_size_max(configuration.cluster.settings.state_size) as u64;
+    // A new checkpoint file is written beside the old one, and the first one may not exist yet.
+    2 * u64::from(configuration.cluster.get_loop_count()) * certificate_size + SLACK_SIZE_MAX.min(space.total / 8)
+}
+
 impl SegmentWriter {
     pub fn new(data_directory: PathBuf, budget_mib: u64) -> Self {
         Self {
@@ -282,12 +289,7 @@ impl SegmentWriter {
     /// takes their space.
     fn measure_missing_space(&self, size: u64, configuration: &Configuration) -> Result<u64> {
         let space = DiskSpace::measure_at(&self.data_directory).context("cannot measure the free space")?;
-        let cluster = &configuration.cluster;
-        let certificate_size = Certificate::get_size_max(cluster.settings.state_size) as u64;
-        // A new checkpoint file is written beside the old one, and the first one may not exist yet.
-        let reserved_size =
-            2 * u64::from(cluster.get_loop_count()) * certificate_size + SLACK_SIZE_MAX.min(space.total / 8);
-        Ok((reserved_size + size).saturating_sub(space.available))
+        Ok((compute_checkpoint_reserve(configuration, space) + size).saturating_sub(space.available))
     }
 
     /// Deletes replaceable segments until `size` more bytes fit in the budget and on the disk, but none unless the rest of the

@@ -1,9 +1,10 @@
 //! Each loop's commands, from the replicas' reports.
 
 use super::verdict::NodeReports;
-use crate::dispatch::{CommandReport, LoopCommands, describe_loops};
+use crate::dispatch::{CommandReport, LoopCommands};
 use crate::report::NodeReport;
 use quorumloop_configuration::Configuration;
+use quorumloop_controller::ValueNames;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::Serialize;
@@ -17,8 +18,6 @@ type NamedValues = Vec<(String, f32)>;
 pub struct CommandGroup {
     /// Ascending.
     pub loops: Vec<LoopId>,
-    #[serde(skip)]
-    label: String,
     #[serde(flatten)]
     pub commands: AgreedCommands,
 }
@@ -78,9 +77,7 @@ pub(super) fn group_commands(configuration: &Configuration, reports: &[Option<&N
             }
         }
     }
-    let create_group =
-        |(loops, commands): (Vec<_>, _)| CommandGroup { label: describe_loops(configuration, &loops), loops, commands };
-    let mut groups: Vec<_> = groups.into_values().map(create_group).collect();
+    let mut groups: Vec<_> = groups.into_values().map(|(loops, commands)| CommandGroup { loops, commands }).collect();
     groups.sort_by_key(|group| group.loops[0]);
     groups
 }
@@ -152,35 +149,31 @@ impl AgreedCommands {
     }
 }
 
-fn format_values(values: &NamedValues) -> String {
-    Vec::from_iter(values.iter().map(|(name, value)| format!("{name}={value}"))).join(" ")
+fn format_values(values: &NamedValues, names: &ValueNames) -> String {
+    Vec::from_iter(values.iter().map(|(name, value)| format!("{name}={}", names.format_value(name, *value)))).join(" ")
 }
 
-impl CommandGroup {
-    pub(super) const HEADER: [&str; 5] = ["LOOPS", "COMMAND IN FORCE", "SEQUENCE", "EXPIRES", "SAVED"];
+impl AgreedCommands {
+    pub(super) fn format_command(&self, names: &ValueNames) -> String {
+        match &self.state {
+            CommandState::InForce { values, .. } => format_values(values, names),
+            CommandState::Tripped | CommandState::None => "none".into(),
+            CommandState::Unknown => "unknown".into(),
+        }
+    }
 
-    /// Returns the row of the command in force, and one for each pending command.
-    pub(super) fn format_rows(&self) -> impl Iterator<Item = [String; 5]> {
-        let AgreedCommands { state, is_tripped, is_time_unknown, pending, is_saved } = &self.commands;
-        let saved = if *is_saved { "yes" } else { "NO" };
-        let [command, sequence, expiry, saved_column] = match state {
-            CommandState::InForce { sequence, values, remaining_s, .. } => {
-                let expiry = remaining_s.map_or("never".into(), |remaining_s| format!("in {remaining_s} s"));
-                let (note, expiry) = if *is_tripped { (" (TRIPPED)", "on reset".into()) } else { ("", expiry) };
-                [format_values(values) + note, sequence.to_string(), expiry, saved.into()]
-            }
-            CommandState::Tripped => ["TRIPPED", "-", "on reset", saved].map(String::from),
-            CommandState::None if *is_time_unknown => ["none: the time is unknown", "-", "-", "-"].map(String::from),
-            CommandState::None => ["none", "-", "-", "-"].map(String::from),
-            CommandState::Unknown => ["unknown", "-", "-", "-"].map(String::from),
-        };
-        let format_pending = move |PendingState { sequence, values, starts_in_s, .. }: &PendingState| {
-            let label =
-                starts_in_s.map_or("  waits for the time".into(), |start_s| format!("  pending, in {start_s} s"));
-            [label, format_values(values), sequence.to_string(), "-".into(), saved.into()]
-        };
-        [[self.label.clone(), command, sequence, expiry, saved_column]]
-            .into_iter()
-            .chain(pending.iter().map(format_pending))
+    /// Says what will replace the command in force, and what is wrong with it.
+    pub(super) fn list_notes(&self, names: &ValueNames) -> Vec<String> {
+        let has_command = !matches!(self.state, CommandState::None | CommandState::Unknown) || !self.pending.is_empty();
+        let mut notes = Vec::from_iter((has_command && !self.is_saved).then(|| "NOT SAVED".into()));
+        notes.extend(self.is_time_unknown.then(|| "the time is unknown".into()));
+        if let CommandState::InForce { remaining_s: Some(remaining_s), .. } = self.state {
+            notes.push(format!("expires in {remaining_s} s"));
+        }
+        notes.extend(self.pending.iter().map(|PendingState { values, starts_in_s, .. }| match starts_in_s {
+            Some(start_s) => format!("pending, in {start_s} s: {}", format_values(values, names)),
+            None => format!("waits for the time: {}", format_values(values, names)),
+        }));
+        notes
     }
 }

@@ -3,20 +3,24 @@
 mod alarms;
 mod commands;
 mod pairs;
+mod loop_table;
+mod loops;
 mod stop_hazard;
 mod table;
 mod verdict;
 
 pub use commands::{AgreedCommands, CommandGroup, CommandState, PendingState};
+pub use loops::LoopStatus;
 pub use table::write_table;
 pub use verdict::State;
 
-use crate::report::{NodeReport, Refusal, SharedSettings, fetch_reports};
+use crate::report::{ColumnReport, NodeReport, Refusal, SharedSettings, fetch_reports};
 use alarms::ConfirmedAlarms;
 use anyhow::Result;
 use quorumloop_alarm::Alarm;
 use quorumloop_configuration::settings::{Difference, SettingsFile};
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind, Site};
+use quorumloop_controller::ValueNames;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId};
 use serde::Serialize;
@@ -27,7 +31,7 @@ use verdict::NodeReports;
 /// The threshold of the alert `QuorumloopDeadlinesMissed`.
 const MISS_PPM_MAX: u64 = 1000;
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct FleetStatus {
     /// Every replica is voting, every loop is controlled and none is tripped, no site keeps missing deadlines, and no node or site has a warning or an alarm.
     pub is_healthy: bool,
@@ -42,6 +46,12 @@ pub struct FleetStatus {
     pub initial_state_loops: Vec<LoopId>,
     /// Loops in an operator's trip, and those whose actuator node outputs a trip or the setpoints of the unknown state.
     pub tripped_loops: Vec<LoopId>,
+    /// The channels in [`LoopStatus::values`].
+    pub columns: Vec<ColumnReport>,
+    /// In the order of their ids.
+    pub loops: Vec<LoopStatus>,
+    #[serde(skip)]
+    value_names: ValueNames,
 }
 
 #[derive(Debug, Serialize)]
@@ -119,7 +129,7 @@ impl FleetStatus {
             && nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
             && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty())
             && !sites.iter().any(|site| site.has_recurring_misses);
-        Self {
+        let mut status = Self {
             is_healthy,
             nodes,
             sites,
@@ -127,7 +137,11 @@ impl FleetStatus {
             tripped_loops,
             stalled_loops: find_confirmed_loops(&reports, |report| &report.stalled_loops),
             initial_state_loops: find_confirmed_loops(&reports, |report| &report.initial_state_loops),
-        }
+            value_names: configuration.cluster.program.get_value_names().clone(),
+            ..Self::default()
+        };
+        status.add_loops(configuration, &reports);
+        status
     }
 }
 

@@ -1,12 +1,15 @@
 //! The fleet's status as text.
 
-use super::{CommandGroup, FleetStatus, NodeStatus, SiteStatus, State};
+use super::{FleetStatus, NodeStatus, SiteStatus, State};
 use crate::report::RECENT_DURATION_S;
 use quorumloop_alarm::format_loops;
 use quorumloop_configuration::NodeKind;
+use std::cmp::Reverse;
 use std::fmt::{self, Display, Formatter};
 
 const CELL_LENGTH_MAX: usize = 240;
+/// Of each table.
+const ROW_COUNT_MAX: usize = 20;
 const STALLED_LOOP_COUNT_MAX: usize = 20;
 
 fn format_optional(value: Option<impl Display>) -> String {
@@ -14,21 +17,38 @@ fn format_optional(value: Option<impl Display>) -> String {
 }
 
 /// Cells can hold a faulty node's text, which must not move the cursor or imitate another row.
-pub fn write_table<const WIDTH: usize>(
+pub fn write_table(
     formatter: &mut Formatter,
-    header: [&str; WIDTH],
-    rows: impl Iterator<Item = [String; WIDTH]>,
+    header: impl IntoIterator<Item: Into<String>>,
+    rows: impl Iterator<Item: IntoIterator<Item = String>>,
 ) -> fmt::Result {
     let clean_cell = |cell: String| {
-        cell.chars().filter(|character| !character.is_control()).take(CELL_LENGTH_MAX).collect::<String>()
+        let mut characters = cell.chars().filter(|character| !character.is_control());
+        String::from_iter(characters.by_ref().take(CELL_LENGTH_MAX)) + characters.next().map_or("", |_| "...")
     };
-    let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).map(|row| row.map(clean_cell)).collect();
-    let widths: [_; WIDTH] = std::array::from_fn(|index| rows.iter().map(|row| row[index].len()).max().unwrap_or(0));
+    let header = Vec::from_iter(header.into_iter().map(|name| clean_cell(name.into())));
+    let rows = Vec::from_iter([header].into_iter().chain(rows.map(|row| row.into_iter().map(clean_cell).collect())));
+    let measure_column = |index: usize| rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0);
+    let widths = Vec::from_iter((0..rows[0].len()).map(measure_column));
     for row in rows {
-        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
         writeln!(formatter, "{}", line.trim_end())?;
     }
     Ok(())
+}
+
+/// Writes the first `row_count_max` of `rows`, and counts the others.
+fn write_first_rows<const WIDTH: usize>(
+    formatter: &mut Formatter,
+    header: [&str; WIDTH],
+    mut rows: impl Iterator<Item = [String; WIDTH]>,
+    row_count_max: usize,
+) -> fmt::Result {
+    write_table(formatter, header, rows.by_ref().take(row_count_max))?;
+    match rows.count() {
+        0 => Ok(()),
+        count => writeln!(formatter, "{count} more, which --all lists."),
+    }
 }
 
 fn format_node(node: &NodeStatus) -> [String; 6] {
@@ -55,28 +75,35 @@ fn format_site(site: &SiteStatus) -> [String; 6] {
     ]
 }
 
+/// The alternate form has a row for every item.
 impl Display for FleetStatus {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        let row_count_max = if formatter.alternate() { usize::MAX } else { ROW_COUNT_MAX };
         let (replicas, devices): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|node| node.kind == NodeKind::Replica);
         // With several sites, the second table represents the sensor and actuator nodes without warnings.
         let devices = devices.into_iter().filter(|node| self.sites.len() == 1 || !node.warnings.is_empty());
-        let rows = replicas.iter().copied().chain(devices).map(format_node);
-        write_table(formatter, ["NODE", "ADDRESS", "STATE", "LOOPS", "VERSION", "WARNINGS"], rows)?;
+        let (mut nodes, mut sites) = (Vec::from_iter(replicas.iter().copied().chain(devices)), Vec::from_iter(&self.sites));
+        if nodes.len() > row_count_max {
+            nodes.sort_by_key(|node| node.warnings.is_empty());
+        }
+        if sites.len() > row_count_max {
+            sites.sort_by_key(|site| (site.controlled_loop_count == Some(site.loop_count), Reverse(site.recent_missed_count)));
+        }
+        let header = ["NODE", "ADDRESS", "STATE", "LOOPS", "VERSION", "WARNINGS"];
+        write_first_rows(formatter, header, nodes.into_iter().map(format_node), row_count_max)?;
         writeln!(formatter)?;
         let [missed, margin] = ["MISSED", "MARGIN"].map(|name| format!("{name} ({RECENT_DURATION_S} s)"));
         let header = ["SITE", "LOOPS", "APPLIED", "MISSED", &missed, &margin];
-        write_table(formatter, header, self.sites.iter().map(format_site))?;
-        if !self.commands.is_empty() {
-            writeln!(formatter)?;
-            write_table(formatter, CommandGroup::HEADER, self.commands.iter().flat_map(CommandGroup::format_rows))?;
-        }
+        write_first_rows(formatter, header, sites.into_iter().map(format_site), row_count_max)?;
+        writeln!(formatter)?;
+        self.write_loop_table(formatter, row_count_max)?;
         if self.sites.iter().any(|site| !site.alarms.is_empty()) {
             writeln!(formatter)?;
             let rows = self
                 .sites
                 .iter()
                 .flat_map(|site| site.alarms.iter().map(|alarm| [site.name.clone(), alarm.to_string()]));
-            write_table(formatter, ["SITE", "ALARM"], rows)?;
+            write_first_rows(formatter, ["SITE", "ALARM"], rows, row_count_max)?;
         }
         if let count @ 1.. = self.stalled_loops.len() {
             writeln!(
@@ -140,15 +167,7 @@ mod tests {
             alarms: Vec::new(),
         };
         let sites = recent_missed_counts.iter().map(create_site).collect();
-        let status = FleetStatus {
-            is_healthy: true,
-            nodes: Vec::new(),
-            sites,
-            commands: Vec::new(),
-            stalled_loops: Vec::new(),
-            initial_state_loops: Vec::new(),
-            tripped_loops: Vec::new(),
-        };
+        let status = FleetStatus { is_healthy: true, sites, ..FleetStatus::default() };
         status.to_string().lines().last().unwrap().into()
     }
 

@@ -353,9 +353,9 @@ impl Daemon {
         let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
-            Ok(NodeReport { commands: list_commands(&engine_node), ..observer.create_report() })
+            Ok(NodeReport { commands: list_commands(&engine_node), ..observer.create_report_with_samples() })
         });
-        telemetry.notices.add_handlers(&mut handlers);
+        telemetry.add_handlers(&mut handlers);
         self.reloader.store.clone().add_handlers(
             &mut handlers,
             host.get_node(),
@@ -364,7 +364,7 @@ impl Daemon {
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
-        serve_metrics(self.metrics_listener, move || format_metrics(&configuration, &node, &observer.create_report()))?;
+        serve_metrics(self.metrics_listener, move || format_metrics(&configuration, &node, &observer.create_report_with_samples()))?;
         tracing::info!(worker_count, %metrics_address, "{name} is running at {address} with {}", runtime.policy);
         if self.is_simulated {
             tracing::info!("{name} runs the simulated plant, not real devices");

@@ -1,14 +1,16 @@
 //! Drains a node's record rings into its observer and its recording, on normal-priority threads.
 
 use super::backlog::{Backlog, QUEUE_CAPACITY};
-use crate::observer::Observer;
+use crate::observer::{Observer, add_samples};
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::report::{NodeReport, SharedSettings};
+use quorumloop_configuration::management::Handlers;
 use quorumloop_configuration::settings::NodeSettings;
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::encode_entry;
+use quorumloop_history::{History, HistoryThreads};
 use quorumloop_node::{STOP_TIMEOUT, SystemHost, read_system_clock};
 use quorumloop_recorder::{
     NoticeExchange, Recorder, RecorderInput, RecordingClock, Severity, Trigger, TriggerDetector,
@@ -32,11 +34,15 @@ const CERTIFICATION_PERIODS: Period = 48;
 
 /// The observer, shared by the threads that feed it and those that report from it. No worker takes this lock.
 #[derive(Clone)]
-pub struct SharedObserver(Arc<Mutex<Observer>>);
+pub struct SharedObserver {
+    observer: Arc<Mutex<Observer>>,
+    /// Only on a replica.
+    history: Option<Arc<History>>,
+}
 
 impl SharedObserver {
     pub fn lock_observer(&self) -> MutexGuard<'_, Observer> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.observer.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn set_alarm(&self, kind: AlarmKind, cause: Option<String>) {
@@ -44,7 +50,18 @@ impl SharedObserver {
     }
 
     pub fn create_report(&self) -> NodeReport {
+        if let Some(history) = &self.history {
+            self.set_alarm(AlarmKind::HistoryUnsaved, history.create_report().failure);
+        }
         self.lock_observer().create_report(read_system_clock())
+    }
+
+    /// For `status` and the metrics.
+    pub fn create_report_with_samples(&self) -> NodeReport {
+        match &self.history {
+            Some(history) => add_samples(self.create_report(), &history.read_configuration().cluster.program, history),
+            None => self.create_report(),
+        }
     }
 }
 
@@ -243,6 +260,7 @@ pub struct Telemetry {
     recorder: Option<SyncSender<RecorderInput>>,
     /// They reach the recorder through the thread that drains the rings, so that no reload waits for the disk.
     configurations: Sender<Arc<Configuration>>,
+    history_threads: Option<HistoryThreads>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -255,7 +273,12 @@ impl Telemetry {
         data_directory: PathBuf,
         created_at: Time,
     ) -> io::Result<Self> {
-        let observer = SharedObserver(Arc::new(Observer::new(host.get_node()).into()));
+        let (node_id, samples) = (host.get_node().get_id(), host.get_node().samples.clone());
+        let is_replica = configuration.get_node(node_id).kind == NodeKind::Replica;
+        let start_history = || History::start_threads(node_id, samples, configuration.clone(), data_directory.clone());
+        let history_threads = is_replica.then(start_history).transpose()?;
+        let history = history_threads.as_ref().map(|threads| threads.history.clone());
+        let observer = SharedObserver { observer: Arc::new(Observer::new(host.get_node()).into()), history };
         let (sender, inputs) = sync_channel(QUEUE_CAPACITY);
         let (node, recorder) = (host.get_node(), (configuration.recording_budget_mib > 0).then_some(sender));
         let clock = RecordingClock(node.clone());
@@ -280,10 +303,9 @@ impl Telemetry {
             unsent_configuration: None,
         };
         let mut telemetry =
-            Self { observer, notices, recorder, configurations, is_stopping: Arc::default(), threads: Vec::new() };
+            Self { observer, notices, recorder, configurations, history_threads, is_stopping: Arc::default(), threads: Vec::new() };
         if telemetry.recorder.is_some() {
             let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
-            let is_replica = configuration.get_node(node.get_id()).kind == NodeKind::Replica;
             let recorder = Recorder::new(configuration.clone(), data_directory);
             let backlog = drain.backlog.clone();
             let run = move || run_recorder(recorder, inputs, backlog, observer, notices, is_replica, clock);
@@ -301,6 +323,13 @@ impl Telemetry {
         Ok(telemetry)
     }
 
+    pub fn add_handlers(&self, handlers: &mut Handlers) {
+        self.notices.add_handlers(handlers);
+        if let Some(history) = self.observer.history.clone() {
+            handlers.add_handler(move |request| history.answer_request(&request));
+        }
+    }
+
     /// Saves the recording around an alarm. It does not block.
     pub fn trigger_incident(&self, severity: Severity, cause: String) {
         let trigger = Trigger { severity, cause, time_s: self.notices.read_time_s() };
@@ -312,6 +341,7 @@ impl Telemetry {
         self.observer.lock_observer().totals.node_settings = node_settings;
         self.observer.lock_observer().totals.settings = SharedSettings::new(&configuration.cluster);
         self.notices.replace_configuration(configuration.clone());
+        self.observer.history.iter().for_each(|history| history.replace_configuration(configuration.clone()));
         if self.recorder.is_some() {
             _ = self.configurations.send(configuration.clone());
         }
@@ -324,6 +354,7 @@ impl Drop for Telemetry {
         self.notices.disconnect_recorder();
         self.is_stopping.store(true, Relaxed);
         let (started_at, timeout) = (Instant::now(), 2 * STOP_TIMEOUT);
+        self.history_threads = None;
         while !self.threads.iter().all(JoinHandle::is_finished) {
             if started_at.elapsed() > timeout {
                 return tracing::error!(

@@ -10,7 +10,10 @@ mod lost_state;
 mod pair_misses;
 mod peers;
 mod punctuality;
+mod samples;
 mod votes;
+
+pub use samples::add_samples;
 
 use deadlines::DeadlineCounter;
 use failed_steps::{FailedStep, FailedSteps};
@@ -286,10 +289,15 @@ impl Observer {
     pub fn create_report(&self, clock: Clock) -> NodeReport {
         let timing = self.node.cluster.settings.timing;
         let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
+        let is_within = |state: &ShardState, period: Period, timeout: Time| {
+            period != 0 && (clock.monotonic + state.clock_offset - timing.get_tick(period)).abs() <= timeout
+        };
+        let list_uncontrolled_loops = |state: &ShardState| {
+            let loops = state.shard.loops.clone().zip(&state.loops);
+            Vec::from_iter(loops.filter(|(_, votes)| !is_within(state, votes.applied_period, timeout)).map(|it| it.0))
+        };
         let report_shard = |state: &ShardState| {
-            let now = clock.monotonic + state.clock_offset;
-            let is_within =
-                |period: Period, timeout: Time| period != 0 && (now - timing.get_tick(period)).abs() <= timeout;
+            let is_within = |period, timeout| is_within(state, period, timeout);
             let count_loops =
                 |predicate: &dyn Fn(&LoopVotes) -> bool| state.loops.iter().filter(|votes| predicate(votes)).count();
             let count_votes = |replica: usize| VoteCounts {
@@ -319,6 +327,7 @@ impl Observer {
         NodeReport {
             shards: self.shards.iter().map(|(&id, state)| (id, report_shard(state))).collect(),
             deadlines: is_actuator.then(|| self.deadlines.summarize_deadlines(timing.period_ns, clock.monotonic)),
+            uncontrolled_loops: self.shards.values().flat_map(list_uncontrolled_loops).collect::<BTreeSet<_>>().into_iter().collect(),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
             alarms: conditions::add_condition_alarms(&self.node, alarms).list_alarms(),
             condition_masks: self.node.command_mailbox.read_condition_masks().collect(),

@@ -1,0 +1,223 @@
+//! The two threads of a replica's history. One takes the samples and never waits for the disk, and the other writes them.
+
+use crate::collector::{Collector, Format, RecentSample};
+use crate::query::{Query, SamplesRequest, SamplesResponse};
+use crate::segment::{Batch, Tier};
+use crate::store::{Limits, Store, Usage};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use quorumloop_configuration::Configuration;
+use quorumloop_engine::{SampleBuffer, SampleQueues};
+use quorumloop_node::{DiskSpace, STOP_TIMEOUT, read_system_clock};
+use quorumloop_recorder::compute_checkpoint_reserve;
+use quorumloop_wire::{LoopId, NodeId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{Builder, JoinHandle, park_timeout};
+use std::time::{Duration, Instant};
+
+/// In a replica's data directory.
+pub const DIRECTORY_NAME: &str = "history";
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The workers' queues hold the samples of this long, which is halved if standby copies repeat them.
+const QUEUE_DURATION_S: f64 = 4.0;
+
+/// The state of a replica's history.
+#[derive(Clone, Debug, Default)]
+pub struct HistoryReport {
+    /// As of the last write.
+    pub usages: Vec<(Tier, Usage)>,
+    /// Why samples do not reach the disk.
+    pub failure: Option<String>,
+    /// The samples for which the workers' queues had no room.
+    pub lost_sample_count: u64,
+}
+
+/// What the threads and the handlers share. No worker uses it.
+pub struct History {
+    node_id: NodeId,
+    queues: Arc<SampleQueues>,
+    configuration: Mutex<Arc<Configuration>>,
+    data_directory: PathBuf,
+    collector: Mutex<Collector>,
+    report: Mutex<HistoryReport>,
+    is_stopping: AtomicBool,
+    is_complete: AtomicBool,
+}
+
+/// Dropping it writes the last samples.
+pub struct HistoryThreads {
+    pub history: Arc<History>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// The thread that takes the samples.
+struct Sampler {
+    history: Arc<History>,
+    configuration: Arc<Configuration>,
+    /// The last is current. A queue can still have samples of the one before.
+    formats: Vec<Format>,
+    loop_count: usize,
+    spare: SampleBuffer,
+}
+
+impl Sampler {
+    fn take_samples(&mut self) {
+        let (history, now) = (&self.history, read_system_clock().monotonic);
+        let configuration = history.read_configuration();
+        if self.formats.is_empty() || !Arc::ptr_eq(&configuration, &self.configuration) {
+            self.formats.extend(Some(Format::new(&configuration)).filter(|format| self.formats.last() != Some(format)));
+            self.formats.drain(..self.formats.len().saturating_sub(2));
+            (self.loop_count, self.configuration) = (configuration.cluster.count_loops_of(history.node_id), configuration);
+        }
+        let (plan, mut collector) = (&self.formats[self.formats.len() - 1].plan, history.collector.lock());
+        history.queues.take_samples(&mut self.spare, (plan, self.loop_count, QUEUE_DURATION_S), |buffer| {
+            if let Some(format) = self.formats.iter().find(|format| Arc::ptr_eq(&format.plan, &buffer.plan)) {
+                buffer.list_samples().for_each(|(header, values)| collector.add_sample(format, header, values, now));
+            }
+        });
+        collector.close_batches(now);
+    }
+
+    fn run_until_stopped(mut self) {
+        while !self.history.is_stopping.load(SeqCst) {
+            park_timeout(POLL_INTERVAL);
+            self.take_samples();
+        }
+        self.take_samples();
+        self.history.collector.lock().close_batches(Time::MAX);
+        self.history.is_complete.store(true, SeqCst);
+    }
+}
+
+/// The history gives way to the checkpoints and, except for its newest files, to the recording.
+fn compute_limits(configuration: &Configuration, data_directory: &Path) -> Result<Limits> {
+    let space = DiskSpace::measure_at(data_directory).context("cannot measure the free space")?;
+    // Above the recorder's, which would otherwise refuse an incident.
+    let required_reserve = 2 * compute_checkpoint_reserve(configuration, space);
+    Ok(Limits {
+        budget: configuration.telemetry.budget_mib.map_or(space.total / 2, |budget_mib| budget_mib << 20),
+        hour_count: 24 * configuration.telemetry.retention_days + 1,
+        available_size: space.available,
+        preferred_reserve: required_reserve + (configuration.recording_budget_mib << 20).min(space.total / 4),
+        required_reserve,
+    })
+}
+
+impl History {
+    pub fn start_threads(
+        node_id: NodeId,
+        queues: Arc<SampleQueues>,
+        configuration: Arc<Configuration>,
+        data_directory: PathBuf,
+    ) -> io::Result<HistoryThreads> {
+        let history = Arc::new(Self {
+            node_id,
+            queues,
+            configuration: configuration.clone().into(),
+            data_directory,
+            collector: Mutex::default(),
+            report: Mutex::default(),
+            is_stopping: false.into(),
+            is_complete: false.into(),
+        });
+        let (formats, spare) = Default::default();
+        let mut sampler = Sampler { history: history.clone(), configuration, formats, loop_count: 0, spare };
+        sampler.take_samples();
+        let mut threads = HistoryThreads { history: history.clone(), threads: Vec::new() };
+        threads.threads.push(Builder::new().name("sampler".into()).spawn(move || sampler.run_until_stopped())?);
+        threads.threads.push(Builder::new().name("history".into()).spawn(move || history.write_until_stopped())?);
+        Ok(threads)
+    }
+
+    pub fn read_configuration(&self) -> Arc<Configuration> {
+        self.configuration.lock().clone()
+    }
+
+    /// Its settings apply from the next samples on, and the queues get room for its loops.
+    pub fn replace_configuration(&self, configuration: Arc<Configuration>) {
+        *self.configuration.lock() = configuration;
+    }
+
+    fn save_batch(&self, store: &mut Store, batch: &Batch) -> Result<()> {
+        let (configuration, had_deleted_early) = (self.read_configuration(), store.has_deleted_early);
+        // A budget of 0 turns the history off, and leaves its files.
+        if configuration.telemetry.budget_mib != Some(0) {
+            store.write_batch(batch, compute_limits(&configuration, &self.data_directory)?)?;
+        }
+        if store.has_deleted_early && !had_deleted_early {
+            let [fast, slow] = Tier::ALL.map(|tier| store.measure_usage(tier).hour_count);
+            tracing::warn!(
+                "the history has reached telemetry.budget_mib or the free space, with {fast} hours at the full rate and {slow} at 1 Hz"
+            );
+        }
+        Ok(())
+    }
+
+    fn write_until_stopped(&self) {
+        let mut store = Store::new(self.data_directory.join(DIRECTORY_NAME));
+        loop {
+            let is_complete = self.is_complete.load(SeqCst);
+            let batch = self.collector.lock().unsaved_batches.front().cloned();
+            let result = batch.map(|batch| {
+                self.save_batch(&mut store, &batch)?;
+                let mut collector = self.collector.lock();
+                collector.unsaved_batches.retain(|other| !Arc::ptr_eq(other, &batch));
+                if collector.unsaved_batches.is_empty() {
+                    collector.lost_batch_count = 0;
+                }
+                anyhow::Ok(())
+            });
+            if let Some(result) = &result {
+                let mut report = self.report.lock();
+                report.failure = result.as_ref().err().map(|error| format!("{error:#}"));
+                report.usages = Tier::ALL.map(|tier| (tier, store.measure_usage(tier))).into();
+            }
+            match result {
+                Some(Ok(())) => {}
+                _ if is_complete => return,
+                Some(Err(_)) => park_timeout(RETRY_INTERVAL),
+                None => park_timeout(POLL_INTERVAL),
+            }
+        }
+    }
+
+    pub fn create_report(&self) -> HistoryReport {
+        let (mut report, is_losing_batches) = (self.report.lock().clone(), self.collector.lock().lost_batch_count > 0);
+        report.failure = report.failure.or(is_losing_batches.then(|| "the disk is too slow".into()));
+        HistoryReport { lost_sample_count: self.queues.count_lost_samples(), ..report }
+    }
+
+    /// Calls `visit` with the samples of the last seconds, by loop and oldest first.
+    pub fn read_recent_samples<T>(&self, visit: impl FnOnce(&BTreeMap<LoopId, VecDeque<RecentSample>>) -> T) -> T {
+        visit(&self.collector.lock().recent_samples)
+    }
+
+    pub fn answer_request(&self, request: &SamplesRequest) -> Result<SamplesResponse> {
+        let configuration = self.read_configuration();
+        ensure!(configuration.telemetry.budget_mib != Some(0), "it keeps no history: telemetry.budget_mib is 0");
+        let mut query = Query::new(request, configuration.cluster.id)?;
+        // In this order, a batch that is written meanwhile is found.
+        self.collector.lock().list_batches().for_each(|batch| query.add_batch(batch));
+        query.add_segments(&self.data_directory.join(DIRECTORY_NAME)).context("cannot read the history")?;
+        Ok(query.create_response())
+    }
+}
+
+impl Drop for HistoryThreads {
+    fn drop(&mut self) {
+        self.history.is_stopping.store(true, SeqCst);
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while !self.threads.iter().all(JoinHandle::is_finished) && Instant::now() < deadline {
+            self.threads.iter().for_each(|thread| thread.thread().unpark());
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        if self.history.collector.lock().list_batches().next().is_some() {
+            tracing::warn!("the last seconds of the history are not on the disk");
+        }
+    }
+}
