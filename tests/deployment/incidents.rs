@@ -340,8 +340,7 @@ fn a_notice_that_a_peer_does_not_accept_is_repeated_at_growing_intervals() {
 }
 
 #[test]
-#[should_panic(expected = "another site has saved the trip")]
-fn known_issue_the_trip_of_one_site_is_not_saved_by_another() {
+fn the_trip_of_one_site_is_not_saved_by_another() {
     let mut site = Site::with_site_count(1, 2);
     site.edit_configuration("continuous = true", "");
     ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));

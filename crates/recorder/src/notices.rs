@@ -1,16 +1,17 @@
 //! Makes all nodes save the same seconds. Only one node may see the cause, and an explanation needs the records of all.
 //!
-//! A node tells its peers, and a replica passes that on to its own. The operator tells every node. A repeated notice saves
+//! A node tells its peers, and a replica passes that on within the site in question. The operator tells every node. A repeated notice saves
 //! nothing more, and a faulty replica's notices cannot replace a trip or a request.
 
+use super::notice_queue::{Announcement, NoticeQueue};
 use super::{RecorderInput, RecordingClock, Severity, Trigger};
 use anyhow::{Context, Result, anyhow, ensure};
-use quorumloop_configuration::management::{Handlers, Request, send_request, send_requests};
+use quorumloop_configuration::management::{Handlers, Request, repeat_request_while_busy, send_request};
 use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
-use quorumloop_wire::{ClusterId, Keyring, NodeId, SecretKey, VerifyingKey};
+use quorumloop_wire::{ClusterId, Keyring, LoopId, NodeId, SecretKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -23,12 +24,6 @@ const CLOCK_TOLERANCE_S: i64 = 5;
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause between notices, and the shortest between attempts.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
-/// The next attempt follows after this share of a notice's age, so that many unreachable peers cost few connections.
-const RETRY_AGE_SHARE: f64 = 0.25;
-/// A peer that is paused or cut off keeps its history, so it is told again for this long.
-const RETRY_DURATION: Duration = Duration::from_secs(120);
-/// Notices that wait for an unreachable peer. Further ones replace the newest.
-const PENDING_NOTICE_COUNT_MAX: usize = 8;
 /// Below the time for which a server keeps a connection.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(1500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,6 +33,9 @@ const REQUEST_THREAD_COUNT: usize = 64;
 #[derive(Serialize, Deserialize)]
 pub struct Notice {
     trigger: Trigger,
+    /// From one replica to another: a loop of each site in question.
+    #[serde(default)]
+    loops: Vec<LoopId>,
     /// `None` for the operator.
     signer: Option<NodeId>,
     #[serde(with = "hex")]
@@ -61,8 +59,10 @@ impl Request for RecordingTimeRequest {
 
 /// `clock_node` is the node whose clock gave the trigger's time: the signer, or the recipient of the operator's request. So a
 /// faulty node cannot get the operator to sign a request that is valid on another.
-fn get_signed_bytes(cluster_id: &ClusterId, trigger: &Trigger, clock_node: NodeId) -> Vec<u8> {
+fn get_signed_bytes(cluster_id: &ClusterId, (trigger, loops): (&Trigger, &[LoopId]), clock_node: NodeId) -> Vec<u8> {
     let Trigger { severity, cause, time_s } = trigger;
+    // A cause has no control character.
+    let loops = String::from_iter(loops.iter().map(|loop_id| format!("\n{loop_id}")));
     [
         SIGNATURE_CONTEXT,
         cluster_id,
@@ -70,15 +70,17 @@ fn get_signed_bytes(cluster_id: &ClusterId, trigger: &Trigger, clock_node: NodeI
         &[*severity as u8],
         &time_s.to_le_bytes(),
         cause.as_bytes(),
+        loops.as_bytes(),
     ]
     .concat()
 }
 
 impl Notice {
-    fn new(mut trigger: Trigger, signer: Option<NodeId>, clock_node: NodeId, keyring: &Keyring) -> Self {
+    fn new(mut trigger: Trigger, loops: Vec<LoopId>, signer: Option<NodeId>, clock_node: NodeId, keyring: &Keyring) -> Self {
         trigger.cause = trigger.cause.chars().filter(|letter| !letter.is_control()).take(CAUSE_LENGTH_MAX).collect();
         Self {
-            signature: keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &trigger, clock_node)),
+            signature: keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, (&trigger, &loops), clock_node)),
+            loops,
             trigger,
             signer,
         }
@@ -98,25 +100,18 @@ impl Notice {
             (0..=latest_s).contains(&time_s),
             "the time is {time_s}, expected at most {latest_s}: the node has not joined the timeline"
         );
-        let signed_bytes = get_signed_bytes(&configuration.cluster.id, &self.trigger, self.signer.unwrap_or(recipient));
+        let signed_bytes = get_signed_bytes(&configuration.cluster.id, (&self.trigger, &self.loops), self.signer.unwrap_or(recipient));
         let is_signed = VerifyingKey::new(0, public_key)?.verify_signature(&signed_bytes, &self.signature);
         ensure!(is_signed, "the signature does not verify: the key or cluster_id differs");
         Ok(())
     }
 }
 
-struct PendingNotice {
-    trigger: Trigger,
-    recipients: Vec<NodeId>,
-    created_at: Instant,
-    due_at: Instant,
-}
-
 struct State {
     configuration: Arc<Configuration>,
     /// `None` if the node does not record, or is stopping.
     recorder: Option<SyncSender<RecorderInput>>,
-    new_triggers: Vec<Trigger>,
+    announcements: Vec<Announcement>,
     clock: RecordingClock,
 }
 
@@ -132,7 +127,7 @@ impl NoticeExchange {
         recorder: Option<SyncSender<RecorderInput>>,
     ) -> io::Result<Self> {
         let state =
-            Arc::new(Mutex::new(State { configuration, recorder, new_triggers: Vec::new(), clock: clock.clone() }));
+            Arc::new(Mutex::new(State { configuration, recorder, announcements: Vec::new(), clock: clock.clone() }));
         let weak_state = Arc::downgrade(&state);
         std::thread::Builder::new().name("notices".into()).spawn(move || send_notices(&weak_state, &clock))?;
         Ok(Self(state))
@@ -151,8 +146,12 @@ impl NoticeExchange {
     }
 
     /// Does not block.
-    pub fn announce_trigger(&self, trigger: Trigger) {
-        self.lock_state().new_triggers.push(trigger);
+    pub fn announce_trigger(&self, mut announcement: Announcement) {
+        let mut state = self.lock_state();
+        let sites = state.configuration.cluster.get_sites();
+        let mut site_ids = HashSet::new();
+        announcement.loops.retain(|&loop_id| sites.find_name(loop_id).is_some_and(|name| site_ids.insert(name.site_id)));
+        state.announcements.push(announcement);
     }
 
     pub fn read_time_s(&self) -> i64 {
@@ -173,12 +172,18 @@ impl NoticeExchange {
         let shift_s = notice.signer.map_or(0, |signer| clock.get_shared_shift_s(signer));
         notice.verify_notice(&configuration, clock.0.get_id(), clock.read_time_s() + shift_s)?;
         notice.trigger.time_s -= shift_s;
-        if notice.signer.is_some_and(|signer| configuration.get_node(signer).kind == NodeKind::Replica) {
-            notice.trigger.severity = notice.trigger.severity.min(Severity::Major);
+        match notice.signer.map(|signer| configuration.get_node(signer)) {
+            Some(signer) if signer.kind == NodeKind::Replica => notice.trigger.severity = notice.trigger.severity.min(Severity::Major),
+            // A device node speaks only for its own site.
+            Some(signer) => {
+                let sites = configuration.sites.iter().filter(|site| site.to_device().get_nodes().any(|id| id == signer.id));
+                notice.loops = sites.map(|site| site.loops[0]).collect();
+            }
+            None => notice.loops.clear(),
         }
         let recorder = recorder.context("the node does not record: recording_budget_mib is 0, or it is stopping")?;
         let send_input = |input| recorder.try_send(input).map_err(|_| anyhow!("the disk is too slow"));
-        send_input(RecorderInput::Trigger { trigger: notice.trigger, is_from_peer: true })?;
+        send_input(RecorderInput::Trigger { trigger: notice.trigger, loops: notice.loops, is_from_peer: true })?;
         if notice.signer.is_some() {
             return Ok(false);
         }
@@ -192,50 +197,35 @@ impl NoticeExchange {
 }
 
 fn send_notices(state: &Weak<Mutex<State>>, clock: &RecordingClock) {
-    let keyring = &clock.0.keyring;
-    let mut pending_notices = Vec::<PendingNotice>::new();
+    let (keyring, mut queue) = (&clock.0.keyring, NoticeQueue::default());
     while let Some(exchange) = state.upgrade().map(NoticeExchange) {
         let configuration = exchange.lock_state().configuration.clone();
-        for trigger in std::mem::take(&mut exchange.lock_state().new_triggers) {
-            let mut recipients_by_shift_s = BTreeMap::<i64, Vec<NodeId>>::new();
-            for peer in configuration.get_peers(keyring.node_id) {
-                recipients_by_shift_s.entry(clock.get_shared_shift_s(peer.id)).or_default().push(peer.id);
-            }
-            pending_notices.truncate(PENDING_NOTICE_COUNT_MAX - 1);
-            for (shift_s, recipients) in recipients_by_shift_s {
-                let trigger = Trigger { time_s: trigger.time_s + shift_s, ..trigger.clone() };
-                let now = Instant::now();
-                pending_notices.push(PendingNotice { trigger, recipients, created_at: now, due_at: now });
-            }
-        }
+        let announcements = std::mem::take(&mut exchange.lock_state().announcements);
         drop(exchange);
+        announcements.into_iter().for_each(|it| queue.add_announcement(it, &configuration, keyring.node_id, Instant::now()));
+        let count_accepted = |(peer, announcements): &(NodeId, Vec<Arc<Announcement>>)| {
+            let Some(node) = configuration.find_node(*peer) else { return announcements.len() };
+            let is_accepted = |announcement: &&Arc<Announcement>| {
+                let Announcement { trigger, loops, .. } = &***announcement;
+                let trigger = Trigger { time_s: trigger.time_s + clock.get_shared_shift_s(*peer), ..trigger.clone() };
+                let loops = if node.kind == NodeKind::Replica { loops.clone() } else { Vec::new() };
+                let notice = Notice::new(trigger, loops, Some(keyring.node_id), keyring.node_id, keyring);
+                repeat_request_while_busy(&configuration, node, &notice, NOTICE_TIMEOUT, NOTICE_TIMEOUT).is_ok()
+            };
+            announcements.iter().take_while(is_accepted).count()
+        };
+        let attempts = queue.list_attempts(Instant::now());
         // Concurrently, so that the timeout of an unreachable peer delays the others only once.
-        std::thread::scope(|scope| {
-            for pending in pending_notices.iter_mut().filter(|pending| pending.due_at <= Instant::now()) {
-                // If the thread does not start, the notice stays pending.
-                _ = std::thread::Builder::new()
-                    .spawn_scoped(scope, || pending.send_to_recipients(&configuration, keyring));
-            }
-        });
-        pending_notices.retain(|pending| !pending.recipients.is_empty());
-        for expired in pending_notices.extract_if(.., |pending| pending.created_at.elapsed() >= RETRY_DURATION) {
-            let (name, count) = (&configuration.get_node(expired.recipients[0]).name, expired.recipients.len());
+        let counts = if attempts.is_empty() { Vec::new() } else { map_in_parallel(&attempts, REQUEST_THREAD_COUNT, count_accepted) };
+        attempts.iter().zip(counts).for_each(|((peer, _), count)| queue.note_attempt(*peer, count, Instant::now()));
+        let expired = queue.drop_expired_notices(Instant::now());
+        if let Some(NodeConfiguration { name, .. }) = expired.iter().find_map(|&peer| configuration.find_node(peer)) {
+            let count = expired.len();
             tracing::warn!(
                 "could not tell {count} peers, such as {name}, to save their recording: is their TCP port open?"
             );
         }
         std::thread::sleep(NOTICE_INTERVAL);
-    }
-}
-
-impl PendingNotice {
-    /// Keeps the recipients that did not accept it.
-    fn send_to_recipients(&mut self, configuration: &Configuration, keyring: &Keyring) {
-        let nodes: Vec<_> = self.recipients.iter().map(|&node_id| configuration.get_node(node_id)).collect();
-        let notice = Notice::new(self.trigger.clone(), Some(keyring.node_id), keyring.node_id, keyring);
-        let mut responses = send_requests(configuration, &nodes, &notice, NOTICE_TIMEOUT).into_iter();
-        self.recipients.retain(|_| responses.next().is_some_and(|response| response.is_err()));
-        self.due_at = Instant::now() + self.created_at.elapsed().mul_f64(RETRY_AGE_SHARE);
     }
 }
 
@@ -250,7 +240,7 @@ pub fn request_recordings<'a>(
         // The node's own time covers all that it has in memory, and a repetition of the notice saves nothing later.
         let time_s = send_request(configuration, node, &RecordingTimeRequest, REQUEST_TIMEOUT)?;
         let trigger = Trigger { severity: Severity::Request, cause: cause.clone(), time_s };
-        let notice = Notice::new(trigger, None, node.id, &keyring);
+        let notice = Notice::new(trigger, Vec::new(), None, node.id, &keyring);
         for _ in 0..REQUEST_ATTEMPT_COUNT {
             if send_request(configuration, node, &notice, REQUEST_TIMEOUT)? {
                 return Ok(());

@@ -3,13 +3,14 @@
 use super::history::History;
 use super::retention::DAY_S;
 use super::segments::{SegmentWriter, measure_seconds};
-use super::{IncidentFile, Severity, Trigger, has_recording_directory};
+use super::{Announcement, IncidentFile, Severity, Trigger, has_recording_directory};
 use quorumloop_alarm::AlarmKind;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::read_text;
 use quorumloop_configuration::settings::SettingsFile;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::decode_entries;
+use quorumloop_wire::LoopId;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ pub enum RecorderInput {
     Configuration(Arc<Configuration>),
     Trigger {
         trigger: Trigger,
+        /// It concerns their sites.
+        loops: Vec<LoopId>,
         is_from_peer: bool,
     },
     /// Gets `None` once the operator's request is on the disk, and otherwise the cause.
@@ -102,8 +105,8 @@ impl Recorder {
         [(AlarmKind::RecordingFailed, self.disk_failure.clone()), (AlarmKind::IncidentUnsaved, incident_cause)]
     }
 
-    /// Returns a trigger that has extended the saved time or raised its severity, so that the peers must do so too.
-    pub fn record_input(&mut self, input: RecorderInput) -> Option<Trigger> {
+    /// Returns a trigger that peers may have to save too.
+    pub fn record_input(&mut self, input: RecorderInput) -> Option<Announcement> {
         let is_continuous = self.configuration.flight_recorder.continuous;
         let may_write = self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL);
         match input {
@@ -144,7 +147,11 @@ impl Recorder {
                 self.writer.budget_mib = configuration.recording_budget_mib;
                 self.configuration = configuration;
             }
-            RecorderInput::Trigger { trigger, .. } if !is_continuous => return self.start_incident(trigger),
+            RecorderInput::Trigger { trigger, loops, .. } if !is_continuous => {
+                let is_new = self.start_incident(&trigger)?;
+                let is_announced = trigger.severity != Severity::Request && (is_new || !loops.is_empty());
+                return is_announced.then_some(Announcement { trigger, loops, is_new });
+            }
             RecorderInput::Trigger { .. } => {}
             RecorderInput::Confirmation(sender) => {
                 self.history.close_second();
@@ -253,8 +260,9 @@ impl Recorder {
         }
     }
 
-    fn start_incident(&mut self, trigger: Trigger) -> Option<Trigger> {
-        let Trigger { severity, ref cause, time_s } = trigger;
+    /// Returns whether it has extended the saved time or raised its severity, or `None` if it is ignored.
+    fn start_incident(&mut self, trigger: &Trigger) -> Option<bool> {
+        let Trigger { severity, ref cause, time_s } = *trigger;
         if severity == Severity::Minor {
             let is_ignored = self.minor_size >= self.get_minor_size_max();
             if !std::mem::replace(&mut self.is_ignoring_minor_triggers, is_ignored) && is_ignored {
@@ -272,12 +280,12 @@ impl Recorder {
         };
         let second_count = self.history.mark_incident(IncidentFile::new(trigger.clone(), interval_s), self.now_s);
         if second_count == 0 {
-            return None;
+            return Some(false);
         }
         if second_count as i64 > TRAIL_DURATION_S || severity >= Severity::Request {
             tracing::info!("saving the recording: {cause}");
         }
         self.save_pending_seconds();
-        (severity != Severity::Request).then_some(trigger)
+        Some(true)
     }
 }

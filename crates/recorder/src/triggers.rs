@@ -6,6 +6,7 @@ use quorumloop_configuration::TripCondition;
 use quorumloop_engine::{ApplicationRow, Block, Cluster, Item, Record};
 use quorumloop_wire::{LoopId, Time, decode_floats};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// One stalled core costs fewer periods in a row, and two faulty replicas cost more.
@@ -47,6 +48,8 @@ pub struct TriggerDetector {
     started_at: Option<Time>,
     /// The first of the most severe events since [`Self::take_trigger`].
     event: Option<(Severity, LoopId, &'static str)>,
+    /// The loops of all those events.
+    event_loops: BTreeSet<LoopId>,
     /// Set when a trip starts or ends, and by a trip in the first setpoints.
     pub has_new_trip: bool,
 }
@@ -60,6 +63,7 @@ impl TriggerDetector {
             cluster,
             started_at: None,
             event: None,
+            event_loops: BTreeSet::new(),
             has_new_trip: false,
         }
     }
@@ -133,14 +137,17 @@ impl TriggerDetector {
     }
 
     fn note_event(&mut self, severity: Severity, loop_id: LoopId, description: &'static str) {
+        self.event_loops.insert(loop_id);
         if self.event.is_none_or(|(previous_severity, ..)| severity > previous_severity) {
             self.event = Some((severity, loop_id, description));
         }
     }
 
-    pub fn take_trigger(&mut self, time_s: i64) -> Option<Trigger> {
+    /// Returns the trigger, and the loops in question.
+    pub fn take_trigger(&mut self, time_s: i64) -> Option<(Trigger, BTreeSet<LoopId>)> {
+        let loops = std::mem::take(&mut self.event_loops);
         let (severity, loop_id, description) = self.event.take()?;
         let cause = format!("loop {loop_id} ({}) {description}", self.cluster.get_sites().find_name(loop_id)?);
-        Some(Trigger { severity, cause, time_s })
+        Some((Trigger { severity, cause, time_s }, loops))
     }
 }

@@ -65,7 +65,7 @@ impl Node {
     /// Returns true if the peers are told.
     fn trigger_incident(&mut self, severity: Severity, time_s: i64) -> bool {
         let trigger = Trigger { severity, cause: format!("cause {time_s}"), time_s };
-        self.recorder.record_input(RecorderInput::Trigger { trigger, is_from_peer: false }).is_some()
+        self.recorder.record_input(RecorderInput::Trigger { trigger, loops: Vec::new(), is_from_peer: false }).is_some()
     }
 
     /// Records the 8 seconds of an incident and the second that completes them, and makes the recorder try to save them.
@@ -337,7 +337,7 @@ fn only_changes_after_the_start_are_triggers() {
             _ => Record::Applied { loop_id, epoch: 0, period: 1, voters, delay: 0, setpoints },
         });
         detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
-        detector.take_trigger(0).map(|trigger| trigger.severity)
+        detector.take_trigger(0).map(|(trigger, _)| trigger.severity)
     });
     let [minor, major, trip] = [Severity::Minor, Severity::Major, Severity::Trip].map(Some);
     assert_eq!(severities, [None, None, None, None, minor, None, None, minor, major, None, major, trip, None]);
@@ -355,7 +355,7 @@ fn the_first_application_is_a_trigger_if_the_node_has_waited_for_over_5_seconds(
             writer.start_block(Clock { now: 1, monotonic: (1000 + time_s) * 1_000_000_000 });
             writer.push_record(&record);
             detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
-            detector.take_trigger(0).map(|trigger| trigger.severity)
+            detector.take_trigger(0).map(|(trigger, _)| trigger.severity)
         });
         assert_eq!(severities, [None, expected, None], "wait_s={wait_s}");
     }
@@ -372,7 +372,7 @@ fn a_trip_that_passes_the_latch_is_a_trigger_unless_it_is_the_declared_safe_valu
         writer.push_record(&Record::Applied { loop_id: 1, epoch: 0, period: 1, voters, delay: 0, setpoints: &applied });
         writer.push_record(&Record::Missed { loop_id: 1, first_period: 2, period_count: 1, setpoints: &held });
         detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
-        assert_eq!(detector.take_trigger(0).unwrap().severity, expected);
+        assert_eq!(detector.take_trigger(0).unwrap().0.severity, expected);
     }
 }
 

@@ -5,12 +5,34 @@ use quorumloop_client::report::{NodeReport, Refusal};
 use quorumloop_configuration::Configuration;
 use quorumloop_recorder::Severity;
 use quorumloop_wire::{LoopId, NodeId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const STALL_SUBJECT: &str = "no decisions";
 
+/// The reason for an incident.
+pub struct RaisedAlarm {
+    pub severity: Severity,
+    pub cause: String,
+    /// Empty if it is about the node.
+    pub loops: Vec<LoopId>,
+}
+
+impl RaisedAlarm {
+    /// Returns the most severe of `alarms`, with the loops of all.
+    pub fn merge_alarms(alarms: impl IntoIterator<Item = Self>) -> Option<Self> {
+        alarms.into_iter().reduce(|left, right| {
+            let (mut worse, other) =
+                if (left.severity, &left.cause) > (right.severity, &right.cause) { (left, right) } else { (right, left) };
+            worse.loops.extend(other.loops);
+            worse
+        })
+    }
+}
+
 #[derive(Default)]
 pub struct AlarmLog {
+    /// The loops of each active alarm, by its name and cause.
+    loop_alarms: BTreeMap<(String, String), BTreeSet<LoopId>>,
     /// The details of each active alarm, by its subject.
     alarms: BTreeMap<String, String>,
     initial_state_loops: Vec<LoopId>,
@@ -61,21 +83,21 @@ fn list_alarms(configuration: &Configuration, node_id: NodeId, report: &NodeRepo
 
 impl AlarmLog {
     /// Logs and returns the conditions that have started again while their alarm was still raised.
-    pub fn log_recurrences(&mut self, times: impl Iterator<Item = (LoopId, u64)>) -> Option<(Severity, String)> {
+    pub fn log_recurrences(&mut self, times: impl Iterator<Item = (LoopId, u64)>) -> Option<RaisedAlarm> {
         let new_times = times.filter(|&(loop_id, time)| self.recurrence_times.insert(loop_id, time) != Some(time));
         let loops = Some(Vec::from_iter(new_times.map(|(loop_id, _)| loop_id))).filter(|loops| !loops.is_empty())?;
         let subject = format!("a controller condition has started again on {}", format_loops(&loops));
         tracing::warn!("{subject}");
-        Some((Severity::Major, format!("alarm: {subject}")))
+        Some(RaisedAlarm { severity: Severity::Major, cause: format!("alarm: {subject}"), loops })
     }
 
-    /// `report` must be the node's own. Returns the most severe of the new alarms.
+    /// `report` must be the node's own. Returns the most severe of the new alarms, with the loops that have a new one.
     pub fn log_changes(
         &mut self,
         configuration: &Configuration,
         node_id: NodeId,
         report: &NodeReport,
-    ) -> Option<(Severity, String)> {
+    ) -> Option<RaisedAlarm> {
         let alarms = list_alarms(configuration, node_id, report);
         // In this order, the last line about an alarm whose loops or cause have changed says that it is raised.
         for subject in self.alarms.keys().filter(|subject| !alarms.contains_key(*subject)) {
@@ -98,6 +120,15 @@ impl AlarmLog {
             tracing::info!("started without stored state or commands: {}", format_loops(&started_loops));
         }
         self.initial_state_loops.clone_from(&report.initial_state_loops);
-        raised
+        let loops = self.find_newly_alarmed_loops(report);
+        raised.map(|(severity, cause)| RaisedAlarm { severity, cause, loops })
+    }
+
+    fn find_newly_alarmed_loops(&mut self, report: &NodeReport) -> Vec<LoopId> {
+        let alarms = report.alarms.iter().map(|alarm| ((alarm.name.clone(), alarm.cause.clone()), &alarm.loops));
+        let alarms = alarms.chain([((STALL_SUBJECT.into(), String::new()), &report.stalled_loops)]);
+        let current = alarms.map(|(key, loops)| (key, loops.iter().copied().collect())).collect();
+        let (previous, no_loops) = (std::mem::replace(&mut self.loop_alarms, current), BTreeSet::new());
+        self.loop_alarms.iter().flat_map(|(key, loops)| loops - previous.get(key).unwrap_or(&no_loops)).collect()
     }
 }

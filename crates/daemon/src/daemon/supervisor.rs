@@ -1,7 +1,7 @@
 //! The main thread of a running node: signals, reloads and the log.
 
 use super::actuator_devices::ActuatorDevices;
-use super::alarms::AlarmLog;
+use super::alarms::{AlarmLog, RaisedAlarm};
 use super::clock_monitor::ClockMonitor;
 use super::device_health::DeviceHealth;
 use super::peers::Peers;
@@ -83,13 +83,14 @@ pub fn supervise_node(
             }
             let report = telemetry.observer.create_report();
             let raised = alarm_log.log_changes(&peers.configuration, peers.node_id, &report);
-            let raised =
-                raised.max(alarm_log.log_recurrences(host.get_node().command_mailbox.read_condition_recurrences()));
+            let recurrence = alarm_log.log_recurrences(host.get_node().command_mailbox.read_condition_recurrences());
             let was_starting = std::mem::replace(&mut is_starting, started_at.elapsed() < start_duration);
-            let lasting_alarm = report.alarms.iter().find(|alarm| was_starting && !alarm.loops.is_empty());
-            let raised = raised.max(lasting_alarm.map(|alarm| (Severity::Major, format!("alarm: {alarm}"))));
-            if let Some((severity, subject)) = raised.filter(|_| !is_starting) {
-                telemetry.trigger_incident(severity, subject);
+            let lasting = report.alarms.iter().filter(|alarm| was_starting && !alarm.loops.is_empty()).map(|alarm| {
+                RaisedAlarm { severity: Severity::Major, cause: format!("alarm: {alarm}"), loops: alarm.loops.clone() }
+            });
+            let raised = RaisedAlarm::merge_alarms(raised.into_iter().chain(recurrence).chain(lasting));
+            if let Some(alarm) = raised.filter(|_| !is_starting) {
+                telemetry.trigger_incident(alarm);
             }
             logged_at = Instant::now();
         }

@@ -1,5 +1,6 @@
 //! Drains a node's record rings into its observer and its recording, on normal-priority threads.
 
+use super::alarms::RaisedAlarm;
 use super::backlog::{Backlog, QUEUE_CAPACITY};
 use crate::observer::{Observer, add_samples};
 use quorumloop_alarm::AlarmKind;
@@ -13,11 +14,11 @@ use quorumloop_files::recording::encode_entry;
 use quorumloop_history::{History, HistoryThreads};
 use quorumloop_node::{STOP_TIMEOUT, SystemHost, read_system_clock};
 use quorumloop_recorder::{
-    NoticeExchange, Recorder, RecorderInput, RecordingClock, Severity, Trigger, TriggerDetector,
+    NoticeExchange, Recorder, RecorderInput, RecordingClock, Trigger, TriggerDetector,
     get_cold_start_duration_max,
 };
-use quorumloop_wire::{Period, ShardId, Time};
-use std::collections::VecDeque;
+use quorumloop_wire::{LoopId, Period, ShardId, Time};
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -81,7 +82,7 @@ struct Drain {
     /// By lane: blocks that are missing from the recording since its last entry.
     lost_counts: Vec<u64>,
     detector: TriggerDetector,
-    unsent_trigger: Option<Trigger>,
+    unsent_trigger: Option<(Trigger, BTreeSet<LoopId>)>,
     trip_saves: TripSaves,
     configurations: Receiver<Arc<Configuration>>,
     unsent_configuration: Option<Arc<Configuration>>,
@@ -184,8 +185,12 @@ impl Drain {
             configuration.filter(|new| recorder.try_send(RecorderInput::Configuration(new.clone())).is_err());
         // A trigger goes first, and waits while the queue is full.
         let triggers = self.detector.take_trigger(time_s).into_iter().chain(self.unsent_trigger.take());
-        self.unsent_trigger = triggers.max_by_key(|trigger| trigger.severity).filter(|trigger| {
-            recorder.try_send(RecorderInput::Trigger { trigger: trigger.clone(), is_from_peer: false }).is_err()
+        let trigger = triggers.reduce(|(new, new_loops), (old, old_loops)| {
+            (if new.severity > old.severity { new } else { old }, &new_loops | &old_loops)
+        });
+        self.unsent_trigger = trigger.filter(|(trigger, loops)| {
+            let (trigger, loops) = (trigger.clone(), loops.iter().copied().collect());
+            recorder.try_send(RecorderInput::Trigger { trigger, loops, is_from_peer: false }).is_err()
         });
         if is_restarted {
             let get_error = |shard: ShardId, block: Block| {
@@ -240,8 +245,8 @@ fn run_recorder(
         recorder.set_confirmed_time(clock.read_confirmed_time_s());
         // Every node has replicas as peers, so only those need to pass a notice on.
         let is_announced = is_replica || !matches!(input, RecorderInput::Trigger { is_from_peer: true, .. });
-        if let Some(trigger) = recorder.record_input(input).filter(|_| is_announced) {
-            notices.announce_trigger(trigger);
+        if let Some(announcement) = recorder.record_input(input).filter(|_| is_announced) {
+            notices.announce_trigger(announcement);
         }
         for (kind, cause) in recorder.list_alarms() {
             // The drain's alarm lasts until the backlog is short again.
@@ -331,9 +336,9 @@ impl Telemetry {
     }
 
     /// Saves the recording around an alarm. It does not block.
-    pub fn trigger_incident(&self, severity: Severity, cause: String) {
+    pub fn trigger_incident(&self, RaisedAlarm { severity, cause, loops }: RaisedAlarm) {
         let trigger = Trigger { severity, cause, time_s: self.notices.read_time_s() };
-        let input = RecorderInput::Trigger { trigger, is_from_peer: false };
+        let input = RecorderInput::Trigger { trigger, loops, is_from_peer: false };
         _ = self.recorder.as_ref().map(|recorder| recorder.try_send(input));
     }
 
