@@ -11,6 +11,8 @@ mod changes;
 mod commands;
 #[path = "deployment/controllers.rs"]
 mod controllers;
+#[path = "deployment/dashboard.rs"]
+mod dashboard;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
 #[path = "deployment/device_pairs.rs"]

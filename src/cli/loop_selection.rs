@@ -23,7 +23,9 @@ impl LoopSelection {
         let mut loops = self.loops.iter().map(|text| configuration.find_loop(text)).collect::<Result<BTreeSet<_>>>()?;
         for name in &self.sites {
             let site = configuration.sites.iter().find(|site| site.name == *name || site.id == *name);
-            loops.extend(&site.with_context(|| format!("the site {name:?} is not in {}", configuration.path.display()))?.loops);
+            loops.extend(
+                &site.with_context(|| format!("the site {name:?} is not in {}", configuration.path.display()))?.loops,
+            );
         }
         Ok(loops)
     }

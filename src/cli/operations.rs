@@ -81,7 +81,11 @@ pub struct MergeArguments {
     recording: RecordingArguments,
 }
 
-fn format_status(mut status: FleetStatus, configuration: &Configuration, arguments: &StatusArguments) -> Result<String> {
+fn format_status(
+    mut status: FleetStatus,
+    configuration: &Configuration,
+    arguments: &StatusArguments,
+) -> Result<String> {
     let loops = arguments.selection.select_loops(configuration)?;
     status.loops.retain(|status| loops.is_empty() || loops.contains(&status.id));
     Ok(match arguments.all || !loops.is_empty() {

@@ -41,9 +41,11 @@ impl Format {
     pub fn new(configuration: &Configuration) -> Self {
         let (cluster, settings) = (&configuration.cluster, &configuration.telemetry);
         let (program, period_ns) = (&cluster.program, cluster.settings.timing.period_ns);
-        let (all_columns, fast_columns) = (program.list_columns(), settings.list_fast_columns(program).unwrap_or_default());
+        let (all_columns, fast_columns) =
+            (program.list_columns(), settings.list_fast_columns(program).unwrap_or_default());
         let has_fast_tier = settings.budget_mib != Some(0) && settings.rate_hz > 1 && !fast_columns.is_empty();
-        let tiers = [(Tier::Fast, &fast_columns, has_fast_tier), (Tier::Slow, &all_columns, settings.budget_mib != Some(0))];
+        let tiers =
+            [(Tier::Fast, &fast_columns, has_fast_tier), (Tier::Slow, &all_columns, settings.budget_mib != Some(0))];
         let layouts = tiers.into_iter().filter(|tier| tier.2).map(|(tier, columns, _)| {
             let column_names = columns.iter().map(|&column| program.describe_column(column).0).collect();
             (tier, Layout { cluster_id: cluster.id, column_names }.into())
@@ -53,7 +55,10 @@ impl Format {
         Self {
             period_ns,
             layouts: layouts.collect(),
-            fast_indexes: fast_columns.iter().filter_map(|column| all_columns.iter().position(|it| it == column)).collect(),
+            fast_indexes: fast_columns
+                .iter()
+                .filter_map(|column| all_columns.iter().position(|it| it == column))
+                .collect(),
             plan: SamplePlan { rate_hz, fast_columns, all_columns }.into(),
         }
     }

@@ -30,7 +30,8 @@ pub struct Rate {
 impl Rate {
     /// Returns the first period after `period` that has a row.
     fn find_next_period(self, period: Period, period_ns: Time) -> Period {
-        let [rate_hz, interval, period_ns] = [self.rate_hz.into(), Time::from(self.interval_s) * SECOND, period_ns].map(i128::from);
+        let [rate_hz, interval, period_ns] =
+            [self.rate_hz.into(), Time::from(self.interval_s) * SECOND, period_ns].map(i128::from);
         let row_index = (i128::from(period) * period_ns * rate_hz).div_euclid(interval) + 1;
         -(-row_index * interval).div_euclid(rate_hz * period_ns) as Period
     }
@@ -102,8 +103,13 @@ struct Fetcher<'a> {
 
 impl Fetcher<'_> {
     /// Returns the valid responses. Equal ones are decoded once, so the second item has the series of each different one.
-    fn collect_responses(&self, request: &SamplesRequest, replicas: &[NodeId]) -> Vec<(SamplesResponse, std::sync::Arc<Vec<Series>>)> {
-        let is_excluded = |id: &NodeId| self.summary.lock().failures.get(id).is_some_and(|it| it.1.elapsed() < EXCLUSION_DURATION);
+    fn collect_responses(
+        &self,
+        request: &SamplesRequest,
+        replicas: &[NodeId],
+    ) -> Vec<(SamplesResponse, std::sync::Arc<Vec<Series>>)> {
+        let is_excluded =
+            |id: &NodeId| self.summary.lock().failures.get(id).is_some_and(|it| it.1.elapsed() < EXCLUSION_DURATION);
         let (excluded, preferred): (Vec<NodeId>, Vec<_>) = replicas.iter().copied().partition(is_excluded);
         let mut valid = Vec::<(SamplesResponse, std::sync::Arc<Vec<Series>>)>::new();
         // A replica that has failed before is asked again only if it is needed.
@@ -111,15 +117,20 @@ impl Fetcher<'_> {
             if valid.len() >= QUORUM_SIZE || node_ids.is_empty() {
                 continue;
             }
-            for (&node_id, result) in node_ids.iter().zip(map_in_parallel(&node_ids, node_ids.len(), |&id| (self.send_request)(id, request))) {
+            for (&node_id, result) in
+                node_ids.iter().zip(map_in_parallel(&node_ids, node_ids.len(), |&id| (self.send_request)(id, request)))
+            {
                 let result = result.and_then(|response| {
                     let equal = valid.iter().find(|(other, _)| other.series == response.series);
-                    let series = equal.map_or_else(|| decode_response(request, &response).map(Into::into), |it| Ok(it.1.clone()))?;
+                    let series = equal
+                        .map_or_else(|| decode_response(request, &response).map(Into::into), |it| Ok(it.1.clone()))?;
                     Ok((response, series))
                 });
                 match result {
                     Ok(entry) => valid.push(entry),
-                    Err(error) => _ = self.summary.lock().failures.insert(node_id, (format!("{error:#}"), Instant::now())),
+                    Err(error) => {
+                        _ = self.summary.lock().failures.insert(node_id, (format!("{error:#}"), Instant::now()))
+                    }
                 }
             }
         }
@@ -147,7 +158,10 @@ impl Fetcher<'_> {
                 merge_series(columns.len(), &claims)
             }
         };
-        Ok(((0..request.loops.len()).map(merge_loop).collect(), find_next_slot(responses.iter().map(|(response, _)| response))))
+        Ok((
+            (0..request.loops.len()).map(merge_loop).collect(),
+            find_next_slot(responses.iter().map(|(response, _)| response)),
+        ))
     }
 
     /// Stops when `visit_window` returns false.
@@ -162,10 +176,13 @@ impl Fetcher<'_> {
         let slot_count = (count_max / loops.len()).max(1) as i64;
         let (mut slot, end_slot) = (interval.start / SLOT_DURATION, (interval.end - 1) / SLOT_DURATION + 1);
         while slot < end_slot {
-            let starts = (slot..end_slot).step_by(slot_count as usize).take((CONCURRENT_REQUEST_COUNT / groups.len()).max(1));
+            let starts =
+                (slot..end_slot).step_by(slot_count as usize).take((CONCURRENT_REQUEST_COUNT / groups.len()).max(1));
             let ranges = starts.map(|start| start..(start + slot_count).min(end_slot));
             let jobs = Vec::from_iter(ranges.flat_map(|slots| groups.iter().map(move |group| (group, slots.clone()))));
-            let results = map_in_parallel(&jobs, CONCURRENT_REQUEST_COUNT, |(group, slots)| self.fetch_group(group, slots.clone()));
+            let results = map_in_parallel(&jobs, CONCURRENT_REQUEST_COUNT, |(group, slots)| {
+                self.fetch_group(group, slots.clone())
+            });
             let mut results = results.into_iter();
             for jobs in jobs.chunks(groups.len()) {
                 let (mut series, mut next_slot) = (vec![Series::new(0); loops.len()], end_slot);
@@ -197,7 +214,8 @@ impl Export {
                     continue;
                 }
                 // The first sample, or one with another offset or period, can be due at another time.
-                let has_same_grid = |last: Stamp| (last.utc_offset, last.period_ns) == (stamp.utc_offset, stamp.period_ns);
+                let has_same_grid =
+                    |last: Stamp| (last.utc_offset, last.period_ns) == (stamp.utc_offset, stamp.period_ns);
                 let gap_start = progress.due_at.and_then(|due_at| match progress.stamp.map(has_same_grid) {
                     Some(true) => Some(due_at),
                     Some(false) => Some(due_at).filter(|_| rate.find_next_time(due_at - 1, stamp) < stamp.time),
@@ -221,10 +239,14 @@ impl Export {
         output: &mut dyn Write,
         mut report_progress: impl FnMut(f64),
     ) -> (ExportSummary, Result<()>) {
-        let (fetcher, mut counts) = (Fetcher { export: self, send_request, summary: Mutex::default() }, ExportSummary::default());
+        let (fetcher, mut counts) =
+            (Fetcher { export: self, send_request, summary: Mutex::default() }, ExportSummary::default());
         let result = std::thread::scope(|scope| {
             let (column_count, Range { start, end }) = (self.columns.len(), self.interval.clone());
-            ensure!((1..=COLUMN_COUNT_MAX).contains(&column_count), "there are {column_count} channels, expected 1 to {COLUMN_COUNT_MAX}");
+            ensure!(
+                (1..=COLUMN_COUNT_MAX).contains(&column_count),
+                "there are {column_count} channels, expected 1 to {COLUMN_COUNT_MAX}"
+            );
             ensure!(!self.loops.is_empty() && 0 <= start && start < end, "the export has no loop or no time");
             let ((sender, windows), fetcher) = (sync_channel(CONCURRENT_REQUEST_COUNT), &fetcher);
             let fetching = scope.spawn(move || fetcher.fetch_windows(|window| sender.send(window).is_ok()));

@@ -125,7 +125,8 @@ mod tests {
         let columns = ["=1+1", "a;\"b\""].map(|name| OutputColumn { name: name.into(), is_measured: true });
         let format_rows = |format, period_ns| {
             let mut bytes = Vec::new();
-            let mut writer = RowWriter::start_output(&mut bytes, (format, period_ns), ["@x,y/0"].into_iter(), &columns).unwrap();
+            let mut writer =
+                RowWriter::start_output(&mut bytes, (format, period_ns), ["@x,y/0"].into_iter(), &columns).unwrap();
             writer.write_row(SECOND + 18_500_000, 0, Some((&[1.5, f32::NAN].map(f32::to_bits), true))).unwrap();
             drop(writer);
             String::from_utf8(bytes).unwrap()

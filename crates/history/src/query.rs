@@ -54,7 +54,8 @@ impl SamplesRequest {
 
     /// Returns the limit of a request's loop count times its slot count.
     pub fn get_loop_slot_count_max(column_count: usize, rate_hz: u32) -> usize {
-        (WORD_COUNT_MAX / ((STAMP_WIDTH + column_count) * Self::get_slot_row_count_max(rate_hz))).min(LOOP_SLOT_COUNT_MAX)
+        (WORD_COUNT_MAX / ((STAMP_WIDTH + column_count) * Self::get_slot_row_count_max(rate_hz)))
+            .min(LOOP_SLOT_COUNT_MAX)
     }
 
     fn check_limits(&self) -> Result<()> {
@@ -62,7 +63,10 @@ impl SamplesRequest {
         ensure!((1..=rate_max_hz).contains(rate_hz), "rate_hz is {rate_hz}, expected 1 to {rate_max_hz}");
         ensure!(loops.is_sorted_by(|left, right| left < right), "the loop ids are not ascending");
         let column_count = self.column_names.len();
-        ensure!(column_count <= COLUMN_COUNT_MAX, "the request has {column_count} columns, expected at most {COLUMN_COUNT_MAX}");
+        ensure!(
+            column_count <= COLUMN_COUNT_MAX,
+            "the request has {column_count} columns, expected at most {COLUMN_COUNT_MAX}"
+        );
         let count = (slots.end.saturating_sub(slots.start) as usize).saturating_mul(loops.len());
         let count_max = Self::get_loop_slot_count_max(column_count, *rate_hz);
         ensure!((1..=count_max).contains(&count), "the request has {count} slots of loops, expected 1 to {count_max}");
@@ -103,7 +107,8 @@ impl<'a> Query<'a> {
         for row in stored.list_rows() {
             let stamp = Stamp::read_from(row);
             if is_sample_period(stamp.get_period(), stamp.period_ns, self.request.rate_hz) {
-                let read_value = |index: &Option<usize>| index.map_or(f32::NAN, |it| f32::from_bits(row[STAMP_WIDTH + it]));
+                let read_value =
+                    |index: &Option<usize>| index.map_or(f32::NAN, |it| f32::from_bits(row[STAMP_WIDTH + it]));
                 series.push_row(stamp, columns.iter().map(read_value));
             }
         }
@@ -124,7 +129,9 @@ impl<'a> Query<'a> {
             let log_error = |error: &anyhow::Error| tracing::debug!("skipping a part of {}: {error:#}", path.display());
             let is_covered = self.note_slots(first_slot..first_slot + HOUR_SLOT_COUNT);
             let reader = is_covered.then(|| SegmentReader::open_file(&path).inspect_err(log_error).ok()).flatten();
-            let Some(mut reader) = reader.filter(|reader| reader.layout.cluster_id == self.cluster_id) else { continue };
+            let Some(mut reader) = reader.filter(|reader| reader.layout.cluster_id == self.cluster_id) else {
+                continue;
+            };
             let columns = self.find_columns(&reader.layout);
             while let Some(batch) = reader.find_next_batch() {
                 if self.note_slots(batch.get_slot()..batch.get_slot().saturating_add(1)) {

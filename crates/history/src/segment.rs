@@ -90,7 +90,8 @@ impl Header {
     }
 
     fn encode_with(key: i64, value: u64, contents: &[u8]) -> Vec<u8> {
-        let mut header = Self { key: key.into(), value: value.into(), size: (contents.len() as u32).into(), checksum: 0.into() };
+        let mut header =
+            Self { key: key.into(), value: value.into(), size: (contents.len() as u32).into(), checksum: 0.into() };
         header.checksum = header.compute_checksum(contents).into();
         [header.as_bytes(), contents].concat()
     }
@@ -99,7 +100,11 @@ impl Header {
 impl Layout {
     /// Returns the start of a file.
     pub fn encode_bytes(&self) -> Vec<u8> {
-        Header::encode_with(i64::from_le_bytes(MAGIC), VERSION.into(), &serde_json::to_vec(self).expect("it has no map"))
+        Header::encode_with(
+            i64::from_le_bytes(MAGIC),
+            VERSION.into(),
+            &serde_json::to_vec(self).expect("it has no map"),
+        )
     }
 }
 
@@ -222,7 +227,8 @@ impl SegmentReader {
         let (mut offset, mut results) = (batch.directory_offset + directory.len() as u64, Vec::new());
         for DirectoryEntry { loop_id, size } in entries {
             if loops.binary_search(&loop_id.get()).is_ok() {
-                let decode_series = |bytes: Vec<u8>| Series::decode_bytes(&bytes, self.layout.column_names.len(), ROW_COUNT_MAX);
+                let decode_series =
+                    |bytes: Vec<u8>| Series::decode_bytes(&bytes, self.layout.column_names.len(), ROW_COUNT_MAX);
                 results.push((loop_id.get(), self.read_bytes(offset, (*size).into()).and_then(decode_series)));
             }
             offset += u64::from(*size);

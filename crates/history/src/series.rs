@@ -99,7 +99,9 @@ impl Series {
                 }
             }
         }
-        CONTEXTS.with_borrow_mut(|(compressor, _)| compressor.compress(&planes)).expect("the buffer has the bound's size")
+        CONTEXTS
+            .with_borrow_mut(|(compressor, _)| compressor.compress(&planes))
+            .expect("the buffer has the bound's size")
     }
 
     /// Fails unless `bytes` are intact and have at most `row_count_max` rows.

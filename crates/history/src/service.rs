@@ -72,7 +72,8 @@ impl Sampler {
         if self.formats.is_empty() || !Arc::ptr_eq(&configuration, &self.configuration) {
             self.formats.extend(Some(Format::new(&configuration)).filter(|format| self.formats.last() != Some(format)));
             self.formats.drain(..self.formats.len().saturating_sub(2));
-            (self.loop_count, self.configuration) = (configuration.cluster.count_loops_of(history.node_id), configuration);
+            (self.loop_count, self.configuration) =
+                (configuration.cluster.count_loops_of(history.node_id), configuration);
         }
         let (plan, mut collector) = (&self.formats[self.formats.len() - 1].plan, history.collector.lock());
         history.queues.take_samples(&mut self.spare, (plan, self.loop_count, QUEUE_DURATION_S), |buffer| {

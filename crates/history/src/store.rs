@@ -96,7 +96,10 @@ impl Store {
                 self.has_deleted_early = true;
                 if slow.size > fast.size || fast.hour_count == 0 { Tier::Slow } else { Tier::Fast }
             } else {
-                ensure!(!lacks_space(limits.required_reserve), "the disk is full, but for the space that is reserved for checkpoints");
+                ensure!(
+                    !lacks_space(limits.required_reserve),
+                    "the disk is full, but for the space that is reserved for checkpoints"
+                );
                 return Ok(());
             };
             limits.available_size = limits.available_size.saturating_add(self.delete_oldest_segment(tier)?);
@@ -108,15 +111,15 @@ impl Store {
         let (header, bytes) = (batch.layout.encode_bytes(), batch.encode_bytes());
         self.refresh_sizes().with_context(|| format!("cannot list {}", self.directory.display()))?;
         let sequence = self.sizes.last_key_value().map_or(0, |(name, _)| name.sequence + 1);
-        self.open_segments.retain(|name, (_, size)| {
-            *size < limits.budget / SEGMENT_BUDGET_DIVISOR && name.sequence + 16 >= sequence
-        });
+        self.open_segments
+            .retain(|name, (_, size)| *size < limits.budget / SEGMENT_BUDGET_DIVISOR && name.sequence + 16 >= sequence);
         self.free_space((header.len() + bytes.len()) as u64, limits)?;
         let is_suitable = |name: &SegmentName, (layout, _): &mut (Arc<Layout>, u64)| {
             (name.tier, name.hour) == (batch.tier, batch.get_hour()) && *layout == batch.layout
         };
         let open = self.open_segments.extract_if(.., is_suitable).next();
-        let (name, size) = open.map_or((SegmentName { sequence, hour: batch.get_hour(), tier: batch.tier }, 0), |it| (it.0, it.1.1));
+        let (name, size) =
+            open.map_or((SegmentName { sequence, hour: batch.get_hour(), tier: batch.tier }, 0), |it| (it.0, it.1.1));
         let (path, bytes) = (name.get_path(&self.directory), if size == 0 { [header, bytes].concat() } else { bytes });
         self.sizes.remove(&name);
         let append_bytes = || {

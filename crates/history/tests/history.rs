@@ -70,7 +70,8 @@ impl Site {
         let format = Format::new(&self.configuration);
         let [first_period, end_period] = [interval_s.start, interval_s.end].map(|it| (START + it * SECOND) / PERIOD_NS);
         for replica in &mut self.replicas[replicas] {
-            for period in (first_period..end_period).filter(|&it| is_sample_period(it, PERIOD_NS, format.plan.rate_hz)) {
+            for period in (first_period..end_period).filter(|&it| is_sample_period(it, PERIOD_NS, format.plan.rate_hz))
+            {
                 let has_all_columns = is_sample_period(period, PERIOD_NS, 1);
                 for loop_id in self.loops.clone().chain(self.loops.clone()) {
                     let values = vec![compute_value(loop_id, period); format.plan.get_columns(has_all_columns).len()];
@@ -85,7 +86,8 @@ impl Site {
     }
 
     fn answer_request(&self, node_id: NodeId, request: &SamplesRequest) -> Result<SamplesResponse> {
-        let (replica, mut query) = (&self.replicas[usize::from(node_id)], Query::new(request, self.configuration.cluster.id)?);
+        let (replica, mut query) =
+            (&self.replicas[usize::from(node_id)], Query::new(request, self.configuration.cluster.id)?);
         replica.collector.list_batches().for_each(|batch| query.add_batch(batch));
         query.add_segments(&replica.directory).map(|()| query.create_response())
     }
@@ -147,13 +149,21 @@ fn each_rate_exports_the_values_of_its_periods_in_the_order_of_time() {
         for (index, row) in rows.iter().enumerate() {
             let period = (3_595_000 + (index / 2 * 1000).div_ceil(rate_hz as usize) as Period + 1) / 2;
             let (time_ms, loop_id) = (2 * period, index as LoopId % 2);
-            let time = format!("{:02}:{:02}:{:06.3}", 8 + time_ms / 3_600_000, time_ms / 60_000 % 60, (time_ms % 60_000) as f64 / 1e3);
+            let time = format!(
+                "{:02}:{:02}:{:06.3}",
+                8 + time_ms / 3_600_000,
+                time_ms / 60_000 % 60,
+                (time_ms % 60_000) as f64 / 1e3
+            );
             assert_eq!(*row, format!("{time}Z,a/{loop_id},{:?},ok", compute_value(loop_id, period)));
         }
     }
     let export = Export { rate: Rate { rate_hz: 1, interval_s: 10 }, ..site.create_export(1, 3591..3625) };
     let rows = run_export(&export, &|id, request| site.answer_request(id, request)).0;
-    assert_eq!(Vec::from_iter(rows.iter().step_by(2).map(|row| &row[3..])), ["00:00.000Z,a/0,0.0,ok", "00:10.000Z,a/0,0.0,ok", "00:20.000Z,a/0,,gap"]);
+    assert_eq!(
+        Vec::from_iter(rows.iter().step_by(2).map(|row| &row[3..])),
+        ["00:00.000Z,a/0,0.0,ok", "00:10.000Z,a/0,0.0,ok", "00:20.000Z,a/0,,gap"]
+    );
 }
 
 #[test]
@@ -212,7 +222,8 @@ fn two_answers_leave_the_gaps_uncertain_and_one_is_an_error() {
     let mut site = Site::new(1);
     site.run_replicas(0..4, 0..2).unwrap();
     let (site, export) = (&site, site.create_export(1, 0..2));
-    let answer_below = |end| move |id, request: &_| if id < end { site.answer_request(id, request) } else { bail!("refused") };
+    let answer_below =
+        |end| move |id, request: &_| if id < end { site.answer_request(id, request) } else { bail!("refused") };
     let (rows, summary) = run_export(&export, &answer_below(2));
     assert!(rows.len() == 2 && summary.has_uncertain_gaps);
     let mut bytes = Vec::new();
@@ -264,7 +275,10 @@ fn a_torn_or_damaged_file_gives_no_false_sample_and_costs_no_earlier_or_later_fi
             assert!(rows.iter().all(|row| intact.contains(row)) && rows.ends_with(&intact[60..]), "byte {index}");
             rows.len()
         });
-        assert!(counts.iter().all(|&count| count >= counts[0]) && counts[0] >= previous_count, "byte {index}: {counts:?}");
+        assert!(
+            counts.iter().all(|&count| count >= counts[0]) && counts[0] >= previous_count,
+            "byte {index}: {counts:?}"
+        );
         previous_count = counts[0];
     }
     assert_eq!(previous_count, 70);
@@ -273,7 +287,9 @@ fn a_torn_or_damaged_file_gives_no_false_sample_and_costs_no_earlier_or_later_fi
 #[test]
 fn the_files_of_version_1_stay_readable_and_those_of_another_cluster_are_ignored() {
     let mut site = Site::new(2);
-    site.replicas.iter_mut().for_each(|it| it.directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version-1").into());
+    site.replicas
+        .iter_mut()
+        .for_each(|it| it.directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version-1").into());
     assert_eq!(site.export_rows(60, 9..11).len(), 2);
     std::sync::Arc::make_mut(&mut site.configuration.cluster).id = [1; _];
     assert_eq!(site.export_rows(1, 9..11)[3], "08:00:10.000Z,a/1,1000.0,ok");
@@ -285,13 +301,23 @@ fn a_loop_or_a_channel_that_is_added_later_has_no_earlier_values() {
     let mut site = Site::new(3);
     site.loops = 0..2;
     site.run_replicas(0..4, 0..1).unwrap();
-    let text = site.configuration.text.replacen("\n[", "\n[telemetry]\nrate_hz = 2\nfast_channels = ['hydrogen', 'frequency']\n[", 1);
+    let text = site.configuration.text.replacen(
+        "\n[",
+        "\n[telemetry]\nrate_hz = 2\nfast_channels = ['hydrogen', 'frequency']\n[",
+        1,
+    );
     (site.configuration, site.loops) = (site.configuration.parse_revision(&text).unwrap(), 1..3);
     site.run_replicas(0..4, 1..2).unwrap();
     let mut export = site.create_export(2, 0..2);
     export.columns.push(OutputColumn { name: "hydrogen".into(), is_measured: true });
     let rows = run_export(&export, &|id, request| site.answer_request(id, request)).0;
-    let expected = ["0.000Z,a/1,1000.0,,stale", "0.000Z,a/2,,,gap", "0.500Z,a/1,1250.0,,stale", "1.000Z,a/1,1000.0,1000.0,ok", "1.000Z,a/2,2000.0,2000.0,ok"];
+    let expected = [
+        "0.000Z,a/1,1000.0,,stale",
+        "0.000Z,a/2,,,gap",
+        "0.500Z,a/1,1250.0,,stale",
+        "1.000Z,a/1,1000.0,1000.0,ok",
+        "1.000Z,a/2,2000.0,2000.0,ok",
+    ];
     assert_eq!(Vec::from_iter(rows[..5].iter().map(|row| &row[7..])), expected);
 }
 
@@ -346,7 +372,8 @@ fn a_full_disk_costs_old_files_and_the_newest_minute_waits_in_memory() {
 
 #[test]
 fn a_request_beyond_the_limits_is_refused() {
-    let (site, request) = (Site::new(1), SamplesRequest { loops: vec![0], column_names: vec!["a".into()], rate_hz: 60, slots: 0..1 });
+    let (site, request) =
+        (Site::new(1), SamplesRequest { loops: vec![0], column_names: vec!["a".into()], rate_hz: 60, slots: 0..1 });
     assert!(site.answer_request(0, &request).is_ok());
     for request in [
         SamplesRequest { slots: i64::MIN..i64::MAX, ..request.clone() },

@@ -30,11 +30,16 @@ impl Announcement {
     /// A device node tells all its peers. A replica tells the nodes of the sites in question, or only the other replicas.
     fn list_recipients(&self, configuration: &Configuration, node_id: NodeId) -> Vec<NodeId> {
         let cluster = &configuration.cluster;
-        let site_ids = BTreeSet::from_iter(self.loops.iter().filter_map(|&id| Some(cluster.get_sites().find_name(id)?.site_id)));
+        let site_ids =
+            BTreeSet::from_iter(self.loops.iter().filter_map(|&id| Some(cluster.get_sites().find_name(id)?.site_id)));
         let mut involved = BTreeSet::new();
         for shard in cluster.get_shards_of(node_id) {
             let is_involved = |device: &&quorumloop_engine::Device| {
-                device.loops.clone().find_map(|id| cluster.get_sites().find_name(id)).is_some_and(|name| site_ids.contains(name.site_id))
+                device
+                    .loops
+                    .clone()
+                    .find_map(|id| cluster.get_sites().find_name(id))
+                    .is_some_and(|name| site_ids.contains(name.site_id))
             };
             let devices = shard.devices.iter().filter(is_involved);
             involved.extend(devices.flat_map(|device| device.get_nodes().chain(shard.replicas.iter().copied())));
@@ -62,10 +67,17 @@ struct Recipient {
 pub struct NoticeQueue(BTreeMap<NodeId, Recipient>);
 
 impl NoticeQueue {
-    pub fn add_announcement(&mut self, announcement: Announcement, configuration: &Configuration, node_id: NodeId, now: Instant) {
+    pub fn add_announcement(
+        &mut self,
+        announcement: Announcement,
+        configuration: &Configuration,
+        node_id: NodeId,
+        now: Instant,
+    ) {
         let (Trigger { severity, time_s, .. }, announcement) = (announcement.trigger.clone(), Arc::new(announcement));
         for peer in announcement.list_recipients(configuration, node_id) {
-            let create_recipient = || Recipient { pending: VecDeque::new(), last: (severity, i64::MIN), due_at: now, has_failed: false };
+            let create_recipient =
+                || Recipient { pending: VecDeque::new(), last: (severity, i64::MIN), due_at: now, has_failed: false };
             let recipient = self.0.entry(peer).or_insert_with(create_recipient);
             if announcement.is_new || time_s != recipient.last.1 || severity > recipient.last.0 {
                 recipient.pending.truncate(PENDING_NOTICE_COUNT_MAX - 1);
@@ -119,7 +131,9 @@ mod tests {
             delay_bound_us: 2000.0,
             loop_count: 1,
             replicas: (1..5).map(|index| format!("127.0.0.{index}")).collect(),
-            sites: (0..site_count).map(|index| [1, 2].map(|it| format!("127.{it}.{}.{}", index / 250, 1 + index % 250))).collect(),
+            sites: (0..site_count)
+                .map(|index| [1, 2].map(|it| format!("127.{it}.{}.{}", index / 250, 1 + index % 250)))
+                .collect(),
         };
         create_deployment(tempfile::tempdir().unwrap().path(), &parameters, &registry).unwrap()
     }
@@ -141,7 +155,10 @@ mod tests {
             queue.add_announcement(create_announcement(1, loops, is_new), &configuration, replica, now);
             let attempts = queue.list_attempts(now);
             attempts.iter().for_each(|(peer, notices)| queue.note_attempt(*peer, notices.len(), now));
-            assert_eq!(Vec::from_iter(attempts.iter().map(|it| &*configuration.get_node(it.0).name)).join(" "), expected);
+            assert_eq!(
+                Vec::from_iter(attempts.iter().map(|it| &*configuration.get_node(it.0).name)).join(" "),
+                expected
+            );
         }
     }
 
@@ -154,14 +171,21 @@ mod tests {
         for round in 0..120 {
             let now = start + Duration::from_millis(500) * round;
             if round % 4 == 0 {
-                queue.add_announcement(create_announcement(round.into(), (0..1000).collect(), true), &configuration, replica, now);
+                queue.add_announcement(
+                    create_announcement(round.into(), (0..1000).collect(), true),
+                    &configuration,
+                    replica,
+                    now,
+                );
             }
             let attempts = queue.list_attempts(now);
             let failing = Vec::from_iter(attempts.iter().map(|it| it.0).filter(|&peer| peer < first_reachable));
             assert_eq!(attempts.len() - failing.len(), if round % 4 == 0 { 200 } else { 0 });
             assert_eq!(failing.len(), if round == 0 { 1803 } else { RETRY_COUNT_MAX });
             tried_peers.extend(failing.into_iter().filter(|_| round > 0));
-            attempts.iter().for_each(|(peer, it)| queue.note_attempt(*peer, if *peer < first_reachable { 0 } else { it.len() }, now));
+            attempts.iter().for_each(|(peer, it)| {
+                queue.note_attempt(*peer, if *peer < first_reachable { 0 } else { it.len() }, now)
+            });
         }
         assert_eq!(tried_peers.len(), 1803);
         assert_eq!(queue.drop_expired_notices(start + 2 * RETRY_DURATION).len(), 1803);

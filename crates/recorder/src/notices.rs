@@ -76,7 +76,13 @@ fn get_signed_bytes(cluster_id: &ClusterId, (trigger, loops): (&Trigger, &[LoopI
 }
 
 impl Notice {
-    fn new(mut trigger: Trigger, loops: Vec<LoopId>, signer: Option<NodeId>, clock_node: NodeId, keyring: &Keyring) -> Self {
+    fn new(
+        mut trigger: Trigger,
+        loops: Vec<LoopId>,
+        signer: Option<NodeId>,
+        clock_node: NodeId,
+        keyring: &Keyring,
+    ) -> Self {
         trigger.cause = trigger.cause.chars().filter(|letter| !letter.is_control()).take(CAUSE_LENGTH_MAX).collect();
         Self {
             signature: keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, (&trigger, &loops), clock_node)),
@@ -100,7 +106,8 @@ impl Notice {
             (0..=latest_s).contains(&time_s),
             "the time is {time_s}, expected at most {latest_s}: the node has not joined the timeline"
         );
-        let signed_bytes = get_signed_bytes(&configuration.cluster.id, (&self.trigger, &self.loops), self.signer.unwrap_or(recipient));
+        let signed_bytes =
+            get_signed_bytes(&configuration.cluster.id, (&self.trigger, &self.loops), self.signer.unwrap_or(recipient));
         let is_signed = VerifyingKey::new(0, public_key)?.verify_signature(&signed_bytes, &self.signature);
         ensure!(is_signed, "the signature does not verify: the key or cluster_id differs");
         Ok(())
@@ -150,7 +157,9 @@ impl NoticeExchange {
         let mut state = self.lock_state();
         let sites = state.configuration.cluster.get_sites();
         let mut site_ids = HashSet::new();
-        announcement.loops.retain(|&loop_id| sites.find_name(loop_id).is_some_and(|name| site_ids.insert(name.site_id)));
+        announcement
+            .loops
+            .retain(|&loop_id| sites.find_name(loop_id).is_some_and(|name| site_ids.insert(name.site_id)));
         state.announcements.push(announcement);
     }
 
@@ -173,10 +182,13 @@ impl NoticeExchange {
         notice.verify_notice(&configuration, clock.0.get_id(), clock.read_time_s() + shift_s)?;
         notice.trigger.time_s -= shift_s;
         match notice.signer.map(|signer| configuration.get_node(signer)) {
-            Some(signer) if signer.kind == NodeKind::Replica => notice.trigger.severity = notice.trigger.severity.min(Severity::Major),
+            Some(signer) if signer.kind == NodeKind::Replica => {
+                notice.trigger.severity = notice.trigger.severity.min(Severity::Major)
+            }
             // A device node speaks only for its own site.
             Some(signer) => {
-                let sites = configuration.sites.iter().filter(|site| site.to_device().get_nodes().any(|id| id == signer.id));
+                let sites =
+                    configuration.sites.iter().filter(|site| site.to_device().get_nodes().any(|id| id == signer.id));
                 notice.loops = sites.map(|site| site.loops[0]).collect();
             }
             None => notice.loops.clear(),
@@ -202,7 +214,9 @@ fn send_notices(state: &Weak<Mutex<State>>, clock: &RecordingClock) {
         let configuration = exchange.lock_state().configuration.clone();
         let announcements = std::mem::take(&mut exchange.lock_state().announcements);
         drop(exchange);
-        announcements.into_iter().for_each(|it| queue.add_announcement(it, &configuration, keyring.node_id, Instant::now()));
+        announcements
+            .into_iter()
+            .for_each(|it| queue.add_announcement(it, &configuration, keyring.node_id, Instant::now()));
         let count_accepted = |(peer, announcements): &(NodeId, Vec<Arc<Announcement>>)| {
             let Some(node) = configuration.find_node(*peer) else { return announcements.len() };
             let is_accepted = |announcement: &&Arc<Announcement>| {
@@ -216,7 +230,11 @@ fn send_notices(state: &Weak<Mutex<State>>, clock: &RecordingClock) {
         };
         let attempts = queue.list_attempts(Instant::now());
         // Concurrently, so that the timeout of an unreachable peer delays the others only once.
-        let counts = if attempts.is_empty() { Vec::new() } else { map_in_parallel(&attempts, REQUEST_THREAD_COUNT, count_accepted) };
+        let counts = if attempts.is_empty() {
+            Vec::new()
+        } else {
+            map_in_parallel(&attempts, REQUEST_THREAD_COUNT, count_accepted)
+        };
         attempts.iter().zip(counts).for_each(|((peer, _), count)| queue.note_attempt(*peer, count, Instant::now()));
         let expired = queue.drop_expired_notices(Instant::now());
         if let Some(NodeConfiguration { name, .. }) = expired.iter().find_map(|&peer| configuration.find_node(peer)) {

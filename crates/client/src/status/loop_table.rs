@@ -24,11 +24,13 @@ pub(super) fn format_values<'a>(
 ) -> String {
     let loop_count = loops.len();
     let values = Vec::from_iter(loops.filter_map(|status| status.values.get(&column.name).copied()));
-    let (Some(minimum), Some(maximum)) = (values.iter().copied().reduce(f32::min), values.iter().copied().reduce(f32::max))
+    let (Some(minimum), Some(maximum)) =
+        (values.iter().copied().reduce(f32::min), values.iter().copied().reduce(f32::max))
     else {
         return "-".into();
     };
-    let format_value = |value| names.find_name(&column.name, value).map_or_else(|| format_number(value.into()), String::from);
+    let format_value =
+        |value| names.find_name(&column.name, value).map_or_else(|| format_number(value.into()), String::from);
     let text = match [minimum, maximum].map(format_value) {
         _ if column.is_additive => format_number(values.iter().copied().map(f64::from).sum()),
         [minimum, maximum] if minimum == maximum => minimum,
@@ -58,7 +60,8 @@ impl FleetStatus {
         let has_one_command = loops.iter().all(|status| status.command_index == first.command_index);
         let commands = self.find_commands(first).filter(|_| has_one_command);
         let mut notes = Vec::new();
-        let operator_trip_count = loops.iter().filter(|it| self.find_commands(it).is_some_and(|it| it.is_tripped)).count();
+        let operator_trip_count =
+            loops.iter().filter(|it| self.find_commands(it).is_some_and(|it| it.is_tripped)).count();
         match operator_trip_count {
             0 => {}
             count if count == loops.len() => notes.push("by an operator, until `quorumloop reset`".into()),
@@ -72,7 +75,8 @@ impl FleetStatus {
             (minimum, maximum) => format!("{subject}may reconnect in {minimum} to {maximum} s"),
         }));
         notes.extend(commands.iter().flat_map(|commands| commands.list_notes(names)));
-        let command = commands.map_or(if has_one_command { "-" } else { "various" }.into(), |it| it.format_command(names));
+        let command =
+            commands.map_or(if has_one_command { "-" } else { "various" }.into(), |it| it.format_command(names));
         let state = if first.find_fault_rank().is_some() { first.state.to_uppercase() } else { first.state.clone() };
         let values = self.columns.iter().map(|column| format_values(column, loops.iter().copied(), names));
         [format_names(loops), state].into_iter().chain(values).chain([command, notes.join("; ")]).collect()
@@ -100,7 +104,6 @@ impl FleetStatus {
         }
         Ok(())
     }
-
 }
 
 #[cfg(test)]

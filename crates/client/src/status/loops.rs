@@ -43,7 +43,8 @@ fn find_agreed_sample<'a>(
     // A correct replica has fewer, so the search stays short whatever a faulty one sends.
     let list_samples = |samples: &'a [LoopSample]| samples.iter().take(8);
     let is_agreed = |&(columns, sample): &(&[ColumnReport], &LoopSample)| {
-        let supporters = claims.iter().filter(|claim| list_samples(claim.1).any(|it| it == sample) && claim.0 == columns);
+        let supporters =
+            claims.iter().filter(|claim| list_samples(claim.1).any(|it| it == sample) && claim.0 == columns);
         supporters.count() >= WEAK_QUORUM_SIZE
     };
     let samples = claims.iter().flat_map(|&(columns, samples)| list_samples(samples).map(move |it| (columns, it)));
@@ -63,7 +64,8 @@ impl FleetStatus {
             let claims = replicas.filter_map(|report| Some((&report.columns[..], &report.samples.get(&loop_id)?[..])));
             let (columns, sample) = find_agreed_sample(&Vec::from_iter(claims)).unzip();
             let actuators = site.get_actuators().filter_map(find_report);
-            let is_controlled = actuators.map(|report| report.uncontrolled_loops.binary_search(&loop_id).is_err()).max();
+            let is_controlled =
+                actuators.map(|report| report.uncontrolled_loops.binary_search(&loop_id).is_err()).max();
             let is_tripped = self.tripped_loops.binary_search(&loop_id).is_ok();
             let state = match (sample.map(|sample| &*sample.state), is_controlled) {
                 _ if is_tripped => TRIPPED,

@@ -2,9 +2,9 @@
 
 mod alarms;
 mod commands;
-mod pairs;
 mod loop_table;
 mod loops;
+mod pairs;
 mod stop_hazard;
 mod table;
 mod verdict;

@@ -82,12 +82,15 @@ impl Display for FleetStatus {
         let (replicas, devices): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|node| node.kind == NodeKind::Replica);
         // With several sites, the second table represents the sensor and actuator nodes without warnings.
         let devices = devices.into_iter().filter(|node| self.sites.len() == 1 || !node.warnings.is_empty());
-        let (mut nodes, mut sites) = (Vec::from_iter(replicas.iter().copied().chain(devices)), Vec::from_iter(&self.sites));
+        let (mut nodes, mut sites) =
+            (Vec::from_iter(replicas.iter().copied().chain(devices)), Vec::from_iter(&self.sites));
         if nodes.len() > row_count_max {
             nodes.sort_by_key(|node| node.warnings.is_empty());
         }
         if sites.len() > row_count_max {
-            sites.sort_by_key(|site| (site.controlled_loop_count == Some(site.loop_count), Reverse(site.recent_missed_count)));
+            sites.sort_by_key(|site| {
+                (site.controlled_loop_count == Some(site.loop_count), Reverse(site.recent_missed_count))
+            });
         }
         let header = ["NODE", "ADDRESS", "STATE", "LOOPS", "VERSION", "WARNINGS"];
         write_first_rows(formatter, header, nodes.into_iter().map(format_node), row_count_max)?;

@@ -21,8 +21,11 @@ impl RaisedAlarm {
     /// Returns the most severe of `alarms`, with the loops of all.
     pub fn merge_alarms(alarms: impl IntoIterator<Item = Self>) -> Option<Self> {
         alarms.into_iter().reduce(|left, right| {
-            let (mut worse, other) =
-                if (left.severity, &left.cause) > (right.severity, &right.cause) { (left, right) } else { (right, left) };
+            let (mut worse, other) = if (left.severity, &left.cause) > (right.severity, &right.cause) {
+                (left, right)
+            } else {
+                (right, left)
+            };
             worse.loops.extend(other.loops);
             worse
         })

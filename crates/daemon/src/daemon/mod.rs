@@ -364,7 +364,9 @@ impl Daemon {
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
-        serve_metrics(self.metrics_listener, move || format_metrics(&configuration, &node, &observer.create_report_with_samples()))?;
+        serve_metrics(self.metrics_listener, move || {
+            format_metrics(&configuration, &node, &observer.create_report_with_samples())
+        })?;
         tracing::info!(worker_count, %metrics_address, "{name} is running at {address} with {}", runtime.policy);
         if self.is_simulated {
             tracing::info!("{name} runs the simulated plant, not real devices");

@@ -14,8 +14,7 @@ use quorumloop_files::recording::encode_entry;
 use quorumloop_history::{History, HistoryThreads};
 use quorumloop_node::{STOP_TIMEOUT, SystemHost, read_system_clock};
 use quorumloop_recorder::{
-    NoticeExchange, Recorder, RecorderInput, RecordingClock, Trigger, TriggerDetector,
-    get_cold_start_duration_max,
+    NoticeExchange, Recorder, RecorderInput, RecordingClock, Trigger, TriggerDetector, get_cold_start_duration_max,
 };
 use quorumloop_wire::{LoopId, Period, ShardId, Time};
 use std::collections::{BTreeSet, VecDeque};
@@ -307,8 +306,15 @@ impl Telemetry {
             configurations: pending_configurations,
             unsent_configuration: None,
         };
-        let mut telemetry =
-            Self { observer, notices, recorder, configurations, history_threads, is_stopping: Arc::default(), threads: Vec::new() };
+        let mut telemetry = Self {
+            observer,
+            notices,
+            recorder,
+            configurations,
+            history_threads,
+            is_stopping: Arc::default(),
+            threads: Vec::new(),
+        };
         if telemetry.recorder.is_some() {
             let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
             let recorder = Recorder::new(configuration.clone(), data_directory);

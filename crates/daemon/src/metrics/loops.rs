@@ -21,21 +21,31 @@ impl Exposition<'_> {
         indexes.truncate(READING_SERIES_COUNT_MAX / cluster.count_loops_of(self.node.id).max(1));
         let (mut readings, mut states, mut delays) = (Vec::new(), Vec::new(), Vec::new());
         // A sample outlasts the removal of its loop.
-        for (&loop_id, values) in report.readings.iter().filter(|(id, _)| cluster.get_sites().find_name(**id).is_some()) {
+        for (&loop_id, values) in report.readings.iter().filter(|(id, _)| cluster.get_sites().find_name(**id).is_some())
+        {
             for &index in indexes.iter().filter(|&&index| values[index].is_finite()) {
                 let Channel { name, unit, .. } = &channels[index];
-                readings.push((self.add_loop_labels(loop_id, [("channel", name), ("unit", unit)]), values[index].into()));
+                readings
+                    .push((self.add_loop_labels(loop_id, [("channel", name), ("unit", unit)]), values[index].into()));
             }
             if let Some(sample) = report.samples.get(&loop_id).and_then(|samples| samples.last()) {
                 states.push((self.add_loop_labels(loop_id, [("state", &sample.state)]), 1.0));
                 delays.extend(sample.reconnection_s.map(|time_s| (self.add_loop_labels(loop_id, []), time_s.into())));
             }
         }
-        self.families.add_family("reading", "The channel's agreed reading, unless it is stale. Take the replicas' median.", readings);
+        self.families.add_family(
+            "reading",
+            "The channel's agreed reading, unless it is stale. Take the replicas' median.",
+            readings,
+        );
         let help = "Channels that `reading` leaves out, because of the number of loops.";
         self.families.add_value("omitted_channels", help, (channels.len() - indexes.len()) as f64);
         self.families.add_family("loop_state", "1 for the loop's present state.", states);
-        self.families.add_family("reconnection_seconds", "What remains of the delay that ends the loop's trip.", delays);
+        self.families.add_family(
+            "reconnection_seconds",
+            "What remains of the delay that ends the loop's trip.",
+            delays,
+        );
     }
 
     pub(super) fn add_history_metrics(&mut self, report: &NodeReport) {

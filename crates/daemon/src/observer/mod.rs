@@ -327,7 +327,13 @@ impl Observer {
         NodeReport {
             shards: self.shards.iter().map(|(&id, state)| (id, report_shard(state))).collect(),
             deadlines: is_actuator.then(|| self.deadlines.summarize_deadlines(timing.period_ns, clock.monotonic)),
-            uncontrolled_loops: self.shards.values().flat_map(list_uncontrolled_loops).collect::<BTreeSet<_>>().into_iter().collect(),
+            uncontrolled_loops: self
+                .shards
+                .values()
+                .flat_map(list_uncontrolled_loops)
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
             alarms: conditions::add_condition_alarms(&self.node, alarms).list_alarms(),
             condition_masks: self.node.command_mailbox.read_condition_masks().collect(),

@@ -2,9 +2,11 @@
 
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_alarm::{Alarm, AlarmKind};
-use quorumloop_client::report::{NodeReport, SharedSettings};
+use quorumloop_client::dispatch::{CommandInForce, CommandReport, LoopCommands};
+use quorumloop_client::report::{ColumnReport, LoopSample, NodeReport, SharedSettings};
 use quorumloop_client::status::{FleetStatus, State};
 use quorumloop_configuration::Configuration;
+use quorumloop_configuration::init::DeploymentParameters;
 use quorumloop_daemon::metrics::format_metrics;
 use quorumloop_daemon::observer::Observer;
 use quorumloop_engine::{Block, Clock, Node};
@@ -339,4 +341,88 @@ fn a_loop_that_only_the_file_has_does_not_count_against_the_replicas() {
     fleet.configuration = initialize_directory(&create_blueprint(4, 1, 5)).1;
     let status = fleet.judge_fleet();
     assert_eq!((fleet.get_states(), status.is_healthy), ([State::Voting; 4], false), "{status}");
+}
+
+impl Fleet {
+    /// Gives `replica` a sample of each loop for each of `periods`, with the period as its power.
+    fn add_samples(&mut self, replica: usize, periods: std::ops::Range<i64>, state: &str) {
+        let create_sample = |period| LoopSample {
+            period,
+            state: state.into(),
+            values: vec![Some(period as f32)],
+            reconnection_s: None,
+        };
+        let report = &mut self.reports[REPLICAS[replica]];
+        report.columns = vec![ColumnReport { name: "power".into(), unit: "kW".into(), is_additive: true }];
+        report.samples =
+            self.configuration.get_loops().map(|id| (id, periods.clone().map(create_sample).collect())).collect();
+    }
+
+    fn get_first_loop(&self) -> (String, Option<f32>) {
+        let status = self.judge_fleet().loops.swap_remove(0);
+        (status.state, status.values.get("power").copied())
+    }
+}
+
+#[test]
+fn a_loop_shows_the_newest_sample_of_2_replicas_whatever_one_reports() {
+    let mut fleet = get_healthy_fleet();
+    fleet.add_samples(0, 10..13, "running");
+    assert_eq!(fleet.get_first_loop(), ("controlled".into(), None));
+    fleet.add_samples(1, 11..14, "running");
+    fleet.add_samples(2, 1..4, "standby");
+    for (periods, state) in [(1..4, "standby"), (13..100, "tripped"), (0..0, "")] {
+        fleet.add_samples(3, periods, state);
+        fleet.reports[REPLICAS[3]].columns[0].unit = "MW".into();
+        assert_eq!(fleet.get_first_loop(), ("running".into(), Some(12.0)), "{state}");
+        assert_eq!(fleet.judge_fleet().columns, fleet.reports[REPLICAS[0]].columns);
+    }
+    fleet.reports[ACTUATOR].uncontrolled_loops = vec![0];
+    assert_eq!(fleet.get_first_loop().0, "uncontrolled");
+    fleet.reports[ACTUATOR].tripped_loops = vec![0];
+    assert_eq!(fleet.get_first_loop().0, "tripped");
+}
+
+#[test]
+fn the_status_of_2000_loops_with_2000_commands_fits_a_screen_and_starts_with_the_tripped_ones() {
+    let mut fleet = get_healthy_fleet();
+    fleet.configuration =
+        initialize_directory(&DeploymentParameters { controller: "inverter".into(), ..create_blueprint(4, 1, 2000) }).1;
+    for (replica, node) in REPLICAS.into_iter().enumerate() {
+        fleet.add_samples(replica, 5..6, "running");
+        let create_report = |loop_id: u32| {
+            let in_force = CommandInForce {
+                sequence: 1,
+                effect_period: 1,
+                values: vec![loop_id as f32, 0.0, 1.0],
+                expiry_period: None,
+            };
+            let commands = LoopCommands { in_force: Some(in_force), ..LoopCommands::default() };
+            (loop_id, CommandReport { commands, is_saved: true, period: None })
+        };
+        fleet.reports[node].commands = (0..2000).map(create_report).collect();
+    }
+    fleet.reports[ACTUATOR].tripped_loops = vec![7, 1500];
+    let status = fleet.judge_fleet();
+    let lines =
+        Vec::from_iter(status.to_string().lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")));
+    let rows =
+        ["site0/7, site0/1500 TRIPPED 10.00 kW various", "1998 loops: site0/0 ... site0/1999 running 9990 kW various"];
+    assert!(lines.len() < 25 && lines.windows(2).any(|window| window == rows), "{status}");
+    assert!(format!("{status:#}").contains("active_power_kw=1999 reactive_power_kvar=0 mode=run"));
+}
+
+#[test]
+fn the_readings_have_at_most_10000_series_and_always_the_columns_of_status() {
+    for (loop_count, channel_count) in [(1, 44), (200, 44), (1000, 10), (5000, 2)] {
+        let parameters = DeploymentParameters { controller: "inverter".into(), ..create_blueprint(4, 1, loop_count) };
+        let mut configuration = initialize_directory(&parameters).1;
+        configuration.sites[0].name = "a\"b\\c".into();
+        // The last loop has been removed.
+        let readings = (0..=loop_count as u32).map(|loop_id| (loop_id, vec![1.5; 44])).collect();
+        let metrics =
+            format_metrics(&configuration, &configuration.nodes[2], &NodeReport { readings, ..NodeReport::default() });
+        assert_eq!(metrics.matches("\nquorumloop_reading{").count(), loop_count * channel_count);
+        assert!(metrics.contains(r#"site="a\"b\\c",loop="site0/0",channel="state_of_charge",unit="%"} 1.5"#));
+    }
 }
