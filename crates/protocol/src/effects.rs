@@ -32,7 +32,7 @@ pub struct Execution<'a> {
     /// The value was scheduled as a candidate before the decision.
     pub was_candidate: bool,
     /// Distinct values whose step was started for this slot.
-    pub execution_count: usize,
+    pub execution_count: u8,
     pub milestones: Milestones,
     /// Once per checkpoint interval while the replica votes: what that interval has shown about the replicas.
     pub evidence: Option<Evidence>,

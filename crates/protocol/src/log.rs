@@ -54,7 +54,7 @@ impl Log {
 
     #[inline]
     fn get_row(&self, index: usize, slot: SlotIndex) -> usize {
-        (slot % LOG_LENGTH) as usize * self.heads.len() + index
+        slot as usize % LOG_LENGTH as usize * self.heads.len() + index
     }
 
     /// Empties the log of loop `index`. Its next entry follows `position`.
@@ -86,17 +86,17 @@ impl Log {
     }
 
     /// `slot` must be in the log.
-    #[inline]
-    pub(crate) fn get_readings(&self, index: usize, slot: SlotIndex) -> Row<'_> {
+    #[inline(always)]
+    pub(crate) fn get_entry(&self, index: usize, slot: SlotIndex) -> (&Entry, Row<'_>) {
         let (row, size) = (self.get_row(index, slot), self.layout.get_total_size());
-        let Entry { period, sources, .. } = self.entries[row];
-        Row { period, sources, bytes: &self.bytes[row * size..][..size] }
+        let entry = &self.entries[row];
+        (entry, Row { period: entry.period, sources: entry.sources, bytes: &self.bytes[row * size..][..size] })
     }
 
     /// `slot` must be in the log.
     #[inline]
     pub fn get_input(&self, index: usize, slot: SlotIndex) -> Input<'_> {
-        self.layout.read_row(self.get_readings(index, slot))
+        self.layout.read_row(self.get_entry(index, slot).1)
     }
 
     /// Returns the index of the slot named `id`, if it is logged or open.

@@ -7,8 +7,9 @@
 
 use super::backlog::{Backlog, Purpose};
 use super::effects::VisitEffects;
-use super::shard::{ReplicaShard, Suspensions};
+use super::shard::ReplicaShard;
 use super::steps::StepBatch;
+use super::suspensions::Suspensions;
 use super::visit::{Outcome, Visit};
 use crate::commands::CommandOffers;
 use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT, REPLAY_LAG_MAX, STANDBY_STEP_RATE_MAX};

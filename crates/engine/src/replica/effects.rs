@@ -82,7 +82,7 @@ fn describe_execution<'a>(execution: &Execution, setpoints: &'a mut Vec<u8>) -> 
         state_hash: hash_state(execution.state),
         is_output: execution.is_output,
         was_candidate: execution.was_candidate,
-        execution_count: execution.execution_count as u8,
+        execution_count: execution.execution_count,
         milestones: execution.milestones,
     }
 }

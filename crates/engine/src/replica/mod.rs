@@ -1,7 +1,9 @@
 //! The replica node. A visit to a lane reads its links, advances its loops under the lock, takes one batch of work,
 //! and then sends, signs or executes without the lock.
 
+mod background;
 mod backlog;
+mod claimed_step;
 mod copies;
 mod effects;
 mod outbox;
@@ -11,6 +13,9 @@ mod shard;
 mod signatures;
 mod steps;
 mod suspended_steps;
+mod suspension_token;
+mod suspensions;
+mod time_slices;
 mod visit;
 
 use crate::constants::LOCK_RETRY_DELAY;
@@ -19,7 +24,8 @@ use crate::output_sender::{prepare_outputs, send_outputs};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
-use backlog::{BackgroundWork, Backlogs, Purpose};
+use backlog::{Backlogs, Purpose};
+pub use claimed_step::classify_step_error;
 use copies::{ShardCopies, needs_standbys};
 pub(crate) use effects::VisitEffects;
 use quorumloop_controller::Preemption;
@@ -29,8 +35,7 @@ use shard::ReplicaShard;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use steps::StepBatch;
-pub use steps::classify_step_error;
-use suspended_steps::{OfferedSteps, SuspendedSteps};
+use suspended_steps::{BackgroundWork, OfferedSteps, SuspendedSteps};
 use visit::{Outcome, Task, Visit};
 
 struct ReplicaService {

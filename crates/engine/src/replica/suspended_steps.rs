@@ -1,70 +1,20 @@
 //! The steps of a node that have outlasted a time slice. Any worker resumes them, in the order of their [`Urgency`], so neither
 //! a slow step nor a hung one holds up other loops, and a decided step waits for a candidate for one short slice at most.
 
-use super::steps::{ClaimedStep, compute_allowance};
-use crate::constants::{
-    CANDIDATE_SLICE_MIN, PROCESS_REPLACEMENT_DURATION, RETAINED_STEP_COUNT_MAX, UNRETAINED_PERIODS,
-};
+use super::backlog::Purpose;
+use super::claimed_step::ClaimedStep;
+use super::suspension_token::SuspensionToken;
+use super::time_slices::compute_allowance;
+use crate::constants::{PROCESS_REPLACEMENT_DURATION, RETAINED_STEP_COUNT_MAX, UNRETAINED_PERIODS};
 use crate::{Host, Node};
 use quorumloop_protocol::{Priority, Timing};
 use quorumloop_wire::Time;
 use spin::mutex::SpinMutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 /// Some microseconds. A worker that holds the lock of [`OfferedSteps`] for longer has stalled.
 const LOCK_ATTEMPT_COUNT: usize = 256;
-
-/// The time slice of an undecided step, and so the longest time for which it keeps its worker from a decided one.
-pub fn get_candidate_slice(timing: Timing) -> Time {
-    (timing.delay_bound_ns / 4).max(CANDIDATE_SLICE_MIN.min(timing.delay_bound_ns / 2))
-}
-
-/// The time slice of any other step whose end is unknown. In a long period, the polls between thousands of short slices would
-/// cost it its deadline.
-pub fn get_default_slice(timing: Timing) -> Time {
-    (timing.delay_bound_ns / 2).max(timing.period_ns / 20)
-}
-
-/// What a suspended step shares with its shard.
-pub struct SuspensionToken {
-    /// An index into [`Self::PRIORITIES`]. From `None` on it only grows, so an outdated copy of the shard cannot undo
-    /// a decision.
-    priority_index: AtomicU8,
-    /// The monotonic time from which the worker that holds the step counts as stalled.
-    overdue_at: AtomicI64,
-}
-
-impl SuspensionToken {
-    /// `None` is a discarded candidate. A decided step goes on even if a checkpoint replaces its result: its timeout must be
-    /// reported, and it may be computing a table for later steps.
-    const PRIORITIES: [Option<Priority>; 5] =
-        [Some(Priority::Alternative), Some(Priority::Likely), None, Some(Priority::Carried), Some(Priority::Decided)];
-
-    pub fn new(priority: Priority, overdue_at: Time) -> Self {
-        let token = Self { priority_index: 0.into(), overdue_at: overdue_at.into() };
-        token.update_priority(Some(priority));
-        token
-    }
-
-    pub fn update_priority(&self, priority: Option<Priority>) {
-        let index = Self::PRIORITIES.iter().position(|&entry| entry == priority).expect("PRIORITIES has each value");
-        _ = self.priority_index.fetch_update(Relaxed, Relaxed, |previous_index| {
-            let previous_priority = Self::PRIORITIES[usize::from(previous_index)];
-            let is_undecided = matches!(previous_priority, Some(Priority::Alternative | Priority::Likely));
-            (is_undecided || index as u8 > previous_index).then_some(index as u8)
-        });
-    }
-
-    /// Returns `None` if the step's candidate is discarded.
-    pub fn find_priority(&self) -> Option<Priority> {
-        Self::PRIORITIES[usize::from(self.priority_index.load(Relaxed))]
-    }
-
-    pub fn is_overdue(&self, now: Time) -> bool {
-        now >= self.overdue_at.load(Relaxed)
-    }
-}
 
 /// The order in which suspended steps are resumed; the greatest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +41,14 @@ impl Rank {
     pub fn precedes_new_step(self, priority: Priority) -> bool {
         self > Self { urgency: Urgency::Timely(priority), is_within_estimate: false }
     }
+}
+
+/// What an idle worker does next.
+pub enum BackgroundWork {
+    /// With the lane's index.
+    Visit(usize, Purpose),
+    /// A time slice of the step that the worker holds.
+    Resume(Rank),
 }
 
 pub struct SuspendedStep {
@@ -144,7 +102,7 @@ impl SuspendedStep {
 
     /// From the monotonic time `overdue_at`, the shard lets other workers repeat the step.
     pub fn run_slice(&mut self, node: &Node, time_slice: Time, overdue_at: Time, host: &mut dyn Host) {
-        self.token.overdue_at.store(overdue_at, Relaxed);
+        self.token.set_overdue_time(overdue_at);
         self.step.resume_step(node, time_slice, host);
         self.run_time += time_slice;
     }
@@ -172,7 +130,7 @@ impl OfferedSteps {
             std::hint::spin_loop();
             self.steps.try_lock()
         })?;
-        steps.extend(new_steps.drain(..).inspect(|step| step.token.overdue_at.store(Time::MAX, Relaxed)));
+        steps.extend(new_steps.drain(..).inspect(|step| step.token.set_overdue_time(Time::MAX)));
         let result = update(&mut steps);
         self.has_steps.store(!steps.is_empty(), Relaxed);
         Some(result)

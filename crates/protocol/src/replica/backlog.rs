@@ -2,23 +2,9 @@
 //! See `journal/rejoin-limits.md`.
 
 use super::Replica;
-use crate::{CHECKPOINT_INTERVAL_MAX, CHECKPOINT_PERIODS, OFFER_PERIODS};
-use quorumloop_wire::{BATCH_SIZE_MAX, Period};
-
-const _: () = assert!(CHECKPOINT_PERIODS.count_ones() == 1);
+use crate::OFFER_PERIODS;
 
 impl Replica {
-    /// Returns the last period up to `period` in which a checkpoint of the loop is due. Each batch of signatures has its own,
-    /// so that a large shard does not take them all at once.
-    #[inline]
-    pub(super) fn get_checkpoint_period(&self, index: usize, period: Period) -> Period {
-        let mut interval = CHECKPOINT_PERIODS;
-        while interval > 1 && interval * self.settings.timing.period_ns > CHECKPOINT_INTERVAL_MAX {
-            interval /= 2;
-        }
-        period - ((period + self.checkpoint_phase + (index / BATCH_SIZE_MAX) as Period) & (interval - 1))
-    }
-
     /// True if 2 replicas have signed a checkpoint that the loop has neither computed nor adopted.
     pub(super) fn has_newer_signatures(&self, index: usize) -> bool {
         self.recoveries[index].checkpoints.has_signatures_after(self.executor.loops[index].position)
@@ -27,7 +13,7 @@ impl Replica {
     /// True if a certificate is about to replace the loop's next step. Peers that keep their deadlines have signed by the
     /// end of the period after the checkpoint's. If they lag too, no certificate comes.
     fn expects_certificate(&self, index: usize) -> bool {
-        let checkpoint_period = self.get_checkpoint_period(index, self.log.heads[index].period);
+        let checkpoint_period = self.checkpoint_schedule.get_checkpoint_period(index, self.log.heads[index].period);
         let age_max = if self.has_newer_signatures(index) { OFFER_PERIODS } else { 1 };
         checkpoint_period > self.executor.loops[index].period && self.period - checkpoint_period <= age_max
     }

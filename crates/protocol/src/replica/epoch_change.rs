@@ -183,11 +183,17 @@ impl Replica {
             return;
         }
         // A peer that has missed the last decision checkpoints the slot before it, and its offer needs a second voucher.
-        if let (Some(period), state) = (&execution.previous_period, &execution.previous_state) {
-            recovery.checkpoints.vouch_for_state(CheckpointId { slot: head.slot - 1, ..head }, *period, state);
+        if let Some((period, state)) = self.executor.find_previous_state(index) {
+            recovery.checkpoints.vouch_for_state(CheckpointId { slot: head.slot - 1, ..head }, period, state);
         }
         if head > recovery.checkpoints.get_newest_id() && !has_forgotten_votes {
-            recovery.checkpoints.store_snapshot(head, execution.period, &execution.current.state, true, self.clock);
+            recovery.checkpoints.store_snapshot(
+                head,
+                execution.period,
+                self.executor.get_state(index),
+                true,
+                self.clock,
+            );
             self.note_checkpoint_change(index);
         }
     }
@@ -286,7 +292,7 @@ impl Replica {
             .choose_carried_value(slot, &CarryContext { histories, restarted, claimants, get_local_value });
         *carried_value = value.map(|value| (head.position, value)).or(*carried_value);
         let state = match value {
-            None => &self.executor.loops[index].current.state,
+            None => self.executor.get_state(index),
             Some(value) => self.execute_carried_value(index, &value, effects)?,
         };
         Some(EpochProposal { base: head.position, state_digest: Digest::compute(&[state]) })
@@ -295,21 +301,21 @@ impl Replica {
     /// Returns the state after `value`, or schedules its step once its readings are here.
     fn execute_carried_value(&mut self, index: usize, value: &Value, effects: &mut impl Effects) -> Option<&[u8]> {
         let candidate = &self.agreement.to_candidate_value(self.agreement.get_open_slot(index), value);
-        let has_result = self.executor.loops[index].find_eager_result(candidate).is_some();
+        let has_result = self.executor.find_eager_result(index, candidate).is_some();
         if value.period > self.period || !(has_result || self.agreement.frames.has_readings(index, value)) {
             return None;
         }
         // The candidates that this replaces need not be selected again.
         self.agreement.discard_candidates(self.agreement.get_open_slot(index));
         self.executor.promote_value(index, candidate, Priority::Carried, true);
-        if self.executor.loops[index].find_eager_result(candidate)?.1.is_err_and(|failure| failure.is_abort()) {
+        if self.executor.find_eager_result(index, candidate)?.1.is_err_and(|failure| failure.is_abort()) {
             // A restart would renew the fence and the stall clock. A replica that has restarted can sign what 2 peers propose.
             if !self.has_forgotten_votes(index) {
                 self.restart_loop(index, RestartCause::StepFailed, effects);
             }
             return None;
         }
-        self.executor.loops[index].find_eager_result(candidate).map(|(state, _)| state)
+        self.executor.find_eager_result(index, candidate).map(|(state, _)| state)
     }
 
     /// Only a restarted or deadlocked replica takes a certificate on the word of one peer, because no second replica may hold it.
@@ -422,18 +428,18 @@ impl Replica {
         self.raise_voting_fence(index, period);
         self.reset_loops.add_member(index);
         self.starting_loops.add_member(index);
-        let (execution, recovery) = (&self.executor.loops[index], &mut self.recoveries[index]);
+        let recovery = &mut self.recoveries[index];
         let is_signed = |state: &&[u8]| Digest::compute(&[state]) == state_digest;
         let carried_value = recovery.epoch_change.find_carried_value(head);
         let carried = carried_value.as_ref().and_then(|value| {
             let candidate = self.agreement.to_candidate_value(self.agreement.get_open_slot(index), value);
-            let result = execution.find_eager_result(&candidate);
+            let result = self.executor.find_eager_result(index, &candidate);
             let result =
                 result.filter(|(state, result)| is_signed(state) && !result.is_err_and(StepFailure::is_abort))?;
             report_carried_step(effects, loop_id, CheckpointId { slot: head.slot + 1, ..head }, value, result);
             Some(result.0)
         });
-        let state = carried.or(Some(&execution.current.state[..]).filter(is_signed));
+        let state = carried.or(Some(self.executor.get_state(index)).filter(is_signed));
         let reset = Checkpoint { loop_id, id: CheckpointId { epoch: period, slot: 0 }, period, state_digest };
         // A state that only one peer has offered may be false, so this replica is no voucher for it yet.
         let is_known = is_followed

@@ -2,12 +2,12 @@
 
 use super::Replica;
 use crate::agreement::{CandidateValue, get_loop_index};
-use crate::executor::{LoopExecution, Speculation};
+use crate::executor::LoopExecution;
 use crate::{
     Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet, StepFailure,
     StepJob,
 };
-use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
+use quorumloop_wire::{CheckpointId, Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +31,7 @@ impl Output<'_> {
 impl Replica {
     /// The state after the loop's last executed slot.
     pub fn get_state(&self, index: usize) -> &[u8] {
-        &self.executor.loops[index].current.state
+        self.executor.get_state(index)
     }
 
     /// The loops for which [`Self::claim_step`] has a step of at least `priority_min`.
@@ -48,7 +48,7 @@ impl Replica {
     }
 
     /// Copies the loop's best waiting step into `job`. Returns false if there is none, or if its readings are gone.
-    #[inline]
+    #[inline(always)]
     pub fn claim_step(&mut self, index: usize, job: &mut StepJob) -> bool {
         job.loop_id = self.get_loop_id(index);
         if self.recomputing_loops.contains(index) && !self.executor.get_waiting_loops(Priority::Likely).contains(index)
@@ -58,11 +58,9 @@ impl Replica {
         let slot = self.executor.loops[index].position.slot + 1;
         self.executor.claim_step(index, job, |value, job| {
             match value {
-                _ if self.unexecuted_loops.contains(index) => job.set_input(&self.log.get_readings(index, slot)),
-                CandidateValue::Observation => {
-                    job.set_input(&self.agreement.get_observed_row(self.agreement.get_open_slot(index)))
-                }
-                CandidateValue::Other(value) => {
+                _ if self.unexecuted_loops.contains(index) => job.set_input(&self.log.get_entry(index, slot).1),
+                None => job.set_input(&self.agreement.get_observed_row(self.agreement.get_open_slot(index))),
+                Some(value) => {
                     let (input, true) = self.agreement.frames.get_input(index, value) else { return false };
                     job.set_input(&input);
                 }
@@ -121,140 +119,149 @@ impl Replica {
         self.optimistic_loops.set_member(index, is_optimistic);
     }
 
-    /// The actuator's clock may be up to Δ behind.
+    /// The first period that has not ended. The actuator's clock may be up to Δ behind.
     #[inline]
-    fn is_timely(&self, period: Period) -> bool {
-        self.clock.now < self.settings.timing.get_tick(period + 1) + self.settings.timing.delay_bound_ns
+    fn get_first_timely_period(&self) -> Period {
+        self.settings.timing.get_period(self.clock.now - self.settings.timing.delay_bound_ns)
     }
 
-    /// Returns the loop's newest setpoints if this replica may sign them and their period has not ended.
+    /// Returns the newest setpoints of those of `loops` for which this replica may sign them, unless their period has ended.
     #[inline]
-    pub fn find_output(&self, index: usize) -> Option<Output<'_>> {
-        let (loop_id, execution) = (self.get_loop_id(index), &self.executor.loops[index]);
-        let (epoch, period, setpoints) = (execution.position.epoch, execution.period, &execution.current.setpoints);
-        (execution.has_output && self.is_timely(period)).then_some(Output {
-            loop_id,
-            epoch,
-            period,
-            early_slot: None,
-            setpoints,
+    pub fn list_outputs(&self, loops: LoopSet) -> impl Iterator<Item = Output<'_>> {
+        let timely_period = self.get_first_timely_period();
+        loops.into_iter().filter_map(move |index| {
+            let LoopExecution { position: CheckpointId { epoch, .. }, period, has_output, .. } =
+                self.executor.loops[index];
+            let (loop_id, setpoints) = (self.get_loop_id(index), self.executor.get_setpoints(index));
+            (has_output && period >= timely_period).then_some(Output {
+                loop_id,
+                epoch,
+                period,
+                early_slot: None,
+                setpoints,
+            })
         })
+    }
+
+    /// As [`Self::list_outputs`], for one loop.
+    pub fn find_output(&self, index: usize) -> Option<Output<'_>> {
+        self.list_outputs(LoopSet::from_iter([index])).next()
     }
 
     /// The loops for which [`Self::take_early_output`] has a vote.
     pub fn get_early_output_loops(&self) -> LoopSet {
-        let loops = self.agreement.get_committed_loops().keep_if(self.settings.early_votes) - self.early_voted_loops;
-        loops.select_members(|index| self.find_early_output(index).is_some())
+        if !self.settings.early_votes {
+            return LoopSet::EMPTY;
+        }
+        let outputs = self.list_early_outputs(self.agreement.get_committed_loops() - self.early_voted_loops);
+        outputs.map(|output| (output.loop_id - self.first_loop_id) as usize).collect()
     }
 
     /// Returns, once, the eager result of the value that this replica has committed in ballot 0 of the open slot.
     pub fn take_early_output(&mut self, index: usize) -> Option<Output<'_>> {
-        if !self.settings.early_votes
-            || self.early_voted_loops.contains(index)
-            || self.find_early_output(index).is_none()
-        {
-            return None;
-        }
-        self.early_voted_loops.add_member(index);
-        self.find_early_output(index)
+        let loops = (LoopSet::from_iter([index]) - self.early_voted_loops).keep_if(self.settings.early_votes);
+        self.list_early_outputs(loops).next()?;
+        self.early_voted_loops |= loops;
+        self.list_early_outputs(loops).next()
     }
 
-    /// Returns the outputs of the undecided loops if this replica's commits of ballot 0 are decided, or `None` unless each has
-    /// one. They must not be sent.
-    pub fn find_expected_outputs(&self) -> Option<impl Iterator<Item = Output<'_>>> {
+    /// Passes the outputs that the undecided loops have if this replica's commits of ballot 0 are decided to `consume`. They must not
+    /// be sent. Returns false, perhaps after some, unless each loop has one.
+    pub fn list_expected_outputs(&self, mut consume: impl FnMut(Output)) -> bool {
         let loops = self.undecided_loops;
-        let is_committed = !loops.is_empty() && loops == self.agreement.get_committed_loops();
-        let outputs = move || loops.into_iter().map(|index| self.find_early_output(index));
-        (is_committed && outputs().all(|output| output.is_some()))
-            .then(|| outputs().flatten().map(|output| Output { early_slot: None, ..output }))
-    }
-
-    fn find_early_output(&self, index: usize) -> Option<Output<'_>> {
-        let (head, (value, period)) =
-            (self.log.heads[index].position, self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?);
-        // While execution lags, the candidates are those of an earlier slot.
-        if !self.is_voting(index) || self.unexecuted_loops.contains(index) || !self.is_timely(period) {
-            return None;
+        if loops.is_empty() || loops != self.agreement.get_committed_loops() {
+            return false;
         }
-        let (loop_id, setpoints) =
-            (self.get_loop_id(index), self.executor.loops[index].find_eager_result(&value)?.1.ok()?);
-        Some(Output { loop_id, epoch: head.epoch, period, early_slot: Some(head.slot + 1), setpoints })
+        let mut outputs = self.list_early_outputs(loops);
+        loops.into_iter().all(|index| {
+            let output = outputs.next().filter(|output| output.loop_id == self.get_loop_id(index));
+            output.map(|output| consume(Output { early_slot: None, ..output })).is_some()
+        })
     }
 
-    /// Applies the results of the decided steps that have finished.
+    #[inline(always)]
+    fn list_early_outputs(&self, loops: LoopSet) -> impl Iterator<Item = Output<'_>> {
+        let timely_period = self.get_first_timely_period();
+        // While execution lags, the candidates are those of an earlier slot.
+        (loops - self.get_fenced_loops() - self.unexecuted_loops).into_iter().filter_map(move |index| {
+            let (value, period) = self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?;
+            let setpoints =
+                self.executor.find_eager_result(index, &value).filter(|_| period >= timely_period)?.1.ok()?;
+            let (loop_id, head) = (self.get_loop_id(index), self.log.heads[index].position);
+            Some(Output { loop_id, epoch: head.epoch, period, early_slot: Some(head.slot + 1), setpoints })
+        })
+    }
+
+    /// Applies the results of the decided steps that have finished, and takes the checkpoints that are due.
     pub(super) fn execute_decisions(&mut self, effects: &mut impl Effects) {
-        for index in std::mem::take(&mut self.executable_loops) & self.unexecuted_loops {
+        let loops = std::mem::take(&mut self.executable_loops) & self.unexecuted_loops;
+        if loops.is_empty() {
+            return;
+        }
+        let (voting_loops, schedule) = (self.get_voting_loops(), self.checkpoint_schedule);
+        let timely_period = self.get_first_timely_period();
+        for index in loops {
             let LoopExecution { position, period: previous_period, .. } = self.executor.loops[index];
-            match self.executor.apply_decision(index, self.log.get_readings(index, position.slot + 1).period) {
-                None => {}
-                Some((_, Some(failure))) if failure.is_abort() => {
-                    // Each restart would renew the fence and the stall clock, so peers that keep supplying this slot
-                    // would prevent a new epoch. A replica that cannot vote anyway waits for a later certificate.
-                    let is_repeated = self.recoveries[index].aborted_after.replace(position) == Some(position);
-                    if !is_repeated || !self.has_forgotten_votes(index) {
-                        self.restart_loop(index, RestartCause::StepFailed, effects)
-                    }
-                }
-                Some((speculation, failure)) => {
-                    self.finish_slot(index, previous_period, speculation, failure, effects);
-                    self.start_next_decision(index);
-                }
+            let position = CheckpointId { slot: position.slot + 1, ..position };
+            let (entry, row) = self.log.get_entry(index, position.slot);
+            let Some((speculation, failure)) = self.executor.apply_decision(index, row.period) else { continue };
+            if failure.is_some_and(StepFailure::is_abort) {
+                self.abort_slot(index, effects);
+                continue;
             }
+            let is_voted = entry.is_voted && voting_loops.contains(index);
+            let has_output = is_voted && failure.is_none();
+            self.executor.loops[index].has_output = has_output;
+            let is_new_interval = schedule.get_checkpoint_period(index, row.period) > previous_period;
+            let evidence = (is_new_interval && is_voted).then(|| {
+                let mut evidence = self.evidence.take_evidence(index);
+                evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());
+                evidence
+            });
+            let (input, state) = (self.settings.frame_layout.read_row(row), self.executor.get_state(index));
+            effects.report_execution(&Execution {
+                loop_id: self.get_loop_id(index),
+                position,
+                input,
+                setpoints: if failure.is_none() { self.executor.get_setpoints(index) } else { &[] },
+                failure,
+                state,
+                is_output: has_output && row.period >= timely_period,
+                was_candidate: speculation.was_candidate,
+                execution_count: speculation.execution_count,
+                milestones: entry.milestones,
+                evidence,
+            });
+            // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
+            if is_new_interval || !input.frames[SOURCE_COUNT_MAX - 1].is_empty() {
+                self.recoveries[index].checkpoints.store_snapshot(position, row.period, state, is_voted, self.clock);
+                self.note_checkpoint_change(index);
+            }
+            self.start_next_decision(index);
+        }
+    }
+
+    /// Each restart would renew the fence and the stall clock, so peers that keep supplying this slot would prevent a new epoch.
+    /// A replica that cannot vote anyway waits for a later certificate.
+    #[cold]
+    fn abort_slot(&mut self, index: usize, effects: &mut impl Effects) {
+        let position = self.executor.loops[index].position;
+        let is_repeated = self.recoveries[index].aborted_after.replace(position) == Some(position);
+        if !is_repeated || !self.has_forgotten_votes(index) {
+            self.restart_loop(index, RestartCause::StepFailed, effects)
         }
     }
 
     /// Schedules the step of the slot after the last executed one, if that is decided.
-    #[inline]
+    #[inline(always)]
     pub(super) fn start_next_decision(&mut self, index: usize) {
-        let slot = self.executor.loops[index].position.slot + 1;
-        let is_decided = slot <= self.log.heads[index].position.slot;
+        let is_decided = self.executor.loops[index].position.slot < self.log.heads[index].position.slot;
         self.unexecuted_loops.set_member(index, is_decided);
         if is_decided {
             // The loop has no candidate that the decision could match, and its step reads the log.
             self.executor.store_decision(index, &CandidateValue::Observation);
             // Agreement waits while execution lags.
             self.needs_agreement = true;
-        }
-    }
-
-    /// Reports the slot that has just been executed, and takes its checkpoint if one is due.
-    #[inline]
-    fn finish_slot(
-        &mut self,
-        index: usize,
-        previous_period: Period,
-        Speculation { was_candidate, execution_count }: Speculation,
-        failure: Option<StepFailure>,
-        effects: &mut impl Effects,
-    ) {
-        let LoopExecution { position, period, .. } = self.executor.loops[index];
-        let entry = self.log.find_entry(index, position.slot).expect("the log holds every slot that is not executed");
-        let is_voted = entry.is_voted && self.is_voting(index);
-        self.executor.loops[index].has_output = is_voted && failure.is_none();
-        let is_new_interval = self.get_checkpoint_period(index, period) > previous_period;
-        let evidence = (is_new_interval && is_voted).then(|| {
-            let mut evidence = self.evidence.take_evidence(index);
-            evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());
-            evidence
-        });
-        let (result, input) = (&self.executor.loops[index].current, self.log.get_input(index, position.slot));
-        effects.report_execution(&Execution {
-            loop_id: self.get_loop_id(index),
-            position,
-            input,
-            setpoints: if failure.is_none() { &result.setpoints } else { &[] },
-            failure,
-            state: &result.state,
-            is_output: self.find_output(index).is_some(),
-            was_candidate,
-            execution_count,
-            milestones: entry.milestones,
-            evidence,
-        });
-        // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
-        if is_new_interval || !input.frames[SOURCE_COUNT_MAX - 1].is_empty() {
-            self.recoveries[index].checkpoints.store_snapshot(position, period, &result.state, is_voted, self.clock);
-            self.note_checkpoint_change(index);
         }
     }
 

@@ -14,6 +14,7 @@ pub use execution::Output;
 
 use crate::agreement::{Agreement, Context};
 use crate::backlog::Backlog;
+use crate::checkpoint_schedule::CheckpointSchedule;
 use crate::checkpoints::Checkpoints;
 use crate::deferred::DeferredMessages;
 use crate::effects::ShardEvidence;
@@ -87,8 +88,7 @@ pub struct Replica {
     replica_index: usize,
     first_loop_id: LoopId,
     loops: LoopSet,
-    /// Shifts the periods in which checkpoints are taken.
-    checkpoint_phase: Period,
+    checkpoint_schedule: CheckpointSchedule,
     clock: Clock,
     period: Period,
     /// See [`Self::set_saved_period`].
@@ -197,7 +197,7 @@ impl Replica {
             replica_index,
             first_loop_id: loop_ids.start,
             loops: (0..loop_count).collect(),
-            checkpoint_phase,
+            checkpoint_schedule: CheckpointSchedule::new(timing, checkpoint_phase),
             clock,
             period,
             saved_period: 0,

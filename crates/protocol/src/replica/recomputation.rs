@@ -126,7 +126,7 @@ impl Replica {
             stage: Stage::Queued,
         });
         recomputation.run_count += 1;
-        recomputation.result.state.copy_from_slice(&execution.current.state);
+        recomputation.result.state.copy_from_slice(self.executor.get_state(index));
         self.recomputing_loops.add_member(index);
     }
 

@@ -1,8 +1,9 @@
 //! Which loops of a shard count as quick, and which candidates each executes.
 
-use super::{ReplicaShard, SuspendedLoops};
+use super::ReplicaShard;
 use crate::constants::{QUICK_RESULT_COUNT_MIN, SLOW_STEP_DURATION};
-use crate::replica::steps::ClaimedStep;
+use crate::replica::claimed_step::ClaimedStep;
+use crate::replica::suspensions::SuspendedLoops;
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::Time;
 

@@ -7,12 +7,11 @@ mod tasks;
 mod time_offers;
 mod timeline;
 
-pub use failed_steps::{SuspendedLoops, Suspensions};
-
 use super::backlog::Backlog;
+use super::claimed_step::StepEstimate;
 use super::effects::VisitEffects;
 use super::output_queue::OutputQueue;
-use super::steps::StepEstimate;
+use super::suspensions::SuspendedLoops;
 use crate::frame_selector::FrameSelector;
 use crate::lane::Lane;
 use crate::timeline::LaneTimeline;

@@ -36,7 +36,7 @@ impl ReplicaShard {
                 if steps.is_full() || steps.get_step_count() >= count_max {
                     return true;
                 }
-                steps.add_step(index, self.estimates[index], |job| self.replica.claim_step(index, job));
+                steps.add_step(index, &self.estimates[index], |job| self.replica.claim_step(index, job));
             }
         }
         !steps.is_empty()
@@ -88,7 +88,7 @@ impl ReplicaShard {
             return None;
         }
         let ready_at = self.outputs.oldest_at + clock.get_offset();
-        for output in self.outputs.take_loops(clock).into_iter().filter_map(|index| self.replica.find_output(index)) {
+        for output in self.replica.list_outputs(self.outputs.take_loops(clock)) {
             batch.add_statement(|bytes| output.encode(bytes));
         }
         (!batch.is_empty()).then_some(ready_at)
@@ -120,10 +120,11 @@ impl ReplicaShard {
         let period = self.timing.get_period(clock.now);
         if self.expected_period.is_some_and(|expected_period| expected_period != period)
             && self.outputs.get_loops().is_empty()
-            && let Some(outputs) = self.replica.find_expected_outputs()
         {
-            outputs.for_each(|output| batch.add_statement(|bytes| output.encode(bytes)));
-            self.expected_period = Some(period);
+            match self.replica.list_expected_outputs(|output| batch.add_statement(|bytes| output.encode(bytes))) {
+                true => self.expected_period = Some(period),
+                false => batch.clear(),
+            }
         }
         !batch.is_empty()
     }
