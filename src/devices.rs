@@ -6,8 +6,8 @@ use quorumloop_daemon::Daemon;
 /// Connects a deployed node to real I/O. Each method opens the hardware, passes one device per loop to
 /// [`Daemon::run_named_sensor`] or [`Daemon::run_named_actuator`], and returns when that does. By default the node drives
 /// the controller's simulated plant. A simulated and a real node of one site refuse each other, so implement both methods
-/// unless the other node is a program of its own. A node whose channels or setpoints are in a `[[site.sunspec]]` table runs
-/// the SunSpec gateway instead.
+/// unless the other node is a program of its own. A node whose channels or setpoints are in a `[[site.sunspec]]` or
+/// `[site.iec61850]` table runs that gateway instead.
 pub trait Devices {
     /// Runs the command `sensor` until the node is stopped.
     fn run_sensor(&self, daemon: Daemon) -> Result<()> {

@@ -10,7 +10,8 @@ use quorumloop_controller::Registry;
 use quorumloop_daemon::log::start_node_log;
 use quorumloop_daemon::{Daemon, DaemonOptions, DeviceSettingsError, StartCancelled, TransientError};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
-use quorumloop_sunspec::Gateway;
+use quorumloop_iec61850 as iec61850;
+use quorumloop_sunspec as sunspec;
 use quorumloop_wire::SecretKey;
 use std::io::{Write, stderr};
 use std::path::PathBuf;
@@ -98,6 +99,9 @@ pub struct InitArguments {
     /// The most that one hop may take [default: a tenth of the period]
     #[arg(long)]
     delay_bound_us: Option<f64>,
+    /// Connect the sites' equipment by GOOSE and Sampled Values, on this network interface
+    #[arg(long, value_name = "INTERFACE", value_parser = iec61850::parse_interface)]
+    iec61850: Option<String>,
 }
 
 #[derive(Args)]
@@ -140,6 +144,7 @@ pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Resul
         controller_library,
         period_us,
         delay_bound_us,
+        iec61850: interface,
     } = arguments;
     let registry = &super::recordings::select_registry(controller_library.as_deref(), registry)?;
     let controller = controller.map_or_else(|| get_default_controller(registry).map(String::from), Ok)?;
@@ -158,6 +163,10 @@ pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Resul
         Some(library) => init::create_library_deployment(&directory, &parameters, registry, library),
         None => init::create_deployment(&directory, &parameters, registry),
     }?;
+    if let Some(interface) = interface {
+        let text = iec61850::add_tables(&configuration, &parameters.controller_parameters, &interface)?;
+        quorumloop_node::replace_contents(&configuration.path, text.as_bytes())?;
+    }
     let path = configuration.path.display();
     println!("Wrote {path} and the secret keys in {}.", directory.join("keys").display());
     let library = if controller_library.is_some() { ", the controller library" } else { "" };
@@ -195,11 +204,14 @@ pub fn run_replica(arguments: NodeArguments, registry: &Registry) -> Result<Exit
     arguments.run_daemon(NodeKind::Replica, registry, Daemon::run_replica)
 }
 
-/// Runs the SunSpec gateway if the configuration gives the node one, and otherwise the program's own devices.
+/// Runs the gateways that the configuration gives the node, or without any the program's own devices.
 fn run_devices(daemon: Daemon, run_own_devices: impl FnOnce(Daemon) -> Result<()>) -> Result<()> {
-    match Gateway::find_for_node(&daemon).map_err(DeviceSettingsError)? {
-        Some(gateway) => gateway.run_node(daemon),
-        None => run_own_devices(daemon),
+    let modbus = sunspec::Gateway::find_for_node(&daemon).map_err(DeviceSettingsError)?;
+    match (modbus, iec61850::Gateway::open_for_node(&daemon)?) {
+        (Some(modbus), Some(mut bus)) => modbus.run_node(daemon, |name, sensor| bus.take_sensor(name, Some(sensor))),
+        (Some(modbus), None) => modbus.run_node(daemon, |_, sensor| sensor),
+        (None, Some(bus)) => bus.run_node(daemon),
+        (None, None) => run_own_devices(daemon),
     }
 }
 

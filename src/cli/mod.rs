@@ -12,6 +12,7 @@ mod dispatch;
 mod dispatch_output;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
+mod iec61850;
 mod incidents;
 mod loop_selection;
 mod memory_limit;
@@ -80,6 +81,10 @@ enum Command {
     CheckSunspec(sunspec::CheckSunspecArguments),
     /// Enable and connect SunSpec equipment; exit with 1 unless it reads back each write
     Arm(sunspec::ArmArguments),
+    /// List the GOOSE and Sampled Values on a network, and check a node's streams; exit with 1 after an error
+    CheckIec61850(iec61850::CheckArguments),
+    /// Print the SCL file that describes an actuator node's GOOSE to an engineering tool
+    ExportScl(iec61850::ExportArguments),
     /// Wait until a time service has synchronized this host's clock; exit with 1 after the timeout
     WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node, site and loop; exit with 1 unless all is well
@@ -126,6 +131,8 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Preflight(arguments) => operations::check_host(arguments, registry),
         Command::CheckSunspec(arguments) => sunspec::run_check(arguments, registry),
         Command::Arm(arguments) => sunspec::run_arm(arguments, registry),
+        Command::CheckIec61850(arguments) => iec61850::run_check(arguments, registry),
+        Command::ExportScl(arguments) => iec61850::export_scl(arguments, registry),
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => operations::show_status(arguments, registry),
         Command::Apply(arguments) => apply::apply_configuration(arguments, registry),

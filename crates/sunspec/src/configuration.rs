@@ -1,15 +1,16 @@
 //! Reads and validates the `[[site.sunspec]]` tables.
 
-use crate::channels::ChannelMapping;
+use crate::channels::{ChannelMapping, ModelMapping};
 use crate::function::Function;
 use crate::heartbeat::BATTERY_MODEL_IDS;
-use crate::points::Point;
+use crate::points::{Point, find_point};
 use crate::setpoints::SetpointMapping;
 use crate::switch::Switch;
 use crate::transport::Endpoint;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_configuration::{Address, Configuration, Site};
-use quorumloop_controller::{Description, UNLIMITED_RANGE};
+use quorumloop_controller::Description;
+use quorumloop_gateway::{check_channel_coverage, find_index, list_mapped_channels};
 use quorumloop_files::toml_file::{check_range, parse_toml};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,12 +86,6 @@ pub(crate) fn get_age_limit(configuration: &Configuration, channel_index: usize)
     let cluster = &configuration.cluster;
     let two_periods = Duration::from_nanos(2 * cluster.settings.timing.period_ns as u64);
     Duration::from_millis(cluster.program.get_age_limit_ms(channel_index).into()).max(two_periods)
-}
-
-fn find_index<'a>(name: &str, names: impl Iterator<Item = &'a str>) -> Result<usize> {
-    let names: Vec<_> = names.collect();
-    let index = names.iter().position(|&known_name| known_name == name);
-    index.with_context(|| format!("the controller has none of that name, expected one of: {}", names.join(", ")))
 }
 
 /// The lists of `table` have the order of `loop_names`, the site's key `loops`.
@@ -174,13 +169,9 @@ impl EquipmentGroup {
 
     fn add_channel(&mut self, name: &str, entry: &Value, configuration: &Configuration) -> Result<()> {
         let program = &configuration.cluster.program;
-        let channels = &program.get_description().channels;
-        let index = find_index(name, channels.iter().map(|channel| &*channel.name))?;
-        ensure!(channels[index].feedback_setpoint.is_none(), "it is a feedback channel, which the node fills itself");
-        let age_limit = get_age_limit(configuration, index);
-        let mut plausible_range = UNLIMITED_RANGE;
-        if program.is_channel_used(index) {
-            plausible_range = program.get_plausible_ranges()[index].clone();
+        let mapping = ChannelMapping::from_entry(name, entry, program, find_point)?;
+        let age_limit = get_age_limit(configuration, mapping.channel_index);
+        if program.is_channel_used(mapping.channel_index) {
             self.poll_duration_max = self.poll_duration_max.min(age_limit / 2);
         }
         ensure!(
@@ -189,14 +180,7 @@ impl EquipmentGroup {
             age_limit.as_millis(),
             self.interval.as_millis()
         );
-        let typical_reading = program.get_typical_readings().get(index).copied().unwrap_or(0.0);
-        self.channels.push(ChannelMapping::from_entry(
-            entry,
-            index,
-            &channels[index],
-            plausible_range,
-            typical_reading,
-        )?);
+        self.channels.push(mapping);
         Ok(())
     }
 
@@ -245,23 +229,9 @@ impl EquipmentGroup {
     }
 }
 
-/// A node that runs the gateway runs no other device, so the gateway must supply all that the controller needs of it.
-fn check_coverage(groups: &[EquipmentGroup], site: &Site, configuration: &Configuration) -> Result<()> {
-    let program = &configuration.cluster.program;
-    let Description { channels, sources, setpoints, .. } = program.get_description();
-    let mut mapped_indexes = BTreeSet::new();
-    for index in groups.iter().flat_map(|group| &group.channels).map(|mapping| mapping.channel_index) {
-        ensure!(mapped_indexes.insert(index), "two tables have the channel {}", channels[index].name);
-    }
-    for &node_id in &site.sources {
-        let node_sources = sources.iter().zip(&site.sources).filter(|(_, id)| **id == node_id);
-        let indexes: BTreeSet<_> = node_sources.flat_map(|(source, _)| source.channel_indexes.clone()).collect();
-        let missing = indexes.difference(&mapped_indexes).filter(|&&index| program.is_channel_used(index));
-        let missing = missing.map(|&index| &channels[index]).filter(|channel| channel.feedback_setpoint.is_none());
-        let names: Vec<_> = missing.map(|channel| &*channel.name).collect();
-        let is_complete = names.is_empty() || indexes.is_disjoint(&mapped_indexes);
-        ensure!(is_complete, "the controller needs these channels too: {}", names.join(", "));
-    }
+/// An actuator node that runs the gateway runs no other device, so each setpoint must be listed.
+fn check_setpoint_coverage(groups: &[EquipmentGroup], configuration: &Configuration) -> Result<()> {
+    let setpoints = &configuration.cluster.program.get_description().setpoints;
     let mapped_indexes = groups.iter().flat_map(|group| &group.setpoints).map(SetpointMapping::get_setpoint_index);
     let listed_indexes: BTreeSet<_> =
         mapped_indexes.chain(groups.iter().flat_map(|group| group.unused_setpoint_indexes.clone())).collect();
@@ -291,13 +261,17 @@ pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGrou
     let convert_tables = || {
         let (root, mut groups) =
             (parse_toml::<RootTable>(&configuration.text).map_err(anyhow::Error::msg)?, Vec::new());
-        for (site, SiteTable { loops, sunspec }) in configuration.sites.iter().zip(root.site) {
+        let tables = root.site.into_iter().zip(list_mapped_channels(configuration)?);
+        for (site, (SiteTable { loops, sunspec }, channel_names)) in configuration.sites.iter().zip(tables) {
+            if sunspec.is_empty() {
+                continue;
+            }
             let first_index = groups.len();
             for (number, table) in (1..).zip(sunspec) {
                 let group = EquipmentGroup::new(table, site, loops.as_deref(), configuration);
                 groups.push(group.with_context(|| format!("[[site.sunspec]] number {number} of site {}", site.name))?);
             }
-            check_coverage(&groups[first_index..], site, configuration)
+            check_channel_coverage(configuration, site, &channel_names).and_then(|()| check_setpoint_coverage(&groups[first_index..], configuration))
                 .with_context(|| format!("[[site.sunspec]] of site {}", site.name))?;
         }
         check_exclusive_writers(&groups).map(|()| groups)

@@ -14,7 +14,8 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::NodeKind;
 use quorumloop_daemon::Daemon;
-use quorumloop_engine::LoopName;
+use quorumloop_engine::{LoopName, SensorDevice};
+use quorumloop_gateway::list_supplied_channels;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,14 +37,13 @@ impl Gateway {
         let (configuration, node_id) = (&daemon.configuration, daemon.node.id);
         let description = configuration.cluster.program.get_description();
         let mut age_limits = vec![None; description.channels.len()];
-        let sources = configuration.sites.iter().flat_map(|site| description.sources.iter().zip(&site.sources));
-        for &index in sources.filter(|(_, id)| **id == node_id).flat_map(|(source, _)| &source.channel_indexes) {
+        for index in configuration.sites.iter().flat_map(|site| list_supplied_channels(configuration, site, node_id)) {
             age_limits[index] = Some(get_age_limit(configuration, index));
         }
         let is_used = |group: &EquipmentGroup| {
             let has_channels = group.channels.iter().any(|mapping| age_limits[mapping.channel_index].is_some());
             let has_setpoints = !group.setpoints.is_empty() || !group.unused_setpoint_indexes.is_empty();
-            group.site.sources.contains(&node_id) && has_channels || group.site.actuator == node_id && has_setpoints
+            group.site.to_device().has_sensor(node_id) && has_channels || group.site.actuator == node_id && has_setpoints
         };
         let mut groups = list_equipment(configuration)?;
         if daemon.node.kind == NodeKind::Actuator && groups.iter().any(is_used) {
@@ -79,19 +79,19 @@ impl Gateway {
         self.groups.iter().map(|group| self.file.find_record(group, loop_index)).collect()
     }
 
-    /// Runs the node until SIGTERM or SIGINT.
-    pub fn run_node(self, daemon: Daemon) -> Result<()> {
+    /// Runs the node until SIGTERM or SIGINT. `extend_sensor` can add the channels of another gateway to a loop.
+    pub fn run_node(self, daemon: Daemon, extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>) -> Result<()> {
         let scheduler = Scheduler::new(&daemon)?;
         tracing::info!("{} is a SunSpec gateway", daemon.node.name);
         let result = match daemon.node.kind {
-            NodeKind::Sensor => self.run_sensor(daemon, &scheduler),
+            NodeKind::Sensor => self.run_sensor(daemon, &scheduler, extend_sensor),
             _ => self.run_actuator(daemon, &scheduler),
         };
         scheduler.stop_cycles();
         result
     }
 
-    fn run_sensor(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
+    fn run_sensor(&self, daemon: Daemon, scheduler: &Scheduler, mut extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>) -> Result<()> {
         let health = daemon.device_health.clone();
         daemon.run_named_sensor(|name| {
             let (mut sensor, loop_index) = (GatewaySensor::new(self.period), self.loop_indexes[name.name]);
@@ -101,7 +101,7 @@ impl Gateway {
                 let poller = Poller::new(&mut sensor, group, &self.age_limits);
                 scheduler.start_cycles(name, Connection::new(group, loop_index, record), poller);
             }
-            Ok(Box::new(sensor))
+            Ok(extend_sensor(name, Box::new(sensor)))
         })
     }
 

@@ -9,7 +9,6 @@ mod commissioning;
 mod configuration;
 mod connection;
 mod controls;
-mod entry;
 mod function;
 mod function_writer;
 mod gateway;
@@ -33,7 +32,6 @@ mod switch;
 mod test_support;
 mod timer;
 mod transport;
-mod units;
 mod writer;
 
 pub use arm::arm_loops;

@@ -1,5 +1,6 @@
 //! Polls one piece of equipment. Each model's readings are published as soon as its response arrives.
 
+use crate::channels::{ModelMapping, create_decoder};
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::heartbeat::{BATTERY_MODEL_IDS, Heartbeat, HeartbeatPending};
@@ -103,7 +104,7 @@ impl PollState {
             }
             let poll_times = mapping.list_model_ids().filter_map(|id| Some(responses.models.get(&id)?.0));
             let oldest_poll = poll_times.min().unwrap_or(now);
-            let terms: Vec<_> = mapping.decode_terms(|id| responses.find_model(id)).map(Result::ok).collect();
+            let terms: Vec<_> = mapping.decode_terms(create_decoder(|id| responses.find_model(id))).map(Result::ok).collect();
             let complete_terms: Option<Vec<_>> = terms.iter().copied().collect();
             let reading = match complete_terms.filter(|_| now - oldest_poll <= output.age_limit) {
                 Some(terms) => {
@@ -116,7 +117,7 @@ impl PollState {
                     (is_refreshed || value != output.sender.last_value).then_some((value, oldest_poll))
                 }
                 None => {
-                    let flags = mapping.decode_raised_flags(|id| responses.find_unfiltered_model(id));
+                    let flags = mapping.decode_raised_flags(create_decoder(|id| responses.find_unfiltered_model(id)));
                     let terms = Vec::from_iter(terms.iter().zip(flags).map(|(term, flag)| term.or(flag)));
                     mapping.complete_sum(&terms, output.complete_terms.as_deref()).map(|value| (value, now))
                 }
@@ -130,7 +131,7 @@ impl PollState {
     /// Fails with the first term that has no value.
     fn check_channels(&self) -> Result<()> {
         let mappings = self.outputs.iter().map(|output| &self.group.channels[output.mapping_index]);
-        let terms = mappings.flat_map(|mapping| mapping.decode_terms(|id| self.responses.find_model(id)));
+        let terms = mappings.flat_map(|mapping| mapping.decode_terms(create_decoder(|id| self.responses.find_model(id))));
         terms.filter_map(Result::err).find(|error| !error.is::<HeartbeatPending>()).map_or(Ok(()), Err)
     }
 }

@@ -1,6 +1,7 @@
 //! Discards implausible responses, by the same rule on the sensor nodes and the actuator node. The poller still
 //! passes on the flags that such a response raises.
 
+use crate::channels::{ModelMapping, create_decoder};
 use crate::configuration::EquipmentGroup;
 use crate::points::{Kind, POINTS, get_point};
 use anyhow::{Context, Result, ensure};
@@ -82,7 +83,7 @@ impl ResponseFilter {
             if mapping.list_model_ids().any(|id| id != model_id) {
                 continue;
             }
-            let Ok(value) = mapping.decode_value(|_| Ok(&model)) else { continue };
+            let Ok(value) = mapping.decode_value(create_decoder(|_| Ok(&model))) else { continue };
             let plausibility = mapping.check_plausibility(value).with_context(|| format!("channel {}", mapping.name));
             is_plausible &= plausibility.is_ok();
             let plausibility = duration.filter_error(plausibility, elapsed);

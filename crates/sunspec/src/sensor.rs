@@ -1,20 +1,14 @@
 //! Passes the readings of each [`Poller`](crate::poller::Poller) to the engine.
 //!
 //! In the periods between two polls the channels are invalid. The controller then keeps their last values and counts
-//! their age, so it sees the time since the last poll.
+//! their age, so it sees the time since the last poll. Repeats make it underestimate that age, so they also end after a
+//! quarter of the channel's age limit.
 
 use quorumloop_engine::SensorDevice;
-use std::collections::VecDeque;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use quorumloop_gateway::{EventReceiver, EventSender, REPEAT_COUNT_MAX, create_event_queue};
 use std::time::Duration;
 use tokio::time::Instant;
 use triple_buffer::{Input, Output, triple_buffer};
-
-/// A reading is repeated in this many periods, so that one late frame does not lose a whole poll. The controller then
-/// underestimates its age by as much, so the repeats also end after a quarter of the channel's age limit.
-const REPEAT_COUNT_MAX: u32 = 2;
-/// The different values of a discrete channel that can wait for a period.
-const EVENT_COUNT_MAX: usize = 64;
 
 #[derive(Clone, Copy)]
 pub struct Reading {
@@ -25,26 +19,17 @@ pub struct Reading {
 /// A poller's end of one channel.
 pub struct ChannelSender {
     readings: Input<Option<Reading>>,
-    /// With the typical reading. `None` for a continuous channel.
-    events: Option<(SyncSender<Event>, f32)>,
+    /// `None` for a continuous channel.
+    events: Option<EventSender>,
     pub last_value: f32,
-}
-
-/// A new value of a discrete channel. Later polls cannot overwrite it, so every alarm that was read reaches a frame.
-struct Event {
-    value: f32,
-    /// The remaining periods for which it takes the place of the latest reading.
-    period_count: u32,
 }
 
 impl ChannelSender {
     pub fn send_reading(&mut self, reading: Reading) {
-        let value = reading.value;
-        if let Some((events, typical_reading)) = self.events.as_ref().filter(|_| value != self.last_value) {
-            _ = events
-                .try_send(Event { value, period_count: 1 + u32::from(value != *typical_reading) * REPEAT_COUNT_MAX });
+        if let Some(events) = &mut self.events {
+            events.send_value(reading.value);
         }
-        self.last_value = value;
+        self.last_value = reading.value;
         self.readings.write(Some(reading));
     }
 }
@@ -55,24 +40,7 @@ struct Inlet {
     readings: Output<Option<Reading>>,
     /// The periods since the reading was first passed on.
     repeat_count: u32,
-    /// With the events that have been received and not yet passed on.
-    events: Option<(Receiver<Event>, VecDeque<Event>)>,
-}
-
-impl Inlet {
-    fn take_event(&mut self) -> Option<f32> {
-        let (receiver, pending) = self.events.as_mut()?;
-        for event in receiver.try_iter() {
-            if pending.len() < EVENT_COUNT_MAX && pending.iter().all(|other| other.value != event.value) {
-                pending.push_back(event);
-            }
-        }
-        let event = pending.front_mut()?;
-        event.period_count -= 1;
-        let value = event.value;
-        pending.pop_front_if(|event| event.period_count == 0);
-        Some(value)
-    }
+    events: Option<EventReceiver>,
 }
 
 pub struct GatewaySensor {
@@ -94,10 +62,9 @@ impl GatewaySensor {
         typical_reading: Option<f32>,
     ) -> ChannelSender {
         let (input, readings) = triple_buffer(&None);
-        let (sender, receiver) = typical_reading.map(|_| sync_channel(EVENT_COUNT_MAX)).unzip();
-        let events = receiver.map(|receiver| (receiver, VecDeque::with_capacity(EVENT_COUNT_MAX)));
+        let (sender, events) = typical_reading.map(create_event_queue).unzip();
         self.inlets.push(Inlet { channel_index, age_limit, readings, repeat_count: 0, events });
-        ChannelSender { readings: input, events: sender.zip(typical_reading), last_value: f32::NAN }
+        ChannelSender { readings: input, events: sender, last_value: f32::NAN }
     }
 }
 
@@ -106,7 +73,7 @@ impl SensorDevice for GatewaySensor {
         channels.fill(f32::NAN);
         let now = Instant::now();
         for inlet in &mut self.inlets {
-            let event = inlet.take_event();
+            let event = inlet.events.as_mut().and_then(EventReceiver::take_event);
             let Inlet { channel_index, age_limit, readings, repeat_count, .. } = inlet;
             *repeat_count = if readings.update() { 0 } else { repeat_count.saturating_add(1) };
             if let Some(value) = event {

@@ -1,11 +1,11 @@
 //! How a setpoint reaches its point: one entry of `[site.sunspec.setpoints]`.
 
 use crate::channels::ChannelMapping;
-use crate::entry::parse_entry;
+use quorumloop_gateway::parse_entry;
 use crate::function::Function;
 use crate::points::{Point, find_point};
 use crate::switch::Switch;
-use crate::units::compute_base;
+use quorumloop_gateway::compute_base;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Setpoint;
 use serde::Deserialize;
@@ -62,7 +62,7 @@ impl SetpointMapping {
             switch_names.join(", ")
         );
         let Setpoint { unit, safe_value, .. } = setpoint;
-        let base = compute_base(point, unit, base, negate)?;
+        let base = compute_base(&point, unit, base, negate)?;
         let limit = limit.filter(|_| values.is_none()).with_context(|| {
             format!("expected {{ point = \"{point}\", limit = ... }}, with the equipment's rating in {unit:?} as limit")
         })? as f32;
@@ -70,7 +70,7 @@ impl SetpointMapping {
         ensure!(is_valid, "limit is {limit}, expected a positive number that includes the safe value {safe_value}");
         let mut function = Function::new(index, point, base, limit, *safe_value);
         function.mode = function.mode.map(|(point, integer)| (point, mode.map_or(integer, i128::from)));
-        let gain = channels.iter().find_map(|channel| channel.find_gain(function.measurement?));
+        let gain = channels.iter().find_map(|channel| channel.find_gain(&function.measurement?));
         function.measurement_sign = gain.unwrap_or(base).signum();
         Ok(Self::Function(Box::new(function)))
     }

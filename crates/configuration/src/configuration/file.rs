@@ -107,7 +107,11 @@ pub struct SiteTable {
     #[serde(deserialize_with = "deserialize_node_tables")]
     pub actuator: Vec<NodeTable>,
     /// The crate `quorumloop-sunspec` reads these tables, on the site's sensor and actuator nodes.
-    pub(super) sunspec: Option<de::IgnoredAny>,
+    #[serde(default)]
+    pub(super) sunspec: Vec<toml::Table>,
+    /// The crate `quorumloop-iec61850` reads this table, on the same nodes.
+    #[serde(default, rename = "iec61850")]
+    _iec61850: de::IgnoredAny,
 }
 
 #[derive(Clone, Deserialize)]

@@ -90,12 +90,16 @@ fn list_node_tables(root: &mut Table) -> Vec<&mut Table> {
     tables.collect()
 }
 
-/// A site's SunSpec tables concern only its sensor and actuator nodes, so each of those gets their hash instead.
-fn move_sunspec_tables(root: &mut Table) {
+const GATEWAY_KEYS: [&str; 2] = ["sunspec", "iec61850"];
+
+/// The tables of a site's gateways concern only its sensor and actuator nodes, so each of those gets their hash instead.
+fn move_gateway_tables(root: &mut Table) {
     for site in root.get_mut("site").map(list_tables).unwrap_or_default() {
-        let Some(tables) = site.remove("sunspec") else { continue };
-        let hash = format!("hash {:016x}", hash_state(tables.to_string().as_bytes()));
-        list_node_tables(site).into_iter().for_each(|table| _ = table.insert("sunspec".into(), hash.clone().into()));
+        for key in GATEWAY_KEYS {
+            let Some(tables) = site.remove(key) else { continue };
+            let hash = format!("hash {:016x}", hash_state(tables.to_string().as_bytes()));
+            list_node_tables(site).into_iter().for_each(|table| _ = table.insert(key.into(), hash.clone().into()));
+        }
     }
 }
 
@@ -135,7 +139,7 @@ impl SettingsFile {
     pub fn parse_text(text: &str) -> Result<Self> {
         let root: Table = text.parse()?;
         let (mut remainder, mut node_tables) = (root.clone(), BTreeMap::new());
-        move_sunspec_tables(&mut remainder);
+        move_gateway_tables(&mut remainder);
         // They have no effect, so removing them from a file needs no restart.
         remainder.retain(|key, _| !["short_votes", "carry_over"].contains(&key));
         let plan =
@@ -144,7 +148,7 @@ impl SettingsFile {
         remainder.insert("generation of the descriptors".into(), generation.into());
         for table in list_node_tables(&mut remainder) {
             node_tables.insert(get_name(table), table.clone());
-            table.retain(|key, _| !PEER_KEYS.contains(&key) && key != "sunspec");
+            table.retain(|key, _| !PEER_KEYS.contains(&key) && !GATEWAY_KEYS.contains(&key));
         }
         let defaults: [(_, Value); _] = [
             ("sensor_delay_us", 0.into()),

@@ -137,20 +137,24 @@ pub fn list_site_requests<'a>(root: &'a RootTable, description: &Description) ->
         let sources = assign_sources(table, description).with_context(|| format!("site {name}"))?;
         let actuators = (&*table.actuator[0].name, table.actuator.get(1).map(|second| &*second.name));
         let request = SiteRequest { name, id, loop_names, shard_size, shard_count, sources, actuators };
-        check_redundancy(root, table, &request)?;
+        check_redundancy(root, table, &request, description)?;
         requests.push(request);
     }
     Ok(requests)
 }
 
-fn check_redundancy(root: &RootTable, table: &SiteTable, request: &SiteRequest) -> Result<()> {
+fn check_redundancy(root: &RootTable, table: &SiteTable, request: &SiteRequest, description: &Description) -> Result<()> {
     let (name, has_second_actuator) = (request.name, request.actuators.1.is_some());
     ensure!(
-        !has_second_actuator || table.sunspec.is_none(),
+        !has_second_actuator || table.sunspec.iter().all(|table| !table.contains_key("setpoints")),
         "site {name} has two actuator nodes, but SunSpec equipment cannot arbitrate between them: remove one"
     );
+    let is_polled = |&index: &usize| {
+        table.sunspec.iter().any(|table| table.get("channels").and_then(|names| names.get(&description.channels[index].name)).is_some())
+    };
+    let mut sources = description.sources.iter().zip(&request.sources);
     ensure!(
-        request.sources.iter().all(|(_, second)| second.is_none()) || table.sunspec.is_none(),
+        sources.all(|(source, (_, second))| second.is_none() || !source.channel_indexes.iter().any(is_polled)),
         "site {name} has two sensor nodes for one source, but a SunSpec source has only one: give each its own `sources`"
     );
     ensure!(!has_second_actuator || root.ride_through.is_none(), "site {name}: {RIDE_THROUGH_PAIR_ERROR}");

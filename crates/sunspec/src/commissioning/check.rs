@@ -1,5 +1,6 @@
 //! Reads each piece of equipment without writing to it, and shows what the gateway makes of it.
 
+use crate::channels::{ModelMapping, create_decoder};
 use crate::commissioning::discovery::discover_equipment;
 use crate::commissioning::identities::find_identity_errors;
 use crate::commissioning::load_test::{Client, list_clients, measure_polls};
@@ -205,9 +206,9 @@ impl Checker<'_> {
         for mapping in &group.channels {
             let unit = &description.channels[mapping.channel_index].unit;
             let note = if mapping.list_model_ids().next().is_none() { " (constant)" } else { "" };
-            readings[mapping.channel_index] = mapping.decode_value(find_trial_model).unwrap_or(f32::NAN);
+            readings[mapping.channel_index] = mapping.decode_value(create_decoder(find_trial_model)).unwrap_or(f32::NAN);
             let result = mapping
-                .decode_value(find_model)
+                .decode_value(create_decoder(find_model))
                 .and_then(|value| mapping.check_plausibility(value).map(|()| format!("{value} {unit}{note}")));
             self.write_row(&mapping.name, result);
         }

@@ -1,0 +1,100 @@
+//! The device of a sensor node, and the threads that receive its frames.
+//!
+//! Workers never read a socket or decode a frame, so no traffic can delay them. GOOSE and Sampled Values have a socket and
+//! a thread each, so that a flood of one does not overflow the queue of the other.
+
+use crate::setpoint_message::FRAME_SIZE_MAX;
+use crate::socket::PacketSocket;
+use crate::subscriber::MILLISECOND;
+use crate::subscription::{Inlet, StreamKey, Subscription, get_stream_key};
+use anyhow::{Context, Result};
+use iec61850_rs::proto::ethernet::Frame;
+use quorumloop_daemon::DeviceReporter;
+use quorumloop_engine::SensorDevice;
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::{Period, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A new node has no values until the next retransmission of GOOSE, or the next wrap of `smpCnt`.
+const START_DURATION: Time = 2500 * MILLISECOND;
+
+pub struct BusSensor {
+    pub inlets: Vec<Inlet>,
+    /// It supplies the remaining channels.
+    pub other_sensor: Option<Box<dyn SensorDevice>>,
+}
+
+impl SensorDevice for BusSensor {
+    fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool {
+        if !self.other_sensor.as_mut().is_some_and(|sensor| sensor.read_channels(period, applied, channels)) {
+            channels.fill(f32::NAN);
+        }
+        let now = read_system_clock().monotonic;
+        self.inlets.iter_mut().for_each(|inlet| inlet.write_readings(now, channels));
+        true
+    }
+}
+
+pub struct Receiver {
+    socket: PacketSocket,
+    subscriptions: BTreeMap<StreamKey, Vec<(Subscription, DeviceReporter)>>,
+}
+
+impl Receiver {
+    pub fn new(socket: PacketSocket) -> Self {
+        Self { socket, subscriptions: BTreeMap::new() }
+    }
+
+    pub fn add_subscription(&mut self, subscription: Subscription, reporter: DeviceReporter) {
+        self.subscriptions.entry(subscription.get_key()).or_default().push((subscription, reporter));
+    }
+
+    fn report_health(&mut self, now: Time, is_starting: bool) {
+        let (interface, binding) = (&self.socket.interface, self.socket.bind_interface());
+        for (subscription, reporter) in self.subscriptions.values_mut().flatten() {
+            let (fault, readings) = (subscription.take_fault(), subscription.check_readings(now));
+            let publisher = subscription.get_publisher();
+            match (&binding, readings.and(fault)) {
+                (Err(error), _) => reporter.report_error(format!("cannot use the interface {interface}: {error}")),
+                (_, Ok(())) => reporter.report_success(),
+                (_, Err(_)) if is_starting => {}
+                (_, Err(error)) => reporter.report_error(format!("{} from {}: {error:#}", publisher.id, publisher.source)),
+            }
+        }
+    }
+
+    fn receive_frames(mut self) -> ! {
+        let (mut buffer, started_at) = ([0; FRAME_SIZE_MAX], read_system_clock().monotonic);
+        let (mut reported_at, mut is_starting) = (started_at, true);
+        loop {
+            let reception = self.socket.receive_frame(&mut buffer);
+            let clock = read_system_clock();
+            match reception {
+                Ok(Some((bytes, arrived_at))) => {
+                    // A frame that has waited in the queue, such as during a pause of this process, is not a new reading.
+                    let arrived_at = clock.monotonic - (clock.now - arrived_at).max(0);
+                    if let Ok(frame) = Frame::parse(bytes) {
+                        let subscriptions = self.subscriptions.get_mut(&get_stream_key(&frame)).into_iter().flatten();
+                        subscriptions.for_each(|(subscription, _)| subscription.receive_frame(&frame, arrived_at));
+                    }
+                }
+                Ok(None) => {}
+                // The interface is down. The values expire, which raises the alarm.
+                Err(_) => std::thread::sleep(REPORT_INTERVAL),
+            }
+            if clock.monotonic - reported_at >= REPORT_INTERVAL.as_nanos() as Time {
+                self.report_health(clock.monotonic, is_starting);
+                (reported_at, is_starting) = (clock.monotonic, clock.monotonic - started_at < START_DURATION);
+            }
+        }
+    }
+
+    /// The thread runs until the process ends.
+    pub fn start_thread(self) -> Result<()> {
+        self.socket.set_receive_timeout(REPORT_INTERVAL)?;
+        let thread = std::thread::Builder::new().name("iec61850".into()).spawn(|| self.receive_frames());
+        thread.map(drop).context("cannot start a thread")
+    }
+}
