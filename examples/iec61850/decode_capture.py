@@ -1,6 +1,6 @@
 """Prints each message of one GOOSE control block in a pcap file, as libiec61850 decodes it.
 
-That library has the licence GPL, so only this process loads it: pip install pyiec61850-ng
+That library has the licence GPL, so only this process loads it.
 """
 
 import ctypes

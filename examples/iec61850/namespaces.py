@@ -44,9 +44,12 @@ class Site:
         self.path = directory / "quorumloop.toml"
         self.holders, self.processes = dict[str, subprocess.Popen[str]](), dict[str, subprocess.Popen[str]]()
         self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
+        # Precedes each command on the switch and on the equipment.
+        self.tool_prefix = list[str]()
 
     def get_prefix(self, host: str) -> list[Arguments]:
-        return ["nsenter", f"--net=/proc/{self.holders[host].pid}/ns/net", "setpriv", "--pdeathsig=KILL"]
+        tool_prefix = self.tool_prefix if host in [SWITCH, EQUIPMENT] else []
+        return ["nsenter", f"--net=/proc/{self.holders[host].pid}/ns/net", "setpriv", "--pdeathsig=KILL", *tool_prefix]
 
     def run_program(self, host: str, *command: Arguments, expected_status: int | None = 0) -> str:
         result = subprocess.run(
@@ -120,17 +123,17 @@ class Site:
     def start_node(self, name: str) -> None:
         self.start_program(name, name, self.program, name[:-1], name)
 
-    def start_equipment(self, *prefix: str) -> None:
+    def start_equipment(self) -> None:
         script = EXAMPLE_DIRECTORY / "equipment.py"
-        self.start_program(EQUIPMENT, EQUIPMENT, *prefix, sys.executable, script, PROCESS_INTERFACE)
+        self.start_program(EQUIPMENT, EQUIPMENT, sys.executable, script, PROCESS_INTERFACE)
 
     def set_condition(self, name: str, value: float) -> None:
         print(f"{name}={value}", file=self.processes[EQUIPMENT].stdin, flush=True)
 
     def start_capture(self) -> Path:
         """Captures the actuator nodes' frames at the equipment, with the kernel's timestamps."""
-        path, known_log = self.directory / "equipment.pcap", self.directory / "capture.log"
-        known_log.unlink(missing_ok=True)
+        path = self.directory / "equipment.pcap"
+        (self.directory / "capture.log").unlink(missing_ok=True)
         options = ["-q", "-P", "-B", "64", "-i", PROCESS_INTERFACE, "-f", "inbound and ether[0:4] = 0x010ccd01"]
         self.start_program("capture", EQUIPMENT, "dumpcap", *options, "-w", path)
         wait_until(lambda: "File:" in self.read_log("capture"), lambda: self.read_log("capture"))
@@ -139,10 +142,10 @@ class Site:
     def fetch_status(self) -> Any:
         return json.loads(self.run_command("status", "--json", expected_status=None))
 
-    def wait_for_node(self, name: str) -> None:
+    def wait_for_node(self, name: str, is_liar: bool = False) -> None:
         def is_ready() -> bool:
             states = {node["name"]: node["state"] for node in self.fetch_status()["nodes"]}
-            return states[name] in ["running", "voting"]
+            return states[name] in (["disagreeing"] if is_liar else ["running", "voting"])
 
         wait_until(is_ready, lambda: self.read_log(name)[-2000:])
 

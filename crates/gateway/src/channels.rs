@@ -1,9 +1,9 @@
 //! How a channel's reading follows from points: one entry of a table `channels`.
 
+use crate::coverage::find_index;
 use crate::entry::parse_entry;
 use crate::point::{Point, PointKind};
 use crate::units::compute_base;
-use crate::coverage::find_index;
 use anyhow::{Result, bail, ensure};
 use quorumloop_controller::{Program, UNLIMITED_RANGE};
 use serde::Deserialize;
@@ -53,7 +53,8 @@ impl<P: Point> Term<P> {
         }
         let (is_scaled, has_results) = (base.is_some() || negate, then.or(otherwise).is_some());
         let point = point.as_deref().map(find_point).transpose()?;
-        let (point, condition) = match (point.map(|point| (point.get_kind(), point)), constant, is_one_of, has_any_bit) {
+        let (point, condition) = match (point.map(|point| (point.get_kind(), point)), constant, is_one_of, has_any_bit)
+        {
             (None, Some(constant), None, None) if !is_scaled && !has_results => return Ok(Self::Constant(constant)),
             (Some((PointKind::Enumeration, point)), None, Some(values), None) if !is_scaled => {
                 ensure!(!values.is_empty(), "is_one_of is empty");
@@ -65,7 +66,9 @@ impl<P: Point> Term<P> {
                 (point, Condition::HasAnyBit(bits))
             }
             // A channel is an `f32`, which would lose the low bits.
-            (Some((PointKind::BitField, point)), ..) => bail!("{point} is a bit field: expected {{ point, has_any_bit }}"),
+            (Some((PointKind::BitField, point)), ..) => {
+                bail!("{point} is a bit field: expected {{ point, has_any_bit }}")
+            }
             (Some((_, point)), None, None, None) if !has_results => {
                 return Ok(Self::Measurement { base: compute_base(&point, unit, base, negate)?, point });
             }
@@ -117,7 +120,10 @@ impl<P: Point> ChannelMapping<P> {
             name: channel.name.clone(),
             plausible_range,
             typical_reading,
-            terms: entries.iter().map(|entry| Term::from_entry(entry, &channel.unit, &find_point)).collect::<Result<_>>()?,
+            terms: entries
+                .iter()
+                .map(|entry| Term::from_entry(entry, &channel.unit, &find_point))
+                .collect::<Result<_>>()?,
         })
     }
 
@@ -155,10 +161,7 @@ impl<P: Point> ChannelMapping<P> {
     }
 
     /// As [`Self::decode_terms`], with only the flags that have the higher of their two values.
-    pub fn decode_raised_flags(
-        &self,
-        decode_point: impl Fn(&P) -> Result<f64>,
-    ) -> impl Iterator<Item = Option<f64>> {
+    pub fn decode_raised_flags(&self, decode_point: impl Fn(&P) -> Result<f64>) -> impl Iterator<Item = Option<f64>> {
         self.terms.iter().map(move |term| match *term {
             Term::Flag { then, otherwise, .. } => {
                 term.decode_value(&decode_point).ok().filter(|&value| value == then.max(otherwise))

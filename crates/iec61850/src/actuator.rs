@@ -56,7 +56,11 @@ impl OutputPort {
                 }
             }
         };
-        std::thread::Builder::new().name("iec61850".into()).spawn(report_errors).map(drop).context("cannot start a thread")
+        std::thread::Builder::new()
+            .name("iec61850".into())
+            .spawn(report_errors)
+            .map(drop)
+            .context("cannot start a thread")
     }
 }
 

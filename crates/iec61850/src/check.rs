@@ -56,10 +56,13 @@ impl<'a> NodeCheck<'a> {
         let node = configuration.get_node_by_name(node_name)?;
         let bus = find_bus(configuration, node)?
             .with_context(|| format!("{node_name} is no sensor or actuator node of a site with [site.iec61850]"))?;
-        let (cluster, channel_indexes) = (&configuration.cluster, list_supplied_channels(configuration, &bus.site, node.id));
+        let (cluster, channel_indexes) =
+            (&configuration.cluster, list_supplied_channels(configuration, &bus.site, node.id));
         let (mut inputs, mut input_indexes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for loop_index in 0..bus.site.loops.len() {
-            for (subscription, _) in bus.inputs.iter().filter_map(|input| Subscription::new(input, loop_index, &channel_indexes)) {
+            for (subscription, _) in
+                bus.inputs.iter().filter_map(|input| Subscription::new(input, loop_index, &channel_indexes))
+            {
                 input_indexes.entry(subscription.get_key()).or_default().push(inputs.len());
                 inputs.push(CheckedInput { loop_index, subscription, has_been_valid: false, interruption: None });
             }
@@ -70,8 +73,9 @@ impl<'a> NodeCheck<'a> {
             DeadlineCounter::new(cluster.settings.timing, &cluster.program, timeout)
         }));
         let streams = outputs.iter().flat_map(|streams| streams.iter().zip(0..));
-        let output_indexes =
-            streams.map(|(stream, index)| ((stream.app_id, stream.conf_rev, stream.format_control_block()), index)).collect();
+        let output_indexes = streams
+            .map(|(stream, index)| ((stream.app_id, stream.conf_rev, stream.format_control_block()), index))
+            .collect();
         anyhow::ensure!(!inputs.is_empty() || !counters.is_empty(), "[site.iec61850] has nothing for {node_name}");
         let interface = bus.get_interface(node).into();
         Ok(Self { configuration, bus, interface, inputs, input_indexes, counters, output_indexes })
@@ -104,12 +108,20 @@ impl<'a> NodeCheck<'a> {
     }
 
     /// Returns the errors.
-    fn write_input(&self, input: &CheckedInput, survey: &Survey, now: Time, output: &mut dyn Write) -> Result<Vec<String>> {
-        let (subscription, channels) = (&input.subscription, &self.configuration.cluster.program.get_description().channels);
+    fn write_input(
+        &self,
+        input: &CheckedInput,
+        survey: &Survey,
+        now: Time,
+        output: &mut dyn Write,
+    ) -> Result<Vec<String>> {
+        let (subscription, channels) =
+            (&input.subscription, &self.configuration.cluster.program.get_description().channels);
         let publisher = subscription.get_publisher();
         writeln!(output, "\nLoop {} from {}", self.format_loop(input.loop_index), publisher.id)?;
         for (mapping, reading) in subscription.list_readings(now) {
-            let text = reading.map_or("invalid".into(), |value| format!("{value} {}", channels[mapping.channel_index].unit));
+            let text =
+                reading.map_or("invalid".into(), |value| format!("{value} {}", channels[mapping.channel_index].unit));
             writeln!(output, "  {} = {}", mapping.name, text.trim_end())?;
         }
         let others = survey.find_publishers(&publisher.id).into_iter().filter(|heard| heard != publisher);
@@ -124,7 +136,13 @@ impl<'a> NodeCheck<'a> {
     }
 
     /// Returns the errors.
-    fn write_output(&self, loop_index: usize, survey: &Survey, now: Time, output: &mut dyn Write) -> Result<Vec<String>> {
+    fn write_output(
+        &self,
+        loop_index: usize,
+        survey: &Survey,
+        now: Time,
+        output: &mut dyn Write,
+    ) -> Result<Vec<String>> {
         let (counter, mut errors) = (&self.counters[loop_index], Vec::new());
         writeln!(output, "\nLoop {} at its equipment", self.format_loop(loop_index))?;
         for stream in self.bus.outputs.iter().map(|streams| &streams[loop_index]) {
@@ -132,7 +150,10 @@ impl<'a> NodeCheck<'a> {
             match &survey.find_publishers(&id)[..] {
                 [] => errors.push(format!("{id} is not heard")),
                 [heard] if (heard.app_id, heard.conf_rev) == (stream.app_id, stream.conf_rev) => {}
-                [heard] => errors.push(format!("found {heard}, expected app_id {:#06x} and conf_rev {}", stream.app_id, stream.conf_rev)),
+                [heard] => errors.push(format!(
+                    "found {heard}, expected app_id {:#06x} and conf_rev {}",
+                    stream.app_id, stream.conf_rev
+                )),
                 heard => errors.push(format!("{} publishers use {id}", heard.len())),
             }
         }
@@ -140,7 +161,9 @@ impl<'a> NodeCheck<'a> {
             errors.push("no agreed setpoints have arrived".into());
             return Ok(errors);
         };
-        for (setpoint, value) in self.configuration.cluster.program.get_description().setpoints.iter().zip(counter.get_outputs()) {
+        for (setpoint, value) in
+            self.configuration.cluster.program.get_description().setpoints.iter().zip(counter.get_outputs())
+        {
             writeln!(output, "  {}", format!("{} = {value} {}", setpoint.name, setpoint.unit).trim_end())?;
         }
         writeln!(
@@ -149,19 +172,30 @@ impl<'a> NodeCheck<'a> {
             counts.period_count, counts.miss_count, counts.longest_run, counts.late_count, counts.fallback_count
         )?;
         let latencies = counter.list_latencies();
-        let [median_us, high_us, max_us] = [0.5, 0.99, 1.0].map(|rank| latencies[((latencies.len() - 1) as f64 * rank) as usize] / 1000);
+        let [median_us, high_us, max_us] =
+            [0.5, 0.99, 1.0].map(|rank| latencies[((latencies.len() - 1) as f64 * rank) as usize] / 1000);
         match counter.has_common_clock() {
             true => writeln!(output, "  From the tick: p50 {median_us} us, p99 {high_us} us, maximum {max_us} us."),
-            false => writeln!(output, "  The arrival times are {median_us} us from the ticks, so they cannot show late setpoints."),
+            false => writeln!(
+                output,
+                "  The arrival times are {median_us} us from the ticks, so they cannot show late setpoints."
+            ),
         }?;
         errors.extend((counts.miss_count > 0).then(|| format!("{} periods were missed", counts.miss_count)));
-        errors.extend((counts.conflict_count > 0).then(|| format!("{} periods have two different setpoints", counts.conflict_count)));
+        errors.extend(
+            (counts.conflict_count > 0)
+                .then(|| format!("{} periods have two different setpoints", counts.conflict_count)),
+        );
         Ok(errors)
     }
 }
 
 /// Passes each frame to `add_frame` with its time of day, and returns the time until which none is missing.
-fn read_frames(source: FrameSource, node_interface: Option<&str>, mut add_frame: impl FnMut(&[u8], Time)) -> Result<Time> {
+fn read_frames(
+    source: FrameSource,
+    node_interface: Option<&str>,
+    mut add_frame: impl FnMut(&[u8], Time),
+) -> Result<Time> {
     match source {
         FrameSource::Capture(path) => {
             let capture = Capture::read(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -175,7 +209,8 @@ fn read_frames(source: FrameSource, node_interface: Option<&str>, mut add_frame:
             let deadline = Instant::now() + duration;
             loop {
                 let started_at = read_system_clock().now;
-                let reception = socket.receive_frame(&mut buffer).with_context(|| format!("cannot receive on {interface}"))?;
+                let reception =
+                    socket.receive_frame(&mut buffer).with_context(|| format!("cannot receive on {interface}"))?;
                 reception.inspect(|&(bytes, arrived_at)| add_frame(bytes, arrived_at));
                 if Instant::now() >= deadline {
                     return Ok(reception.map_or(started_at, |(_, arrived_at)| arrived_at));

@@ -174,7 +174,12 @@ impl Input {
         };
         let convert_channel = |(name, entry): (&String, &toml::Spanned<_>)| {
             ChannelMapping::from_entry(name, entry.get_ref(), &configuration.cluster.program, find_point).with_context(
-                || format!("line {}: channel {name}", 1 + configuration.text[..entry.span().start].matches('\n').count()),
+                || {
+                    format!(
+                        "line {}: channel {name}",
+                        1 + configuration.text[..entry.span().start].matches('\n').count()
+                    )
+                },
             )
         };
         ensure!(!channels.is_empty(), "channels is empty");
@@ -191,7 +196,11 @@ impl Input {
         Self::new(protocol, &points, (table.publishers, table.channels), site, configuration)
     }
 
-    fn from_sampled_values_table(table: SampledValuesTable, site: &Site, configuration: &Configuration) -> Result<Self> {
+    fn from_sampled_values_table(
+        table: SampledValuesTable,
+        site: &Site,
+        configuration: &Configuration,
+    ) -> Result<Self> {
         let SampledValuesTable { samples_per_second: rate, nominal_frequency_hz: frequency_hz, .. } = table;
         ensure!(SAMPLE_RATES.contains(&rate), "samples_per_second is {rate}, expected 4000 or 4800");
         ensure!([50.0, 60.0].contains(&frequency_hz), "nominal_frequency_hz is {frequency_hz}, expected 50 or 60");

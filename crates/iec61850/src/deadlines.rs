@@ -55,7 +55,9 @@ impl DeadlineCounter {
     /// `arrived_at` is a time of day. A message with another number of setpoints is ignored, as the equipment does.
     pub fn add_message(&mut self, header: MessageHeader, setpoints: &[f32], arrived_at: Time) {
         let (period, outputs) = (header.period, &mut self.outputs);
-        let Some(tick) = period.checked_mul(self.timing.period_ns).filter(|&tick| tick >= 0 && setpoints.len() == outputs.len()) else {
+        let Some(tick) =
+            period.checked_mul(self.timing.period_ns).filter(|&tick| tick >= 0 && setpoints.len() == outputs.len())
+        else {
             return;
         };
         let mut is_safe = self.arbiter.poll_watchdog(arrived_at, &self.program, outputs);
@@ -95,17 +97,20 @@ impl DeadlineCounter {
 
     /// `listened_until` is the time of day of the last frame of any stream. Returns `None` if no setpoints have arrived.
     pub fn count_misses(&self, listened_until: Time) -> Option<DeadlineCounts> {
-        let (&(first_period, _), &(last_applied, last_latency)) = self.applications.first().zip(self.applications.last())?;
+        let (&(first_period, _), &(last_applied, last_latency)) =
+            self.applications.first().zip(self.applications.last())?;
         // Silence at the end counts too, except for the periods whose setpoints may still have been on their way.
         let last_arrival = self.timing.get_tick(last_applied) + last_latency;
         let last_period = last_applied + ((listened_until - last_arrival) / self.timing.period_ns - 2).max(0);
         let deadline = if self.has_common_clock() { self.timing.period_ns } else { Time::MAX };
         let mut counts = DeadlineCounts { period_count: last_period - first_period + 1, ..self.counts };
-        let met_periods = self.applications.iter().filter(|&&(_, latency)| latency < deadline).map(|&(period, _)| period);
+        let met_periods =
+            self.applications.iter().filter(|&&(_, latency)| latency < deadline).map(|&(period, _)| period);
         let mut previous_period = first_period - 1;
         for period in met_periods.chain([last_period + 1]) {
             let run_length = period - std::mem::replace(&mut previous_period, period) - 1;
-            (counts.miss_count, counts.longest_run) = (counts.miss_count + run_length, counts.longest_run.max(run_length));
+            (counts.miss_count, counts.longest_run) =
+                (counts.miss_count + run_length, counts.longest_run.max(run_length));
         }
         counts.late_count = self.applications.iter().filter(|&&(_, latency)| latency >= deadline).count() as i64;
         Some(counts)

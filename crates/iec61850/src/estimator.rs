@@ -129,9 +129,11 @@ impl Estimator {
             let length = f64::from(self.sample_rate) / frequency_hz;
             let cycles = [self.voltages.measure_cycle(0.0, length)?, self.voltages.measure_cycle(length, length)?];
             let [newer, older] = cycles.map(|(_, phasors)| compute_positive_sequence(phasors));
-            let [newer_rms, older_rms] = cycles.map(|(values, _)| (values.map(|rms| rms * rms).iter().sum::<f64>() / 3.0).sqrt());
+            let [newer_rms, older_rms] =
+                cycles.map(|(values, _)| (values.map(|rms| rms * rms).iter().sum::<f64>() / 3.0).sqrt());
             let (lower, higher) = (newer.norm().min(older.norm()), newer.norm().max(older.norm()));
-            if newer_rms.min(older_rms) > voltage_min && higher < POSITIVE_SEQUENCE_RATIO_MIN * newer_rms.min(older_rms) {
+            if newer_rms.min(older_rms) > voltage_min && higher < POSITIVE_SEQUENCE_RATIO_MIN * newer_rms.min(older_rms)
+            {
                 return Err(Fault::NoPositiveSequence);
             } else if lower < voltage_min {
                 return Ok(None);
@@ -157,7 +159,11 @@ impl Estimator {
             let currents = self.currents.measure_cycle(0.0, length);
             let [current_a, current_b, current_c] = [0, 1, 2].map(|phase| currents.map(|(values, _)| values[phase]));
             let compute_power = |age: usize| -> f64 {
-                self.voltages.samples[age].iter().zip(self.currents.samples[age]).map(|(voltage, current)| voltage * current).sum()
+                self.voltages.samples[age]
+                    .iter()
+                    .zip(self.currents.samples[age])
+                    .map(|(voltage, current)| voltage * current)
+                    .sum()
             };
             Ok([
                 Ok(voltage_a),

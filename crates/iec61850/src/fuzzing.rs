@@ -60,7 +60,8 @@ pub(crate) fn create_quality(bits: u16) -> Value {
 pub(crate) fn create_asdu(publisher: &Publisher, sample_number: i64, rate: u16) -> Asdu {
     let angle = TAU * 50.2 * sample_number as f64 / f64::from(rate);
     let fields = [(100_000.0, 1.0), (40_000.0, 0.0)].into_iter().flat_map(|(rms_count, lag)| {
-        (0..4).map(move |phase| (SQRT_2 * rms_count * (angle - lag - TAU * f64::from(phase) / 3.0).sin()).round() as i32)
+        (0..4)
+            .map(move |phase| (SQRT_2 * rms_count * (angle - lag - TAU * f64::from(phase) / 3.0).sin()).round() as i32)
     });
     Asdu {
         sv_id: publisher.id.clone(),
@@ -109,10 +110,15 @@ fn corrupt_frame(mut frame: Vec<u8>, offset: u8, byte: u8) -> Vec<u8> {
 
 /// Panics if a value is outdated, expired or forbidden. Returns how often one was valid.
 pub fn fuzz_goose(input: &[u8]) -> usize {
-    let point = GoosePoint { value: 0, quality: Some(1), value_type: ValueType::Float, unit: String::new(), scale: None };
+    let point =
+        GoosePoint { value: 0, quality: Some(1), value_type: ValueType::Float, unit: String::new(), scale: None };
     let publisher = create_publisher();
     let create_subscriber = || GooseSubscriber::new(publisher.clone(), [point.clone()].into());
-    deliver_corruption(&mut create_subscriber(), &encode_frame(&publisher, ETHERTYPE_GOOSE, &input[..input.len().min(1400)]), 0);
+    deliver_corruption(
+        &mut create_subscriber(),
+        &encode_frame(&publisher, ETHERTYPE_GOOSE, &input[..input.len().min(1400)]),
+        0,
+    );
     let create_message = |state: u32, sequence: u32, value: f32, quality: u16| {
         let members = vec![Value::Structure(vec![Value::Float32(value)]), create_quality(quality)];
         GoosePdu { sq_num: sequence, ..create_goose_message(&publisher, state, vec![Value::Structure(members)]) }
@@ -155,7 +161,11 @@ pub fn fuzz_goose(input: &[u8]) -> usize {
 pub fn fuzz_sampled_values(input: &[u8]) -> usize {
     let publisher = create_publisher();
     let mut subscriber = SampleSubscriber::new(publisher.clone(), Estimator::new(SAMPLE_RATE, 50.0, 400.0));
-    deliver_corruption(&mut subscriber, &encode_frame(&publisher, ETHERTYPE_SV, &input[..input.len().min(1400)]), Time::MIN / 2);
+    deliver_corruption(
+        &mut subscriber,
+        &encode_frame(&publisher, ETHERTYPE_SV, &input[..input.len().min(1400)]),
+        Time::MIN / 2,
+    );
     let expected = [400.0, 400.0, 400.0, 400.0, 50.2, 100.0, 100.0, 100.0, 120e3 * 1_f64.cos(), 120e3 * 1_f64.sin()];
     let (mut number, mut trusted_from, mut valid_count) = (i64::from(SAMPLE_RATE) - 2, 0, 0);
     // The first action proves the sample rate.

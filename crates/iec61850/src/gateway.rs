@@ -23,7 +23,9 @@ pub struct Gateway {
 impl Gateway {
     /// Returns `None` if the site's table has none of the node's channels or setpoints.
     pub fn open_for_node(daemon: &Daemon) -> Result<Option<Self>> {
-        let Some(bus) = find_bus(&daemon.configuration, &daemon.node).map_err(DeviceSettingsError)? else { return Ok(None) };
+        let Some(bus) = find_bus(&daemon.configuration, &daemon.node).map_err(DeviceSettingsError)? else {
+            return Ok(None);
+        };
         let (mut gateway, name) = (Self::default(), &daemon.node.name);
         match bus.find_outputs(&daemon.node) {
             Some(streams) => gateway.open_outputs(daemon, &bus, streams)?,
@@ -43,7 +45,8 @@ impl Gateway {
         let port = OutputPort::new(PacketSocket::open(bus.get_interface(&daemon.node), Selection::Nothing)?)?;
         let mut loops = Vec::new();
         for (&loop_id, stream) in bus.site.loops.iter().zip(streams) {
-            let (name, actuator) = (daemon.configuration.cluster.get_loop_name(loop_id), BusActuator::new(port.clone(), stream.clone()));
+            let (name, actuator) =
+                (daemon.configuration.cluster.get_loop_name(loop_id), BusActuator::new(port.clone(), stream.clone()));
             loops.push((actuator.error_number.clone(), daemon.device_health.create_reporter(name)));
             self.actuators.insert(name.name.into(), actuator);
         }
@@ -56,23 +59,35 @@ impl Gateway {
         for (loop_index, &loop_id) in bus.site.loops.iter().enumerate() {
             let name = daemon.configuration.cluster.get_loop_name(loop_id);
             for input in &bus.inputs {
-                let Some((subscription, inlet)) = Subscription::new(input, loop_index, &channel_indexes) else { continue };
+                let Some((subscription, inlet)) = Subscription::new(input, loop_index, &channel_indexes) else {
+                    continue;
+                };
                 self.inlets.entry(name.name.into()).or_default().push(inlet);
                 let reporter = daemon.device_health.create_reporter(name);
                 subscriptions.entry(input.get_ethertype()).or_default().push((subscription, reporter));
             }
         }
         for (ethertype, subscriptions) in subscriptions {
-            let sources = Vec::from_iter(subscriptions.iter().map(|(subscription, _)| subscription.get_publisher().source));
-            let mut receiver = Receiver::new(PacketSocket::open(bus.get_interface(&daemon.node), Selection::Sources(ethertype, &sources))?);
-            subscriptions.into_iter().for_each(|(subscription, reporter)| receiver.add_subscription(subscription, reporter));
+            let sources =
+                Vec::from_iter(subscriptions.iter().map(|(subscription, _)| subscription.get_publisher().source));
+            let mut receiver = Receiver::new(PacketSocket::open(
+                bus.get_interface(&daemon.node),
+                Selection::Sources(ethertype, &sources),
+            )?);
+            subscriptions
+                .into_iter()
+                .for_each(|(subscription, reporter)| receiver.add_subscription(subscription, reporter));
             receiver.start_thread()?;
         }
         Ok(())
     }
 
     /// `other_sensor` supplies the loop's channels that are on another protocol.
-    pub fn take_sensor(&mut self, name: LoopName, other_sensor: Option<Box<dyn SensorDevice>>) -> Box<dyn SensorDevice> {
+    pub fn take_sensor(
+        &mut self,
+        name: LoopName,
+        other_sensor: Option<Box<dyn SensorDevice>>,
+    ) -> Box<dyn SensorDevice> {
         Box::new(BusSensor { inlets: self.inlets.remove(name.name).unwrap_or_default(), other_sensor })
     }
 

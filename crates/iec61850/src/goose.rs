@@ -125,7 +125,9 @@ impl GooseSubscriber {
         let fault = match () {
             () if message.conf_rev != expected => Some(Fault::ConfRev { actual: message.conf_rev, expected }),
             () if message.nds_com => Some(Fault::NeedsCommissioning),
-            () if !(1..=TIME_ALLOWED_TO_LIVE_MAX_MS).contains(&lifetime_ms) => Some(Fault::TimeAllowedToLive(lifetime_ms)),
+            () if !(1..=TIME_ALLOWED_TO_LIVE_MAX_MS).contains(&lifetime_ms) => {
+                Some(Fault::TimeAllowedToLive(lifetime_ms))
+            }
             () => None,
         };
         if let Some(fault) = fault {

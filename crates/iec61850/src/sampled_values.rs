@@ -37,7 +37,10 @@ fn decode_phases(fields: &[[u8; 8]], scale: f64) -> Result<[f64; 3], Fault> {
 
 pub fn decode_sample(bytes: &[u8]) -> Result<Sample, Fault> {
     let (fields @ [_, _, _, _, _, _, _, _], []) = bytes.as_chunks() else { return Err(Fault::SampleSize(bytes.len())) };
-    Ok(Sample { currents: decode_phases(fields, AMPERES_PER_COUNT), voltages: decode_phases(&fields[4..], VOLTS_PER_COUNT) })
+    Ok(Sample {
+        currents: decode_phases(fields, AMPERES_PER_COUNT),
+        voltages: decode_phases(&fields[4..], VOLTS_PER_COUNT),
+    })
 }
 
 pub struct SampleSubscriber {

@@ -77,12 +77,16 @@ fn render_device(stream: &SetpointStream, loop_name: &str, objects: &[DataObject
 }
 
 fn render_types(conf_rev: u32, objects: &[DataObject]) -> Markup {
-    let render_stamps = |constraint| html! {
-        DA name="q" bType="Quality" fc=(constraint) qchg="true" {}
-        DA name="t" bType="Timestamp" fc=(constraint) {}
+    let render_stamps = |constraint| {
+        html! {
+            DA name="q" bType="Quality" fc=(constraint) qchg="true" {}
+            DA name="t" bType="Timestamp" fc=(constraint) {}
+        }
     };
-    let enumerations: [(&str, &[&str]); 2] =
-        [("BehaviourModeKind", &["on", "blocked", "test", "test/blocked", "off"]), ("HealthKind", &["Ok", "Warning", "Alarm"])];
+    let enumerations: [(&str, &[&str]); 2] = [
+        ("BehaviourModeKind", &["on", "blocked", "test", "test/blocked", "off"]),
+        ("HealthKind", &["Ok", "Warning", "Alarm"]),
+    ];
     html! {
         LNodeType id="quorumloop_LLN0" lnClass="LLN0" {
             DO name="NamPlt" type="quorumloop_LPL" {}

@@ -60,7 +60,9 @@ impl Receiver {
                 (Err(error), _) => reporter.report_error(format!("cannot use the interface {interface}: {error}")),
                 (_, Ok(())) => reporter.report_success(),
                 (_, Err(_)) if is_starting => {}
-                (_, Err(error)) => reporter.report_error(format!("{} from {}: {error:#}", publisher.id, publisher.source)),
+                (_, Err(error)) => {
+                    reporter.report_error(format!("{} from {}: {error:#}", publisher.id, publisher.source))
+                }
             }
         }
     }

@@ -61,15 +61,26 @@ pub struct MessageHeader {
 pub fn decode_setpoints(leaves: &[Leaf]) -> Option<(MessageHeader, Vec<f32>)> {
     use Leaf::{Boolean, Float, Integer};
     let values = Vec::from_iter(leaves.iter().step_by(2).copied());
-    let [Integer(high), Integer(low), Boolean(is_miss), Integer(applied_high), Integer(applied_low), ref setpoints @ ..] =
-        values[..]
+    let [
+        Integer(high),
+        Integer(low),
+        Boolean(is_miss),
+        Integer(applied_high),
+        Integer(applied_low),
+        ref setpoints @ ..,
+    ] = values[..]
     else {
         return None;
     };
-    let join_period = |high: i64, low: i64| Some(Period::from(i32::try_from(high).ok()?) << LOW_BIT_COUNT | Period::from(u32::try_from(low).ok()?));
+    let join_period = |high: i64, low: i64| {
+        Some(Period::from(i32::try_from(high).ok()?) << LOW_BIT_COUNT | Period::from(u32::try_from(low).ok()?))
+    };
     let applied_period = Some(join_period(applied_high, applied_low)?).filter(|&period| period != 0);
     let setpoints = setpoints.iter().map(|&leaf| if let Float(value) = leaf { Some(value as f32) } else { None });
-    Some((MessageHeader { period: join_period(high, low)?, is_miss, applied_period }, setpoints.collect::<Option<_>>()?))
+    Some((
+        MessageHeader { period: join_period(high, low)?, is_miss, applied_period },
+        setpoints.collect::<Option<_>>()?,
+    ))
 }
 
 /// It does not allocate after [`Self::new`].
@@ -98,7 +109,8 @@ impl SetpointEncoder {
     }
 
     fn encode_values(&mut self, header: MessageHeader, setpoints: &[f32]) -> iec61850_rs::Result<()> {
-        let append_quality = |values: &mut Encoder| values.bit_string(Tag::context(tag::BIT_STRING), 3, &[0, 0]).map(drop);
+        let append_quality =
+            |values: &mut Encoder| values.bit_string(Tag::context(tag::BIT_STRING), 3, &[0, 0]).map(drop);
         let append_period = |values: &mut Encoder, period: Period| {
             [period >> LOW_BIT_COUNT, period & ((1 << LOW_BIT_COUNT) - 1)]
                 .into_iter()
@@ -109,7 +121,9 @@ impl SetpointEncoder {
         append_period(values, header.period)?;
         append_quality(values.boolean(Tag::context(tag::BOOLEAN), header.is_miss)?)?;
         append_period(values, header.applied_period.unwrap_or(0))?;
-        setpoints.iter().try_for_each(|&value| append_quality(values.float32(Tag::context(tag::FLOATING_POINT), value)?))
+        setpoints
+            .iter()
+            .try_for_each(|&value| append_quality(values.float32(Tag::context(tag::FLOATING_POINT), value)?))
     }
 
     pub fn encode_frame(

@@ -86,7 +86,8 @@ impl PacketSocket {
     fn set_option<T>(&self, level: i32, name: i32, value: &T) -> io::Result<()> {
         let (pointer, size) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
         // SAFETY: `pointer` is valid for `size` bytes, which the call only reads.
-        check_status(unsafe { libc::setsockopt(self.socket.as_raw_fd(), level, name, pointer, size) } as isize).map(drop)
+        check_status(unsafe { libc::setsockopt(self.socket.as_raw_fd(), level, name, pointer, size) } as isize)
+            .map(drop)
     }
 
     fn read_address(&self) -> io::Result<libc::sockaddr_ll> {
@@ -114,7 +115,11 @@ impl PacketSocket {
         check_status(unsafe { libc::bind(self.socket.as_raw_fd(), (&raw const address).cast(), size) } as isize)?;
         let mr_type = libc::PACKET_MR_ALLMULTI as u16;
         let membership = libc::packet_mreq { mr_ifindex: index, mr_type, mr_alen: 0, mr_address: [0; 8] };
-        if self.ethertype == 0 { Ok(()) } else { self.set_option(libc::SOL_PACKET, libc::PACKET_ADD_MEMBERSHIP, &membership) }
+        if self.ethertype == 0 {
+            Ok(())
+        } else {
+            self.set_option(libc::SOL_PACKET, libc::PACKET_ADD_MEMBERSHIP, &membership)
+        }
     }
 
     pub fn read_mac_address(&self) -> io::Result<MacAddr> {

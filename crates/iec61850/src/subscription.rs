@@ -51,12 +51,16 @@ impl Subscription {
     /// Returns `None` if `input` has none of the node's `channel_indexes`.
     pub fn new(input: &Arc<Input>, loop_index: usize, channel_indexes: &BTreeSet<usize>) -> Option<(Self, Inlet)> {
         let mappings = input.channels.iter().enumerate();
-        let ends = mappings.filter(|(_, mapping)| channel_indexes.contains(&mapping.channel_index)).map(|(mapping_index, mapping)| {
-            let (events, receiver) = mapping.is_discrete().then(|| create_event_queue(mapping.typical_reading)).unzip();
-            (ChannelOutput { mapping_index, events, complete_terms: None }, (mapping.channel_index, receiver))
-        });
+        let ends = mappings.filter(|(_, mapping)| channel_indexes.contains(&mapping.channel_index)).map(
+            |(mapping_index, mapping)| {
+                let (events, receiver) =
+                    mapping.is_discrete().then(|| create_event_queue(mapping.typical_reading)).unzip();
+                (ChannelOutput { mapping_index, events, complete_terms: None }, (mapping.channel_index, receiver))
+            },
+        );
         let (outputs, channels): (Vec<_>, Vec<_>) = ends.unzip();
-        let (readings, output) = triple_buffer(&Readings { values: vec![f32::NAN; outputs.len()], expires_at: Time::MIN });
+        let (readings, output) =
+            triple_buffer(&Readings { values: vec![f32::NAN; outputs.len()], expires_at: Time::MIN });
         let (input, subscriber) = (input.clone(), input.create_subscriber(loop_index));
         let subscription = Self { input, loop_index, subscriber, outputs, readings, fault: None, terms: Vec::new() };
         (!channels.is_empty()).then_some((subscription, Inlet { readings: output, channels }))

@@ -56,7 +56,11 @@ fn write_goose_values(apdu: &[u8], output: &mut dyn Write) -> io::Result<()> {
             Leaf::Integer(value) => write!(output, "\n  {index}: integer {value}"),
             Leaf::Boolean(value) => write!(output, "\n  {index}: boolean {value}"),
             Leaf::Position(value) => {
-                write!(output, "\n  {index}: position {value} ({})", ["intermediate", "off", "on", "bad"][usize::from(value)])
+                write!(
+                    output,
+                    "\n  {index}: position {value} ({})",
+                    ["intermediate", "off", "on", "bad"][usize::from(value)]
+                )
             }
             Leaf::Quality(0) => write!(output, ", {index}: quality good"),
             Leaf::Quality(bits) => write!(output, ", {index}: quality {bits:#06x}"),
@@ -87,7 +91,8 @@ impl Survey {
         };
         let key = (get_stream_key(&frame), id.chars().take(ID_LENGTH_MAX).collect(), conf_rev, is_simulated);
         if self.streams.len() < STREAM_COUNT_MAX || self.streams.contains_key(&key) {
-            let new_stream = HeardStream { destination: frame.dst, frame_count: 0, highest_count: 0, message: Vec::new() };
+            let new_stream =
+                HeardStream { destination: frame.dst, frame_count: 0, highest_count: 0, message: Vec::new() };
             let stream = self.streams.entry(key).or_insert(new_stream);
             (stream.frame_count, stream.highest_count) = (stream.frame_count + 1, stream.highest_count.max(count));
             frame.apdu.clone_into(&mut stream.message);
@@ -100,8 +105,13 @@ impl Survey {
     /// Returns the real publishers that use `id`.
     pub fn find_publishers(&self, id: &str) -> Vec<Publisher> {
         let keys = self.streams.keys().filter(|(_, heard_id, _, is_simulated)| heard_id == id && !is_simulated);
-        keys.map(|&((_, source, app_id), _, conf_rev, _)| Publisher { source: MacAddr(source), app_id, id: id.into(), conf_rev })
-            .collect()
+        keys.map(|&((_, source, app_id), _, conf_rev, _)| Publisher {
+            source: MacAddr(source),
+            app_id,
+            id: id.into(),
+            conf_rev,
+        })
+        .collect()
     }
 
     pub fn write_streams(&self, output: &mut dyn Write) -> io::Result<()> {
@@ -109,7 +119,11 @@ impl Survey {
             let publisher = Publisher { source: MacAddr(source), app_id, id: id.clone(), conf_rev };
             let (is_goose, note) = (ethertype == ETHERTYPE_GOOSE, if is_simulated { "Simulated " } else { "" });
             let protocol = if is_goose { "GOOSE" } else { "Sampled Values" };
-            writeln!(output, "{note}{protocol} to {}, {} frames\n  {publisher}", stream.destination, stream.frame_count)?;
+            writeln!(
+                output,
+                "{note}{protocol} to {}, {} frames\n  {publisher}",
+                stream.destination, stream.frame_count
+            )?;
             if is_goose { write_goose_values(&stream.message, output) } else { write_sample_details(stream, output) }?;
         }
         if self.unlisted_count > 0 {

@@ -5,9 +5,9 @@ use crate::tables::Publisher;
 use anyhow::{Result, ensure};
 use iec61850_rs::MacAddr;
 use quorumloop_configuration::{Configuration, Site};
-use quorumloop_inverter::site::channel::{BATTERY_ALARMS, COUNT, FREQUENCY};
-use quorumloop_inverter::site::NOMINAL_PHASE_VOLTAGE_V;
 use quorumloop_controller::ParameterValues;
+use quorumloop_inverter::site::NOMINAL_PHASE_VOLTAGE_V;
+use quorumloop_inverter::site::channel::{BATTERY_ALARMS, COUNT, FREQUENCY};
 use std::fmt::Write;
 
 const FIRST_OUTPUT_APP_ID: u32 = 0x1000;
@@ -21,7 +21,8 @@ const SAMPLES_PER_CYCLE: f64 = 80.0;
 fn format_publishers(site: &Site, kind: u8, app_id: u16, format_id: impl Fn(u32) -> String) -> String {
     String::from_iter(site.loop_names.iter().zip(&site.loops).map(|(name, &loop_id)| {
         let [.., high, low] = loop_id.to_be_bytes();
-        let publisher = Publisher { source: MacAddr([2, 0, 0, kind, high, low]), app_id, id: format_id(loop_id), conf_rev: 1 };
+        let publisher =
+            Publisher { source: MacAddr([2, 0, 0, kind, high, low]), app_id, id: format_id(loop_id), conf_rev: 1 };
         format!("{name:?} = {publisher}\n")
     }))
 }
@@ -37,7 +38,8 @@ fn format_site_tables(configuration: &Configuration, site: &Site, interface: &st
     );
     for (name, &loop_id) in site.loop_names.iter().zip(&site.loops) {
         let [.., high, low] = (loop_id % DESTINATION_COUNT).to_be_bytes();
-        let app_ids = (FIRST_OUTPUT_APP_ID + 2 * loop_id..).take(ied_names.len()).map(|app_id| format!("{app_id:#06x}"));
+        let app_ids =
+            (FIRST_OUTPUT_APP_ID + 2 * loop_id..).take(ied_names.len()).map(|app_id| format!("{app_id:#06x}"));
         let (destination, app_ids) = (MacAddr([0x01, 0x0c, 0xcd, 0x01, high, low]), Vec::from_iter(app_ids).join(", "));
         writeln!(text, "{name:?} = {{ destination = \"{destination}\", app_ids = [{app_ids}] }}")?;
     }

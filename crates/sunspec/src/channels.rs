@@ -38,8 +38,8 @@ pub fn create_decoder<'a>(find_model: impl Fn(u16) -> Result<&'a [u16]>) -> impl
 
 #[cfg(test)]
 mod tests {
-    use quorumloop_gateway::compute_base;
     use crate::points::get_point;
+    use quorumloop_gateway::compute_base;
 
     #[test]
     fn only_a_unit_of_the_same_quantity_is_converted() {

@@ -10,8 +10,8 @@ use crate::transport::Endpoint;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_configuration::{Address, Configuration, Site};
 use quorumloop_controller::Description;
-use quorumloop_gateway::{check_channel_coverage, find_index, list_mapped_channels};
 use quorumloop_files::toml_file::{check_range, parse_toml};
+use quorumloop_gateway::{check_channel_coverage, find_index, list_mapped_channels};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -271,7 +271,8 @@ pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGrou
                 let group = EquipmentGroup::new(table, site, loops.as_deref(), configuration);
                 groups.push(group.with_context(|| format!("[[site.sunspec]] number {number} of site {}", site.name))?);
             }
-            check_channel_coverage(configuration, site, &channel_names).and_then(|()| check_setpoint_coverage(&groups[first_index..], configuration))
+            check_channel_coverage(configuration, site, &channel_names)
+                .and_then(|()| check_setpoint_coverage(&groups[first_index..], configuration))
                 .with_context(|| format!("[[site.sunspec]] of site {}", site.name))?;
         }
         check_exclusive_writers(&groups).map(|()| groups)

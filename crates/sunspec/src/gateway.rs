@@ -43,7 +43,8 @@ impl Gateway {
         let is_used = |group: &EquipmentGroup| {
             let has_channels = group.channels.iter().any(|mapping| age_limits[mapping.channel_index].is_some());
             let has_setpoints = !group.setpoints.is_empty() || !group.unused_setpoint_indexes.is_empty();
-            group.site.to_device().has_sensor(node_id) && has_channels || group.site.actuator == node_id && has_setpoints
+            group.site.to_device().has_sensor(node_id) && has_channels
+                || group.site.actuator == node_id && has_setpoints
         };
         let mut groups = list_equipment(configuration)?;
         if daemon.node.kind == NodeKind::Actuator && groups.iter().any(is_used) {
@@ -80,7 +81,11 @@ impl Gateway {
     }
 
     /// Runs the node until SIGTERM or SIGINT. `extend_sensor` can add the channels of another gateway to a loop.
-    pub fn run_node(self, daemon: Daemon, extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>) -> Result<()> {
+    pub fn run_node(
+        self,
+        daemon: Daemon,
+        extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>,
+    ) -> Result<()> {
         let scheduler = Scheduler::new(&daemon)?;
         tracing::info!("{} is a SunSpec gateway", daemon.node.name);
         let result = match daemon.node.kind {
@@ -91,7 +96,12 @@ impl Gateway {
         result
     }
 
-    fn run_sensor(&self, daemon: Daemon, scheduler: &Scheduler, mut extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>) -> Result<()> {
+    fn run_sensor(
+        &self,
+        daemon: Daemon,
+        scheduler: &Scheduler,
+        mut extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>,
+    ) -> Result<()> {
         let health = daemon.device_health.clone();
         daemon.run_named_sensor(|name| {
             let (mut sensor, loop_index) = (GatewaySensor::new(self.period), self.loop_indexes[name.name]);

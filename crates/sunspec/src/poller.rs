@@ -104,7 +104,8 @@ impl PollState {
             }
             let poll_times = mapping.list_model_ids().filter_map(|id| Some(responses.models.get(&id)?.0));
             let oldest_poll = poll_times.min().unwrap_or(now);
-            let terms: Vec<_> = mapping.decode_terms(create_decoder(|id| responses.find_model(id))).map(Result::ok).collect();
+            let terms: Vec<_> =
+                mapping.decode_terms(create_decoder(|id| responses.find_model(id))).map(Result::ok).collect();
             let complete_terms: Option<Vec<_>> = terms.iter().copied().collect();
             let reading = match complete_terms.filter(|_| now - oldest_poll <= output.age_limit) {
                 Some(terms) => {
@@ -131,7 +132,8 @@ impl PollState {
     /// Fails with the first term that has no value.
     fn check_channels(&self) -> Result<()> {
         let mappings = self.outputs.iter().map(|output| &self.group.channels[output.mapping_index]);
-        let terms = mappings.flat_map(|mapping| mapping.decode_terms(create_decoder(|id| self.responses.find_model(id))));
+        let terms =
+            mappings.flat_map(|mapping| mapping.decode_terms(create_decoder(|id| self.responses.find_model(id))));
         terms.filter_map(Result::err).find(|error| !error.is::<HeartbeatPending>()).map_or(Ok(()), Err)
     }
 }

@@ -1,13 +1,13 @@
 //! How a setpoint reaches its point: one entry of `[site.sunspec.setpoints]`.
 
 use crate::channels::ChannelMapping;
-use quorumloop_gateway::parse_entry;
 use crate::function::Function;
 use crate::points::{Point, find_point};
 use crate::switch::Switch;
-use quorumloop_gateway::compute_base;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Setpoint;
+use quorumloop_gateway::compute_base;
+use quorumloop_gateway::parse_entry;
 use serde::Deserialize;
 use std::collections::BTreeMap;
 

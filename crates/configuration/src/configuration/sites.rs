@@ -143,14 +143,22 @@ pub fn list_site_requests<'a>(root: &'a RootTable, description: &Description) ->
     Ok(requests)
 }
 
-fn check_redundancy(root: &RootTable, table: &SiteTable, request: &SiteRequest, description: &Description) -> Result<()> {
+fn check_redundancy(
+    root: &RootTable,
+    table: &SiteTable,
+    request: &SiteRequest,
+    description: &Description,
+) -> Result<()> {
     let (name, has_second_actuator) = (request.name, request.actuators.1.is_some());
     ensure!(
         !has_second_actuator || table.sunspec.iter().all(|table| !table.contains_key("setpoints")),
         "site {name} has two actuator nodes, but SunSpec equipment cannot arbitrate between them: remove one"
     );
     let is_polled = |&index: &usize| {
-        table.sunspec.iter().any(|table| table.get("channels").and_then(|names| names.get(&description.channels[index].name)).is_some())
+        table
+            .sunspec
+            .iter()
+            .any(|table| table.get("channels").and_then(|names| names.get(&description.channels[index].name)).is_some())
     };
     let mut sources = description.sources.iter().zip(&request.sources);
     ensure!(

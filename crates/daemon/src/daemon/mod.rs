@@ -227,12 +227,22 @@ impl Daemon {
     }
 
     /// Runs a replica node.
-    pub fn run_replica(mut self) -> Result<()> {
+    pub fn run_replica(self) -> Result<()> {
+        self.run_wrapped_replica(|_, workers| workers)
+    }
+
+    /// For tests, which make a deployed replica lie.
+    #[doc(hidden)]
+    pub fn run_wrapped_replica(
+        mut self,
+        wrap_workers: impl FnOnce(&Node, Vec<Box<dyn Worker>>) -> Vec<Box<dyn Worker>>,
+    ) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let operator_key = self.reloader.operator_key.clone();
         quorumloop_client::dispatch::add_handlers(&mut self.handlers, self.open_node.host.get_node(), operator_key);
         let OpenNode { host, stored, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| stored.file.find_certificate(id));
+        let workers = wrap_workers(host.get_node(), workers);
         self.run_workers(workers)
     }
 

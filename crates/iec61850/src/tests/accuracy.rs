@@ -13,14 +13,19 @@ const FREQUENCY: usize = 4;
 type Waveform = Vec<(f64, f64, f64)>;
 
 fn compute_value(waveform: &Waveform, angle: f64) -> f64 {
-    waveform.iter().map(|&(order, rms, phase)| if order == 0.0 { rms } else { SQRT_2 * rms * (order * angle + phase).cos() }).sum()
+    waveform
+        .iter()
+        .map(|&(order, rms, phase)| if order == 0.0 { rms } else { SQRT_2 * rms * (order * angle + phase).cos() })
+        .sum()
 }
 
 /// Up to 10% and 5 degrees of unbalance, and an offset of 1%.
 fn draw_phases(generator: &mut Rng, rms: f64, lag: f64, harmonic_share: f64) -> [Waveform; 3] {
     [0.0, 1.0, 2.0].map(|phase| {
-        let fundamental = (1.0, rms * (0.9 + 0.2 * generator.f64()), -lag - TAU * (phase / 3.0 + generator.f64() / 72.0));
-        let harmonics = [2.0, 3.0, 5.0, 7.0, 11.0, 13.0].map(|order| (order, rms * harmonic_share * generator.f64(), TAU * generator.f64()));
+        let fundamental =
+            (1.0, rms * (0.9 + 0.2 * generator.f64()), -lag - TAU * (phase / 3.0 + generator.f64() / 72.0));
+        let harmonics = [2.0, 3.0, 5.0, 7.0, 11.0, 13.0]
+            .map(|order| (order, rms * harmonic_share * generator.f64(), TAU * generator.f64()));
         [fundamental, (0.0, 0.01 * rms * generator.f64(), 0.0)].into_iter().chain(harmonics).collect()
     })
 }
@@ -34,7 +39,8 @@ fn run_estimator(
     Vec::from_iter((0..sample_count).map(|index| {
         let [voltages, currents] = compute_sample(index as f64 / f64::from(estimator.sample_rate));
         let round_values = |values: [f64; 3], step: f64| Ok(values.map(|value| (value / step).round() * step));
-        estimator.push_sample(Sample { voltages: round_values(voltages, 0.01), currents: round_values(currents, 0.001) });
+        estimator
+            .push_sample(Sample { voltages: round_values(voltages, 0.01), currents: round_values(currents, 0.001) });
         estimator.compute_quantities()
     }))
 }
@@ -57,12 +63,16 @@ fn the_results_have_the_stated_accuracy() {
             waveforms.each_ref().map(|waveform| waveform.iter().map(|(_, rms, _)| rms * rms).sum::<f64>().sqrt())
         });
         let products = || phases[0].iter().zip(&phases[1]).flat_map(|(voltage, current)| voltage.iter().zip(current));
-        let active_w: f64 = products().map(|(voltage, current)| voltage.1 * current.1 * (voltage.2 - current.2).cos()).sum();
+        let active_w: f64 =
+            products().map(|(voltage, current)| voltage.1 * current.1 * (voltage.2 - current.2).cos()).sum();
         let fundamentals = products().filter(|(voltage, _)| voltage.0 == 1.0);
-        let reactive_var: f64 = fundamentals.map(|(voltage, current)| voltage.1 * current.1 * (voltage.2 - current.2).sin()).sum();
+        let reactive_var: f64 =
+            fundamentals.map(|(voltage, current)| voltage.1 * current.1 * (voltage.2 - current.2).sin()).sum();
         let apparent_va: f64 = voltages.iter().zip(currents).map(|(voltage, current)| voltage * current).sum();
         let results = run_estimator(&mut Estimator::new(rate, nominal_hz, VOLTAGE_V), 400, |time_s| {
-            phases.each_ref().map(|waveforms| waveforms.each_ref().map(|waveform| compute_value(waveform, TAU * frequency_hz * time_s)))
+            phases.each_ref().map(|waveforms| {
+                waveforms.each_ref().map(|waveform| compute_value(waveform, TAU * frequency_hz * time_s))
+            })
         });
         assert!(results[280..].iter().flatten().all(Result::is_ok), "seed {seed}");
         for values in results.into_iter().filter(|values| values[0].is_ok()).map(|values| values.map(Result::unwrap)) {
@@ -93,7 +103,10 @@ fn a_ramp_of_the_frequency_lags_by_one_cycle() {
 fn a_sag_of_any_depth_shows_in_the_voltage_within_a_cycle_and_never_in_the_frequency() {
     for ratio in [0.0, 0.05, 0.1, 0.3, 0.85, 0.95, 1.3] {
         let results = run_estimator(&mut Estimator::new(4800, 60.0, VOLTAGE_V), 1500, |time_s| {
-            compute_balanced_sample(VOLTAGE_V * if (0.1..0.2).contains(&time_s) { ratio } else { 1.0 }, TAU * 60.0 * time_s)
+            compute_balanced_sample(
+                VOLTAGE_V * if (0.1..0.2).contains(&time_s) { ratio } else { 1.0 },
+                TAU * 60.0 * time_s,
+            )
         });
         for (index, values) in results.iter().enumerate().skip(170) {
             let voltage_v = values[3].unwrap();
@@ -102,7 +115,9 @@ fn a_sag_of_any_depth_shows_in_the_voltage_within_a_cycle_and_never_in_the_frequ
             }
             match values[FREQUENCY] {
                 Ok(frequency_hz) => assert!((frequency_hz - 60.0).abs() < 0.002, "{ratio} at {index}: {values:?}"),
-                Err(fault) => assert!(fault == Fault::NoFrequency && (480..1125).contains(&index), "{ratio} at {index}"),
+                Err(fault) => {
+                    assert!(fault == Fault::NoFrequency && (480..1125).contains(&index), "{ratio} at {index}")
+                }
             }
         }
     }

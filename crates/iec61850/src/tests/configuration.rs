@@ -22,14 +22,26 @@ fn an_ambiguous_or_incomplete_table_is_refused_with_its_cause() {
         ("\"1\" = { source = \"02-00-00-01", "# ", "sampled_values number 1: publishers has no entry for the loop 1"),
         ("02-00-00-02-00-00", "01-0C-CD-01-00-05", "expected the equipment's own MAC address"),
         (", conf_rev = 1", "", "missing field `conf_rev`"),
-        ("value = 6, quality = 7, type = \"float\", unit = \"degC\"", "value = 6, type = \"float\"", "missing field `quality`"),
-        ("quality = 7, type = \"float\", unit = \"degC\"", "quality = 7, type = \"float\", unit = \"V\"", "the unit is \"degC\""),
+        (
+            "value = 6, quality = 7, type = \"float\", unit = \"degC\"",
+            "value = 6, type = \"float\"",
+            "missing field `quality`",
+        ),
+        (
+            "quality = 7, type = \"float\", unit = \"degC\"",
+            "quality = 7, type = \"float\", unit = \"V\"",
+            "the unit is \"degC\"",
+        ),
         ("value = 0, quality = 1", "value = 750, quality = 1", "an index of the point breaker is 750"),
         ("type = \"boolean\"", "type = \"boolean\", scale = 2", "has a scale"),
         ("samples_per_second = 4800", "samples_per_second = 14400", "expected 4000 or 4800"),
         ("frequency = \"frequency\"", "frequency = \"Hz\"", "there is no point \"Hz\", expected one of: voltage_a"),
         ("frequency = \"frequency\"", "", "the controller needs these channels too: frequency"),
-        ("hydrogen = \"hydrogen\"", "hydrogen = \"hydrogen\"\nfrequency = { constant = 60 }", "two tables have the channel"),
+        (
+            "hydrogen = \"hydrogen\"",
+            "hydrogen = \"hydrogen\"\nfrequency = { constant = 60 }",
+            "two tables have the channel",
+        ),
         ("hydrogen = \"hydrogen\"", "applied_mode = { constant = 1 }", "feedback channel"),
     ] {
         let error = create_site("droop", 2, |text| text.replace(original, replacement)).err();
@@ -48,7 +60,8 @@ fn equipment_stays_with_its_loop_when_the_order_of_the_loops_changes() {
 #[test]
 fn sunspec_may_supply_a_source_that_has_one_sensor_node_but_take_no_setpoints() {
     let create_mixed_site = |sources: &str, setpoints: &str| {
-        let table = format!("[[site.sunspec]]\naddresses = [\"b:502\"]\nchannels.hydrogen = {{ constant = 0 }}\n{setpoints}");
+        let table =
+            format!("[[site.sunspec]]\naddresses = [\"b:502\"]\nchannels.hydrogen = {{ constant = 0 }}\n{setpoints}");
         let edit_text = |text: String| text.replace("name = \"sensor1\"", &format!("name = \"sensor1\"\n{sources}"));
         let result = create_site("droop", 1, |text| edit_text(text).replace("hydrogen = \"hydrogen\"", "") + &table);
         result.err().map(|error| format!("{error:#}")).unwrap_or_default()

@@ -13,6 +13,8 @@ use quorumloop_inverter::site::channel::{
 };
 use quorumloop_wire::Time;
 
+type Edit<T> = fn(&mut T);
+
 const INVERTER: usize = 0;
 const MERGING_UNIT: usize = 2;
 const ON: u8 = 2;
@@ -98,7 +100,7 @@ fn a_publisher_expires_and_a_repeated_frame_does_not_renew_it() {
 
 #[test]
 fn each_fault_of_a_message_invalidates_its_channels_and_names_the_cause() {
-    let cases: [(fn(&mut GoosePdu), _, &str); 10] = [
+    let cases: [(Edit<GoosePdu>, _, &str); 10] = [
         (|message| message.conf_rev = 2, INVALID, "confRev is 2, expected 1"),
         (|message| message.nds_com = true, INVALID, "ndsCom"),
         (|message| message.time_allowed_to_live = u32::MAX, INVALID, "timeAllowedToLive is 4294967295 ms"),
@@ -122,11 +124,14 @@ fn each_fault_of_a_message_invalidates_its_channels_and_names_the_cause() {
 
 #[test]
 fn a_simulated_or_foreign_or_malformed_message_is_ignored() {
-    let cases: [(fn(&mut GoosePdu), &str); 4] = [
+    let cases: [(Edit<GoosePdu>, &str); 4] = [
         (|message| message.simulation = true, "simulation flag"),
         (|message| message.gocb_ref += "2", "another gocbRef"),
         (|message| message.st_num = 0, "outdated"),
-        (|message| message.all_data[0] = (0..9).fold(Value::Boolean(true), |value, _| Value::Array(vec![value])), "malformed"),
+        (
+            |message| message.all_data[0] = (0..9).fold(Value::Boolean(true), |value, _| Value::Array(vec![value])),
+            "malformed",
+        ),
     ];
     for (edit_message, cause) in cases {
         let mut fixture = create_running_inverter();
@@ -196,7 +201,7 @@ fn create_running_merging_unit() -> Fixture {
 
 #[test]
 fn one_faulty_sample_invalidates_the_readings_at_once_and_for_two_cycles() {
-    let cases: [(fn(&mut Asdu), &str); 9] = [
+    let cases: [(Edit<Asdu>, &str); 9] = [
         (|asdu| asdu.smp_cnt += 1, "lost, late or repeated"),
         (|asdu| asdu.smp_cnt -= 1, "lost, late or repeated"),
         (|asdu| asdu.smp_synch = Some(SmpSynch::None), "not synchronized"),
@@ -243,7 +248,9 @@ fn a_stream_expires_and_a_gap_of_a_whole_second_is_a_gap() {
 fn a_stream_of_the_other_rate_never_gives_a_reading() {
     let (_, bus) = create_site("droop", 1, |text| text).unwrap();
     let (subscription, inlet) = Subscription::new(&bus.inputs[MERGING_UNIT], 0, &(0..COUNT).collect()).unwrap();
-    for (mut fixture, rate) in [(Fixture::new(MERGING_UNIT), 4800), (Fixture { subscription, inlet, now: 0, number: 0 }, 4000)] {
+    for (mut fixture, rate) in
+        [(Fixture::new(MERGING_UNIT), 4800), (Fixture { subscription, inlet, now: 0, number: 0 }, 4000)]
+    {
         for _ in 0..3000 {
             fixture.send_samples(4, rate, |_| {});
             assert_eq!(read_measurements(&mut fixture), [None; 4]);

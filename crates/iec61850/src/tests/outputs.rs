@@ -22,9 +22,11 @@ fn the_largest_message_is_encoded_without_allocating_and_decodes_to_its_values()
     let (_, bus) = create_site("droop", 1, |text| text.replace("site0_actuator0", &"A".repeat(58))).unwrap();
     let (mut encoder, setpoints) = (SetpointEncoder::new(bus.outputs[0][0].clone()), [f32::MIN; SETPOINT_COUNT_MAX]);
     for (st_num, period) in (1..).zip(FIRST_PERIOD..FIRST_PERIOD + 6) {
-        let header = MessageHeader { period, is_miss: st_num % 2 == 1, applied_period: (st_num > 1).then_some(period - 1) };
+        let header =
+            MessageHeader { period, is_miss: st_num % 2 == 1, applied_period: (st_num > 1).then_some(period - 1) };
         let (mut bytes, mut leaves) = (Vec::with_capacity(1500), Vec::new());
-        let encode_frame = || bytes.extend(encoder.encode_frame(SOURCE, UtcTime::default(), header, &setpoints).unwrap());
+        let encode_frame =
+            || bytes.extend(encoder.encode_frame(SOURCE, UtcTime::default(), header, &setpoints).unwrap());
         assert_eq!(allocation_counter::measure(encode_frame).count_total, 0);
         let message = GoosePduView::parse(Frame::parse(&bytes).unwrap().apdu).unwrap();
         assert_eq!((message.st_num, message.sq_num, message.time_allowed_to_live), (st_num, 0, 6));
@@ -47,7 +49,8 @@ fn check_capture(messages: impl IntoIterator<Item = Message>) -> String {
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut writer = pcap::Writer::create(file.path()).unwrap();
     for (node_index, period, delay_us, setpoints) in messages {
-        let ((encoder, applied_period), period, is_miss) = (&mut nodes[node_index], FIRST_PERIOD + period, setpoints == SAFE);
+        let ((encoder, applied_period), period, is_miss) =
+            (&mut nodes[node_index], FIRST_PERIOD + period, setpoints == SAFE);
         *applied_period = if is_miss { *applied_period } else { Some(period) };
         let header = MessageHeader { period, is_miss, applied_period: *applied_period };
         let frame = encoder.encode_frame(SOURCE, UtcTime::default(), header, &setpoints).unwrap();
@@ -72,7 +75,10 @@ fn assert_report(report: &str, texts: &[&str]) {
 fn a_period_is_missed_only_if_neither_node_meets_its_deadline() {
     let first = || list_messages(0, (0..10).chain(20..30)).chain((10..20).map(|period| (0, period, 2001, SAFE)));
     let report = check_capture(first().chain(list_messages(1, 0..25)));
-    assert_report(&report, &["Periods: 30. Missed: 0,", "safe values: 0.", "p50 300 us", "active_power = 500 kW", "Errors: 0"]);
+    assert_report(
+        &report,
+        &["Periods: 30. Missed: 0,", "safe values: 0.", "p50 300 us", "active_power = 500 kW", "Errors: 0"],
+    );
     let late = [(1, 12, 2000, RUNNING)];
     let report = check_capture(first().chain(list_messages(1, (0..12).chain(15..17))).chain(late));
     assert_report(&report, &["Missed: 6, at most 3 in a row; 1 of them were late", "safe values: 1.", "Errors: 1"]);
@@ -81,7 +87,10 @@ fn a_period_is_missed_only_if_neither_node_meets_its_deadline() {
 #[test]
 fn a_check_reports_misses_at_the_end_a_silent_node_conflicts_and_another_clock() {
     let report = check_capture(list_messages(0, 0..10).chain((10..30).map(|period| (0, period, 2001, SAFE))));
-    assert_report(&report, &["Missed: 18, at most 18", "site0_actuator1Loop_0/LLN0$GO$Setpoints is not heard", "mode = 0"]);
+    assert_report(
+        &report,
+        &["Missed: 18, at most 18", "site0_actuator1Loop_0/LLN0$GO$Setpoints is not heard", "mode = 0"],
+    );
     let report = check_capture(list_messages(0, 0..10).chain([(1, 5, 400, [1.0; 4])]));
     assert_report(&report, &["Missed: 0,", "1 periods have two different setpoints"]);
     let report = check_capture([0, 1, 2, 4].map(|period| (0, period, 50_000, RUNNING)));
@@ -91,7 +100,8 @@ fn a_check_reports_misses_at_the_end_a_silent_node_conflicts_and_another_clock()
 
 #[test]
 fn the_scl_file_is_valid_and_describes_what_is_sent() {
-    let edit_text = |text: String| text.replace("loop_count = 2", "loops = [\"0\", \"north-1\"]").replace("\"1\" =", "north-1 =");
+    let edit_text =
+        |text: String| text.replace("loop_count = 2", "loops = [\"0\", \"north-1\"]").replace("\"1\" =", "north-1 =");
     let (configuration, bus) = create_site("droop", 2, edit_text).unwrap();
     let text = format_scl(&configuration, "actuator1").unwrap();
     let report = iec61850_rs::scl::validate(&text, 60, Edition::Ed2_1).unwrap();

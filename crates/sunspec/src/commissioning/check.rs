@@ -206,7 +206,8 @@ impl Checker<'_> {
         for mapping in &group.channels {
             let unit = &description.channels[mapping.channel_index].unit;
             let note = if mapping.list_model_ids().next().is_none() { " (constant)" } else { "" };
-            readings[mapping.channel_index] = mapping.decode_value(create_decoder(find_trial_model)).unwrap_or(f32::NAN);
+            readings[mapping.channel_index] =
+                mapping.decode_value(create_decoder(find_trial_model)).unwrap_or(f32::NAN);
             let result = mapping
                 .decode_value(create_decoder(find_model))
                 .and_then(|value| mapping.check_plausibility(value).map(|()| format!("{value} {unit}{note}")));

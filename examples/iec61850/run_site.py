@@ -1,0 +1,124 @@
+"""Runs a whole site across network namespaces, restarts each node, and counts the misses at the equipment.
+
+Each round restarts the four device nodes while replica3 lies, and then the four replicas: a liar and a restarting
+replica together would be two faults. Odd rounds kill the nodes, and even rounds stop them with SIGTERM.
+It exits with 1 above 1 miss per million or 2 in a row, and if a decoder rejects a frame.
+"""
+
+import argparse
+import os
+import re
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from namespaces import (
+    DEVICE_NAMES,
+    EXAMPLE_DIRECTORY,
+    REPLICA_NAMES,
+    SWITCH,
+    TARGET_DIRECTORY,
+    Site,
+    open_site,
+)
+
+LIAR = "replica3"
+POWER_KW = 500
+WORKER_COUNT = 2
+# For the equipment, the capture, the nodes' other threads and this script.
+SPARE_CORE_COUNT = 4
+MISSES_PER_MILLION_MAX, RUN_LENGTH_MAX = 1, 2
+# A restarted sensor node has all readings after the equipment's next retransmission.
+SETTLING_TIME_S = 2.5
+
+
+def assign_cores(site: Site) -> None:
+    """Gives each worker a core, and keeps all other threads off those. With too few cores, the workers sleep."""
+    cores, worker_core_count = sorted(os.sched_getaffinity(0)), WORKER_COUNT * len(site.node_names)
+    if len(cores) < worker_core_count + SPARE_CORE_COUNT:
+        print(f"With only {len(cores)} cores the workers sleep, which costs deadlines at 2 ms.")
+        for name in site.node_names:
+            site.add_node_setting(name, 'polling = "sleep"')
+        return
+    for name in site.node_names:
+        site.add_node_setting(name, f'cores = {[cores.pop() for _ in range(WORKER_COUNT)]}\npolling = "busy"')
+    site.tool_prefix = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+def restart_node(site: Site, name: str, signal_number: signal.Signals, is_liar: bool = False) -> None:
+    print(f"{name}: {signal_number.name} and a start{' as a liar' if is_liar else ''}", flush=True)
+    site.stop_program(name, signal_number)
+    time.sleep(0.5)
+    if is_liar:
+        site.start_program(name, name, site.program.parent / "examples/lying_replica", site.path, name)
+    else:
+        site.start_node(name)
+    site.wait_for_node(name, is_liar)
+    time.sleep(SETTLING_TIME_S)
+
+
+def run_round(site: Site, signal_number: signal.Signals) -> None:
+    restart_node(site, LIAR, signal_number, is_liar=True)
+    for name in [*DEVICE_NAMES, *reversed(REPLICA_NAMES)]:
+        restart_node(site, name, signal_number)
+
+
+def check_decoders(site: Site, capture: Path) -> bool:
+    """Returns whether tshark and libiec61850 decode every frame."""
+    fields = ["-T", "fields", "-e", "goose.gocbRef", "-e", "_ws.malformed", "-e", "_ws.expert.message"]
+    rows = re.findall(r"(?m)^(.*)\t(.*)\t(.*)$", site.run_program(SWITCH, "tshark", "-r", capture, *fields))
+    malformed_count = sum(not control_block or any(findings) for control_block, *findings in rows)
+    decoded_count = 0
+    for control_block in {row[0] for row in rows}:
+        text = site.run_program(SWITCH, sys.executable, EXAMPLE_DIRECTORY / "decode_capture.py", capture, control_block)
+        decoded_count += len(re.findall(r"(?m)^error=0 test=False lifetime_ms=\d+ \{([^,]+,){17}0{13}\}$", text))
+    print(f"Frames: {len(rows)}. Malformed for tshark: {malformed_count}. Decoded by libiec61850: {decoded_count}.")
+    return malformed_count == 0 and decoded_count == len(rows) > 0
+
+
+def run_site(site: Site, period_us: int, round_count: int) -> bool:
+    site.create_configuration(f"--period-us={period_us}")
+    assign_cores(site)
+    site.start_equipment()
+    site.start_at_power(POWER_KW)
+    capture, first_line = site.start_capture(), len(site.read_log("equipment"))
+    for round_index in range(round_count):
+        run_round(site, [signal.SIGKILL, signal.SIGTERM][round_index % 2])
+    site.stop_program("capture")
+    powers_kw = [int(text) for text in re.findall(r"(?m)^(-?\d+) kW", site.read_log("equipment")[first_line:])]
+    for name in [*site.processes]:
+        site.stop_program(name)
+    print(site.read_log("capture").splitlines()[-1])
+    are_decoded = check_decoders(site, capture)
+    report = site.run_command("check-iec61850", "actuator0", "--capture", capture, expected_status=None)
+    print(report[report.index("Streams:") :].strip())
+    print(f"The inverter's power, twice a second: {min(powers_kw[1:])} to {max(powers_kw[1:])} kW")
+    period_count, miss_count, run_length = map(
+        int, re.findall(r"Periods: (\d+). Missed: (\d+), at most (\d+)", report)[0]
+    )
+    misses_per_million = 1e6 * miss_count / period_count
+    print(f"{misses_per_million:.1f} misses per million, and at most {run_length} in a row")
+    is_on_target = misses_per_million <= MISSES_PER_MILLION_MAX and run_length <= RUN_LENGTH_MAX
+    return is_on_target and are_decoded and not re.search("two different|cannot show", report)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", type=Path, default=TARGET_DIRECTORY / "release/quorumloop")
+    parser.add_argument("--period-us", type=int, default=2000)
+    parser.add_argument("--round-count", type=int, default=2, help="each takes about 30 s")
+    parser.add_argument("--output-directory", type=Path, help="keeps the configuration, the logs and the capture")
+    arguments = parser.parse_args()
+    for path in [arguments.program, arguments.program.parent / "examples/lying_replica"]:
+        if not path.exists():
+            parser.error(f"{path} is missing: cargo build --release --bin quorumloop --example lying_replica")
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = (arguments.output_directory or Path(temporary_directory)).resolve()
+        with open_site(directory, arguments.program.resolve()) as site:
+            sys.exit(not run_site(site, arguments.period_us, arguments.round_count))
+
+
+if __name__ == "__main__":
+    main()
