@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod artifact;
 mod c_library;
 mod channel_merge;
 mod closed_loop;
@@ -31,6 +32,7 @@ mod step;
 mod trips;
 mod warm_up;
 
+pub use artifact::ArtifactHash;
 pub use closed_loop::ClosedLoop;
 pub use commands::{COMMAND_SOURCE, CommandError, CommandFrame, CommandValues};
 pub use control_law::FEEDBACK_AGE_MAX;

@@ -54,13 +54,13 @@ pub enum SetTimeError {
     /// It would move the starts or expiries of timed entries.
     #[error(
         "this host's clock differs from the loop's time by over 2 s, and the loop has a timed command; correct the clock, \
-         or dispatch a command without an expiry and with --cancel-pending first"
+         or dispatch a command without an expiry and with --cancel-pending first, and clear any schedule"
     )]
     TimedEntries,
     /// It contradicts the lower bound, and would prolong timed entries.
     #[error(
         "the time is {lag_s} s before one that the loop has already reached; correct the clock, or dispatch a command \
-         without an expiry first"
+         without an expiry first, and clear any schedule"
     )]
     BeforeLowerBound {
         /// The lower bound minus the refused time.

@@ -1,16 +1,20 @@
 //! The bytes of a [`CommandState`], and the step's path through them.
 //!
-//! A header is followed by the started entries, the pending ones, and zeros for unused ones. All zeros is the default
-//! state. A step without a frame, a start or an expiry reads only the header's first fields and the first entry's values.
+//! A header is followed by the started entries, the pending ones, and zeros for unused ones. A schedule takes the
+//! bytes of the last two. All zeros is the default state.
+//!
+//! A step without a frame, a start or an expiry reads only the header's first fields and the values in force.
 
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::frame::{decode_values, encode_targets};
+use super::frame::{decode_values, decode_window, encode_value_pair};
+use super::schedule::find_row_index;
+use super::state::SCHEDULE_ENTRY_COUNT;
 use super::{
-    Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, StepTime, Target,
+    Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, RowDemand, ScheduleState, StepTime, Target,
 };
-use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, LoopTime};
+use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, CommandField, LoopTime};
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -31,6 +35,7 @@ struct Header {
 
 const IS_TRIPPED: u8 = 1;
 const HAS_HAD_COMMAND: u8 = 2;
+const HAS_SCHEDULE: u8 = 4;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
@@ -62,6 +67,53 @@ const IS_LATCHING: u8 = 1;
 const HAS_FALLBACK: u8 = 2;
 const IS_FALLBACK_LATCHING: u8 = 4;
 const IS_FALLBACK: u8 = 8;
+const PRECEDES_SCHEDULE: u8 = 16;
+
+/// It ends the command part, after the values of its two rows.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct ScheduleTrailer {
+    times: [I64; 3],
+    has_own_rows: u8,
+    id: U64,
+    signer: U32,
+    hash: [u8; 32],
+}
+
+const _: () = assert!(size_of::<ScheduleTrailer>() <= SCHEDULE_ENTRY_COUNT * size_of::<EntryTrailer>());
+
+/// Returns the values and the trailer of the schedule in the command part `bytes`, if that has one.
+#[inline]
+fn find_schedule(bytes: &[u8], field_count: usize) -> Option<(&[u8], &ScheduleTrailer)> {
+    let (_, entries) = Header::ref_from_prefix(bytes).ok().filter(|(header, _)| header.flags & HAS_SCHEDULE != 0)?;
+    let (rest, trailer) = ScheduleTrailer::ref_from_suffix(entries).ok()?;
+    Some((&rest[rest.len() - 2 * field_count * size_of::<f32>()..], trailer))
+}
+
+fn encode_schedule(schedule: &ScheduleState, field_count: usize, entries: &mut [u8]) {
+    let (rest, trailer) = ScheduleTrailer::mut_from_suffix(entries).expect("only a controller with fields has a schedule");
+    let offset = rest.len() - 2 * field_count * size_of::<f32>();
+    encode_value_pair(schedule.window.values.each_ref().map(Option::as_ref), &mut rest[offset..]);
+    *trailer = ScheduleTrailer {
+        times: schedule.window.times.map(I64::new),
+        has_own_rows: schedule.has_own_rows.into(),
+        id: schedule.id.into(),
+        signer: schedule.signer.into(),
+        hash: schedule.hash.0,
+    };
+}
+
+/// Returns the rows that the command part `bytes` needs in a step whose UTC, or lower bound on it, is `time`.
+#[inline]
+pub(crate) fn find_row_demand(bytes: &[u8], field_count: usize, time: i64) -> Option<RowDemand> {
+    let (_, trailer) = find_schedule(bytes, field_count)?;
+    let slack = match trailer.times.map(I64::get) {
+        [start, ..] if trailer.has_own_rows == 0 || time < start => 0,
+        [_, next_start, end] if next_start <= time && end != i64::MAX => end.saturating_sub(time),
+        _ => return None,
+    };
+    Some(RowDemand { hash: ArtifactHash(trailer.hash), id: trailer.id.get(), time, slack })
+}
 
 const fn get_entry_size(field_count: usize) -> usize {
     size_of::<EntryTrailer>() + 2 * field_count * size_of::<f32>()
@@ -92,16 +144,14 @@ fn decode_entry(bytes: &[u8], is_pending: bool) -> Option<Entry> {
         target: decode_target(values, IS_LATCHING),
         fallback: has_flag(HAS_FALLBACK).then(|| decode_target(fallback, IS_FALLBACK_LATCHING)),
         is_fallback: has_flag(IS_FALLBACK),
+        precedes_schedule: has_flag(PRECEDES_SCHEDULE),
     })
 }
 
-fn encode_entry(entry: &Entry, field_count: usize, bytes: &mut [u8]) {
+fn encode_entry(entry: &Entry, bytes: &mut [u8]) {
     let (numbers, trailer) = EntryTrailer::mut_from_suffix(bytes).expect("the caller has checked the size");
     let fallback = entry.fallback.as_ref();
-    numbers
-        .iter_mut()
-        .zip(encode_targets(Some(&entry.target), fallback, field_count))
-        .for_each(|(to, from)| *to = from);
+    encode_value_pair([Some(&entry.target), fallback].map(|target| Some(&target?.values)), numbers);
     *trailer = EntryTrailer {
         id: entry.id.into(),
         signer: entry.signer.into(),
@@ -111,7 +161,8 @@ fn encode_entry(entry: &Entry, field_count: usize, bytes: &mut [u8]) {
         flags: (u8::from(entry.target.is_latching) * IS_LATCHING)
             | (u8::from(fallback.is_some()) * HAS_FALLBACK)
             | (u8::from(fallback.is_some_and(|fallback| fallback.is_latching)) * IS_FALLBACK_LATCHING)
-            | (u8::from(entry.is_fallback) * IS_FALLBACK),
+            | (u8::from(entry.is_fallback) * IS_FALLBACK)
+            | (u8::from(entry.precedes_schedule) * PRECEDES_SCHEDULE),
     };
 }
 
@@ -146,11 +197,18 @@ impl CommandState {
             last_sequence: header.last_sequence.get(),
             started: started.chunks(entry_size).map(|bytes| decode_entry(bytes, false)).collect::<Option<_>>()?,
             pending: pending.chunks(entry_size).map(|bytes| decode_entry(bytes, true)).collect::<Option<_>>()?,
+            schedule: find_schedule(bytes, field_count).map(|(numbers, trailer)| ScheduleState {
+                hash: ArtifactHash(trailer.hash),
+                id: trailer.id.get(),
+                signer: trailer.signer.get(),
+                window: decode_window(trailer.times, numbers),
+                has_own_rows: trailer.has_own_rows != 0,
+            }),
             first_version: header.first_version.get(),
             receipts: header.receipts.get(..header.receipt_count.into())?.iter().map(decode_receipt).collect(),
         };
         let is_nested = state.started.is_sorted_by(|newer, older| newer.get_end() < older.get_end());
-        (is_nested && state.pending.len() < ENTRY_COUNT_MAX).then_some(state)
+        (is_nested && state.started.len().max(1) + state.pending.len() <= state.get_entry_limit()).then_some(state)
     }
 
     /// Overwrites `bytes`. Panics unless its size is [`get_state_size`] of some number of fields, with room for the entries.
@@ -176,13 +234,15 @@ impl CommandState {
             receipt_count: self.receipts.len() as u8,
             pending_count: self.pending.len() as u8,
             started_count: self.started.len() as u8,
-            flags: (u8::from(self.is_tripped) * IS_TRIPPED) | (u8::from(self.has_had_command) * HAS_HAD_COMMAND),
+            flags: (u8::from(self.is_tripped) * IS_TRIPPED) | (u8::from(self.has_had_command) * HAS_HAD_COMMAND)
+ | (u8::from(self.schedule.is_some()) * HAS_SCHEDULE),
             epoch: self.epoch.into(),
             next_change: self.find_next_change().unwrap_or(0).into(),
         };
+        self.schedule.iter().for_each(|schedule| encode_schedule(schedule, field_count, entries));
         let mut chunks = entries.chunks_mut(get_entry_size(field_count));
         for entry in self.list_entries() {
-            encode_entry(entry, field_count, chunks.next().expect("the rules limit the entries"));
+            encode_entry(entry, chunks.next().expect("the rules limit the entries"));
         }
     }
 }
@@ -217,9 +277,20 @@ pub(crate) fn advance_commands(
     }
     let (header, entries) = Header::ref_from_prefix(bytes).expect("bytes is a command part");
     let is_ambiguous = (1..=time.get_interval().latest).contains(&header.next_change.get());
-    let values = entries.get(..fields.len() * size_of::<f32>()).filter(|_| header.started_count != 0 && !is_ambiguous);
+    let size = fields.len() * size_of::<f32>();
+    let values = match header.started_count {
+        _ if is_ambiguous => None,
+        0 => find_schedule(bytes, fields.len()).and_then(|(numbers, trailer)| {
+            let index = find_row_index(trailer.times.map(I64::get), time.get_interval())?;
+            (trailer.times[index] != 0).then(|| &numbers[index * size..][..size])
+        }),
+        _ => entries.get(..size),
+    };
+    let values = values.map(decode_values);
+    let (header, _) = Header::mut_from_prefix(bytes).expect("bytes is a command part");
+    header.flags |= u8::from(values.is_some()) * HAS_HAD_COMMAND;
     Selection {
-        values: values.map(decode_values),
+        values,
         epoch: header.epoch.get(),
         is_tripped: header.flags & IS_TRIPPED != 0,
         has_had_command: header.flags & HAS_HAD_COMMAND != 0,

@@ -1,7 +1,8 @@
 //! A command, and its frame in the agreed input.
 //!
 //! A frame is a header of fixed size, whose first byte is the kind, then the values and the fallback values. The header
-//! ends with a body of 32 bytes whose meaning depends on the kind, so a further kind can name a SHA-256 digest.
+//! ends with a body of 32 bytes whose meaning depends on the kind. A frame that names an artifact has its hash there, and
+//! a UTC in place of the first values.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -10,8 +11,9 @@ use arrayvec::ArrayVec;
 use zerocopy::little_endian::{F32, I64, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
 
+use super::RowWindow;
 use crate::channel_merge::clear_zero_sign;
-use crate::{COMMAND_FIELD_COUNT_MAX, TimeOffer};
+use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, TimeOffer};
 
 /// One value per declared field.
 pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
@@ -19,6 +21,8 @@ pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
 pub type CommandFrame = ArrayVec<u8, { get_frame_size(COMMAND_FIELD_COUNT_MAX) }>;
 /// Identifies an operator key. [`NO_SIGNER`] is none.
 pub type SignerId = u32;
+/// More keys than a state can name. Unused elements are [`NO_SIGNER`].
+pub type SignerIds = [SignerId; BODY_SIZE / size_of::<SignerId>()];
 
 /// The signer of a command that no key has signed, so that no revocation affects it.
 pub const NO_SIGNER: SignerId = 0;
@@ -63,8 +67,21 @@ pub enum Action {
     CancelPending,
     /// Gives a loop whose time is unknown the UTC of the first period's tick, in nanoseconds since 1970.
     SetTime(i64),
-    /// From replicas that no longer accept a key: removes the pending commands of every signer but the frame's.
-    Revoke,
+    /// From replicas that no longer accept a key: removes the pending commands and the schedule of every signer but these
+    /// and the frame's.
+    Revoke(SignerIds),
+    /// Makes the loop follow a schedule whenever no command is in force. From its first row, it replaces the started
+    /// commands that have no expiry.
+    LoadSchedule {
+        /// Of the schedule's artifact.
+        hash: ArtifactHash,
+        /// As [`Setting::utc`].
+        utc: Option<i64>,
+    },
+    /// Removes the schedule.
+    ClearSchedule,
+    /// From replicas that have the schedule which the command with the frame's id has loaded. It has no base or receipt.
+    ScheduleRows(RowWindow),
     /// From replicas whose clocks are synchronized. The loop's time interprets it, and it has no base or receipt.
     TimeOffer(TimeOffer),
 }
@@ -79,7 +96,10 @@ impl fmt::Display for Action {
             Self::Reset => "reset",
             Self::CancelPending => "cancel-pending",
             Self::SetTime(_) => "set-time",
-            Self::Revoke => "revoke",
+            Self::Revoke(_) => "revoke",
+            Self::LoadSchedule { hash, .. } => return write!(formatter, "schedule load {hash:.12}"),
+            Self::ClearSchedule => "schedule clear",
+            Self::ScheduleRows(window) => return write!(formatter, "schedule rows={:?}", window.values),
             Self::TimeOffer(_) => "time-offer",
         })
     }
@@ -164,6 +184,9 @@ const CANCEL_PENDING: u8 = 4;
 const SET_TIME: u8 = 5;
 const REVOKE: u8 = 6;
 const TIME_OFFER: u8 = 7;
+const LOAD_SCHEDULE: u8 = 8;
+const CLEAR_SCHEDULE: u8 = 9;
+const SCHEDULE_ROWS: u8 = 10;
 
 const HAS_BASE: u8 = 1;
 const IS_LATCHING: u8 = 2;
@@ -176,16 +199,20 @@ pub const fn get_frame_size(field_count: usize) -> usize {
     size_of::<Header>() + 2 * field_count * size_of::<F32>()
 }
 
-/// Returns `field_count` values of `target`, then as many of `fallback`. Missing ones are 0.
-pub(super) fn encode_targets<'a>(
-    target: Option<&'a Target>,
-    fallback: Option<&'a Target>,
-    field_count: usize,
-) -> impl Iterator<Item = u8> + 'a {
-    let list_values = move |target: Option<&'a Target>| {
-        target.into_iter().flat_map(|target| &target.values).chain(std::iter::repeat(&0.0)).take(field_count)
-    };
-    list_values(target).chain(list_values(fallback)).flat_map(|&value| clear_zero_sign(value).to_le_bytes())
+/// Overwrites each half of `bytes` with one of `pair`. Missing values are 0.
+pub(super) fn encode_value_pair(pair: [Option<&CommandValues>; 2], bytes: &mut [u8]) {
+    let (first, second) = bytes.split_at_mut(bytes.len() / 2);
+    for (half, values) in [first, second].into_iter().zip(pair) {
+        let values = values.into_iter().flatten().chain(std::iter::repeat(&0.0));
+        half.as_chunks_mut().0.iter_mut().zip(values).for_each(|(to, &from)| *to = clear_zero_sign(from).to_le_bytes());
+    }
+}
+
+/// `numbers` is the result of [`encode_value_pair`]. The times show which rows exist.
+pub(super) fn decode_window(times: [I64; 3], numbers: &[u8]) -> RowWindow {
+    let (times, (current, next)) = (times.map(I64::get), numbers.split_at(numbers.len() / 2));
+    let decode_row = |start, bytes| (![0, i64::MAX].contains(&start)).then(|| decode_values(bytes));
+    RowWindow { times, values: [decode_row(times[0], current), decode_row(times[1], next)] }
 }
 
 /// Reads little-endian `f32`.
@@ -200,6 +227,11 @@ impl Command {
         Self { id: 0, signer: NO_SIGNER, base: None, periods: 0..=0, action: Action::TimeOffer(offer) }
     }
 
+    /// Returns the frame with which a replica offers `window` of the schedule that the command `id` has loaded.
+    pub fn from_rows(id: u64, window: RowWindow) -> Self {
+        Self { id, signer: NO_SIGNER, base: None, periods: 0..=0, action: Action::ScheduleRows(window) }
+    }
+
     /// True if it starts an operator's trip in the step that accepts it.
     pub fn is_immediate_trip(&self) -> bool {
         match &self.action {
@@ -211,10 +243,12 @@ impl Command {
     /// Returns the frame for a controller with `field_count` command fields.
     pub fn encode(&self, field_count: usize) -> CommandFrame {
         let (mut flags, mut body) = (u8::from(self.base.is_some()) * HAS_BASE, SettingBody::new_zeroed());
-        let (mut target, mut fallback) = (None, None);
+        let mut frame = CommandFrame::from_iter(std::iter::repeat_n(0, get_frame_size(field_count)));
+        let (header, numbers) = Header::mut_from_prefix(&mut frame[..]).expect("a frame has a header");
         let kind = match &self.action {
             Action::Set(setting) => {
-                (target, fallback) = (Some(&setting.target), setting.fallback.as_ref());
+                let fallback = setting.fallback.as_ref();
+                encode_value_pair([Some(&setting.target), fallback].map(|target| Some(&target?.values)), numbers);
                 flags |= (u8::from(setting.target.is_latching) * IS_LATCHING)
                     | (u8::from(fallback.is_some()) * HAS_FALLBACK)
                     | (u8::from(fallback.is_some_and(|fallback| fallback.is_latching)) * IS_FALLBACK_LATCHING)
@@ -232,14 +266,29 @@ impl Command {
                 body.utc = (*utc).into();
                 SET_TIME
             }
-            Action::Revoke => REVOKE,
+            Action::Revoke(signers) => {
+                body = transmute!(signers.map(U32::new));
+                REVOKE
+            }
+            Action::LoadSchedule { hash, utc } => {
+                body = transmute!(hash.0);
+                // Only a controller without fields has no room, and it takes no schedule.
+                _ = I64::new(utc.unwrap_or(0)).write_to_prefix(numbers);
+                LOAD_SCHEDULE
+            }
+            Action::ClearSchedule => CLEAR_SCHEDULE,
+            Action::ScheduleRows(RowWindow { times, values }) => {
+                times.map(I64::new).write_to_prefix(body.as_mut_bytes()).expect("the times fit the body");
+                encode_value_pair(values.each_ref().map(Option::as_ref), numbers);
+                SCHEDULE_ROWS
+            }
             Action::TimeOffer(offer) => {
                 offer.write_to_prefix(body.as_mut_bytes()).expect("an offer fits the body");
                 TIME_OFFER
             }
         };
         let (base, (first_period, last_period)) = (self.base.unwrap_or_default(), self.periods.clone().into_inner());
-        let header = Header {
+        *header = Header {
             kind,
             flags,
             id: self.id.into(),
@@ -251,7 +300,7 @@ impl Command {
             period_span: (last_period.saturating_sub(first_period).clamp(0, u32::MAX.into()) as u32).into(),
             body: transmute!(body),
         };
-        header.as_bytes().iter().copied().chain(encode_targets(target, fallback, field_count)).collect()
+        frame
     }
 
     /// Returns `None` if `frame` has an unknown kind, or not the size for up to [`COMMAND_FIELD_COUNT_MAX`] fields.
@@ -277,7 +326,13 @@ impl Command {
             RESET => Action::Reset,
             CANCEL_PENDING => Action::CancelPending,
             SET_TIME => Action::SetTime(body.utc.get()),
-            REVOKE => Action::Revoke,
+            REVOKE => Action::Revoke(<[U32; _]>::map(transmute!(header.body), U32::get)),
+            LOAD_SCHEDULE => Action::LoadSchedule {
+                hash: ArtifactHash(header.body),
+                utc: Some(I64::read_from_prefix(numbers).ok()?.0.get()).filter(|&utc| utc != 0),
+            },
+            CLEAR_SCHEDULE => Action::ClearSchedule,
+            SCHEDULE_ROWS => Action::ScheduleRows(decode_window(FromBytes::read_from_prefix(&header.body).ok()?.0, numbers)),
             TIME_OFFER => Action::TimeOffer(TimeOffer::read_from_prefix(&header.body).ok()?.0),
             _ => return None,
         };

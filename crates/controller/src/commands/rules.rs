@@ -1,11 +1,11 @@
 //! How a step changes a loop's commands. The rules read only the state and the frame, so their result depends on no
 //! replica's memory, clock or order of arrival.
 
-use super::state::EVENT_ID;
+use super::state::{EVENT_ID, SCHEDULE_ENTRY_COUNT};
 use super::{
-    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, SequenceRule, Setting, SignerId,
+    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, RowWindow, ScheduleState, SequenceRule, Setting, SignerId,
 };
-use crate::{LoopTime, SetTimeError, UTC_MAX};
+use crate::{ArtifactHash, LoopTime, SetTimeError, UTC_MAX};
 
 /// The step in which a rule applies.
 #[derive(Clone, Copy, Debug)]
@@ -39,8 +39,8 @@ pub enum Refusal {
         /// The number that it had to exceed.
         last_sequence: u64,
     },
-    /// It has a start or an expiry, and the loop has no offset to UTC.
-    #[error("the loop's time is unknown, so it takes no delay or duration; run `quorumloop set-time`")]
+    /// It has a start, an expiry or rows, and the loop has no offset to UTC.
+    #[error("the loop's time is unknown, so it takes no delay, duration or schedule; run `quorumloop set-time`")]
     TimeUnknown,
     /// It would remove latching values whose time may have come.
     #[error(
@@ -51,7 +51,7 @@ pub enum Refusal {
     /// The loop has no room for it.
     #[error(
         "a loop keeps at most {ENTRY_COUNT_MAX} commands that are pending or that it can return to, and at most {} \
-         pending ones; use --cancel-pending, or give this one a fallback or no expiry",
+         pending ones, where a schedule counts as {SCHEDULE_ENTRY_COUNT}; use --cancel-pending, or give this one a fallback or no expiry",
         ENTRY_COUNT_MAX - 1
     )]
     TooManyEntries,
@@ -65,7 +65,7 @@ impl CommandState {
     pub fn apply_command(&mut self, command: &Command, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
         let (mut state, mut new_time) = (self.clone(), *time);
         // A revoked command must not start, even if its time has passed in an outage.
-        if !matches!(command.action, Action::Revoke) {
+        if !matches!(command.action, Action::Revoke(_)) {
             state.apply_due_changes(&new_time, step.period);
         }
         state.apply_action(command, &mut new_time, step)?;
@@ -91,10 +91,10 @@ impl CommandState {
     }
 
     fn apply_action(&mut self, command: &Command, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
-        if !matches!(command.action, Action::TimeOffer(_)) {
+        if !matches!(command.action, Action::TimeOffer(_) | Action::ScheduleRows(_)) {
             self.check_base(command, step.period)?;
             let effect = match command.action {
-                Action::Set(_) => Effect::Pending,
+                Action::Set(_) | Action::LoadSchedule { .. } => Effect::Pending,
                 _ => Effect::InEffect(step.period),
             };
             self.add_receipt(Receipt { id: command.id, effect }, step.period);
@@ -113,8 +113,23 @@ impl CommandState {
             Action::Reset => {}
             Action::CancelPending => self.cancel_pending(time)?,
             &Action::SetTime(utc) => self.set_time(command, utc, time, step)?,
-            Action::Revoke => self.remove_pending(|entry| entry.is_revoked_by(command.signer)),
+            Action::Revoke(signers) => {
+                let is_revoked = |signer| ![NO_SIGNER, command.signer].contains(&signer) && !signers.contains(&signer);
+                self.remove_pending(|entry| entry.is_revocable() && is_revoked(entry.signer));
+                if self.schedule.as_ref().is_some_and(|schedule| is_revoked(schedule.signer)) {
+                    self.remove_schedule();
+                }
+            }
+            &Action::LoadSchedule { hash, utc } => self.load_schedule(command, hash, utc, time, step)?,
+            Action::ClearSchedule => _ = self.remove_schedule(),
+            Action::ScheduleRows(window) => {
+                let schedule = self.schedule.as_mut().filter(|schedule| schedule.id == command.id);
+                let schedule = schedule.ok_or(Refusal::OutdatedBase)?;
+                (schedule.window, schedule.has_own_rows) = (window.clone(), true);
+                self.note_effect(command.id, Effect::InEffect(step.period));
+            }
             &Action::TimeOffer(offer) => {
+                // A schedule's times come from no offset, so they cannot contradict synchronized clocks.
                 let has_timed_entries = self.find_next_change().is_some();
                 self.shift_entries(
                     time.accept_offer(offer, step.period, step.period_ns, has_timed_entries).unwrap_or(0),
@@ -159,18 +174,61 @@ impl CommandState {
             self.start_entry(entry);
             return Ok(());
         }
-        // Nobody has declared the sender's clock right, so it may not contradict the lower bound.
-        let age_ns = step.period.saturating_sub(*command.periods.start()).saturating_mul(step.period_ns);
-        let utc = setting.utc.filter(|utc| !time.is_before_lower_bound(utc.saturating_add(age_ns)));
-        if let Some(utc) = utc.filter(|_| time.find_offset().is_none() && self.find_next_change().is_none()) {
-            self.set_time(command, utc, time, step)?;
-        }
+        self.adopt_time(command, setting.utc, time, step)?;
         let start_period = command.periods.start().saturating_add(setting.delay_period_count.into());
         let start = time.find_utc(start_period, step.period_ns).ok_or(Refusal::TimeUnknown)?;
         let add_duration = |count: u64| start.saturating_add_unsigned(count.saturating_mul(step.period_ns as u64));
         entry.expiry = duration_period_count.map(|count| add_duration(count).clamp(1, UTC_MAX));
         entry.fallback = setting.fallback.clone().filter(|_| entry.expiry.is_some());
         self.insert_entry(entry, start.max(time.get_interval().earliest), time)
+    }
+
+    /// Gives the sender's `utc` to a loop that has no time, unless anything in the state depends on the time.
+    fn adopt_time(&mut self, command: &Command, utc: Option<i64>, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
+        // Nobody has declared the sender's clock right, so it may not contradict the lower bound.
+        let age_ns = step.period.saturating_sub(*command.periods.start()).saturating_mul(step.period_ns);
+        let utc = utc.filter(|utc| !time.is_before_lower_bound(utc.saturating_add(age_ns)));
+        let utc = utc.filter(|_| time.find_offset().is_none() && !self.is_timed(time));
+        utc.map_or(Ok(()), |utc| self.set_time(command, utc, time, step))
+    }
+
+    /// True if a start, an expiry or a row lies ahead.
+    fn is_timed(&self, time: &LoopTime) -> bool {
+        self.find_next_change().is_some()
+            || self.schedule.as_ref().is_some_and(|schedule| schedule.is_timed(time.get_interval().earliest))
+    }
+
+    fn load_schedule(
+        &mut self,
+        command: &Command,
+        hash: ArtifactHash,
+        utc: Option<i64>,
+        time: &mut LoopTime,
+        step: StepTime,
+    ) -> Result<(), Refusal> {
+        if self.is_tripped {
+            return Err(Refusal::Tripped);
+        }
+        self.adopt_time(command, utc, time, step)?;
+        time.find_offset().ok_or(Refusal::TimeUnknown)?;
+        let window = self.remove_schedule().unwrap_or_default();
+        self.schedule = Some(ScheduleState { hash, id: command.id, signer: command.signer, window, has_own_rows: false });
+        self.started.iter_mut().for_each(|entry| entry.precedes_schedule = entry.get_end() == i64::MAX);
+        let has_room = self.started.len().max(1) + self.pending.len() <= self.get_entry_limit();
+        has_room.then_some(()).ok_or(Refusal::TooManyEntries)
+    }
+
+    /// Returns the rows that the state held.
+    fn remove_schedule(&mut self) -> Option<RowWindow> {
+        let ScheduleState { id, window, .. } = self.schedule.take()?;
+        self.note_effect(id, Effect::Removed);
+        Some(window)
+    }
+
+    /// Lists the keys whose revocation would remove something.
+    pub fn list_revocable_signers(&self) -> impl Iterator<Item = SignerId> {
+        let signers = self.pending.iter().filter(|entry| entry.is_revocable()).map(|entry| entry.signer);
+        signers.chain(self.schedule.as_ref().map(|schedule| schedule.signer)).filter(|&signer| signer != NO_SIGNER)
     }
 
     fn use_sequence(&mut self, &Setting { sequence, sequence_rule, .. }: &Setting) -> Result<(), Refusal> {
@@ -188,7 +246,7 @@ impl CommandState {
     fn insert_entry(&mut self, entry: Entry, start: i64, time: &LoopTime) -> Result<(), Refusal> {
         let is_due = start <= time.get_interval().earliest;
         let kept_count = self.started.iter().filter(|other| !is_due || other.get_end() > entry.get_end()).count();
-        if kept_count.max(usize::from(!is_due)) + self.pending.len() >= ENTRY_COUNT_MAX {
+        if kept_count.max(usize::from(!is_due)) + self.pending.len() >= self.get_entry_limit() {
             return Err(Refusal::TooManyEntries);
         }
         let index = self.pending.partition_point(|other| other.start <= Some(start));
@@ -197,8 +255,7 @@ impl CommandState {
     }
 
     fn set_time(&mut self, command: &Command, utc: i64, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
-        let has_timed_entries = self.find_next_change().is_some();
-        let shift = time.set_time((*command.periods.start(), utc), step.period, step.period_ns, has_timed_entries)?;
+        let shift = time.set_time((*command.periods.start(), utc), step.period, step.period_ns, self.is_timed(time))?;
         self.shift_entries(shift);
         Ok(())
     }
@@ -244,6 +301,7 @@ impl CommandState {
     /// `entry` has the trip's latching values.
     fn start_trip(&mut self, entry: Option<Entry>) {
         self.remove_pending(|_| true);
+        self.remove_schedule();
         self.started.take().iter().for_each(|other| self.note_effect(other.id, Effect::Removed));
         self.started.extend(entry.map(|entry| Entry { start: None, expiry: None, fallback: None, ..entry }));
         (self.is_tripped, self.has_had_command) = (true, true);
@@ -288,8 +346,8 @@ impl Entry {
         [&self.target].into_iter().chain(&self.fallback).any(|target| target.is_latching)
     }
 
-    /// True if this pending entry ends once the replicas accept only the key `signer`. A pending trip stays.
-    pub fn is_revoked_by(&self, signer: SignerId) -> bool {
-        ![NO_SIGNER, signer].contains(&self.signer) && !self.target.is_latching
+    /// True if this pending entry ends with the revocation of its key. A pending trip stays.
+    fn is_revocable(&self) -> bool {
+        !self.target.is_latching
     }
 }

@@ -3,11 +3,13 @@
 use arrayvec::ArrayVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Base, Command, SignerId, Target};
-use crate::UtcInterval;
+use super::{Base, Command, CommandValues, ScheduleState, SignerId, Target};
+use crate::{ArtifactHash, UtcInterval};
 
 /// The started and the pending commands that a loop keeps. Each one adds to the state that every step copies.
 pub const ENTRY_COUNT_MAX: usize = 6;
+/// The entries whose bytes a schedule takes.
+pub(super) const SCHEDULE_ENTRY_COUNT: usize = 2;
 /// The last accepted commands whose outcome a client can read.
 pub const RECEIPT_COUNT_MAX: usize = 8;
 
@@ -33,6 +35,8 @@ pub struct CommandState {
     pub started: ArrayVec<Entry, ENTRY_COUNT_MAX>,
     /// The commands that have not started, in the order of their starts.
     pub pending: ArrayVec<Entry, ENTRY_COUNT_MAX>,
+    /// It gives the values while no command has started.
+    pub schedule: Option<ScheduleState>,
     /// The version that the first receipt's command consumed. Each later one follows from it and the ids.
     pub first_version: u64,
     /// Oldest first.
@@ -60,6 +64,8 @@ pub struct Entry {
     pub fallback: Option<Target>,
     /// It has expired, and `target` is its former fallback.
     pub is_fallback: bool,
+    /// A schedule was loaded after its start. Once it has no expiry, that schedule's first row ends it.
+    pub precedes_schedule: bool,
 }
 
 /// Says that a command has consumed a version, and what became of it.
@@ -146,10 +152,48 @@ impl CommandState {
         self.started.iter().chain(&self.pending)
     }
 
+    /// Returns the number of entries for which the state has room.
+    pub(super) fn get_entry_limit(&self) -> usize {
+        ENTRY_COUNT_MAX - if self.schedule.is_some() { SCHEDULE_ENTRY_COUNT } else { 0 }
+    }
+
+    /// Lists the artifacts that the state names.
+    pub fn list_artifacts(&self) -> impl Iterator<Item = ArtifactHash> + use<> {
+        self.schedule.as_ref().map(|schedule| schedule.hash).into_iter()
+    }
+
+    /// Returns when the started `entry` ends or falls back.
+    pub fn find_expiry(&self, entry: &Entry) -> Option<i64> {
+        let schedule = self.schedule.as_ref().filter(|schedule| entry.precedes_schedule && schedule.has_own_rows);
+        entry.expiry.or(schedule.map(|schedule| schedule.window.get_start()))
+    }
+
+    /// True if a command that has started keeps the schedule from ever giving values.
+    pub fn is_schedule_superseded(&self) -> bool {
+        self.started.last().is_some_and(|entry| entry.get_end() == i64::MAX && !entry.precedes_schedule)
+    }
+
     /// Returns the next start or expiry that changes the command in force.
     pub fn find_next_change(&self) -> Option<i64> {
         let start = self.pending.first().and_then(|entry| entry.start);
-        start.into_iter().chain(self.started.first().and_then(|entry| entry.expiry)).min()
+        start.into_iter().chain(self.started.first().and_then(|entry| self.find_expiry(entry))).min()
+    }
+
+    /// Returns the values of the schedule's row, if the step with `interval` that left this state has got them.
+    pub fn find_row_in_force(&self, interval: UtcInterval) -> Option<&CommandValues> {
+        let schedule = self.schedule.as_ref().filter(|_| self.started.is_empty() && !self.is_ambiguous(interval))?;
+        schedule.window.find_values(interval)
+    }
+
+    /// Returns the values of a command or a row that the step with `interval` that left this state has got.
+    pub fn find_values_in_force(&self, interval: UtcInterval) -> Option<&CommandValues> {
+        self.find_entry_in_force(interval).map(|entry| &entry.target.values).or(self.find_row_in_force(interval))
+    }
+
+    /// True if the step gets no values because they depend on a time that `interval` does not give.
+    pub fn lacks_time(&self, interval: UtcInterval) -> bool {
+        let has_timed_rows = self.schedule.as_ref().is_some_and(|schedule| schedule.is_timed(interval.earliest));
+        self.is_ambiguous(interval) || interval.latest == i64::MAX && self.started.is_empty() && has_timed_rows
     }
 
     /// True if the command in force differs between the times of `interval`.

@@ -52,7 +52,7 @@ impl Command {
     }
 }
 
-fn validate_values(values: &[f32], fields: &[CommandField]) -> Result<(), CommandError> {
+pub(crate) fn validate_values(values: &[f32], fields: &[CommandField]) -> Result<(), CommandError> {
     if fields.is_empty() {
         return Err(CommandError::NoFields);
     }

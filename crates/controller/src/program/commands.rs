@@ -2,7 +2,10 @@
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::commands::{Command, CommandError, CommandState, CommandValues, Target};
+use crate::commands::{
+    Command, CommandError, CommandState, CommandValues, RowDemand, Schedule, ScheduleError, StepTime, Target, find_row_demand,
+    validate_values,
+};
 use crate::{LoopTime, Program, ValueNames};
 
 impl Program {
@@ -41,13 +44,49 @@ impl Program {
 
     /// Checks the values of a new `command` for `loop_id`. Stored ones can have a fraction in any field.
     pub fn validate_submission(&self, loop_id: u32, command: &Command) -> Result<(), CommandError> {
+        command.list_targets().try_for_each(|target| self.validate_new_values(loop_id, &target.values))
+    }
+
+    fn validate_new_values(&self, loop_id: u32, values: &[f32]) -> Result<(), CommandError> {
         let fields = self.get_command_fields(loop_id);
-        command.validate(fields)?;
-        for Target { values, .. } in command.list_targets() {
-            if let Some(&index) = self.law.integer_field_indexes.iter().find(|&&index| values[index].fract() != 0.0) {
-                return Err(CommandError::NotInteger { name: fields[index].name.clone(), value: values[index] });
-            }
+        validate_values(values, fields)?;
+        match self.law.integer_field_indexes.iter().find(|&&index| values[index].fract() != 0.0) {
+            Some(&index) => Err(CommandError::NotInteger { name: fields[index].name.clone(), value: values[index] }),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks that `schedule` is one for this controller's fields.
+    pub fn check_schedule_fields(&self, schedule: &Schedule) -> Result<(), ScheduleError> {
+        let expected = Vec::from_iter(self.law.description.command_fields.iter().map(|field| field.name.clone()));
+        match schedule.get_field_names() {
+            names if names == expected => Ok(()),
+            names => Err(ScheduleError::Fields { names: names.into(), expected }),
+        }
+    }
+
+    /// Checks a new `schedule` for `loop_id`, as [`Self::validate_submission`] checks a command. A row may not latch.
+    pub fn validate_schedule(&self, loop_id: u32, schedule: &Schedule) -> Result<(), ScheduleError> {
+        self.check_schedule_fields(schedule)?;
+        for (index, row) in schedule.get_rows().iter().enumerate() {
+            let reason = match self.validate_new_values(loop_id, &row.values) {
+                Err(error) => error.to_string(),
+                Ok(()) if self.is_latching_command(&row.values) => {
+                    "these values are an operator's trip, which a schedule cannot contain; use `quorumloop trip`".into()
+                }
+                Ok(()) => continue,
+            };
+            return Err(ScheduleError::Row { index, reason });
         }
         Ok(())
+    }
+
+    /// Returns the rows of its schedule that `state` needs in `step`.
+    #[inline]
+    pub fn find_row_demand(&self, state: &[u8], step: StepTime) -> Option<RowDemand> {
+        let mut time = self.get_loop_time(state);
+        time.advance(step.period, step.period_ns, false);
+        let field_count = self.law.description.command_fields.len();
+        find_row_demand(self.get_command_bytes(state), field_count, time.get_interval().earliest)
     }
 }

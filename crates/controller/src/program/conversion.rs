@@ -77,7 +77,7 @@ impl Program {
         let is_latching = |entry: &Entry| has_same_fields && self.is_latching_command(&entry.target.values);
         if commands.is_tripped {
             commands.started.retain(|entry| is_latching(entry));
-        } else if !has_same_fields && commands.list_entries().next().is_some() {
+        } else if !has_same_fields && (commands.list_entries().next().is_some() || commands.schedule.is_some()) {
             return Err(ConversionError::CommandFields);
         }
         let effect_periods = commands.receipts.iter_mut().filter_map(|receipt| match &mut receipt.effect {
