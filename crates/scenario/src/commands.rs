@@ -1,9 +1,9 @@
-//! Validates what the operator does in a scenario: the `[[command]]`, `[[trip]]` and `[[reset]]` tables, and
-//! the resets of the ride-through latch.
+//! Validates what the operator does in a scenario: the `[[command]]`, `[[schedule]]`, `[[trip]]` and `[[reset]]` tables,
+//! and the resets of the ride-through latch.
 
 use crate::ranges::{Checked, convert_time};
 use crate::{Scenario, ScheduledCommand};
-use quorumloop_controller::commands::{Action, CommandValues, SequenceRule, Setting};
+use quorumloop_controller::commands::{Action, CommandValues, Row, SequenceRule, Setting};
 use quorumloop_wire::{LoopId, Period};
 use serde::Deserialize;
 
@@ -21,6 +21,17 @@ pub struct CommandTable {
     values: Vec<f32>,
     fallback: Option<Vec<f32>>,
     sequence: Option<u64>,
+    to: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScheduleTable {
+    #[serde(default)]
+    at_ms: f64,
+    loops: Option<Vec<LoopId>>,
+    /// Each is a time in milliseconds, then the values. None clears the schedule.
+    rows: Vec<Vec<f64>>,
     to: Option<Vec<String>>,
 }
 
@@ -75,6 +86,31 @@ impl Scenario {
         Ok(scheduled)
     }
 
+    pub(crate) fn convert_schedule(&self, table: ScheduleTable, is_recorded: bool) -> Checked<ScheduledCommand> {
+        let (ScheduleTable { at_ms, loops, rows, to }, program) = (table, &self.registration.program);
+        let mut scheduled = self.convert_action(TripTable { at_ms, loops, to }, Action::ClearSchedule)?;
+        let names = Vec::from_iter(program.get_description().command_fields.iter().map(|field| field.name.clone()));
+        let convert_row = |numbers: &Vec<f64>| match &numbers[..] {
+            [time_ms, values @ ..] if values.len() == names.len() => Ok(Row {
+                time: convert_time("time_ms", *time_ms, 0.0..=1e12)?,
+                values: values.iter().map(|&value| value as f32).collect(),
+            }),
+            _ => Err(format!("rows has {numbers:?}: expected a time in ms, then one number for each of {names:?}")),
+        };
+        let rows = rows.iter().map(convert_row).collect::<Checked<Vec<_>>>()?;
+        scheduled.schedule = (!rows.is_empty()).then_some((names, rows));
+        if let Some(schedule) = scheduled.create_schedule(1) {
+            let schedule = schedule.map_err(|error| error.to_string())?;
+            let mut loop_ids =
+                (0..self.loop_count as LoopId).filter(|&loop_id| !is_recorded && scheduled.loops.contains(loop_id));
+            loop_ids
+                .try_for_each(|loop_id| program.validate_schedule(loop_id, &schedule))
+                .map_err(|error| error.to_string())?;
+            scheduled.action = scheduled.create_command(1, 0).action;
+        }
+        Ok(scheduled)
+    }
+
     pub(crate) fn convert_action(&self, table: TripTable, action: Action) -> Checked<ScheduledCommand> {
         let start_period = self.timing.get_period(self.convert_start(table.at_ms)?);
         let is_listed = table.to.is_some();
@@ -83,7 +119,7 @@ impl Scenario {
             return Err(format!("to lists {:?}, which is not a replica", self.get_node_name(node_id)));
         }
         let (period_ns, loops) = (self.timing.period_ns, self.convert_loops(table.loops)?);
-        Ok(ScheduledCommand { id: 0, start_period, period_ns, action, loops, recipients })
+        Ok(ScheduledCommand { id: 0, start_period, period_ns, action, schedule: None, loops, recipients })
     }
 
     /// True if the operator resets the ride-through latch in `period`, counted from time 0.

@@ -1,7 +1,7 @@
 //! Parses and validates a scenario file. Every error names the key and its value.
 
 use crate::changes::ChangeTable;
-use crate::commands::{CommandTable, TripTable};
+use crate::commands::{CommandTable, ScheduleTable, TripTable};
 use crate::events::EventTable;
 use crate::faults::{FaultTable, end_faults_at_restarts};
 use crate::random_faults::RandomFaultsTable;
@@ -75,6 +75,7 @@ struct ScenarioTable {
     ride_through: Option<RideThroughSettings>,
     latch_resets_ms: Vec<f64>,
     command: Vec<CommandTable>,
+    schedule: Vec<ScheduleTable>,
     trip: Vec<TripTable>,
     reset: Vec<TripTable>,
     change: Vec<ChangeTable>,
@@ -120,6 +121,7 @@ impl Default for ScenarioTable {
             ride_through: None,
             latch_resets_ms: Vec::new(),
             command: Vec::new(),
+            schedule: Vec::new(),
             trip: Vec::new(),
             reset: Vec::new(),
             change: Vec::new(),
@@ -287,6 +289,7 @@ impl Scenario {
         // At one time, a reset comes first and a trip last.
         scenario.commands = [
             convert_tables("reset", table.reset, |reset| scenario.convert_action(reset, Action::Reset))?,
+            convert_tables("schedule", table.schedule, |schedule| scenario.convert_schedule(schedule, is_recorded))?,
             convert_tables("command", table.command, |command| scenario.convert_command(command, is_recorded))?,
             convert_tables("trip", table.trip, |trip| scenario.convert_action(trip, Action::Trip))?,
         ]

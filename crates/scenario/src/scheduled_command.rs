@@ -1,7 +1,8 @@
-//! A validated command, trip or reset of a scenario.
+//! A validated command, schedule, trip or reset of a scenario.
 
 use crate::Loops;
-use quorumloop_controller::commands::{Action, Command, NO_SIGNER, count_valid_periods};
+use quorumloop_controller::commands::{Action, Command, NO_SIGNER, Row, Schedule, ScheduleError, count_valid_periods};
+use quorumloop_controller::ArtifactHash;
 use quorumloop_wire::{NodeId, Period, Time};
 
 /// One thing that the scenario's operator does. It reads no state, so its commands are ordered by their ids.
@@ -12,6 +13,8 @@ pub struct ScheduledCommand {
     pub(crate) start_period: Period,
     pub(crate) period_ns: Time,
     pub action: Action,
+    /// The field names and the rows of [`Action::LoadSchedule`], with times that count from time 0.
+    pub(crate) schedule: Option<(Vec<String>, Vec<Row>)>,
     pub loops: Loops,
     /// The nodes that it reaches.
     pub recipients: Vec<NodeId>,
@@ -24,11 +27,21 @@ impl ScheduledCommand {
         let (mut action, period) = (self.action.clone(), first_period + self.start_period);
         if let Action::Set(setting) = &mut action {
             setting.utc = Some(period * self.period_ns);
+        } else if let Some(Ok(schedule)) = self.create_schedule(first_period) {
+            let (hash, utc) = (ArtifactHash::compute(&schedule.encode()), Some(period * self.period_ns));
+            action = Action::LoadSchedule { hash, utc };
         }
         let mut command = Command { id: self.id, signer: NO_SIGNER, base: None, periods: 0..=0, action };
         command.periods =
             period + shift..=period + shift + count_valid_periods(command.is_immediate_trip(), self.period_ns) - 1;
         command
+    }
+
+    /// Returns the schedule that it loads in a run whose time 0 is the tick of `first_period`, if it loads one.
+    pub fn create_schedule(&self, first_period: Period) -> Option<Result<Schedule, ScheduleError>> {
+        let ((field_names, rows), start) = (self.schedule.clone()?, first_period.saturating_mul(self.period_ns));
+        let rows = rows.into_iter().map(|row| Row { time: row.time.saturating_add(start), ..row });
+        Some(Schedule::new(field_names, rows.collect()))
     }
 
     /// Returns the first period in which a step accepts it, counted from time 0.

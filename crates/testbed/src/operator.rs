@@ -1,5 +1,6 @@
 //! The simulated operator: gives a replica node the scenario's commands, as its management channel would.
 
+use quorumloop_controller::ArtifactHash;
 use quorumloop_engine::{Host, Node, Poll, Worker};
 use quorumloop_scenario::{Scenario, ScheduledCommand};
 use quorumloop_wire::{Period, Time};
@@ -22,8 +23,18 @@ pub struct OperatorWorker {
     next_index: usize,
 }
 
+/// Only the recipients of a schedule ever have it.
+fn store_schedule(node: &Node, scheduled: &ScheduledCommand, first_period: Period) {
+    if scheduled.recipients.contains(&node.get_id())
+        && let Some(Ok(schedule)) = scheduled.create_schedule(first_period)
+    {
+        node.command_mailbox.add_schedule(ArtifactHash::compute(&schedule.encode()), schedule.into());
+    }
+}
+
 impl OperatorWorker {
-    /// A restarted process does not get the commands whose activation has passed, since no client sends them again.
+    /// A restarted process does not get the commands whose activation has passed, since no client sends them again. It
+    /// has their schedules, as from its disk or its peers.
     pub fn new(
         inner: Box<dyn Worker>,
         node: &Node,
@@ -36,11 +47,15 @@ impl OperatorWorker {
         let next_index = first_period().map_or(0, |first_period| {
             scenario.commands.partition_point(|scheduled| scheduled.get_start() + first_period <= period)
         });
+        if let Some(first_period) = first_period() {
+            scenario.commands[..next_index].iter().for_each(|scheduled| store_schedule(node, scheduled, first_period));
+        }
         Self { inner, node: node.clone(), scenario: scenario.clone(), first_period, clock_offset, next_index }
     }
 
     /// `first_period` is that of time 0 and `period` the current one, both in true time.
     fn submit_command(&self, scheduled: &ScheduledCommand, first_period: Period, period: Period) {
+        store_schedule(&self.node, scheduled, first_period);
         for shard in self.node.get_shards().filter(|_| scheduled.recipients.contains(&self.node.get_id())) {
             // After a clock step, the shard's periods are ahead of true time. The offset is 0 before the first visit.
             let offset = self.node.timelines[usize::from(shard.id)].get_offset();

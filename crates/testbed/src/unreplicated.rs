@@ -48,12 +48,13 @@ impl Loop {
         &mut input.frames
     }
 
-    /// Adds the first submitted command that is due in `period` and has not taken effect.
+    /// Adds the first submitted command that is due in `period` and has not taken effect, or else the rows of a schedule.
     fn offer_command(&mut self, node: &Node, period: Period, block: &mut BlockWriter) {
         let program = &node.cluster.program;
         let submitted = node.command_mailbox.read_status(self.id).map_or(Vec::new(), |status| status.submitted);
         let step = StepTime { period, period_ns: node.cluster.settings.timing.period_ns };
-        if let Some(command) = select_command(program, &submitted, &self.state, step, 0) {
+        let create_rows = || node.command_mailbox.create_rows_frame(program.find_row_demand(&self.state, step)?);
+        if let Some(command) = select_command(program, &submitted, &self.state, step, 0).cloned().or_else(create_rows) {
             let values = &command.encode(program.get_description().command_fields.len())[..];
             block.push_record(&Record::Command(Sample { loop_id: self.id, period, source: COMMAND_SOURCE, values }));
             values.clone_into(&mut self.open_frames(period)[COMMAND_SOURCE]);

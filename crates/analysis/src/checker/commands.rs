@@ -72,14 +72,22 @@ fn count_unreliable_replicas(scenario: &Scenario, loop_id: LoopId, replicas: &[N
     nodes.filter(|node_id| replicas.contains(node_id)).collect::<BTreeSet<_>>().len()
 }
 
-/// True if only a replica's record can give `frame`: it is a time offer, or one of the scenario's commands for the loop,
-/// moved to other periods by a clock fault.
-pub fn needs_recorded_frame(scenario: &Scenario, loop_id: LoopId, frame: &[u8]) -> bool {
+/// True if only a replica's record can give `frame`: it is a time offer, has rows of one of the scenario's schedules for the
+/// loop, or is one of its commands, moved to other periods by a clock fault. Time 0 is at one of `first_periods`.
+pub fn needs_recorded_frame(scenario: &Scenario, first_periods: &[Period], loop_id: LoopId, frame: &[u8]) -> bool {
     let Some(command) = Command::decode(frame) else { return false };
     let timeline_period = *command.periods.start();
     let true_period = match command.action {
         Action::TimeOffer(_) => return true,
-        Action::Set(Setting { utc: Some(utc), .. }) => scenario.timing.get_period(utc),
+        Action::ScheduleRows(window) => {
+            let issued = scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(loop_id));
+            let mut runs = issued.flat_map(|scheduled| first_periods.iter().map(move |&first| (scheduled, first)));
+            return runs.any(|(scheduled, first_period)| {
+                let Some(Ok(schedule)) = scheduled.create_schedule(first_period) else { return false };
+                scheduled.create_command(first_period, 0).id == command.id && schedule.get_window(window.times[0]) == window
+            });
+        }
+        Action::Set(Setting { utc: Some(utc), .. }) | Action::LoadSchedule { utc: Some(utc), .. } => scenario.timing.get_period(utc),
         _ => timeline_period,
     };
     let has_clock_fault = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));

@@ -26,7 +26,7 @@ struct Service {
 
 /// Makes a replica node answer the requests of [`dispatch_commands`](super::dispatch_commands).
 pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
-    node.command_mailbox.set_signer(get_signer_id(&operator_key.lock()));
+    node.command_mailbox.set_signers(vec![get_signer_id(&operator_key.lock())]);
     let service = Service { node: node.clone(), operator_key, turn: FairMutex::default() };
     handlers.add_handler(move |request| service.submit_commands(&request));
     let (site_loop_counts, node) = (count_site_loops(node), node.clone());
@@ -137,7 +137,7 @@ impl Service {
         let size = get_frame_size(cluster.program.get_description().command_fields.len());
         ensure!(frame.len() == size, "the frame has {} bytes, expected {size}", frame.len());
         let command = Command::decode(frame).context("the frame has an unknown kind")?;
-        ensure!(!matches!(command.action, Action::Revoke | Action::TimeOffer(_)), "only replicas create this kind");
+        ensure!(!matches!(command.action, Action::Revoke(_) | Action::TimeOffer(_) | Action::ScheduleRows(_) | Action::LoadSchedule { .. }), "only replicas create this kind");
         ensure!(command.base.is_some() && command.id != 0, "the command has no base or no id");
         ensure!(command.signer == signer, "the command names the key {:08x}, expected {signer:08x}", command.signer);
         let period_count_max = count_valid_periods(command.is_immediate_trip(), cluster.settings.timing.period_ns);

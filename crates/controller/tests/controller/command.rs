@@ -386,8 +386,8 @@ fn a_full_state_refuses_timed_commands_but_takes_a_permanent_one() {
 fn a_cancellation_removes_every_pending_command_and_a_revocation_those_of_other_keys_but_no_trip() {
     for (action, signer, expected) in [
         (Action::CancelPending, 1, [10.0, 10.0]),
-        (Action::Revoke, 1, [20.0, LATCHING_POWER]),
-        (Action::Revoke, 3, [10.0, LATCHING_POWER]),
+        (Action::Revoke([NO_SIGNER; _]), 1, [20.0, LATCHING_POWER]),
+        (Action::Revoke([NO_SIGNER; _]), 3, [10.0, LATCHING_POWER]),
     ] {
         let mut control_loop = Loop::new();
         for (power, delay_period_count) in [(10.0, 0), (20.0, 50), (LATCHING_POWER, 150)] {
@@ -405,7 +405,7 @@ fn a_revocation_after_an_outage_precedes_the_starts_that_are_due_but_removes_no_
         let mut control_loop = Loop::new();
         control_loop.apply_setting(create_setting(10.0));
         control_loop.apply_setting(create_timed_setting(pending_power, 50, None));
-        let command = Command { signer: 3, ..control_loop.sign_action(Action::Revoke) };
+        let command = Command { signer: 3, ..control_loop.sign_action(Action::Revoke([NO_SIGNER; _])) };
         assert_eq!(control_loop.execute_step(START + 200, false, Some(&command), None), Ok(expected));
     }
 }
@@ -499,3 +499,5 @@ fn arbitrary_frames_and_command_parts_cause_no_panic() {
         _ = program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut [0.0; 2]);
     }
 }
+
+mod schedule;

@@ -137,7 +137,7 @@ impl Reloader {
 
         if new.operator_public_key != old.operator_public_key {
             let mut operator_key = self.operator_key.lock();
-            host.get_node().command_mailbox.set_signer(get_signer_id(&new.operator_public_key));
+            host.get_node().command_mailbox.set_signers(vec![get_signer_id(&new.operator_public_key)]);
             *operator_key = new.operator_public_key;
             tracing::info!("the operator has a new key");
         }

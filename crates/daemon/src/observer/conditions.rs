@@ -8,14 +8,14 @@ use quorumloop_wire::LoopId;
 fn describe_clamped_command(node: &Node, loop_id: LoopId) -> Option<String> {
     let snapshot = node.command_mailbox.read_status(loop_id)?.certified;
     let commands = snapshot.decode_commands()?;
-    let values = &commands.find_entry_in_force(snapshot.time.get_interval())?.target.values;
+    let values = commands.find_values_in_force(snapshot.time.get_interval())?;
     let mut fields = node.cluster.program.get_command_fields(loop_id).iter().zip(values);
     let (field, _) = fields.find(|(field, value)| !field.range.contains(value))?;
     let (minimum, maximum) = (field.range.start(), field.range.end());
     Some(format!("command clamped: its {} is outside the present range of {minimum} to {maximum}", field.name))
 }
 
-const TIME_UNKNOWN_CAUSE: &str = "the controller gets no command, because one has a start or an expiry and no 2 replicas \
+const TIME_UNKNOWN_CAUSE: &str = "the controller gets no command, because it has a timed one or a schedule and no 2 replicas \
     have synchronized clocks that agree with the loop's stored time. Repair their time service, or run `quorumloop set-time` on \
     a host whose clock is right";
 

@@ -2,12 +2,13 @@
 
 use crate::constants::SUBMITTED_COMMAND_COUNT_MAX;
 use crate::{Cluster, Role, Shard};
-use quorumloop_controller::commands::{Command, CommandState, NO_SIGNER, SignerId, Verdict, get_state_size};
-use quorumloop_controller::{LoopTime, Program};
+use quorumloop_controller::commands::{Command, CommandState, NO_SIGNER, RowDemand, Schedule, SignerId, Verdict, get_state_size};
+use quorumloop_controller::{ArtifactHash, LoopTime, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
 
 /// The time and the commands in one certified state.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -77,6 +78,24 @@ pub enum SubmissionError {
     TooManyCommands,
 }
 
+/// What all shards of a node share. A worker only try-locks these.
+pub(super) struct CommandTables {
+    /// The operator keys that the node accepts. In a scenario, that is only [`NO_SIGNER`].
+    pub signers: RwLock<Vec<SignerId>>,
+    schedules: RwLock<BTreeMap<ArtifactHash, Arc<Schedule>>>,
+}
+
+impl CommandTables {
+    #[cold]
+    pub fn create_rows_frame(&self, RowDemand { hash, id, time, .. }: RowDemand) -> Option<Command> {
+        Some(Command::from_rows(id, self.schedules.try_read().ok()?.get(&hash)?.get_window(time)))
+    }
+}
+
+fn lock_table<Table>(table: &RwLock<Table>) -> RwLockWriteGuard<'_, Table> {
+    table.write().unwrap_or_else(PoisonError::into_inner)
+}
+
 pub(super) struct ShardMailbox {
     pub loops: Range<LoopId>,
     /// By loop. A worker only try-locks these.
@@ -84,8 +103,6 @@ pub(super) struct ShardMailbox {
     /// By loop: a command was submitted, certified or saved since a worker last read the status.
     pub has_change: Box<[AtomicBool]>,
     pub has_any_change: AtomicBool,
-    /// The operator key that the node accepts.
-    pub signer: AtomicU32,
     /// By loop: the controller's conditions in the newest certified state.
     pub condition_masks: Box<[AtomicU64]>,
     /// By loop: when a condition last started again without a change of its mask.
@@ -105,7 +122,6 @@ impl ShardMailbox {
             statuses: shard.loops.clone().map(create_status).collect(),
             has_change: shard.loops.clone().map(|_| false.into()).collect(),
             has_any_change: false.into(),
-            signer: NO_SIGNER.into(),
             condition_recurrence_times: shard.loops.clone().map(|_| 0.into()).collect(),
             condition_masks: shard.loops.clone().map(|_| 0.into()).collect(),
         }
@@ -125,6 +141,7 @@ impl ShardMailbox {
 pub struct CommandMailbox {
     cluster: Arc<Cluster>,
     shards: Vec<Arc<ShardMailbox>>,
+    pub(super) tables: Arc<CommandTables>,
 }
 
 impl CommandMailbox {
@@ -133,6 +150,7 @@ impl CommandMailbox {
         let field_count = cluster.program.get_description().command_fields.len();
         Self {
             cluster: cluster.clone(),
+            tables: CommandTables { signers: vec![NO_SIGNER].into(), schedules: RwLock::default() }.into(),
             shards: shards.map(|shard| ShardMailbox::new(shard, field_count).into()).collect(),
         }
     }
@@ -165,7 +183,7 @@ impl CommandMailbox {
     pub fn list_loops_without_time(&self) -> impl Iterator<Item = LoopId> {
         let lacks_time = |CommandSnapshot { time, bytes, .. }: &CommandSnapshot| {
             time.find_offset().is_none()
-                && CommandState::decode(bytes).is_some_and(|commands| commands.is_ambiguous(time.get_interval()))
+                && CommandState::decode(bytes).is_some_and(|commands| commands.lacks_time(time.get_interval()))
         };
         self.shards.iter().flat_map(move |shard| {
             let indexes = (0..shard.loops.len()).filter(move |&index| lacks_time(&shard.lock_status(index).certified));
@@ -208,11 +226,25 @@ impl CommandMailbox {
         Ok(is_new)
     }
 
-    /// From now on the replica offers no command of another operator key, and offers to remove the pending ones.
-    pub fn set_signer(&self, signer: SignerId) {
-        for shard in self.shards.iter().filter(|shard| shard.signer.swap(signer, SeqCst) != signer) {
-            (0..shard.loops.len()).for_each(|index| shard.note_change(index));
-        }
+    /// From now on the replica offers no command of another operator key, and offers to remove what those have pending.
+    pub fn set_signers(&self, signers: Vec<SignerId>) {
+        *lock_table(&self.tables.signers) = signers;
+        self.shards.iter().for_each(|shard| (0..shard.loops.len()).for_each(|index| shard.note_change(index)));
+    }
+
+    /// Lets the replica offer the rows of `schedule`, which the caller has checked against `hash` and the controller.
+    pub fn add_schedule(&self, hash: ArtifactHash, schedule: Arc<Schedule>) {
+        lock_table(&self.tables.schedules).insert(hash, schedule);
+    }
+
+    /// Undoes [`Self::add_schedule`].
+    pub fn remove_schedule(&self, hash: &ArtifactHash) {
+        let _schedule = lock_table(&self.tables.schedules).remove(hash);
+    }
+
+    /// Returns the frame with the rows that `demand` names, if the node has that schedule.
+    pub fn create_rows_frame(&self, demand: RowDemand) -> Option<Command> {
+        self.tables.create_rows_frame(demand)
     }
 
     /// Publishes the commands of a stored `certificate` that was converted to `state`. The workers publish only those of

@@ -6,6 +6,7 @@
 mod held_conditions;
 mod mailbox;
 mod offers;
+mod rows;
 mod selection;
 
 pub use mailbox::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError};

@@ -1,11 +1,12 @@
 //! The workers' side of the mailbox, for one shard.
 
 use super::held_conditions::HeldConditions;
-use super::mailbox::ShardMailbox;
+use super::mailbox::{CommandTables, ShardMailbox};
+use super::rows::RowOffers;
 use super::select_command;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
-use quorumloop_controller::commands::{Action, Command, CommandState, NO_SIGNER, SignerId, StepTime};
+use quorumloop_controller::commands::{Action, Command, CommandState, NO_SIGNER, SignerId, SignerIds, StepTime};
 use quorumloop_controller::{COMMAND_SOURCE, OFFSET_TOLERANCE, Program};
 use quorumloop_protocol::{Clock, LoopSet, Replica};
 use quorumloop_wire::{Certificate, LoopId, Period, Sample, Time};
@@ -18,11 +19,12 @@ struct LoopCommands {
     submitted: Vec<Command>,
     /// The timeline's offset when they were submitted. On another timeline, their periods are other times.
     timeline_offset: Time,
-    /// The certified state has a pending command whose key the node no longer accepts.
+    /// The certified state has a pending command or a schedule whose key the node no longer accepts.
     has_revoked_entry: bool,
     /// See [`select_command`].
     idle_slot_count: usize,
     decided_period: Period,
+    rows: RowOffers,
     conditions: Box<HeldConditions>,
     /// Of the command part that the mailbox has as certified.
     certified_hash: u64,
@@ -35,7 +37,9 @@ struct LoopCommands {
 pub(crate) struct CommandOffers {
     cluster: Arc<Cluster>,
     mailbox: Arc<ShardMailbox>,
+    tables: Arc<CommandTables>,
     loops: Box<[LoopCommands]>,
+    /// Those with a submitted command, a revoked one or a schedule.
     offering_loops: LoopSet,
     /// The last period in which the due commands were offered.
     offered_period: Option<Period>,
@@ -44,15 +48,14 @@ pub(crate) struct CommandOffers {
 }
 
 impl LoopCommands {
-    /// Returns the frame's command for a `step` from `state`, whose last decided slot has `decided_period`.
+    /// Returns the frame's command for a `step` from `state`. `has_decided` says that a slot was decided since the last call.
     fn select_offer(
         &mut self,
         program: &Program,
         state: &[u8],
-        decided_period: Period,
+        has_decided: bool,
         step: StepTime,
     ) -> Option<Command> {
-        let has_decided = std::mem::replace(&mut self.decided_period, decided_period) != decided_period;
         let is_due = self.submitted.iter().any(|command| command.periods.contains(&step.period));
         let offer =
             is_due.then(|| select_command(program, &self.submitted, state, step, self.idle_slot_count)).flatten();
@@ -61,15 +64,18 @@ impl LoopCommands {
     }
 }
 
-/// Replicas with the same `commands` and `signer` create the same frame.
-fn create_revocation(commands: &CommandState, signer: SignerId, period: Period) -> Option<Command> {
-    let base = commands.get_base();
-    (signer != NO_SIGNER && commands.pending.iter().any(|entry| entry.is_revoked_by(signer))).then(|| Command {
+/// Replicas with the same `commands` create the same frame, if their `signers` agree on the keys that those name.
+fn create_revocation(commands: &CommandState, signers: &[SignerId], period: Period) -> Option<Command> {
+    let (base, mut kept_signers) = (commands.get_base(), SignerIds::default());
+    let accepted = commands.list_revocable_signers().filter(|signer| signers.contains(signer));
+    kept_signers.iter_mut().zip(accepted).for_each(|(kept, signer)| *kept = signer);
+    let has_revoked_signer = commands.list_revocable_signers().any(|signer| !signers.contains(&signer));
+    (signers != [NO_SIGNER] && has_revoked_signer).then_some(Command {
         id: base.version | 1,
-        signer,
+        signer: NO_SIGNER,
         base: Some(base),
         periods: period..=period,
-        action: Action::Revoke,
+        action: Action::Revoke(kept_signers),
     })
 }
 
@@ -82,6 +88,7 @@ impl CommandOffers {
             has_revoked_entry: false,
             idle_slot_count: 0,
             decided_period: 0,
+            rows: RowOffers::default(),
             conditions: Box::new(HeldConditions::new()),
             certified_hash: 0,
             certified_period: None,
@@ -90,6 +97,7 @@ impl CommandOffers {
         Self {
             cluster: node.cluster.clone(),
             mailbox: mailbox.clone(),
+            tables: node.command_mailbox.tables.clone(),
             loops: shard.loops.clone().map(create_loop).collect(),
             offering_loops: LoopSet::EMPTY,
             offered_period: None,
@@ -111,7 +119,7 @@ impl CommandOffers {
     pub fn offer_commands(&mut self, replica: &Replica, clock: Clock, frames: &mut Vec<u8>) {
         let timing = self.cluster.settings.timing;
         let period = timing.get_period(clock.now);
-        if self.mailbox.has_any_change.swap(false, SeqCst) {
+        if self.mailbox.has_any_change.load(SeqCst) && self.mailbox.has_any_change.swap(false, SeqCst) {
             (0..self.loops.len()).for_each(|index| self.read_change(index, clock));
         }
         if self.offered_period.replace(period) == Some(period) {
@@ -125,13 +133,19 @@ impl CommandOffers {
             if has_moved || commands.submitted.iter().any(|command| period > *command.periods.end()) {
                 self.mailbox.note_change(index);
             }
-            let offer =
-                if has_moved { None } else { commands.select_offer(program, state, replica.get_head(index).1, step) };
-            let revoke_entries = || {
-                let signer = commands.has_revoked_entry.then(|| self.mailbox.signer.load(SeqCst))?;
-                create_revocation(&program.get_command_state(state), signer, period)
-            };
-            if let Some(command) = offer.or_else(revoke_entries) {
+            let decided_period = replica.get_head(index).1;
+            let has_decided = std::mem::replace(&mut commands.decided_period, decided_period) != decided_period;
+            let offer = if has_moved { None } else { commands.select_offer(program, state, has_decided, step) };
+            let offer = offer.or_else(|| {
+                let signers = commands.has_revoked_entry.then(|| self.tables.signers.try_read())?.ok()?;
+                create_revocation(&program.get_command_state(state), &signers, period)
+            });
+            // The first step of an epoch needs its frame for the time.
+            let offer = offer.or_else(|| {
+                let demand = program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
+                commands.rows.select_offer(&self.tables, loop_id, demand, step, has_decided)
+            });
+            if let Some(command) = offer {
                 let values = &command.encode(program.get_description().command_fields.len())[..];
                 Sample { loop_id, period, source: COMMAND_SOURCE, values }.encode(frames);
             }
@@ -143,22 +157,25 @@ impl CommandOffers {
         if !has_change.load(SeqCst) {
             return;
         }
-        let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return self.mailbox.note_change(index) };
+        let (Ok(mut status), Ok(signers)) = (self.mailbox.statuses[index].try_lock(), self.tables.signers.try_read()) else {
+            return self.mailbox.note_change(index);
+        };
         has_change.store(false, SeqCst);
-        let (commands, signer) = (&mut self.loops[index], self.mailbox.signer.load(SeqCst));
+        let commands = &mut self.loops[index];
         let (period, has_moved) =
             (self.cluster.settings.timing.get_period(clock.now), has_timeline_moved(commands, clock));
         status.drop_finished_commands(period);
         status
             .submitted
-            .retain(|command| command.signer == signer && !(has_moved && commands.submitted.contains(command)));
+            .retain(|command| signers.contains(&command.signer) && !(has_moved && commands.submitted.contains(command)));
         if has_moved || commands.submitted.is_empty() {
             commands.timeline_offset = clock.get_offset();
         }
         commands.submitted.clone_from(&status.submitted);
-        let certified = status.certified.decode_commands();
-        commands.has_revoked_entry = certified.is_some_and(|state| create_revocation(&state, signer, period).is_some());
-        self.offering_loops.set_member(index, !commands.submitted.is_empty() || commands.has_revoked_entry);
+        let certified = status.certified.decode_commands().unwrap_or_default();
+        commands.has_revoked_entry = create_revocation(&certified, &signers, period).is_some();
+        let is_offering = !commands.submitted.is_empty() || commands.has_revoked_entry || certified.schedule.is_some();
+        self.offering_loops.set_member(index, is_offering);
         let saved = CommandState::decode(&status.saved_bytes).and_then(|state| state.find_last_change());
         let saved = saved.map(|(period, receipt)| (period, receipt.id));
         if std::mem::replace(&mut commands.saved_command, saved) != saved {

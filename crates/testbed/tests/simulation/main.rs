@@ -31,6 +31,7 @@ mod rejoin;
 mod rejoin_limits;
 mod retransmission;
 mod scenario_file;
+mod schedules;
 mod selective_lies;
 mod several_devices;
 mod stalls;
