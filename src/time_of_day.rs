@@ -1,10 +1,8 @@
 //! Finds the period of a recording that a time of day names.
 
 use anyhow::{Result, ensure};
-use jiff::civil;
-use jiff::fmt::strtime::{self, BrokenDownTime};
-use jiff::tz::Offset;
 use quorumloop_analysis::manifest::{Driver, Setup};
+use quorumloop_client::times::{Direction, TimeZone, TypedTime};
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::Entry;
@@ -32,33 +30,15 @@ pub struct TimeOfDay {
 #[error("the recording does not cover {}; a time without an offset is in UTC", .0.text)]
 pub struct TimeNotRecorded(pub TimeOfDay);
 
-/// Parses `Z`, `UTC`, `+HH`, `+HHMM` or `+HH:MM`.
-fn parse_offset(text: &str) -> Option<Time> {
-    if ["", "Z", "UTC"].contains(&text) {
-        return Some(0);
-    }
-    let fields = ["%z", "%:::z"].iter().find_map(|format| strtime::parse(format, text).ok())?;
-    Some(Time::from(fields.offset()?.seconds()) * SECOND)
-}
-
+/// A time without a date needs a fixed offset, because the day is not known yet.
 fn parse_time(text: &str) -> Option<TimeOfDay> {
-    let normalized = text.trim().to_uppercase().replace(',', ".");
-    let (date, remainder) = match BrokenDownTime::parse_prefix("%F", &normalized) {
-        Ok((fields, length)) => (Some(fields.to_date().ok()?), normalized[length..].trim_start_matches(['T', ' '])),
-        Err(_) => (None, &*normalized),
+    let time = text.parse::<TypedTime>().ok().filter(|time| time.clock.resolution < DAY)?;
+    let zone = time.clock.zone.clone().unwrap_or(TimeZone::UTC);
+    let start = match time.date {
+        Some(_) => time.resolve_time(Some(&zone), 0, Direction::Future).ok()?,
+        None => zone.to_fixed_offset().ok().and(time.resolve_time(Some(&zone), 0, Direction::Future).ok())?,
     };
-    let clock_length = remainder.find(|letter: char| !letter.is_ascii_digit() && !":.".contains(letter));
-    let (clock, offset) = remainder.split_at(clock_length.unwrap_or(remainder.len()));
-    let (time, duration) = match civil::Time::strptime("%R", clock) {
-        Ok(time) => (time, 60 * SECOND),
-        Err(_) => {
-            let digit_count = clock.split_once('.').map_or(0, |(_, digits)| digits.len().min(9));
-            (civil::Time::strptime("%T%.f", clock).ok()?, SECOND / Time::pow(10, digit_count as u32))
-        }
-    };
-    let as_utc = Offset::UTC.to_timestamp(date.unwrap_or(civil::date(1970, 1, 1)).to_datetime(time)).ok()?;
-    let start = Time::try_from(as_utc.as_nanosecond()).ok()?.checked_sub(parse_offset(offset.trim())?)?;
-    Some(TimeOfDay { text: text.into(), start, has_date: date.is_some(), duration })
+    Some(TimeOfDay { text: text.into(), start, has_date: time.date.is_some(), duration: time.clock.resolution })
 }
 
 impl FromStr for TimeOfDay {

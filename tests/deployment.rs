@@ -48,6 +48,8 @@ mod missing_records;
 #[cfg(feature = "modules")]
 #[path = "deployment/modules.rs"]
 mod modules;
+#[path = "deployment/operator_keys.rs"]
+mod operator_keys;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/parameters.rs"]
 mod parameters;
@@ -57,6 +59,9 @@ mod procedures;
 mod real_devices;
 #[path = "deployment/reloads.rs"]
 mod reloads;
+#[cfg(target_arch = "x86_64")]
+#[path = "deployment/schedules.rs"]
+mod schedules;
 #[path = "deployment/shared_shard.rs"]
 mod shared_shard;
 #[path = "deployment/state_claims.rs"]

@@ -1,10 +1,10 @@
 //! The commands `init`, `replica`, `sensor` and `actuator`.
 
 use crate::Devices;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_configuration::init::{self, DeploymentParameters};
-use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_secret_key};
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::Registry;
 use quorumloop_daemon::log::start_node_log;
@@ -32,8 +32,8 @@ pub struct ConfigurationArguments {
 
 #[derive(Args)]
 pub struct OperatorArguments {
-    /// The operator's secret key [default: keys/operator.key beside the configuration file]
-    #[arg(long, value_name = "FILE")]
+    /// The operator's secret key, or a named one [default: keys/operator.key beside the configuration file]
+    #[arg(long, value_name = "FILE", env = "QUORUMLOOP_KEY_FILE")]
     key_file: Option<PathBuf>,
     #[command(flatten)]
     configuration: ConfigurationArguments,
@@ -61,7 +61,17 @@ impl OperatorArguments {
             configuration = running;
         }
         let key_path = self.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
-        read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key).map(|key| (configuration, key))
+        let key = read_secret_key(&key_path)?;
+        ensure!(
+            configuration
+                .operators
+                .get_operators()
+                .iter()
+                .any(|operator| operator.public_key == key.derive_public_key()),
+            "{} is not the key of {OPERATOR_NAME}, nor that of an [[operator]] table in the configuration",
+            key_path.display()
+        );
+        Ok((configuration, key))
     }
 }
 

@@ -1,15 +1,18 @@
 //! The commands `dispatch`, `trip` and `reset`.
 
 use super::deployment::OperatorArguments;
-use super::dispatch_output::print_results;
+use super::dispatch_output::{describe_request, print_results};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_client::dispatch::{
-    Activation, Command, DEFAULT_DELAY, LoopClocks, Outcome, Request, RunningController, Sequence, dispatch_commands,
+    Activation, Command, DEFAULT_DELAY, DispatchReport, LoopClocks, Request, RunningController, Sequence,
+    dispatch_commands,
 };
+use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, Site};
 use quorumloop_controller::{CommandValues, Registry};
-use quorumloop_wire::{LoopId, Period};
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::BTreeSet;
 use std::io::{Write, stderr};
 use std::process::ExitCode;
@@ -19,7 +22,7 @@ type Assignment = (String, String);
 
 #[derive(Args)]
 #[group(required = true, multiple = true)]
-struct Targets {
+pub struct Targets {
     /// The loops to command, each as SITE/NAME or as its id
     #[arg(long = "loop", value_name = "LOOP,...", value_delimiter = ',')]
     loops: Vec<String>,
@@ -35,12 +38,12 @@ struct Targets {
 #[derive(Args)]
 pub struct RequestArguments {
     #[command(flatten)]
-    targets: Targets,
+    pub targets: Targets,
     /// Print each loop's outcome as JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
     #[command(flatten)]
-    operator: OperatorArguments,
+    pub operator: OperatorArguments,
 }
 
 #[derive(Args)]
@@ -56,11 +59,20 @@ pub struct DispatchArguments {
     /// The activation as a period number
     #[arg(long, value_name = "K", requires = "values")]
     activation_period: Option<Period>,
+    /// The activation, up to 7 days ahead, such as 14:00Z, 14:00+01:00 or 2027-01-08T14:00Z
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["delay_ms", "activation_period"], requires = "values")]
+    at: Option<TypedTime>,
     /// From the activation until the expiry [default: no expiry]
-    #[arg(long, requires = "values")]
+    #[arg(long, requires = "values", group = "expiry")]
     duration_ms: Option<u64>,
+    /// The expiry, as for --at
+    #[arg(long, value_name = "TIME", requires = "values", group = "expiry")]
+    until: Option<TypedTime>,
+    /// Of --at and --until if they name none, such as Europe/Berlin
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, allow_hyphen_values = true)]
+    time_zone: Option<TimeZone>,
     /// The values after the expiry [default: the previous command]
-    #[arg(long, value_name = "FIELD=VALUE,...", value_parser = parse_assignment, value_delimiter = ',', requires = "duration_ms")]
+    #[arg(long, value_name = "FIELD=VALUE,...", value_parser = parse_assignment, value_delimiter = ',', requires = "expiry")]
     fallback: Option<Vec<Assignment>>,
     /// Must exceed the loop's last --sequence [default: the activation time in microseconds, which is never refused]
     #[arg(long, requires = "values")]
@@ -91,18 +103,18 @@ fn order_values(assignments: &[Assignment], controller: &RunningController) -> R
     names.iter().map(find_value).collect()
 }
 
-impl RequestArguments {
+impl Targets {
     fn select_sites<'a>(&self, configuration: &'a Configuration) -> Result<Vec<&'a Site>> {
         let find_site = |name: &String| {
             let site = configuration.sites.iter().find(|site| site.name == *name || site.id == *name);
             site.with_context(|| format!("the site {name:?} is not in {}", configuration.path.display()))
         };
-        self.targets.sites.iter().map(find_site).collect()
+        self.sites.iter().map(find_site).collect()
     }
 
     /// Returns a line for `--all` and for each `--site` of which the replicas run more loops than `configuration` has.
     fn describe_omitted_loops(&self, configuration: &Configuration, clocks: &LoopClocks) -> Result<Vec<String>> {
-        let targets = self.select_sites(configuration)?.into_iter().map(Some).chain(self.targets.all.then_some(None));
+        let targets = self.select_sites(configuration)?.into_iter().map(Some).chain(self.all.then_some(None));
         let describe_target = |site: Option<&Site>| {
             let (count, path) = (clocks.find_larger_loop_count(site)?, configuration.path.display());
             let subject = site.map_or("the cluster", |site| &site.name);
@@ -113,15 +125,17 @@ impl RequestArguments {
         Ok(targets.filter_map(describe_target).collect())
     }
 
-    /// Returns the addressed loops in ascending order.
-    fn select_loops(&self, configuration: &Configuration) -> Result<Vec<LoopId>> {
-        let Targets { loops, all, .. } = &self.targets;
+    /// Returns the addressed loops in ascending order. Without any argument, those are all.
+    pub fn select_loops(&self, configuration: &Configuration) -> Result<Vec<LoopId>> {
+        let Self { loops, sites, .. } = self;
         let mut selected = loops.iter().map(|text| configuration.find_loop(text)).collect::<Result<BTreeSet<_>>>()?;
         selected.extend(self.select_sites(configuration)?.iter().flat_map(|site| site.loops.clone()));
-        selected.extend(configuration.get_loops().filter(|_| *all));
+        selected.extend(configuration.get_loops().filter(|_| loops.is_empty() && sites.is_empty()));
         Ok(selected.into_iter().collect())
     }
+}
 
+impl RequestArguments {
     /// Sends the result of `create_request` to each addressed loop, prints the outcomes, and returns the exit status.
     pub fn send_request(
         &self,
@@ -129,38 +143,72 @@ impl RequestArguments {
         create_request: impl FnOnce(&Configuration, &[LoopId]) -> Result<Request>,
     ) -> Result<ExitCode> {
         let (configuration, key) = self.operator.read_files(registry)?;
-        let loops = self.select_loops(&configuration)?;
+        let loops = self.targets.select_loops(&configuration)?;
         let request = create_request(&configuration, &loops)?;
         let report = dispatch_commands(&configuration, &key, loops.iter().map(|&id| (id, request.clone())).collect())?;
-        let omissions = self.describe_omitted_loops(&configuration, &report.clocks)?;
-        let is_confirmed = omissions.is_empty()
-            && report.results.iter().all(|result| matches!(result.outcome, Outcome::InEffect { .. }));
-        let results = Vec::from_iter(loops.into_iter().zip(report.results));
-        print_results(&configuration, &request, &results, &omissions, self.json.then_some(is_confirmed));
+        self.print_report(&configuration, describe_request(&request), &loops, report)
+    }
+
+    /// Prints the outcome of `subject` on each of `loops`, and returns the exit status.
+    pub fn print_report(
+        &self,
+        configuration: &Configuration,
+        subject: &str,
+        loops: &[LoopId],
+        report: DispatchReport,
+    ) -> Result<ExitCode> {
+        let omissions = self.targets.describe_omitted_loops(configuration, &report.clocks)?;
+        let is_confirmed = omissions.is_empty() && report.results.iter().all(|result| result.outcome.is_confirmed());
+        let results = Vec::from_iter(loops.iter().copied().zip(report.results));
+        print_results(configuration, subject, &results, &omissions, self.json.then_some(is_confirmed));
         Ok(if is_confirmed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
+/// Returns the controller of `loops`, which must take commands. A library file may be missing, or newer than the build that
+/// the replicas run.
+pub fn find_controller(configuration: &Configuration, loops: &[LoopId]) -> Result<RunningController> {
+    let controller = match configuration.controller_library {
+        Some(_) => LoopClocks::read_available_times(configuration, loops)?.0.get_running_controller(),
+        None => RunningController::new(&configuration.cluster),
+    };
+    let RunningController { name, field_names, .. } = &controller;
+    ensure!(
+        !field_names.is_empty(),
+        "controller {name:?} declares no command fields, or no 2 replicas have reported them"
+    );
+    Ok(controller)
+}
+
+/// A time of day that has passed by less than this is late, and does not mean the next day.
+const LATENESS_MAX: Time = 3_600_000_000_000;
+
 impl DispatchArguments {
+    /// Returns `--at` and `--until`. A time of day is its next occurrence, for `--until` after the activation.
+    fn resolve_times(&self) -> Result<[Option<Time>; 2]> {
+        let resolve_time = |time: &TypedTime, reference: Time, reference_name: &str| {
+            let zone = self.time_zone.as_ref();
+            let result = time.resolve_time(zone, reference - LATENESS_MAX, Direction::Future)?;
+            let text = format_time(result, time.clock.zone.as_ref().or(zone).unwrap_or(&TimeZone::UTC));
+            ensure!(result > reference, "{text} is not after {reference_name}; give a date for a later day");
+            Ok(result)
+        };
+        let now = read_system_clock().now;
+        let start = self.at.as_ref().map(|time| resolve_time(time, now, "the present")).transpose().context("--at")?;
+        let (reference, reference_name) = start.map_or((now, "the present"), |start| (start, "--at"));
+        let expiry = self.until.as_ref().map(|time| resolve_time(time, reference, reference_name));
+        Ok([start, expiry.transpose().context("--until")?])
+    }
+
     fn create_request(&self, configuration: &Configuration, loops: &[LoopId]) -> Result<Request> {
         if self.cancel_pending && self.values.is_empty() {
             return Ok(Request::CancelPending);
         }
-        // The library file may be missing or newer than the build that the replicas run.
-        let configured = RunningController::new(&configuration.cluster);
-        let controller = &match configuration.controller_library {
-            Some(_) => LoopClocks::read_available_times(configuration, loops)?.0.get_running_controller(),
-            None => configured.clone(),
-        };
-        let RunningController { name, field_names: fields, .. } = controller;
-        ensure!(
-            !fields.is_empty(),
-            "controller {name:?} declares no command fields, or no 2 replicas have reported them"
-        );
+        let (controller, [start, expiry]) = (&find_controller(configuration, loops)?, self.resolve_times()?);
         let values = order_values(&self.values, controller)?;
         let fallback = self.fallback.as_ref().map(|values| order_values(values, controller).context("--fallback"));
-        if self.duration_ms.is_some()
-            && *fields == configured.field_names
+        if (self.duration_ms.is_some() || expiry.is_some())
+            && controller.field_names == RunningController::new(&configuration.cluster).field_names
             && configuration.cluster.program.without_warm_up().is_latching_command(&values)
         {
             _ = writeln!(
@@ -171,7 +219,9 @@ impl DispatchArguments {
         let delay = self.delay_ms.map_or(DEFAULT_DELAY, |delay_ms| Duration::from_millis(delay_ms.into()));
         Ok(Request::Command(Command {
             values,
-            activation: self.activation_period.map_or(Activation::Delay(delay), Activation::Period),
+            activation: (start.map(Activation::Time).or(self.activation_period.map(Activation::Period)))
+                .unwrap_or(Activation::Delay(delay)),
+            expiry,
             duration: self.duration_ms.map(Duration::from_millis),
             fallback: fallback.transpose()?,
             sequence: self

@@ -7,10 +7,26 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::io::{Write, stderr, stdout};
 
+/// A longer cell shifts the rest of its row.
+const COLUMN_WIDTH_MAX: usize = 80;
+
+/// Returns what the output calls `request`, unless it has a sequence number.
+pub fn describe_request(request: &Request) -> &'static str {
+    match request {
+        Request::Command(_) => "The command",
+        Request::Trip => "The trip",
+        Request::Reset => "The reset",
+        Request::CancelPending => "The cancellation of pending commands",
+        Request::SetTime { .. } => "The new time",
+        Request::LoadSchedule { .. } => "The schedule",
+        Request::ClearSchedule => "The removal of the schedule",
+    }
+}
+
 /// `results` are in ascending order of their loops. `json_confirmation` selects JSON, and says whether all went well.
 pub fn print_results(
     configuration: &Configuration,
-    request: &Request,
+    subject: &str,
     results: &[(LoopId, DispatchResult)],
     errors: &[String],
     json_confirmation: Option<bool>,
@@ -27,14 +43,7 @@ pub fn print_results(
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     results.iter().for_each(|(loop_id, result)| groups.entry(result).or_default().push(*loop_id));
     for (DispatchResult { outcome, sequence }, loops) in groups {
-        let subject = match (request, sequence) {
-            (Request::Command(_), Some(sequence)) => &format!("Command {sequence}"),
-            (Request::Command(_), None) => "The command",
-            (Request::Trip, _) => "The trip",
-            (Request::Reset, _) => "The reset",
-            (Request::CancelPending, _) => "The cancellation of pending commands",
-            (Request::SetTime { .. }, _) => "The new time",
-        };
+        let subject = &sequence.map_or(subject.into(), |sequence| format!("Command {sequence}"));
         print_outcome(subject, outcome, &describe_loops(configuration, &loops));
     }
     errors.iter().for_each(|error| print_failure(error, &[]));
@@ -45,6 +54,9 @@ fn print_outcome(subject: &str, outcome: &Outcome, loops: &str) {
     let (summary, replies): (_, &[_]) = match outcome {
         Outcome::InEffect { period } => {
             return print_line(&format!("{subject} took effect on {loops} in period {period}."));
+        }
+        Outcome::Scheduled { period } => {
+            return print_line(&format!("{subject} is saved on {loops}, and takes effect in period {period}."));
         }
         Outcome::Unreachable { replies } => {
             return print_failure(
@@ -72,12 +84,34 @@ fn print_outcome(subject: &str, outcome: &Outcome, loops: &str) {
     print_failure(&format!("{subject} for {loops} {summary}."), replies);
 }
 
-fn print_line(line: &str) {
+/// Aligns the columns. Control characters, which a faulty replica could send, are escaped.
+pub fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let escape_letter =
+        |letter: char| if letter.is_control() { letter.escape_debug().to_string() } else { letter.into() };
+    let rows = [header.iter().map(|&name| name.into()).collect()].into_iter().chain(rows);
+    let rows = Vec::from_iter(
+        rows.map(|row| Vec::from_iter(row.iter().map(|cell| String::from_iter(cell.chars().map(escape_letter))))),
+    );
+    let get_width =
+        |column: usize| rows.iter().map(|row| row[column].len()).filter(|&width| width <= COLUMN_WIDTH_MAX).max();
+    let widths = Vec::from_iter((0..header.len()).map(|column| get_width(column).unwrap_or(0)));
+    let format_row = |row: &Vec<String>| {
+        let cells = row.iter().zip(widths.iter().chain([&0])).map(|(cell, &width)| format!("{cell:width$}  "));
+        String::from_iter(cells).trim_end().to_owned()
+    };
+    Vec::from_iter(rows.iter().map(format_row)).join("\n")
+}
+
+pub fn print_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) {
+    print_line(&format_table(header, rows));
+}
+
+pub fn print_line(line: &str) {
     writeln!(stdout(), "{line}")
         .unwrap_or_else(|error| print_failure(line, &[format!("cannot write to standard output: {error}")]));
 }
 
-fn print_failure(summary: &str, replies: &[String]) {
+pub fn print_failure(summary: &str, replies: &[String]) {
     _ = writeln!(stderr(), "{summary}");
     replies.iter().for_each(|reply| _ = writeln!(stderr(), "  {reply}"));
 }

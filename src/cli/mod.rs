@@ -1,6 +1,7 @@
 //! The command line.
 
 mod apply;
+mod audit;
 mod backup;
 #[cfg(feature = "modules")]
 mod build_controller;
@@ -14,11 +15,14 @@ mod dispatch_output;
 mod fault_injection;
 mod iec61850;
 mod incidents;
+mod keys;
 mod loop_selection;
 mod memory_limit;
 mod operations;
 mod recordings;
 mod replay;
+mod schedule;
+mod schedule_output;
 mod sunspec;
 
 use crate::devices::{Devices, SimulatedDevices};
@@ -73,6 +77,14 @@ enum Command {
     Trip(dispatch::RequestArguments),
     /// End an operator's trip; the loops then have no command
     Reset(dispatch::RequestArguments),
+    /// Load, show or clear the schedule that loops follow while no command is in force
+    #[command(subcommand)]
+    Schedule(schedule::ScheduleCommand),
+    /// Add, revoke or list named operator keys
+    #[command(subcommand)]
+    Key(keys::KeyCommand),
+    /// Print each command and change with its key, time and result; exit with 1 if entries may be missing
+    Audit(audit::AuditArguments),
     /// Give loops the time of this host's clock, if their replicas have no synchronized clocks
     SetTime(dispatch::RequestArguments),
     /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
@@ -125,6 +137,9 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Sensor(arguments) => deployment::run_sensor(arguments, registry, devices),
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
         Command::Trip(arguments) => dispatch::run_trip(arguments, registry),
+        Command::Schedule(command) => schedule::run_command(command, registry),
+        Command::Key(command) => keys::run_command(command, registry),
+        Command::Audit(arguments) => audit::print_audit_log(arguments, registry),
         Command::SetTime(arguments) => clock::run_set_time(arguments, registry),
         Command::Reset(arguments) => dispatch::run_reset(arguments, registry),
         Command::Dispatch(arguments) => dispatch::run_dispatch(arguments, registry),

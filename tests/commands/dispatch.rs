@@ -73,7 +73,7 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
     for (options, status, expected) in [
         (valid, 1, "replayed or superseded: sequence is 5, expected above 5"),
         (format!("{name}={}", value + 1.0), 1, "is out of range"),
-        (format!("{name}=nan"), 1, "is out of range"),
+        (format!("{name}=nan"), 2, "expected a finite number"),
         (format!("{name}={value} --activation-period 1 --duration-ms 100"), 1, "expired"),
         (format!("{name}={value} --activation-period 1"), 1, "late"),
         (format!("{name}={value} --delay-ms 100000"), 1, "at most 60 s ahead"),

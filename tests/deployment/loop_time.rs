@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 const HOUR_NS: i64 = 3_600_000_000_000;
 /// The setpoints of the permanent command, of the timed one, and without a command.
-const PERMANENT_KW: f64 = 900.0;
+pub const PERMANENT_KW: f64 = 900.0;
 const TIMED_KW: f64 = 100.0;
-const SAFE_KW: f64 = 0.0;
+pub const SAFE_KW: f64 = 0.0;
 /// The most by which an expiry may differ from the real one, besides the time that `dispatch` takes.
 const TOLERANCE: Duration = Duration::from_millis(400);
 
@@ -30,8 +30,8 @@ const quorumloop_controller *quorumloop_get_controller(void) { return &CONTROLLE
 "#;
 
 /// A site whose setpoint is its command.
-struct TimedSite {
-    site: Site,
+pub struct TimedSite {
+    pub site: Site,
     /// The timed command has started between these.
     start: [Instant; 2],
     duration: Duration,
@@ -39,7 +39,7 @@ struct TimedSite {
 
 impl TimedSite {
     /// Starts all nodes on hosts with one clock, and gives the loop a permanent command.
-    fn start(wall_offset_ns: i64, is_synchronized: bool) -> Self {
+    pub fn start(wall_offset_ns: i64, is_synchronized: bool) -> Self {
         let site = Site::new(1);
         site.compile_library("follower", CONTROLLER);
         site.edit_configuration("\"inverter\"", "'follower'\ncontroller_library = 'libfollower.so'");
@@ -57,7 +57,7 @@ impl TimedSite {
     }
 
     /// Returns once the loop has applied setpoints again. The recording then holds only those.
-    fn boot_hosts(&mut self, wall_offset_ns: i64, is_synchronized: bool) {
+    pub fn boot_hosts(&mut self, wall_offset_ns: i64, is_synchronized: bool) {
         self.site.stop_all_nodes(Signal::KILL);
         _ = std::fs::remove_dir_all(self.site.get_path("data/actuator0/recording"));
         self.site.change_boot_id();
@@ -68,7 +68,7 @@ impl TimedSite {
 
     /// Runs a command with the clock of the nodes' hosts.
     #[track_caller]
-    fn run_on_host(&self, arguments: &str, expected_status: i32) -> String {
+    pub fn run_on_host(&self, arguments: &str, expected_status: i32) -> String {
         let output = self.site.create_virtual_command(arguments).output().unwrap();
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {text}");
@@ -83,7 +83,7 @@ impl TimedSite {
     }
 
     /// Returns the period and the power of each recorded application.
-    fn list_applications(&self) -> Vec<(i64, f64)> {
+    pub fn list_applications(&self) -> Vec<(i64, f64)> {
         let output =
             self.site.create_command("export data/actuator0 --controller-library libfollower.so").output().unwrap();
         let text = String::from_utf8(output.stdout).unwrap();
@@ -93,13 +93,13 @@ impl TimedSite {
     }
 
     /// Returns the powers in their order, without repetitions.
-    fn list_powers(&self) -> Vec<f64> {
+    pub fn list_powers(&self) -> Vec<f64> {
         let mut powers = Vec::from_iter(self.list_applications().into_iter().map(|(_, power)| power));
         powers.dedup();
         powers
     }
 
-    fn wait_for_power(&self, expected_kw: f64) {
+    pub fn wait_for_power(&self, expected_kw: f64) {
         wait_until(&format!("{expected_kw} kW"), || self.list_powers().last() == Some(&expected_kw));
     }
 
@@ -117,7 +117,7 @@ impl TimedSite {
         assert!(expected.contains(&expired_at), "expired_at={expired_at:?}, expected {expected:?}");
     }
 
-    fn wait_for_time_alarm(&self) {
+    pub fn wait_for_time_alarm(&self) {
         wait_until("the alarm", || {
             let output = self.site.create_command("status").output().unwrap();
             let text = String::from_utf8_lossy(&output.stdout);

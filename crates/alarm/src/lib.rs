@@ -45,6 +45,8 @@ macro_rules! define_alarm_kinds {
 define_alarm_kinds! {
     CheckpointsUnsaved = "checkpoints_unsaved", Node, "warning", "cannot save checkpoints";
     RecordingFailed = "recording_failed", Node, "warning", "cannot record";
+    ArtifactMissing = "artifact_missing", Node, "warning", "cannot get or save a schedule";
+    AuditFailed = "audit_failed", Configuration, "warning", "cannot write the audit log";
     IncidentUnsaved = "incident_unsaved", Configuration, "warning", "cannot save an incident";
     HistoryUnsaved = "history_unsaved", Configuration, "warning", "cannot save the history";
     ClockUnsynchronized = "clock_unsynchronized", Node, "critical", "clock is not synchronized";

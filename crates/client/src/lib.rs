@@ -1,12 +1,21 @@
 //! The operator's client, which works through the management channel.
 //!
-//! [`dispatch`] sends commands, and holds the handlers with which a replica answers them. [`status`] judges the fleet
-//! from each node's [`report`].
+//! [`dispatch`] sends commands, [`schedule`] loads schedules, which are [`artifacts`], and [`audit`] reads the log of both.
+//! [`start_replica_services`] starts their other side. [`status`] judges the fleet from each node's [`report`].
 
+pub mod artifacts;
+#[warn(missing_docs)]
+pub mod audit;
 #[warn(missing_docs)]
 pub mod dispatch;
+mod replica_services;
 pub mod report;
 mod running_configuration;
+#[warn(missing_docs)]
+pub mod schedule;
 pub mod status;
+#[warn(missing_docs)]
+pub mod times;
 
+pub use replica_services::{ServiceContext, start_replica_services};
 pub use running_configuration::read_running_configuration;

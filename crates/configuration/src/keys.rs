@@ -1,22 +1,18 @@
 //! Key files, and the text form of public keys.
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
 use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::{PublicKey, SecretKey, VerifyingKey};
+use serde::{Deserialize, Deserializer, de};
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 /// The name of the key that signs operator commands. No node may have it.
 pub const OPERATOR_NAME: &str = "operator";
 /// Names the format and its version.
 const KEY_PREFIX: &str = "quorumloop-key-1 ";
-
-/// The key that verifies commands now. Clones share it, so a reload reaches every thread.
-pub type OperatorKey = Arc<Mutex<PublicKey>>;
 
 /// Where `init` puts the key of `name`, given the directory of the configuration file.
 pub fn get_key_path(directory: &Path, name: &str) -> PathBuf {
@@ -41,6 +37,17 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
 
 /// Reads the secret key of `name`, and checks that it belongs to `public_key`.
 pub fn read_key_file(path: &Path, name: &str, public_key: &PublicKey) -> Result<SecretKey> {
+    let key = read_secret_key(path)?;
+    ensure!(
+        key.derive_public_key() == *public_key,
+        "{} is not the key of {name}: it does not match the public key in the configuration",
+        path.display()
+    );
+    Ok(key)
+}
+
+/// Reads a secret key, whoever it belongs to.
+pub fn read_secret_key(path: &Path) -> Result<SecretKey> {
     let shown_path = path.display();
     let bytes = std::fs::read(path).with_context(|| format!("cannot read the key file {shown_path}"))?;
     let mut key = SecretKey([0; 32]);
@@ -51,10 +58,6 @@ pub fn read_key_file(path: &Path, name: &str, public_key: &PublicKey) -> Result<
     );
     let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
     ensure!(mode & 0o007 == 0, "{shown_path} has mode {mode:o}, which exposes it to all users: run chmod 600 on it");
-    ensure!(
-        key.derive_public_key() == *public_key,
-        "{shown_path} is not the key of {name}: it does not match the public key in the configuration"
-    );
     Ok(key)
 }
 
@@ -71,4 +74,8 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey> {
     let key = PublicKey { signing: parts[0], exchange: parts[1] };
     ensure!(VerifyingKey::new(0, &key).is_ok(), "the public key is not a valid Ed25519 key");
     Ok(key)
+}
+
+pub(crate) fn deserialize_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
+    parse_public_key(&String::deserialize(deserializer)?).map_err(de::Error::custom)
 }

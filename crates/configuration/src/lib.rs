@@ -14,6 +14,9 @@ pub mod init;
 pub mod keys;
 pub mod lookup;
 pub mod management;
+mod operator_tables;
+#[warn(missing_docs)]
+pub mod operators;
 pub mod parallel;
 #[warn(missing_docs)]
 mod replacement;
@@ -24,4 +27,5 @@ pub use configuration::{
     Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, RunningController, Site, TelemetrySettings,
     TripCondition, layout, plan, read_text, settings, stored,
 };
+pub use operator_tables::{add_operator, remove_operator};
 pub use replacement::replace_node;

@@ -83,10 +83,13 @@ impl ValueNames {
     /// Parses a name or a finite number as a value of `signal`. The error lists the names.
     pub fn parse_value(&self, signal: &str, text: &str) -> Result<f32, String> {
         let parse_number = || text.parse().ok().filter(|value: &f32| value.is_finite());
-        self.find_value(signal, text).or_else(parse_number).ok_or_else(|| {
-            let names = Vec::from_iter(self.list_names(signal).map(|entry| &*entry.name)).join(", ");
-            let conjunction = if names.is_empty() { "" } else { " or one of: " };
-            format!("{signal} is {text:?}, expected a finite number{conjunction}{names}")
-        })
+        self.find_value(signal, text).or_else(parse_number).ok_or_else(|| self.describe_invalid_value(signal, text))
+    }
+
+    /// Returns the error for a `text` that is no value of `signal`.
+    pub fn describe_invalid_value(&self, signal: &str, text: &str) -> String {
+        let names = Vec::from_iter(self.list_names(signal).map(|entry| &*entry.name)).join(", ");
+        let conjunction = if names.is_empty() { "" } else { " or one of: " };
+        format!("{signal} is {text:?}, expected a finite number{conjunction}{names}")
     }
 }

@@ -1,8 +1,8 @@
 //! A validated command, schedule, trip or reset of a scenario.
 
 use crate::Loops;
-use quorumloop_controller::commands::{Action, Command, NO_SIGNER, Row, Schedule, ScheduleError, count_valid_periods};
 use quorumloop_controller::ArtifactHash;
+use quorumloop_controller::commands::{Action, Command, NO_SIGNER, Row, Schedule, ScheduleError, count_valid_periods};
 use quorumloop_wire::{NodeId, Period, Time};
 
 /// One thing that the scenario's operator does. It reads no state, so its commands are ordered by their ids.

@@ -4,10 +4,9 @@ use super::columns::{is_same_name, split_unit};
 use super::known_names::{find_phases, is_date, is_frequency, is_phase_voltage, is_time, is_voltage};
 use super::series::{GAP_INTERVAL_COUNT_MAX, MISSING_VALUE_ADVICE, Series};
 use super::source::{ColumnMatch, Source};
-use super::table::Table;
-use super::text::decode_text;
 use super::time_axis::{TimeAxis, select_time};
 use super::{GapPolicy, MissingValue, TraceOptions};
+use quorumloop_files::csv_table::{Table, decode_text};
 
 const MISSING_VALUE_MARKERS: [&str; 8] = ["", "-", "nan", "na", "n/a", "#n/a", "null", "none"];
 
@@ -28,7 +27,7 @@ impl CsvFile {
         }
         // A misread mark can be the cause of an error in the times. Otherwise the other columns may yet show the mark.
         let time_axis = TimeAxis::from_table(&table, &time_columns, options)
-            .or_else(|reason| table.validate_decimal_mark(&time_columns).and(Err(reason)))?;
+            .or_else(|reason| table.validate_decimal_mark(&time_columns, "decimal_mark").and(Err(reason)))?;
         Ok(Self { table, time_columns, time_axis })
     }
 
@@ -54,7 +53,7 @@ impl CsvFile {
     }
 
     pub fn validate_decimal_mark(&self, columns: &[usize]) -> Result<(), String> {
-        self.table.validate_decimal_mark(columns)
+        self.table.validate_decimal_mark(columns, "decimal_mark")
     }
 }
 
@@ -154,5 +153,8 @@ fn read_table(text: &str, options: &TraceOptions, feed_names: &[&str]) -> Result
         )
     })?;
     table.validate_shape()?;
-    Ok(table)
+    match table.rows.len() {
+        row_count @ ..2 => Err(format!("it has {row_count} rows below the header, expected at least 2")),
+        _ => Ok(table),
+    }
 }

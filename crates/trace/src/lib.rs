@@ -12,8 +12,6 @@ mod nominal_values;
 mod options;
 mod series;
 mod source;
-mod table;
-mod text;
 mod time_axis;
 mod time_unit;
 mod timestamps;

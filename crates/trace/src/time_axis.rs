@@ -4,9 +4,9 @@ use super::TraceOptions;
 use super::columns::{find_by_name, list_names};
 use super::known_names;
 use super::series::{GAP_INTERVAL_COUNT_MAX, compute_median_interval};
-use super::table::{Row, Table};
 use super::time_unit::find_time_unit;
 use super::timestamps::{is_compact_timestamp, parse_timestamps};
+use quorumloop_files::csv_table::{Row, Table};
 
 const DAYLIGHT_SAVING_S: f64 = 3600.0;
 const EVEN_SPACING_ADVICE: &str = "set sample_interval_s if the rows are evenly spaced";

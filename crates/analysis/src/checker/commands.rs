@@ -84,10 +84,13 @@ pub fn needs_recorded_frame(scenario: &Scenario, first_periods: &[Period], loop_
             let mut runs = issued.flat_map(|scheduled| first_periods.iter().map(move |&first| (scheduled, first)));
             return runs.any(|(scheduled, first_period)| {
                 let Some(Ok(schedule)) = scheduled.create_schedule(first_period) else { return false };
-                scheduled.create_command(first_period, 0).id == command.id && schedule.get_window(window.times[0]) == window
+                scheduled.create_command(first_period, 0).id == command.id
+                    && schedule.get_window(window.times[0]) == window
             });
         }
-        Action::Set(Setting { utc: Some(utc), .. }) | Action::LoadSchedule { utc: Some(utc), .. } => scenario.timing.get_period(utc),
+        Action::Set(Setting { utc: Some(utc), .. }) | Action::LoadSchedule { utc: Some(utc), .. } => {
+            scenario.timing.get_period(utc)
+        }
         _ => timeline_period,
     };
     let has_clock_fault = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));

@@ -3,22 +3,17 @@
 use anyhow::{Result, ensure};
 use quorumloop_configuration::RunningController;
 use quorumloop_configuration::management::Request;
-use quorumloop_controller::commands::{CommandState, SignerId, get_state_size};
+use quorumloop_controller::commands::{CommandState, get_state_size};
 use quorumloop_controller::{COMMAND_FIELD_COUNT_MAX, LoopTime};
-use quorumloop_engine::{Cluster, CommandStatus};
-use quorumloop_wire::{LoopId, Period, PublicKey, ShardId, Time};
+use quorumloop_engine::CommandStatus;
+use quorumloop_wire::{ClusterId, LoopId, Period, ShardId, Time, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zerocopy::{FromBytes, IntoBytes};
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 4";
 /// The most loops in one request, which keeps it and its response below the size limits of the management channel.
-pub(super) const BATCH_SIZE_MAX: usize = 768;
-
-/// Returns the number by which commands name the operator's `key`: its first 4 bytes, with the lowest bit set.
-pub fn get_signer_id(key: &PublicKey) -> SignerId {
-    SignerId::from_le_bytes(std::array::from_fn(|index| key.signing[index])) | 1
-}
+pub(super) const BATCH_SIZE_MAX: usize = 704;
 
 pub(super) fn check_batch_size(loop_count: usize) -> Result<()> {
     ensure!(loop_count <= BATCH_SIZE_MAX, "the request has {loop_count} loops, expected at most {BATCH_SIZE_MAX}");
@@ -71,6 +66,7 @@ pub(super) struct EncodedView {
     #[serde(with = "hex")]
     saved: Vec<u8>,
     is_saved: bool,
+    is_epoch_start: bool,
 }
 
 /// One replica's claim about a loop's commands.
@@ -82,6 +78,26 @@ pub(super) struct LoopView {
     pub certified: CommandState,
     /// Those on its disk; `None` if they equal `certified`.
     pub saved: Option<Box<CommandState>>,
+    /// An epoch starts from `certified`, which still names the previous one.
+    pub is_epoch_start: bool,
+}
+
+/// Returns the newest of `views` that at least `count` of them equal.
+pub(super) fn find_shared_view<'a>(
+    views: impl Iterator<Item = &'a LoopView> + Clone,
+    count: usize,
+) -> Option<&'a LoopView> {
+    let is_equal = |left: &LoopView, right: &LoopView| {
+        (&left.certified, left.is_epoch_start) == (&right.certified, right.is_epoch_start)
+            && (left.time.get_source(), left.time.find_offset()) == (right.time.get_source(), right.time.find_offset())
+    };
+    // The second newest of equal states has a period that is not a liar's alone.
+    let is_shared = |view: &&LoopView| {
+        let equal_views = views.clone().filter(|other| is_equal(view, other));
+        equal_views.clone().count() >= count
+            && equal_views.filter(|other| other.period >= view.period).count() >= WEAK_QUORUM_SIZE
+    };
+    views.clone().filter(is_shared).max_by_key(|view| view.period)
 }
 
 impl EncodedView {
@@ -96,6 +112,7 @@ impl EncodedView {
             certified: trim_zeros(&certified.bytes),
             saved: if is_saved { Vec::new() } else { trim_zeros(saved_bytes) },
             is_saved,
+            is_epoch_start: certified.is_epoch_start,
         })
     }
 
@@ -107,6 +124,7 @@ impl EncodedView {
         };
         Some(LoopView {
             period: self.period,
+            is_epoch_start: self.is_epoch_start,
             time: LoopTime::read_from_bytes(&self.time).ok()?,
             certified: decode_commands(self.certified)?,
             saved: if self.is_saved { None } else { Some(decode_commands(self.saved)?.into()) },
@@ -119,6 +137,8 @@ impl EncodedView {
 pub(super) struct Submission {
     #[serde(rename = "loop")]
     pub loop_id: LoopId,
+    /// Covers the loop's name, the controller and the period.
+    pub binding: u64,
     #[serde(with = "hex")]
     pub frame: Vec<u8>,
 }
@@ -127,7 +147,7 @@ pub(super) struct Submission {
 #[derive(Serialize, Deserialize)]
 pub(super) struct SubmitRequest {
     pub commands: Vec<Submission>,
-    /// The operator's Ed25519 signature of [`get_signed_bytes`].
+    /// The Ed25519 signature of [`get_signed_bytes`], by the key that the frames name.
     #[serde(with = "hex")]
     pub signature: Vec<u8>,
 }
@@ -137,12 +157,11 @@ impl Request for SubmitRequest {
     type Response = Vec<Option<Refusal>>;
 }
 
-/// A loop's binding covers its name, the controller and the period.
-pub(super) fn get_signed_bytes(cluster: &Cluster, commands: &[Submission]) -> Vec<u8> {
-    let mut bytes = [SIGNATURE_CONTEXT, &cluster.id].concat();
-    for Submission { loop_id, frame } in commands {
+pub(super) fn get_signed_bytes(cluster_id: &ClusterId, commands: &[Submission]) -> Vec<u8> {
+    let mut bytes = [SIGNATURE_CONTEXT, cluster_id].concat();
+    for Submission { loop_id, binding, frame } in commands {
         bytes.extend(loop_id.to_le_bytes());
-        bytes.extend(cluster.get_loop_binding(*loop_id).to_le_bytes());
+        bytes.extend(binding.to_le_bytes());
         bytes.extend((frame.len() as u32).to_le_bytes());
         bytes.extend(frame);
     }
@@ -179,7 +198,8 @@ mod parser_tests {
         for seed in 0..5000 {
             let mut generator = fastrand::Rng::with_seed(seed);
             let frame = (0..generator.usize(..100)).map(|_| generator.u8(..)).collect();
-            let arguments = SubmitRequest { commands: vec![Submission { loop_id: 0, frame }], signature: Vec::new() };
+            let arguments =
+                SubmitRequest { commands: vec![Submission { loop_id: 0, binding: 0, frame }], signature: Vec::new() };
             let envelope =
                 serde_json::json!({ "name": SubmitRequest::NAME, "nonce": "00".repeat(16), "arguments": arguments });
             let mut bytes = envelope.to_string().into_bytes();

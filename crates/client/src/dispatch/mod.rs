@@ -5,30 +5,34 @@
 //! correct replica, so the workers verify no signature. The client then reads the outcome from the state.
 
 mod clock;
+mod description;
 mod messages;
 mod outcome;
 mod report;
 mod request;
 mod service;
 mod session;
+mod states;
 mod targets;
 mod tracker;
 
 pub use clock::{LoopClocks, read_period};
-pub use messages::get_signer_id;
 pub use outcome::{DispatchResult, Outcome};
 pub use quorumloop_configuration::RunningController;
-pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, list_commands};
+pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, ScheduleReport, list_commands};
 pub use request::{Activation, Command, DEFAULT_DELAY, Request, Sequence};
-pub use service::add_handlers;
+pub(crate) use service::add_handlers;
 pub use session::{DispatchReport, dispatch_command, dispatch_commands};
+pub(crate) use states::LoopStates;
 pub use targets::describe_loops;
 
 use quorumloop_wire::Time;
 use std::time::Duration;
 
-/// How long after its submission a command may start.
+/// How long after its submission a command may start, unless it names its time. The client waits for such a start.
 const LEAD_TIME_MAX_S: Time = 60;
+/// The same for one that names its time.
+const LEAD_DAY_COUNT_MAX: Time = 7;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a replica is asked again while it closes connections because it is busy.

@@ -13,6 +13,11 @@ pub enum Outcome {
         /// The period of the first step with the command.
         period: Period,
     },
+    /// It starts in over 60 s, and 3 replicas report it as pending on their disks.
+    Scheduled {
+        /// The period in which it starts, unless the timeline moves.
+        period: Period,
+    },
     /// Two replicas report that it took effect, but fewer than 3 that they have saved it.
     Unsaved {
         /// The period of the first step with the command.
@@ -45,6 +50,13 @@ pub enum Outcome {
         /// What the replicas said.
         replies: Vec<String>,
     },
+}
+
+impl Outcome {
+    /// True if it has taken effect or is scheduled, and no power loss undoes that.
+    pub fn is_confirmed(&self) -> bool {
+        matches!(self, Self::InEffect { .. } | Self::Scheduled { .. })
+    }
 }
 
 /// The result of one request of [`dispatch_commands`](super::dispatch_commands).

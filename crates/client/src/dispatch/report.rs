@@ -1,6 +1,7 @@
 //! Each loop's commands, as a replica reports them to `status`.
 
 use super::service::read_loop_time;
+use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::{CommandState, Entry};
 use quorumloop_engine::Node;
 use quorumloop_wire::{LoopId, Period, Time};
@@ -31,6 +32,19 @@ pub struct PendingCommand {
     pub start_period: Option<Period>,
 }
 
+/// A loop's schedule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScheduleReport {
+    /// Of its artifact.
+    pub hash: ArtifactHash,
+    /// Those of the row that the steps get; `None` before the first row, under a command, and without a time.
+    pub values: Option<Vec<f32>>,
+    /// When the next row starts, in nanoseconds since 1970; `None` once the last has.
+    pub next_row_at: Option<Time>,
+    /// A later command without an expiry keeps it from ever giving values.
+    pub is_superseded: bool,
+}
+
 /// Equal on all correct replicas.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -48,6 +62,9 @@ pub struct LoopCommands {
     /// In the order of their starts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub pending: Vec<PendingCommand>,
+    /// It gives the values while no command is in force.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<ScheduleReport>,
 }
 
 /// A loop's commands as `status` shows them.
@@ -76,9 +93,9 @@ pub fn list_commands(node: &Node) -> BTreeMap<LoopId, CommandReport> {
             sequence: entry.sequence,
             effect_period: entry.effect_period.unwrap_or(change_period),
             values: entry.target.values.to_vec(),
-            expiry_period: find_period(entry.expiry),
+            expiry_period: find_period(state.find_expiry(entry)),
         });
-        let is_time_unknown = state.is_ambiguous(time.get_interval());
+        let is_time_unknown = state.lacks_time(time.get_interval());
         let suspended = state.started.first().filter(|_| is_time_unknown);
         let create_pending = |entry: &Entry| PendingCommand {
             sequence: entry.sequence,
@@ -86,7 +103,14 @@ pub fn list_commands(node: &Node) -> BTreeMap<LoopId, CommandReport> {
             start_period: find_period(entry.start),
         };
         let pending = suspended.into_iter().chain(&state.pending).map(create_pending).collect();
-        let commands = LoopCommands { change_period, is_tripped: state.is_tripped, is_time_unknown, in_force, pending };
+        let schedule = state.schedule.as_ref().map(|schedule| ScheduleReport {
+            hash: schedule.hash,
+            values: state.find_row_in_force(time.get_interval()).map(|values| values.to_vec()),
+            next_row_at: schedule.window.find_next_start(time.get_interval().earliest),
+            is_superseded: state.is_schedule_superseded(),
+        });
+        let commands =
+            LoopCommands { change_period, is_tripped: state.is_tripped, is_time_unknown, in_force, pending, schedule };
         let is_saved = CommandState::decode(&status.saved_bytes)
             .is_some_and(|saved| saved.get_base().version == state.get_base().version);
         let period = state.find_next_change().map(|_| timing.get_period(read_loop_time(node, loop_id)));

@@ -1,8 +1,9 @@
 //! What an operator asks of a loop, and the command that asks it of one state.
 
-use super::{LEAD_TIME_MAX_S, to_time};
-use anyhow::{Result, ensure};
-use quorumloop_controller::commands::{Action, CommandValues, SequenceRule, Setting, Target};
+use super::{LEAD_DAY_COUNT_MAX, LEAD_TIME_MAX_S, to_time};
+use anyhow::{Context, Result, ensure};
+use quorumloop_controller::commands::{Action, CommandValues, Refusal, SequenceRule, Setting, Target};
+use quorumloop_controller::{ArtifactHash, CLOCK_TOLERANCE};
 use quorumloop_engine::Timing;
 use quorumloop_wire::{Period, Time};
 use std::time::{Duration, Instant};
@@ -24,6 +25,15 @@ pub enum Request {
     Reset,
     /// Remove the commands that have not started.
     CancelPending,
+    /// Follow a schedule that the replicas have. [`load_schedule`](crate::schedule::load_schedule) uploads it and asks this.
+    LoadSchedule {
+        /// Of its artifact.
+        hash: ArtifactHash,
+        /// The schedule that the loop must still have, because the new one may contain its rows.
+        previous: Option<ArtifactHash>,
+    },
+    /// Remove the schedule.
+    ClearSchedule,
     /// Tell a loop whose time is unknown that it was `utc` at `instant`.
     SetTime {
         /// Nanoseconds since 1970.
@@ -38,10 +48,12 @@ pub enum Request {
 pub struct Command {
     /// One per command field, in their declared order.
     pub values: CommandValues,
-    /// When it takes effect; at most 60 s ahead.
+    /// When it takes effect: at most 60 s ahead, or 7 days with [`Activation::Time`].
     pub activation: Activation,
     /// From the activation until the expiry.
     pub duration: Option<Duration>,
+    /// The expiry in nanoseconds since 1970, in place of `duration`.
+    pub expiry: Option<Time>,
     /// The values after the expiry. With `None`, the loop returns to the previous command.
     pub fallback: Option<CommandValues>,
     /// The number by which a repeated or outdated command is refused.
@@ -57,6 +69,9 @@ pub enum Activation {
     Delay(Duration),
     /// In this period. See [`read_period`](super::read_period).
     Period(Period),
+    /// In the first period from this time on, in nanoseconds since 1970, or as soon as possible once it has passed. If it is
+    /// over 60 s ahead, the outcome is [`Outcome::Scheduled`](super::Outcome::Scheduled).
+    Time(Time),
 }
 
 impl Default for Activation {
@@ -88,7 +103,9 @@ pub(super) struct SigningTime {
     pub loop_time: Time,
     /// Three replicas have confirmed `loop_time`, so it may be paired with a UTC.
     pub is_precise: bool,
-    /// This host's clock at `now`, if `is_precise` and 2 of the loop's replicas confirm it.
+    /// This host's clock at `now`.
+    pub wall_time: Time,
+    /// The same, if `is_precise` and 2 of the loop's replicas confirm it.
     pub utc: Option<Time>,
 }
 
@@ -109,6 +126,29 @@ impl SigningTime {
         self.timing.get_period(self.loop_time).saturating_add(self.count_periods(delay).max(DELAY_PERIOD_COUNT_MIN))
     }
 
+    /// Returns the first period whose tick is not before `utc`, on a timeline that is `offset` behind UTC.
+    fn convert_to_period(&self, utc: Time, offset: Time) -> Period {
+        self.timing.get_period(utc.saturating_sub(offset).saturating_add(self.timing.period_ns - 1))
+    }
+
+    /// Returns the loop's `offset` from its timeline to UTC, or else the one that the command gives it. It fails if the loop
+    /// would not mean by a time of day what this host does.
+    fn select_offset(&self, offset: Option<Time>) -> Result<Time> {
+        let offset = offset.or(self.utc.map(|utc| utc - self.loop_time)).context(Refusal::TimeUnknown)?;
+        let difference = self.loop_time.saturating_add(offset).abs_diff(self.wall_time);
+        ensure!(
+            difference <= CLOCK_TOLERANCE as u64,
+            "this host's clock differs from the loop's time by {} s, so it takes no time of day; correct the wrong one",
+            difference / 1_000_000_000
+        );
+        Ok(offset)
+    }
+
+    /// True if a command that starts in `period` is confirmed without waiting for that.
+    pub fn is_distant(&self, period: Period) -> bool {
+        period > self.get_period_after(Duration::from_secs(LEAD_TIME_MAX_S as u64))
+    }
+
     /// Returns the UTC of the tick of `period`, given that of `now`.
     fn convert_to_utc(&self, period: Period, utc: Time) -> Time {
         utc.saturating_add(self.timing.get_tick(period) - self.loop_time)
@@ -117,13 +157,26 @@ impl SigningTime {
 
 impl Request {
     /// `latching_flags` says whether the values and the fallback latch. `sequence` is that of an earlier attempt.
-    pub(super) fn plan_attempt(&self, time: &SigningTime, latching_flags: [bool; 2], sequence: Option<u64>) -> Plan {
+    /// `offset` is the loop's, from its timeline to UTC.
+    pub(super) fn plan_attempt(
+        &self,
+        time: &SigningTime,
+        offset: Option<Time>,
+        latching_flags: [bool; 2],
+        sequence: Option<u64>,
+    ) -> Plan {
         let first_period = time.get_period_after(DEFAULT_DELAY);
         let action = match *self {
-            Self::Command(ref command) => return command.plan_attempt(time, latching_flags, sequence),
+            Self::Command(ref command) => return command.plan_attempt(time, offset, latching_flags, sequence),
             Self::Trip => Action::Trip,
             Self::Reset => Action::Reset,
             Self::CancelPending => Action::CancelPending,
+            Self::ClearSchedule => Action::ClearSchedule,
+            Self::LoadSchedule { hash, .. } => {
+                let action =
+                    Action::LoadSchedule { hash, utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)) };
+                return Plan { first_period, action, timing_result: time.select_offset(offset).map(drop) };
+            }
             Self::SetTime { utc, instant } => {
                 Action::SetTime(time.convert_to_utc(first_period, utc.saturating_add(to_time(time.now - instant))))
             }
@@ -133,8 +186,18 @@ impl Request {
 }
 
 impl Command {
-    fn plan_attempt(&self, time: &SigningTime, latching_flags: [bool; 2], sequence: Option<u64>) -> Plan {
+    fn plan_attempt(
+        &self,
+        time: &SigningTime,
+        offset: Option<Time>,
+        latching_flags: [bool; 2],
+        sequence: Option<u64>,
+    ) -> Plan {
         let (timing, period) = (time.timing, time.timing.get_period(time.loop_time));
+        let (is_timed, expiry) =
+            (matches!(self.activation, Activation::Time(_)), self.expiry.filter(|_| !latching_flags[0]));
+        let offset_result = if is_timed || expiry.is_some() { time.select_offset(offset) } else { Ok(0) };
+        let offset = offset_result.as_ref().map_or(time.wall_time - time.loop_time, |&offset| offset);
         // A delay that exceeds the default names a time, which no wait and no retry moves.
         let start_period = match self.activation {
             Activation::Delay(delay) if delay <= DEFAULT_DELAY => time.get_period_after(delay),
@@ -143,14 +206,16 @@ impl Command {
                 SigningTime { loop_time: start_time, ..*time }.get_period_after(delay)
             }
             Activation::Period(start_period) => start_period,
+            Activation::Time(utc) => time.convert_to_period(utc, offset),
         };
         let earliest_period = match self.activation {
             Activation::Period(_) => period + 1,
-            Activation::Delay(_) => time.get_period_after(Duration::ZERO),
+            Activation::Delay(_) | Activation::Time(_) => time.get_period_after(Duration::ZERO),
         };
         let first_period = start_period.clamp(earliest_period, time.get_period_after(DEFAULT_DELAY));
         let duration = self.duration.filter(|_| !latching_flags[0]);
         let expiry_period = duration.map(|duration| start_period.saturating_add(time.count_periods(duration)));
+        let expiry_period = expiry.map(|utc| time.convert_to_period(utc, offset)).or(expiry_period);
         let (default_sequence, effect_period) = (timing.period_ns as u64 / 1000, start_period.max(first_period));
         let (sequence, sequence_rule) = match self.sequence {
             Sequence::Default => {
@@ -159,7 +224,7 @@ impl Command {
             Sequence::Next(sequence) => (sequence, SequenceRule::Increase),
             Sequence::Restart(sequence) => (sequence, SequenceRule::Restart),
         };
-        let fallback = self.fallback.clone().filter(|_| duration.is_some());
+        let fallback = self.fallback.clone().filter(|_| expiry_period.is_some());
         let setting = Setting {
             target: Target { values: self.values.clone(), is_latching: latching_flags[0] },
             fallback: fallback.map(|values| Target { values, is_latching: latching_flags[1] }),
@@ -171,6 +236,7 @@ impl Command {
             utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)),
         };
         let check_timing = || {
+            offset_result?;
             if let Some(expiry_period) = expiry_period {
                 ensure!(
                     expiry_period > effect_period,
@@ -183,7 +249,12 @@ impl Command {
                 "late: the activation is period {start_period}, and it is period {period}"
             );
             ensure!(
-                start_period <= time.get_period_after(Duration::from_secs(LEAD_TIME_MAX_S as u64)),
+                start_period <= time.get_period_after(Duration::from_secs(LEAD_DAY_COUNT_MAX as u64 * 86_400))
+                    || !is_timed,
+                "the activation is over {LEAD_DAY_COUNT_MAX} days ahead; use a schedule"
+            );
+            ensure!(
+                is_timed || !time.is_distant(start_period),
                 "the activation is period {start_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
             );
             Ok(())

@@ -1,36 +1,48 @@
-//! A replica's side of dispatch. It runs on the management threads, and never waits for a worker or the disk.
+//! A replica's side of dispatch. It runs on the management threads, and never waits for a worker or a write.
 
+use super::description::{describe_action, describe_command, get_start_period, list_permissions};
 use super::messages::{
     ClockResponse, EncodedView, ReadRequest, ReadResponse, Refusal, Submission, SubmitRequest, check_batch_size,
-    get_signed_bytes, get_signer_id,
+    get_signed_bytes,
 };
-use super::{LEAD_TIME_MAX_S, REQUEST_TIMEOUT, to_time};
-use anyhow::{Context, Result, ensure};
+use super::{LEAD_DAY_COUNT_MAX, LEAD_TIME_MAX_S, REQUEST_TIMEOUT, to_time};
+use crate::ServiceContext;
+use crate::artifacts::{Artifact, ArtifactStore};
+use crate::audit::{AuditRecorder, ReceivedCommand};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::FairMutex;
 use quorumloop_alarm::format_loops;
-use quorumloop_configuration::RunningController;
-use quorumloop_configuration::keys::OperatorKey;
 use quorumloop_configuration::management::Handlers;
-use quorumloop_controller::commands::{Action, Command, SignerId, Target, count_valid_periods, get_frame_size};
+use quorumloop_configuration::operators::Operator;
+use quorumloop_configuration::{Configuration, RunningController};
+use quorumloop_controller::ArtifactHash;
+use quorumloop_controller::commands::{Action, Command, count_valid_periods, get_frame_size};
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, Period, PublicKey, Time, VerifyingKey};
+use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 struct Service {
-    node: Node,
-    operator_key: OperatorKey,
-    /// Held for one request at a time and in turn, so that clients can occupy only one core.
+    context: ServiceContext,
+    artifacts: Arc<ArtifactStore>,
+    audit: AuditRecorder,
+    /// Held for one signature at a time and in turn, so that clients without a key can occupy only one core.
     turn: FairMutex<()>,
 }
 
 /// Makes a replica node answer the requests of [`dispatch_commands`](super::dispatch_commands).
-pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
-    node.command_mailbox.set_signers(vec![get_signer_id(&operator_key.lock())]);
-    let service = Service { node: node.clone(), operator_key, turn: FairMutex::default() };
+pub(crate) fn add_handlers(
+    handlers: &mut Handlers,
+    context: &ServiceContext,
+    artifacts: Arc<ArtifactStore>,
+    audit: AuditRecorder,
+) {
+    let service = Service { context: context.clone(), artifacts, audit, turn: FairMutex::default() };
     handlers.add_handler(move |request| service.submit_commands(&request));
-    let (site_loop_counts, node) = (count_site_loops(node), node.clone());
+    let read_node = context.read_node.clone();
     handlers.add_handler(move |ReadRequest(loops)| {
+        let node = read_node();
         check_batch_size(loops.len())?;
         let read_view = |&loop_id| EncodedView::new(&node.command_mailbox.read_status(loop_id)?);
         let loops = loops.iter().map(read_view).collect();
@@ -42,7 +54,7 @@ pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: Operator
             times,
             wall_time: read_system_clock().now,
             loop_count: node.cluster.get_loop_count() as usize,
-            site_loop_counts: site_loop_counts.clone(),
+            site_loop_counts: count_site_loops(&node),
             controller: RunningController::new(&node.cluster),
         };
         Ok(ReadResponse { clock, loops })
@@ -74,47 +86,83 @@ fn create_refusal(reason: &anyhow::Error, is_invalid: bool) -> Refusal {
     Refusal { reason: format!("{reason:#}"), is_invalid, latching_flags: None }
 }
 
+/// Returns the key that has signed `request`.
+fn verify_signature<'a>(configuration: &'a Configuration, request: &SubmitRequest) -> Result<&'a Operator> {
+    let SubmitRequest { commands, signature } = request;
+    ensure!(signature.len() == 64, "unsigned: expected a signature of 64 bytes");
+    let signer =
+        commands.first().and_then(|submission| Command::decode(&submission.frame)).map(|command| command.signer);
+    (signer.and_then(|signer| configuration.operators.find_operator(signer)))
+        .filter(|operator| operator.has_signed(&get_signed_bytes(&configuration.cluster.id, commands), signature))
+        .context("the signature does not verify: the operator key is revoked or unknown here, or cluster_id differs")
+}
+
 impl Service {
     fn submit_commands(&self, request: &SubmitRequest) -> Result<Vec<Option<Refusal>>> {
         check_batch_size(request.commands.len())?;
-        let (_turn, operator_key) = (self.turn.lock(), *self.operator_key.lock());
-        if let Err(error) = self.verify_signature(request, &operator_key) {
-            return Ok(vec![Some(create_refusal(&error, false)); request.commands.len()]);
-        }
-        let (signer, mut accepted_loops) = (get_signer_id(&operator_key), BTreeMap::<_, Vec<_>>::new());
+        let (turn, configuration) = (self.turn.lock(), (self.context.read_configuration)());
+        let operator = match verify_signature(&configuration, request) {
+            Ok(operator) => operator,
+            Err(error) => return Ok(vec![Some(create_refusal(&error, false)); request.commands.len()]),
+        };
+        drop(turn);
+        let node = &(self.context.read_node)();
+        let mut intake = Intake { node, operator, artifacts: &self.artifacts, schedule_results: BTreeMap::new() };
+        let (mut accepted_loops, mut received) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let submit_command = |submission: &Submission| {
-            let (loop_id, result) = (submission.loop_id, self.submit_command(submission, signer));
+            let (loop_id, cluster) = (submission.loop_id, &node.cluster);
+            let Some(command) = Command::decode(&submission.frame) else {
+                return Some(create_refusal(&anyhow!("the frame has an unknown kind or size"), true));
+            };
+            let result = intake.submit_command(submission, &command);
             match &result {
-                Ok(None) => {}
-                Ok(Some(command)) => accepted_loops.entry(self.describe_command(command)).or_default().push(loop_id),
+                Ok(false) => return None,
+                Ok(true) => {
+                    accepted_loops.entry(describe_command(&cluster.program, &command)).or_default().push(loop_id)
+                }
                 Err(Refusal { reason, .. }) => tracing::debug!("refused a command for loop {loop_id}: {reason}"),
             }
+            let refusal = result.as_ref().err().map(|refusal| refusal.reason.clone());
+            received.push(ReceivedCommand {
+                loop_id,
+                action: describe_action(cluster, &command).into(),
+                command,
+                refusal,
+            });
             result.err()
         };
         let refusals = request.commands.iter().map(submit_command).collect();
+        self.audit.record_commands(&operator.name, received);
         for (description, mut loops) in accepted_loops {
             loops.sort_unstable();
-            let name = self.node.cluster.get_loop_name(loops[0]);
+            let name = node.cluster.get_loop_name(loops[0]);
             let names =
                 if loops.len() == 1 { name.to_string() } else { format!("{name} and {} more", loops.len() - 1) };
-            tracing::info!("accepted a command for {} ({names}): {description}", format_loops(&loops));
+            tracing::info!(
+                key = operator.name,
+                "accepted a command for {} ({names}): {description}",
+                format_loops(&loops)
+            );
         }
         Ok(refusals)
     }
+}
 
-    fn verify_signature(&self, SubmitRequest { commands, signature }: &SubmitRequest, key: &PublicKey) -> Result<()> {
-        let signature = signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?;
-        ensure!(
-            VerifyingKey::new(0, key)?.verify_signature(&get_signed_bytes(&self.node.cluster, commands), signature),
-            "the signature does not verify: the operator key, cluster_id, controller, period_us or numbering of loops differs"
-        );
-        Ok(())
-    }
+/// Checks and submits the commands of one request, which `operator` has signed.
+struct Intake<'a> {
+    node: &'a Node,
+    operator: &'a Operator,
+    artifacts: &'a ArtifactStore,
+    /// By the schedule and the hash of a loop's parameters.
+    schedule_results: BTreeMap<(ArtifactHash, [u8; 32]), Result<(), Refusal>>,
+}
 
-    /// Returns the command, unless the replica already had it.
-    fn submit_command(&self, submission: &Submission, signer: SignerId) -> Result<Option<Command>, Refusal> {
-        let command = self.validate_command(submission, signer).map_err(|error| create_refusal(&error, true))?;
+impl Intake<'_> {
+    /// Returns false if the replica already had the command.
+    fn submit_command(&mut self, submission: &Submission, command: &Command) -> Result<bool, Refusal> {
         let (cluster, loop_id) = (&self.node.cluster, submission.loop_id);
+        self.check_loop(submission).map_err(|error| create_refusal(&error, false))?;
+        self.validate_command(submission, command).map_err(|error| create_refusal(&error, true))?;
         let mut latching_flags = [false; 2];
         for (is_latching, target) in latching_flags.iter_mut().zip(command.list_targets()) {
             *is_latching = cluster.program.is_latching_command(&target.values);
@@ -123,68 +171,75 @@ impl Service {
             let reason = "the frame and the controller differ in which values latch".into();
             return Err(Refusal { reason, is_invalid: true, latching_flags: Some(latching_flags) });
         }
-        let period = cluster.settings.timing.get_period(read_loop_time(&self.node, loop_id));
-        let is_new = (self.check_lead_time(get_start_period(&command), period))
-            .and_then(|()| Ok(self.node.command_mailbox.submit_command(loop_id, &command, period)?))
+        let permissions = list_permissions(command).context("only replicas create this kind");
+        let site_id = Some(cluster.get_loop_name(loop_id).site_id);
+        (permissions.map_err(|error| create_refusal(&error, true))?.into_iter())
+            .try_for_each(|permission| self.operator.check_permission(permission, site_id))
             .map_err(|error| create_refusal(&error, false))?;
-        Ok(is_new.then_some(command))
+        if let Action::LoadSchedule { hash, .. } = command.action {
+            self.validate_schedule(loop_id, hash)?;
+        }
+        let timing = cluster.settings.timing;
+        let period = timing.get_period(read_loop_time(self.node, loop_id));
+        let offer_command = || {
+            let (start_period, lead_time_max) = (get_start_period(command), LEAD_DAY_COUNT_MAX * 86_400_000_000_000);
+            // A signed command must not be usable long after its sender has given up.
+            let first_period_max =
+                period + timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000 + to_time(REQUEST_TIMEOUT));
+            ensure!(
+                *command.periods.start() <= first_period_max
+                    && start_period.saturating_sub(period)
+                        <= timing.get_period(lead_time_max + to_time(REQUEST_TIMEOUT)),
+                "the activation is period {start_period}, which is too far ahead of period {period}"
+            );
+            Ok(self.node.command_mailbox.submit_command(loop_id, command, period)?)
+        };
+        offer_command().map_err(|error| create_refusal(&error, false))
+    }
+
+    /// A difference in one loop does not keep a command from the others.
+    fn check_loop(&self, &Submission { loop_id, binding, .. }: &Submission) -> Result<()> {
+        let cluster = &self.node.cluster;
+        ensure!(cluster.has_loop(loop_id), "loop {loop_id} is not in the configuration");
+        ensure!(
+            binding == cluster.get_loop_binding(loop_id),
+            "the signature does not verify for {}: the loop's name, the controller or period_us differs in your configuration",
+            cluster.get_loop_name(loop_id)
+        );
+        Ok(())
     }
 
     /// Makes the checks whose result depends only on what is signed.
-    fn validate_command(&self, Submission { loop_id, frame }: &Submission, signer: SignerId) -> Result<Command> {
-        let cluster = &self.node.cluster;
-        ensure!(cluster.find_shard(*loop_id).is_some(), "loop {loop_id} is not in the configuration");
+    fn validate_command(&self, Submission { loop_id, frame, .. }: &Submission, command: &Command) -> Result<()> {
+        let (cluster, signer) = (&self.node.cluster, self.operator.get_signer_id());
         let size = get_frame_size(cluster.program.get_description().command_fields.len());
         ensure!(frame.len() == size, "the frame has {} bytes, expected {size}", frame.len());
-        let command = Command::decode(frame).context("the frame has an unknown kind")?;
-        ensure!(!matches!(command.action, Action::Revoke(_) | Action::TimeOffer(_) | Action::ScheduleRows(_) | Action::LoadSchedule { .. }), "only replicas create this kind");
         ensure!(command.base.is_some() && command.id != 0, "the command has no base or no id");
         ensure!(command.signer == signer, "the command names the key {:08x}, expected {signer:08x}", command.signer);
         let period_count_max = count_valid_periods(command.is_immediate_trip(), cluster.settings.timing.period_ns);
         let period_span = command.periods.end() - command.periods.start();
         ensure!(period_span < period_count_max, "the command is valid for over {period_count_max} periods");
-        cluster.program.validate_submission(*loop_id, &command)?;
-        Ok(command)
+        Ok(cluster.program.validate_submission(*loop_id, command)?)
     }
 
-    fn check_lead_time(&self, start_period: Period, period: Period) -> Result<()> {
-        let lead_time_max = LEAD_TIME_MAX_S * 1_000_000_000 + to_time(REQUEST_TIMEOUT);
-        ensure!(
-            start_period.saturating_sub(period) <= self.node.cluster.settings.timing.get_period(lead_time_max),
-            "the activation is period {start_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
-        );
-        Ok(())
-    }
-
-    fn describe_command(&self, command: &Command) -> String {
-        let start_period = get_start_period(command);
-        let setting = match &command.action {
-            Action::Set(setting) => setting,
-            action => return format!("{action}, from period {start_period}"),
+    /// A decided frame comes from a correct replica, so one that has passed this check has every loaded schedule.
+    fn validate_schedule(&mut self, loop_id: LoopId, hash: ArtifactHash) -> Result<(), Refusal> {
+        let (program, artifacts) = (&self.node.cluster.program, self.artifacts);
+        let validate_rows = || {
+            let Artifact::Schedule(schedule) =
+                artifacts.load_artifact(hash).map_err(|error| create_refusal(&error, false))?;
+            program.validate_schedule(loop_id, &schedule).map_err(|error| create_refusal(&error.into(), true))
         };
-        let fields = &self.node.cluster.program.get_description().command_fields;
-        let format_values = |Target { values, .. }: &Target| {
-            Vec::from_iter(fields.iter().zip(values).map(|(field, value)| format!("{}={value}", field.name))).join(" ")
-        };
-        let expiry = setting.duration_period_count.map(|period_count| {
-            let successor = setting.fallback.as_ref().map_or("the previous command".into(), format_values);
-            format!(" until {}, then {successor}", start_period.saturating_add_unsigned(period_count))
-        });
-        let (values, sequence) = (format_values(&setting.target), setting.sequence);
-        format!("{values}, sequence {sequence}, from period {start_period}{}", expiry.unwrap_or_default())
+        let key = (hash, program.get_profile(loop_id).parameter_set.get_hash());
+        self.schedule_results.entry(key).or_insert_with(validate_rows).clone()
     }
-}
-
-fn get_start_period(command: &Command) -> Period {
-    let delay_period_count = if let Action::Set(setting) = &command.action { setting.delay_period_count } else { 0 };
-    command.periods.start().saturating_add(delay_period_count.into())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use quorumloop_engine::{Clock, Cluster, ExecutionMode, SensorDevice, Timing, create_sensor_workers, place_loops};
-    use quorumloop_wire::SecretKey;
+    use quorumloop_wire::{Period, SecretKey};
 
     struct SilentSensor;
 

@@ -2,9 +2,7 @@
 //! calling thread creates the attempts and waits for their outcomes.
 
 use super::clock::find_shard;
-use super::messages::{
-    BATCH_SIZE_MAX, EncodedView, ReadRequest, Submission, SubmitRequest, get_signed_bytes, get_signer_id,
-};
+use super::messages::{BATCH_SIZE_MAX, EncodedView, ReadRequest, Submission, SubmitRequest, get_signed_bytes};
 use super::request::SigningTime;
 use super::tracker::{Failure, Tracker};
 use super::{BATCHING_TIMEOUT, DispatchResult, LoopClocks, Outcome, REQUEST_TIMEOUT, Request, RunningController};
@@ -12,6 +10,7 @@ use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::{self, Backoff, is_busy, send_request};
+use quorumloop_configuration::operators::get_signer_id;
 use quorumloop_controller::commands::{CommandValues, SignerId};
 use quorumloop_engine::{Cluster, Shard};
 use quorumloop_node::{draw_random_bytes, read_system_clock};
@@ -79,6 +78,7 @@ pub fn dispatch_commands(
     let (loop_ids, first_id) =
         (Vec::from_iter(requests.iter().map(|request| request.0)), u64::from_le_bytes(draw_random_bytes()?));
     let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
+    let mut request_counts = BTreeMap::new();
     // A warm-up would execute steps of a build that the replicas may not run.
     let program = cluster.program.without_warm_up();
     let mut known_flags = None::<(CommandValues, Option<CommandValues>, [bool; 2])>;
@@ -96,8 +96,10 @@ pub fn dispatch_commands(
             let classify = || (values.clone(), fallback.clone(), [Some(values), fallback.as_ref()].map(is_latching));
             latching_flags = known_flags.get_or_insert_with(classify).2;
         }
+        // Loops share an id, so that the audit log has one entry for them.
+        let request_count = request_counts.entry(loop_id).and_modify(|count| *count += 1).or_default();
         let (id, names) = (
-            first_id.wrapping_add(index as u64).max(1),
+            first_id.wrapping_add(*request_count).max(1),
             std::array::from_fn(|replica| configuration.get_node(replicas[replica]).name.clone()),
         );
         let mut tracker = Tracker::new(request, id, cluster.settings.timing, names, started_at);
@@ -182,8 +184,9 @@ impl Session {
         let create_entry = |(time, shard): (Time, &Shard)| {
             loop_time = if loop_time - time < TIMELINE_TOLERANCE { loop_time } else { time };
             let is_precise = clocks.is_time_precise(shard, time);
-            let utc = (is_precise && clocks.is_own_clock_confirmed(shard)).then_some(wall_time + (loop_time - time));
-            (shard.id, SigningTime { timing, started_at: self.started_at, now, loop_time, is_precise, utc })
+            let (started_at, wall_time) = (self.started_at, wall_time + (loop_time - time));
+            let utc = (is_precise && clocks.is_own_clock_confirmed(shard)).then_some(wall_time);
+            (shard.id, SigningTime { timing, started_at, now, loop_time, is_precise, wall_time, utc })
         };
         times.into_iter().map(create_entry).collect()
     }
@@ -239,11 +242,15 @@ impl Session {
             let frame = command
                 .encode(command.list_targets().next().map_or(field_count, |target| target.values.len()))
                 .to_vec();
-            Some(((index, replica, tracker.attempt_count), Submission { loop_id: self.loop_ids[index], frame }))
+            let loop_id = self.loop_ids[index];
+            Some((
+                (index, replica, tracker.attempt_count),
+                Submission { loop_id, binding: cluster.get_loop_binding(loop_id), frame },
+            ))
         };
         let (attempts, commands): (Vec<_>, Vec<_>) = deliveries.iter().filter_map(encode_command).unzip();
         drop(progress);
-        let signature = self.keyring.sign_bytes(&get_signed_bytes(&cluster, &commands)).to_vec();
+        let signature = self.keyring.sign_bytes(&get_signed_bytes(&cluster.id, &commands)).to_vec();
         let answers = self.send_request(node_id, &SubmitRequest { commands, signature })?;
         check_response_size(answers.len(), attempts.len())?;
         let mut progress = self.progress.lock();

@@ -4,7 +4,7 @@
 //! takes effect at most once.
 
 use super::clock::CONFIRMATION_PERIOD_COUNT;
-use super::messages::{LoopView, Refusal};
+use super::messages::{LoopView, Refusal, find_shared_view};
 use super::request::{Plan, Request, SigningTime};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration};
 use quorumloop_configuration::management::LOOKUP_TIMEOUT;
@@ -84,6 +84,8 @@ struct Attempt {
     due_at: [Instant; 2],
     /// When it counts as not confirmed, and when as still pending.
     deadlines: [Instant; 2],
+    /// The period of a start for which the client does not wait. Being pending is then its effect.
+    distant_period: Option<Period>,
     /// Set once 2 replicas report its effect.
     save_deadline: Option<Instant>,
 }
@@ -172,12 +174,14 @@ impl Tracker {
     /// An effect stays known after later commands have evicted its receipt.
     pub fn store_state(&mut self, replica: usize, state: Option<LoopView>, now: Instant) {
         let view = &mut self.views[replica];
-        if let Some((state, Attempt { command, .. })) = state.as_ref().zip(self.attempt.as_ref()) {
+        if let Some((state, Attempt { command, distant_period, .. })) = state.as_ref().zip(self.attempt.as_ref()) {
             let verdict = state.certified.find_verdict(command, state.period);
             let has_effect = matches!(view.verdict, Some(Verdict::Accepted(effect)) if effect != Effect::Pending);
             view.verdict = if verdict == Verdict::Unknown && has_effect { view.verdict } else { Some(verdict) };
             let saved_effect = state.saved.as_deref().unwrap_or(&state.certified).find_effect(command.id);
-            view.saved_effect = saved_effect.filter(|&effect| effect != Effect::Pending).or(view.saved_effect);
+            view.saved_effect = saved_effect
+                .filter(|&effect| effect != Effect::Pending || distant_period.is_some())
+                .or(view.saved_effect);
         }
         (view.state, view.failure, view.polled_at) = (state.map(Box::new), None, Some(now));
     }
@@ -192,16 +196,11 @@ impl Tracker {
         let is_last_resort = now >= self.reading_since + BATCHING_TIMEOUT
             || self.count_views(|view| view.failure.is_some()) > REPLICA_COUNT - QUORUM_SIZE;
         let states = self.views.iter().filter_map(|view| view.state.as_deref());
-        let is_equal = |left: &LoopView, right: &LoopView| {
-            left.certified == right.certified && left.time.get_source() == right.time.get_source()
-        };
-        // The second newest of equal states has a period and a time that are not a liar's alone.
-        let is_shared = |state: &&LoopView| {
-            let equal_states = states.clone().filter(|other| is_equal(state, other));
-            equal_states.clone().count() >= if is_last_resort { WEAK_QUORUM_SIZE } else { QUORUM_SIZE }
-                && equal_states.filter(|other| other.period >= state.period).count() >= WEAK_QUORUM_SIZE
-        };
-        states.clone().filter(is_shared).max_by_key(|state| state.period)
+        let base = find_shared_view(states, if is_last_resort { WEAK_QUORUM_SIZE } else { QUORUM_SIZE })?;
+        // The new epoch would refuse a command for its first state. The next certificate names it, unless every step fails.
+        let is_trip = self.request == Request::Trip || self.latching_flags[0];
+        let timeout = BATCHING_TIMEOUT + to_duration(self.timing.get_tick(CERTIFICATE_PERIOD_COUNT));
+        (is_trip || !base.is_epoch_start || now >= self.reading_since + timeout).then_some(base)
     }
 
     /// Creates the next attempt for the state of [`Self::find_base`], or ends the request if that state refuses it.
@@ -213,7 +212,7 @@ impl Tracker {
         // A tripped loop takes only latching values, and the replicas say so if these are none.
         self.latching_flags[0] |= state.is_tripped && is_other_build && !self.has_reported_flags;
         let Plan { first_period, action, timing_result } =
-            self.request.plan_attempt(time, self.latching_flags, self.sequence);
+            self.request.plan_attempt(time, loop_time.find_offset(), self.latching_flags, self.sequence);
         let (period_ns, mut start_period) = (self.timing.period_ns, first_period);
         if let Action::Set(setting) = &action {
             (self.sequence, start_period) =
@@ -223,6 +222,8 @@ impl Tracker {
         let valid_period_count = count_valid_periods(command.is_immediate_trip(), period_ns);
         command.periods = first_period..=first_period + valid_period_count - 1;
         let has_new_trip = *self.first_trip_count.get_or_insert(state.trip_count) != state.trip_count;
+        let has_new_schedule = matches!(self.request, Request::LoadSchedule { previous, .. }
+            if previous != state.schedule.as_ref().map(|schedule| schedule.hash));
         loop_time.advance(first_period, period_ns, false);
         let result = state.apply_command(&command, &mut loop_time, StepTime { period: first_period, period_ns });
         // A scheduled trip starts before the first period. The attempt then ends in a conflict, or passes if that is cancelled.
@@ -241,15 +242,18 @@ impl Tracker {
             }
             (Err(refusal), _) => refusal.to_string(),
             _ if has_new_trip && !command.is_immediate_trip() => "an operator's trip has intervened".into(),
+            _ if has_new_schedule => "another command has changed the schedule meanwhile".into(),
             (_, Err(error)) => error.to_string(),
             (Ok(()), Ok(())) => {
                 let get_instant = |period| time.now + to_duration(self.timing.get_tick(period) - time.loop_time);
                 let get_deadline =
                     |period| get_instant(period + valid_period_count + CERTIFICATE_PERIOD_COUNT) + REQUEST_TIMEOUT;
+                let distant_period = time.is_distant(start_period).then_some(start_period);
+                let start_period = if distant_period.is_some() { first_period } else { start_period };
                 // After a new epoch, a loop that knows no time needs up to the whole delay again to reach the start.
                 let deadlines = [first_period, 2 * start_period - first_period].map(get_deadline);
                 let due_at = [first_period + 1, start_period + 1].map(get_instant);
-                self.attempt = Some(Attempt { command, due_at, deadlines, save_deadline: None });
+                self.attempt = Some(Attempt { command, due_at, deadlines, distant_period, save_deadline: None });
                 self.attempt_count += 1;
                 for view in &mut self.views {
                     (view.answer, view.has_lost_response, view.verdict, view.saved_effect) = (None, false, None, None);
@@ -309,7 +313,8 @@ impl Tracker {
             _ => None,
         });
         let saved_effect = find_shared_value(self.views.iter().filter_map(|view| view.saved_effect), QUORUM_SIZE);
-        let final_effects = effects.clone().filter(|&effect| effect != Effect::Pending);
+        let distant_period = self.attempt.as_ref()?.distant_period;
+        let final_effects = effects.clone().filter(|&effect| effect != Effect::Pending || distant_period.is_some());
         let save_timeout = SAVE_TIMEOUT + to_duration(self.timing.get_tick(CERTIFICATE_PERIOD_COUNT));
         let attempt = self.attempt.as_mut()?;
         if let Some(effect) = saved_effect.or(find_shared_value(final_effects, WEAK_QUORUM_SIZE)) {
@@ -319,7 +324,11 @@ impl Tracker {
                 Effect::InEffect(period) if saved_effect.is_some() => Outcome::InEffect { period },
                 Effect::InEffect(period) => Outcome::Unsaved { period, replies: self.list_replies() },
                 Effect::Expired => Outcome::Expired,
-                Effect::Pending | Effect::Removed => Outcome::Cancelled,
+                Effect::Removed => Outcome::Cancelled,
+                Effect::Pending => match distant_period.filter(|_| saved_effect.is_some()) {
+                    Some(period) => Outcome::Scheduled { period },
+                    None => Outcome::Pending { replies: self.list_replies() },
+                },
             });
         }
         let [entry_deadline, start_deadline] = attempt.deadlines.map(|deadline| deadline + extension);

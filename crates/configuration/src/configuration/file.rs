@@ -3,7 +3,8 @@
 use super::plan::AppliedTable;
 use crate::Address;
 use crate::FlightRecorderSettings;
-use crate::keys::parse_public_key;
+use crate::keys::deserialize_public_key;
+use crate::operators::Operator;
 use anyhow::{Result, ensure};
 use quorumloop_controller::{ParameterValues, RideThroughSettings};
 use quorumloop_engine::{DEVICE_COUNT_MAX, Timing};
@@ -65,6 +66,8 @@ pub struct RootTable {
     pub(super) _short_votes: bool,
     #[serde(deserialize_with = "deserialize_public_key")]
     pub operator_public_key: PublicKey,
+    #[serde(default)]
+    pub operator: Vec<Operator>,
     pub data_directory: Option<PathBuf>,
     pub recording_budget_mib: Option<u64>,
     #[serde(default)]
@@ -128,10 +131,6 @@ pub struct NodeTable {
     #[serde(default)]
     pub cores: Vec<usize>,
     pub device: Option<toml::Table>,
-}
-
-fn deserialize_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
-    parse_public_key(&String::deserialize(deserializer)?).map_err(de::Error::custom)
 }
 
 fn deserialize_node_tables<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<NodeTable>, D::Error> {

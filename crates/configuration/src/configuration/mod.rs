@@ -16,10 +16,11 @@ pub(crate) mod start_state;
 pub mod stored;
 mod telemetry;
 
+use crate::operators::Operators;
 use anyhow::{Context, Result, bail, ensure};
 pub(crate) use file::DEFAULT_DATA_DIRECTORY;
 pub use file::NodeKind;
-use file::RootTable;
+pub(crate) use file::RootTable;
 pub use flight_recorder::{FlightRecorderSettings, TripCondition};
 pub(crate) use loading::load_registration;
 pub use nodes::NodeConfiguration;
@@ -63,8 +64,10 @@ pub struct Configuration {
     /// By site id: the index in `sites`.
     #[doc(hidden)]
     pub site_indexes: HashMap<String, usize>,
-    /// The key that verifies operator commands.
+    /// The key that may send every command and sign changes.
     pub operator_public_key: PublicKey,
+    /// That key, and the named ones.
+    pub operators: Operators,
     /// Holds one directory per node.
     pub data_directory: PathBuf,
     /// Per node; 0 turns recording off.
@@ -246,6 +249,7 @@ impl Configuration {
             .with_step_timeout(step_timeout)
             .with_ride_through(ride_through.transpose()?);
         nodes::check_ports(&nodes, &cluster)?;
+        let operators = Operators::new(&table, &nodes)?;
         Ok(Self {
             path: path.into(),
             data_directory: table.get_data_directory(path),
@@ -257,6 +261,7 @@ impl Configuration {
             site_indexes: sites.iter().map(|site| site.id.clone()).zip(0..).collect(),
             sites,
             operator_public_key: table.operator_public_key,
+            operators,
             recording_budget_mib,
             flight_recorder: table.flight_recorder,
             telemetry: table.telemetry,

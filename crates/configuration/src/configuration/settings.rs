@@ -113,6 +113,18 @@ fn take_parameters(root: &mut Table) -> Value {
     Table::from_iter(tables.map(|(index, tables)| (index.to_string(), tables.into()))).into()
 }
 
+/// Gives each setting of a named operator key a name of its own, such as `operator.alice.actions`.
+fn name_operator_tables(root: &mut Table) {
+    if let Some(operators) = root.get_mut("operator") {
+        let name_table = |table: &mut Table| {
+            let name = get_name(table);
+            table.remove("name");
+            (name, Value::from(std::mem::take(table)))
+        };
+        *operators = Table::from_iter(list_tables(operators).into_iter().map(name_table)).into();
+    }
+}
+
 fn get_name(node_table: &Table) -> String {
     node_table.get("name").and_then(Value::as_str).unwrap_or_default().into()
 }
@@ -170,6 +182,7 @@ impl SettingsFile {
             ("set of addresses", Some(addresses.into())),
         ];
         let mut common_settings = NodeSettings::default();
+        name_operator_tables(&mut remainder);
         for (name, list) in lists {
             let hash = hash_state(list.map(|list| list.to_string()).unwrap_or_default().as_bytes());
             common_settings.0.insert(name.into(), format!("hash {hash:016x}"));
@@ -205,6 +218,7 @@ impl SettingsFile {
             tables.insert(format!("site {id}: "), site.clone());
         }
         root.retain(|key, _| !["replica", "site"].contains(&key));
+        name_operator_tables(&mut root);
         tables.insert(String::new(), root);
         tables
     }
@@ -224,7 +238,7 @@ impl SettingsFile {
     pub fn merge_reloadable_settings(&self, revision: &Self, node: &NodeConfiguration) -> Result<String> {
         let mut root = self.root.clone();
         copy_keys(&revision.root, &mut root, list_reloadable_keys(node.kind));
-        copy_keys(&revision.root, &mut root, &["telemetry"]);
+        copy_keys(&revision.root, &mut root, &["telemetry", "operator"]);
         // Only turning the recording on or off needs a restart.
         if self.get_recording_budget_mib() > 0 && revision.get_recording_budget_mib() > 0 {
             copy_keys(&revision.root, &mut root, &[RECORDING_BUDGET_KEY]);

@@ -12,7 +12,8 @@ use super::frame::{decode_values, decode_window, encode_value_pair};
 use super::schedule::find_row_index;
 use super::state::SCHEDULE_ENTRY_COUNT;
 use super::{
-    Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, RowDemand, ScheduleState, StepTime, Target,
+    Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, RowDemand,
+    ScheduleState, StepTime, Target,
 };
 use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, CommandField, LoopTime};
 
@@ -91,7 +92,8 @@ fn find_schedule(bytes: &[u8], field_count: usize) -> Option<(&[u8], &ScheduleTr
 }
 
 fn encode_schedule(schedule: &ScheduleState, field_count: usize, entries: &mut [u8]) {
-    let (rest, trailer) = ScheduleTrailer::mut_from_suffix(entries).expect("only a controller with fields has a schedule");
+    let (rest, trailer) =
+        ScheduleTrailer::mut_from_suffix(entries).expect("only a controller with fields has a schedule");
     let offset = rest.len() - 2 * field_count * size_of::<f32>();
     encode_value_pair(schedule.window.values.each_ref().map(Option::as_ref), &mut rest[offset..]);
     *trailer = ScheduleTrailer {
@@ -234,8 +236,9 @@ impl CommandState {
             receipt_count: self.receipts.len() as u8,
             pending_count: self.pending.len() as u8,
             started_count: self.started.len() as u8,
-            flags: (u8::from(self.is_tripped) * IS_TRIPPED) | (u8::from(self.has_had_command) * HAS_HAD_COMMAND)
- | (u8::from(self.schedule.is_some()) * HAS_SCHEDULE),
+            flags: (u8::from(self.is_tripped) * IS_TRIPPED)
+                | (u8::from(self.has_had_command) * HAS_HAD_COMMAND)
+                | (u8::from(self.schedule.is_some()) * HAS_SCHEDULE),
             epoch: self.epoch.into(),
             next_change: self.find_next_change().unwrap_or(0).into(),
         };

@@ -332,7 +332,9 @@ impl Command {
                 utc: Some(I64::read_from_prefix(numbers).ok()?.0.get()).filter(|&utc| utc != 0),
             },
             CLEAR_SCHEDULE => Action::ClearSchedule,
-            SCHEDULE_ROWS => Action::ScheduleRows(decode_window(FromBytes::read_from_prefix(&header.body).ok()?.0, numbers)),
+            SCHEDULE_ROWS => {
+                Action::ScheduleRows(decode_window(FromBytes::read_from_prefix(&header.body).ok()?.0, numbers))
+            }
             TIME_OFFER => Action::TimeOffer(TimeOffer::read_from_prefix(&header.body).ok()?.0),
             _ => return None,
         };

@@ -3,7 +3,8 @@
 
 use super::state::{EVENT_ID, SCHEDULE_ENTRY_COUNT};
 use super::{
-    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, RowWindow, ScheduleState, SequenceRule, Setting, SignerId,
+    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, RowWindow, ScheduleState,
+    SequenceRule, Setting, SignerId,
 };
 use crate::{ArtifactHash, LoopTime, SetTimeError, UTC_MAX};
 
@@ -184,7 +185,13 @@ impl CommandState {
     }
 
     /// Gives the sender's `utc` to a loop that has no time, unless anything in the state depends on the time.
-    fn adopt_time(&mut self, command: &Command, utc: Option<i64>, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
+    fn adopt_time(
+        &mut self,
+        command: &Command,
+        utc: Option<i64>,
+        time: &mut LoopTime,
+        step: StepTime,
+    ) -> Result<(), Refusal> {
         // Nobody has declared the sender's clock right, so it may not contradict the lower bound.
         let age_ns = step.period.saturating_sub(*command.periods.start()).saturating_mul(step.period_ns);
         let utc = utc.filter(|utc| !time.is_before_lower_bound(utc.saturating_add(age_ns)));
@@ -212,7 +219,8 @@ impl CommandState {
         self.adopt_time(command, utc, time, step)?;
         time.find_offset().ok_or(Refusal::TimeUnknown)?;
         let window = self.remove_schedule().unwrap_or_default();
-        self.schedule = Some(ScheduleState { hash, id: command.id, signer: command.signer, window, has_own_rows: false });
+        self.schedule =
+            Some(ScheduleState { hash, id: command.id, signer: command.signer, window, has_own_rows: false });
         self.started.iter_mut().for_each(|entry| entry.precedes_schedule = entry.get_end() == i64::MAX);
         let has_room = self.started.len().max(1) + self.pending.len() <= self.get_entry_limit();
         has_room.then_some(()).ok_or(Refusal::TooManyEntries)

@@ -73,7 +73,8 @@ impl Schedule {
                 "its time is outside the years 1970 to 2116"
             } else if index > 0 && time - rows[index - 1].time < ROW_INTERVAL_MIN {
                 "its time must be at least 1 s after that of the previous row"
-            } else if values.is_empty() || values.len() != field_names.len() || !values.iter().all(|it| it.is_finite()) {
+            } else if values.is_empty() || values.len() != field_names.len() || !values.iter().all(|it| it.is_finite())
+            {
                 "expected one finite number for each command field"
             } else {
                 continue;

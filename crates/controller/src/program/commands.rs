@@ -3,8 +3,8 @@
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::commands::{
-    Command, CommandError, CommandState, CommandValues, RowDemand, Schedule, ScheduleError, StepTime, Target, find_row_demand,
-    validate_values,
+    Command, CommandError, CommandState, CommandValues, RowDemand, Schedule, ScheduleError, StepTime, Target,
+    find_row_demand, validate_values,
 };
 use crate::{LoopTime, Program, ValueNames};
 

@@ -37,6 +37,7 @@ use peers::Peers;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::dispatch::list_commands;
 use quorumloop_client::report::{NodeReport, ReportRequest};
+use quorumloop_client::{ServiceContext, start_replica_services};
 use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_configuration::management::Handlers;
 use quorumloop_configuration::server::bind_listener;
@@ -238,8 +239,6 @@ impl Daemon {
         wrap_workers: impl FnOnce(&Node, Vec<Box<dyn Worker>>) -> Vec<Box<dyn Worker>>,
     ) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
-        let operator_key = self.reloader.operator_key.clone();
-        quorumloop_client::dispatch::add_handlers(&mut self.handlers, self.open_node.host.get_node(), operator_key);
         let OpenNode { host, stored, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| stored.file.find_certificate(id));
         let workers = wrap_workers(host.get_node(), workers);
@@ -322,14 +321,13 @@ impl Daemon {
     }
 
     fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
-        let Self { configuration, node, mut handlers, mut open_node, actuator_devices, .. } = self;
+        let Self { configuration, node, mut handlers, mut open_node, actuator_devices, data_directory, .. } = self;
         let (host, is_replica) = (open_node.host.clone(), node.kind == NodeKind::Replica);
-        let stored_state = is_replica.then(|| {
-            StoredStateSummary::log_stored_state(host.get_node(), &mut open_node.stored, &self.data_directory)
-        });
-        let run_log = actuator_devices.as_ref().map(|_| RunLog::start_thread(&self.data_directory));
+        let stored_state = is_replica
+            .then(|| StoredStateSummary::log_stored_state(host.get_node(), &mut open_node.stored, &data_directory));
+        let run_log = actuator_devices.as_ref().map(|_| RunLog::start_thread(&data_directory));
         let run_log = run_log.transpose().map_err(classify_system_error)?;
-        let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
+        let telemetry = Telemetry::start_threads(&host, &configuration, data_directory.clone(), self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
         if let Some(RunLog { downtime, .. }) = run_log {
@@ -349,6 +347,14 @@ impl Daemon {
         if is_replica {
             let configuration = &self.reloader.current_configuration;
             state_claims::start_exchange(&mut handlers, host.get_node(), &open_node.stored, configuration)?;
+            let (host, configuration, observer) = (host.clone(), configuration.clone(), telemetry.observer.clone());
+            let context = ServiceContext {
+                data_directory,
+                read_node: Arc::new(move || host.get_node().clone()),
+                read_configuration: Arc::new(move || configuration.lock().clone()),
+                set_alarm: Arc::new(move |kind, cause| observer.set_alarm(kind, cause)),
+            };
+            start_replica_services(&mut handlers, &context)?;
         }
         if node.kind == NodeKind::Actuator {
             let configuration = self.reloader.current_configuration.clone();

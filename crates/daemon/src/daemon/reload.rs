@@ -5,9 +5,7 @@ use super::telemetry::Telemetry;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_alarm::AlarmKind;
-use quorumloop_client::dispatch::get_signer_id;
 use quorumloop_configuration::apply::{ConfigurationStore, hash_file};
-use quorumloop_configuration::keys::OperatorKey;
 use quorumloop_configuration::read_text;
 use quorumloop_configuration::settings::{Difference, SettingsFile};
 use quorumloop_configuration::stored::{AppliedFile, select_node_text};
@@ -23,7 +21,6 @@ pub struct Reloader {
     node: NodeConfiguration,
     secret_key: SecretKey,
     registry: Registry,
-    pub operator_key: OperatorKey,
     pub current_configuration: Arc<Mutex<Arc<Configuration>>>,
     /// Of the file at the path of `controller_library` when the node started.
     library_hash: Option<u64>,
@@ -49,7 +46,6 @@ impl Reloader {
             node: node.clone(),
             secret_key: secret_key.clone(),
             registry: registry.clone(),
-            operator_key: OperatorKey::new(configuration.operator_public_key.into()),
             current_configuration: Arc::new(Mutex::new(configuration.clone())),
             library_hash: hash_library(configuration),
             file_hash: hash_file(&configuration.path).ok().into(),
@@ -135,11 +131,13 @@ impl Reloader {
                 .with_context(|| format!("cannot replace the key of {}", peer.name))?;
         }
 
-        if new.operator_public_key != old.operator_public_key {
-            let mut operator_key = self.operator_key.lock();
-            host.get_node().command_mailbox.set_signers(vec![get_signer_id(&new.operator_public_key)]);
-            *operator_key = new.operator_public_key;
-            tracing::info!("the operator has a new key");
+        if new.operators != old.operators {
+            host.get_node().command_mailbox.set_signers(new.operators.list_signer_ids());
+            let has_new_key = new.operator_public_key != old.operator_public_key;
+            tracing::info!(
+                "{}",
+                if has_new_key { "the operator has a new key" } else { "the named keys have changed" }
+            );
         }
         let mut updates = host.get_store().lock_updates();
         for peer in replaced_peers {

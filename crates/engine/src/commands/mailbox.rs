@@ -2,7 +2,9 @@
 
 use crate::constants::SUBMITTED_COMMAND_COUNT_MAX;
 use crate::{Cluster, Role, Shard};
-use quorumloop_controller::commands::{Command, CommandState, NO_SIGNER, RowDemand, Schedule, SignerId, Verdict, get_state_size};
+use quorumloop_controller::commands::{
+    Command, CommandState, NO_SIGNER, RowDemand, Schedule, SignerId, Verdict, get_state_size,
+};
 use quorumloop_controller::{ArtifactHash, LoopTime, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
 use std::collections::BTreeMap;
@@ -16,6 +18,8 @@ pub struct CommandSnapshot {
     /// That of the checkpoint.
     pub period: Period,
     pub time: LoopTime,
+    /// An epoch starts from this state, whose commands still name the previous epoch.
+    pub is_epoch_start: bool,
     /// The command part; empty if there is no such state.
     pub bytes: Vec<u8>,
 }
@@ -26,8 +30,8 @@ impl CommandSnapshot {
         CommandState::decode(&self.bytes)
     }
 
-    pub(super) fn copy_state(&mut self, program: &Program, period: Period, state: &[u8]) {
-        (self.period, self.time) = (period, program.get_loop_time(state));
+    pub(super) fn copy_state(&mut self, program: &Program, period: Period, is_epoch_start: bool, state: &[u8]) {
+        (self.period, self.time, self.is_epoch_start) = (period, program.get_loop_time(state), is_epoch_start);
         program.get_command_bytes(state).clone_into(&mut self.bytes);
     }
 }
@@ -157,7 +161,7 @@ impl CommandMailbox {
 
     /// Returns the mailbox of the node in `cluster`, which shares the shards that this one has.
     pub(crate) fn create_successor(&self, cluster: &Arc<Cluster>, node_id: NodeId) -> Self {
-        let mut successor = Self::new(cluster, node_id);
+        let mut successor = Self { tables: self.tables.clone(), ..Self::new(cluster, node_id) };
         for shard in &mut successor.shards {
             self.find_shard(shard.loops.start).into_iter().for_each(|(former, _)| *shard = former.clone());
         }
@@ -254,7 +258,7 @@ impl CommandMailbox {
             && let Some((shard, index)) = self.find_shard(loop_id)
         {
             let mut status = shard.lock_status(index);
-            status.certified.copy_state(&self.cluster.program, period, state);
+            status.certified.copy_state(&self.cluster.program, period, true, state);
             status.saved_bytes = status.certified.bytes.clone();
         }
     }

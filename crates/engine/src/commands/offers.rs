@@ -49,13 +49,7 @@ pub(crate) struct CommandOffers {
 
 impl LoopCommands {
     /// Returns the frame's command for a `step` from `state`. `has_decided` says that a slot was decided since the last call.
-    fn select_offer(
-        &mut self,
-        program: &Program,
-        state: &[u8],
-        has_decided: bool,
-        step: StepTime,
-    ) -> Option<Command> {
+    fn select_offer(&mut self, program: &Program, state: &[u8], has_decided: bool, step: StepTime) -> Option<Command> {
         let is_due = self.submitted.iter().any(|command| command.periods.contains(&step.period));
         let offer =
             is_due.then(|| select_command(program, &self.submitted, state, step, self.idle_slot_count)).flatten();
@@ -142,7 +136,8 @@ impl CommandOffers {
             });
             // The first step of an epoch needs its frame for the time.
             let offer = offer.or_else(|| {
-                let demand = program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
+                let demand =
+                    program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
                 commands.rows.select_offer(&self.tables, loop_id, demand, step, has_decided)
             });
             if let Some(command) = offer {
@@ -157,7 +152,8 @@ impl CommandOffers {
         if !has_change.load(SeqCst) {
             return;
         }
-        let (Ok(mut status), Ok(signers)) = (self.mailbox.statuses[index].try_lock(), self.tables.signers.try_read()) else {
+        let (Ok(mut status), Ok(signers)) = (self.mailbox.statuses[index].try_lock(), self.tables.signers.try_read())
+        else {
             return self.mailbox.note_change(index);
         };
         has_change.store(false, SeqCst);
@@ -165,9 +161,9 @@ impl CommandOffers {
         let (period, has_moved) =
             (self.cluster.settings.timing.get_period(clock.now), has_timeline_moved(commands, clock));
         status.drop_finished_commands(period);
-        status
-            .submitted
-            .retain(|command| signers.contains(&command.signer) && !(has_moved && commands.submitted.contains(command)));
+        status.submitted.retain(|command| {
+            signers.contains(&command.signer) && !(has_moved && commands.submitted.contains(command))
+        });
         if has_moved || commands.submitted.is_empty() {
             commands.timeline_offset = clock.get_offset();
         }
@@ -209,11 +205,11 @@ impl CommandOffers {
         }
         let (program, commands) = (&self.cluster.program, &mut self.loops[index]);
         let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
-        let period = Certificate::parse_checkpoint(certificate).map_or(0, |checkpoint| checkpoint.period);
+        let (period, slot) = Certificate::parse_checkpoint(certificate).map_or((0, 0), |it| (it.period, it.id.slot));
         let hash = xxh3_64(program.get_command_bytes(state));
         let mut has_new_command = false;
         match self.mailbox.statuses[index].try_lock() {
-            Ok(mut status) => status.certified.copy_state(program, period, state),
+            Ok(mut status) => status.certified.copy_state(program, period, slot == 0, state),
             Err(_) if hash != commands.certified_hash => return false,
             Err(_) => {}
         }

@@ -24,7 +24,8 @@ const EXPECTED_CHANGES: [(Period, f32); 4] = [(100, STANDBY), (600, RUN), (1100,
 
 /// Returns each period in which the applied mode changes, with the new mode.
 fn list_mode_changes(run: &Run, loop_id: u32) -> Vec<(Period, f32)> {
-    let mut changes = Vec::from_iter(run.get_setpoints(loop_id).into_iter().map(|(period, values)| (period, values[2])));
+    let mut changes =
+        Vec::from_iter(run.get_setpoints(loop_id).into_iter().map(|(period, values)| (period, values[2])));
     changes.dedup_by_key(|(_, mode)| *mode);
     changes.split_off(1)
 }
@@ -47,7 +48,9 @@ fn each_row_starts_in_its_period_on_all_loops_with_one_frame_per_row() {
 #[test]
 fn a_replica_without_the_schedule_signs_its_outputs_beside_a_liar() {
     let keys = format_schedule("to = ['replica1', 'replica2', 'replica3']");
-    for fault in ["kind = 'equivocate', node = 'replica3', duration_ms = 1e6", "kind = 'crash', node = 'replica3', at_ms = 50"] {
+    for fault in
+        ["kind = 'equivocate', node = 'replica3', duration_ms = 1e6", "kind = 'crash', node = 'replica3', at_ms = 50"]
+    {
         let run = Run::simulate(&keys, &[fault]).expect_no_miss();
         assert_eq!(list_mode_changes(&run, 0), EXPECTED_CHANGES, "{run}");
         assert_eq!(count_row_offers(&run, 0), 0);
@@ -67,22 +70,31 @@ fn a_timed_command_overrides_the_schedule_and_a_trip_removes_it() {
 
 #[test]
 fn after_an_outage_that_outlasts_the_rows_in_the_state_the_loop_continues_with_the_present_row() {
-    let format_fault = |replica| format!("kind = 'restart', node = 'replica{replica}', at_ms = 400, duration_ms = 1900");
-    let run = Run::simulate(&format_schedule(""), &Vec::from_iter((0..4).map(format_fault)));
+    let format_faults = |replica| {
+        [("crash", 400), ("restart", 2300)]
+            .map(|(kind, at_ms)| format!("kind = '{kind}', node = 'replica{replica}', at_ms = {at_ms}"))
+    };
+    let run = Run::simulate(&format_schedule(""), &Vec::from_iter((0..4).flat_map(format_faults)));
     let changes = list_mode_changes(&run, 0);
-    assert!(matches!(changes[..], [(100, STANDBY), .., (1150..1300, CEASE), (1600, RUN)]), "changes={changes:?}\n{run}");
+    assert!(
+        matches!(changes[..], [(100, STANDBY), .., (1150..1300, CEASE), (1600, RUN)]),
+        "changes={changes:?}\n{run}"
+    );
     assert!(changes.iter().all(|&(period, mode)| mode != RUN || period == 1600), "changes={changes:?}");
 }
 
 #[test]
-fn a_loop_without_time_gets_no_row() {
+fn a_loop_without_time_gets_no_row_until_its_slots_prove_that_the_last_has_started() {
     let restarts = (0..4).map(|replica| format!("kind = 'restart', node = 'replica{replica}', at_ms = 1400"));
     let clock_faults = (0..3).map(|replica| {
         format!("kind = 'clock_offset', node = 'replica{replica}', offset_us = 3.6e9, at_ms = 1401, duration_ms = 1e6")
     });
     let run = Run::simulate(&format_schedule(""), &Vec::from_iter(restarts.chain(clock_faults)));
     let changes = list_mode_changes(&run, 0);
-    assert!(matches!(changes[..], [(100, STANDBY), (600, RUN), (700..900, STANDBY)]), "changes={changes:?}\n{run}");
+    assert!(
+        matches!(changes[..], [(100, STANDBY), (600, RUN), (700..900, STANDBY), (1600.., RUN)]),
+        "changes={changes:?}\n{run}"
+    );
 }
 
 #[test]

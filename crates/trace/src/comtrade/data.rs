@@ -1,7 +1,7 @@
 //! The data part of a COMTRADE record. A row has a sample number, a timestamp, the analog values and the status values.
 
 use super::configuration::{Configuration, DataFormat, trim_field};
-use crate::text::decode_text;
+use quorumloop_files::csv_table::decode_text;
 
 pub const SAMPLE_NUMBER_FIELD: usize = 0;
 pub const TIMESTAMP_FIELD: usize = 1;

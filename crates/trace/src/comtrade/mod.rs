@@ -11,8 +11,8 @@ pub use parts::Parts;
 use super::known_names::{find_phases, is_frequency, is_phase_voltage};
 use super::series::Series;
 use super::source::{ColumnMatch, Source};
-use super::text::decode_text;
 use super::{GapPolicy, MissingValue, TraceOptions, TransformerSide};
+use quorumloop_files::csv_table::decode_text;
 
 /// The fraction of a record's duration by which its timestamps may differ from its sample rates. Recorders add up
 /// intervals that they have rounded to a microsecond, and follow the grid's frequency while they declare a fixed rate.

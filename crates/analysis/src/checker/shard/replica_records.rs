@@ -30,7 +30,12 @@ impl ShardChecker {
             // A scenario lists its commands, which is better evidence than a replica's word.
             Record::Command(sample)
                 if self.reporter.setup.manifest.deployment.is_none()
-                    && !needs_recorded_frame(&self.reporter.setup.scenario, &self.reporter.first_periods, sample.loop_id, sample.values) => {}
+                    && !needs_recorded_frame(
+                        &self.reporter.setup.scenario,
+                        &self.reporter.first_periods,
+                        sample.loop_id,
+                        sample.values,
+                    ) => {}
             Record::CommandSaved { loop_id, effect_period, sequence } => {
                 let index = self.get_loop_index(loop_id)?;
                 self.loops[index].commands.note_saved_command(visit.role, effect_period, sequence);

@@ -12,6 +12,7 @@ const LATER: Duration = Duration::from_secs(60);
 fn create_view(certified: &CommandState, saved: &CommandState, period: Period) -> Option<LoopView> {
     Some(LoopView {
         period,
+        is_epoch_start: false,
         time: LoopTime::default(),
         certified: certified.clone(),
         saved: Some(saved.clone().into()),
@@ -24,7 +25,15 @@ fn create_request() -> Request {
 
 fn start_attempt(tracker: &mut Tracker, now: Instant) {
     let loop_time = TIMING.get_tick(PERIOD);
-    let time = SigningTime { timing: TIMING, started_at: now, now, loop_time, is_precise: true, utc: None };
+    let time = SigningTime {
+        timing: TIMING,
+        started_at: now,
+        now,
+        loop_time,
+        is_precise: true,
+        wall_time: loop_time,
+        utc: None,
+    };
     tracker.start_attempt(&time, 1, false);
 }
 

@@ -7,7 +7,8 @@ const STEP: i64 = ROW_INTERVAL_MIN / PERIOD_NS;
 
 /// Each of `rows` is a period and a power.
 fn create_schedule(rows: &[(i64, f32)]) -> Result<Schedule, ScheduleError> {
-    let create_row = |&(period, power): &(i64, f32)| Row { time: period * PERIOD_NS, values: create_target(power).values };
+    let create_row =
+        |&(period, power): &(i64, f32)| Row { time: period * PERIOD_NS, values: create_target(power).values };
     Schedule::new(vec!["power".into()], rows.iter().map(create_row).collect())
 }
 
@@ -127,7 +128,8 @@ fn random_overrides_gaps_and_epochs_give_the_row_of_the_present_time_or_none() {
         let (schedule, mut override_end) = (&create_schedule(&rows).unwrap(), 0);
         control_loop.load_schedule(schedule);
         for _ in 0..100 {
-            let has_time = |control_loop: &Loop| control_loop.program.get_loop_time(&control_loop.state).find_offset().is_some();
+            let has_time =
+                |control_loop: &Loop| control_loop.program.get_loop_time(&control_loop.state).find_offset().is_some();
             let (period, duration) = (control_loop.period + 1, generator.i64(1..3 * STEP));
             match generator.u8(..12) {
                 0 => _ = control_loop.start_epoch(period + duration, None),

@@ -97,14 +97,29 @@ impl Table {
                 return Err(format!("line {line} has a quoted cell that contains the next rows; close its quote"));
             }
         }
-        match self.rows.len() {
-            row_count @ ..2 => Err(format!("it has {row_count} rows below the header, expected at least 2")),
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
-    /// Fails unless `decimal_mark`, the delimiter or the numbers in `columns` show which mark is the decimal one.
-    pub fn validate_decimal_mark(&self, columns: &[usize]) -> Result<(), String> {
+    /// Sets `decimal_mark` to `given_mark`, or else to the one that the numbers in `columns` show, whatever the delimiter is.
+    pub fn select_decimal_mark(
+        &mut self,
+        given_mark: Option<char>,
+        columns: &[usize],
+        option: &str,
+    ) -> Result<(), String> {
+        let cells = self.rows.iter().flat_map(|row| columns.iter().map(|&column| row.get_cell(column)));
+        let find_last_mark = |cell: &str| cell.chars().rfind(|letter| ",.".contains(*letter));
+        let grouped_cell = cells.clone().find(|cell| cell.contains(',') && cell.contains('.'));
+        let (shown_mark, any_mark) = (grouped_cell.and_then(find_last_mark), cells.clone().find_map(find_last_mark));
+        (self.decimal_mark, self.has_decimal_comma) = (given_mark.or(shown_mark), true);
+        self.validate_decimal_mark(columns, option)?;
+        self.decimal_mark = self.decimal_mark.or(any_mark).or(Some('.'));
+        Ok(())
+    }
+
+    /// Fails unless `decimal_mark`, the delimiter or the numbers in `columns` show which mark is the decimal one. The error
+    /// names `option` as the remedy.
+    pub fn validate_decimal_mark(&self, columns: &[usize], option: &str) -> Result<(), String> {
         if self.decimal_mark.is_some() || !self.has_decimal_comma {
             return Ok(());
         }
@@ -120,7 +135,7 @@ impl Table {
             (None, None) => return Ok(()),
             (Some(comma), Some(point)) => {
                 return Err(format!(
-                    "line {}: {:?} has a decimal comma, but {:?} in line {} has a decimal point; set decimal_mark",
+                    "line {}: {:?} has a decimal comma, but {:?} in line {} has a decimal point; set {option}",
                     self.rows[comma.0].line,
                     get_cell(&comma),
                     get_cell(&point),
@@ -132,7 +147,7 @@ impl Table {
         };
         if list_numbers(mark).all(|position| has_digit_groups(get_cell(&position), mark)) {
             return Err(format!(
-                "{} may have a thousands separator; set decimal_mark to \".\" or \",\"",
+                "{} may have a thousands separator; set {option} to \".\" or \",\"",
                 self.describe_cell(row_index, column)
             ));
         }
@@ -143,7 +158,9 @@ impl Table {
         let Some(mark) = self.decimal_mark else {
             return if self.has_decimal_comma { cell.replace(',', ".").parse().ok() } else { cell.parse().ok() };
         };
-        let separator = if mark == ',' { '.' } else { ',' };
+        let cell = &cell.replace('\u{2212}', "-");
+        let is_separator = |letter: char| letter != mark && (".,'\u{2019}".contains(letter) || letter.is_whitespace());
+        let separator = cell.chars().find(|&letter| is_separator(letter)).unwrap_or(' ');
         let (integer, fraction) = cell.split_at(cell.find(mark).unwrap_or(cell.len()));
         if fraction.contains(separator) || integer.contains(separator) && !has_digit_groups(integer, separator) {
             return None;
@@ -185,4 +202,9 @@ fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
 fn find_line(text: &str, position: &csv::Position) -> u64 {
     position.line()
         + text.as_bytes()[position.byte() as usize..].iter().take_while(|&&byte| byte == b'\n').count() as u64
+}
+
+/// Reads UTF-8, or UTF-16 after a byte order mark, and ends every line with a line feed. Other bytes become U+FFFD.
+pub fn decode_text(bytes: &[u8]) -> String {
+    encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
 }

@@ -1,0 +1,95 @@
+//! A replica's handlers for artifacts.
+
+use super::maintenance::start_maintenance;
+use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UploadRequest};
+use super::{ARTIFACT_SIZE_MAX, ArtifactStore};
+use crate::ServiceContext;
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use quorumloop_configuration::management::Handlers;
+use quorumloop_controller::ArtifactHash;
+use quorumloop_controller::commands::SignerId;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// For each key, the uploads of several chunks that can be under way.
+const UPLOAD_COUNT_MAX: usize = 4;
+/// An upload without a new chunk for this long is dropped.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The bytes so far of each upload, with the time of its last chunk.
+#[derive(Default)]
+struct Uploads(BTreeMap<(SignerId, ArtifactHash), (Vec<u8>, Instant)>);
+
+impl Uploads {
+    /// Returns the artifact once it is complete. A repeated chunk changes nothing.
+    fn add_chunk(&mut self, request: UploadRequest) -> Result<Option<Vec<u8>>> {
+        let UploadRequest { hash, size, offset, bytes, signer, .. } = request;
+        ensure!(size <= ARTIFACT_SIZE_MAX, "the artifact has {size} bytes, expected at most {ARTIFACT_SIZE_MAX}");
+        self.0.retain(|_, (_, received_at)| received_at.elapsed() < UPLOAD_TIMEOUT);
+        let mut received = self.0.remove(&(signer, hash)).map_or(Vec::new(), |(received, _)| received);
+        ensure!(offset <= received.len(), "the chunks before offset {offset} have not arrived");
+        if offset == received.len() {
+            received.extend(bytes);
+        }
+        if received.len() >= size {
+            return Ok(Some(received));
+        }
+        let upload_count = self.0.keys().filter(|(other, _)| *other == signer).count();
+        ensure!(
+            upload_count < UPLOAD_COUNT_MAX,
+            "this key has {UPLOAD_COUNT_MAX} unfinished uploads, which is the limit"
+        );
+        self.0.insert((signer, hash), (received, Instant::now()));
+        Ok(None)
+    }
+}
+
+/// Makes a replica node take, serve, fetch and collect artifacts.
+pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -> Result<Arc<ArtifactStore>> {
+    let store = Arc::new(ArtifactStore::new(context));
+    start_maintenance(store.clone(), context.clone())?;
+    let fetch_store = store.clone();
+    handlers.add_handler(move |FetchRequest { hash, offset }| {
+        Ok(Chunk(fetch_store.read_chunk(hash, offset, FETCH_CHUNK_SIZE)?))
+    });
+    let (upload_store, context, uploads) = (store.clone(), context.clone(), Mutex::<Uploads>::default());
+    handlers.add_handler(move |request: UploadRequest| {
+        let (configuration, hash) = ((context.read_configuration)(), request.hash);
+        let signed_bytes = request.get_signed_bytes(&configuration.cluster.id);
+        let operator = (configuration.operators.find_operator(request.signer))
+            .filter(|operator| operator.has_signed(&signed_bytes, &request.signature))
+            .context("the signature does not verify: this replica does not accept the key, or cluster_id differs")?;
+        let Some(bytes) = uploads.lock().add_chunk(request)? else { return Ok(false) };
+        let artifact = upload_store.compile_artifact(hash, &bytes)?;
+        operator.check_permission(artifact.get_permission(), None)?;
+        upload_store.write_file(hash, &bytes, false)?;
+        upload_store.publish_artifact(hash, &artifact);
+        Ok(true)
+    });
+    Ok(store)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add_chunk(uploads: &mut Uploads, number: u8, size: usize, offset: usize) -> Result<Option<Vec<u8>>, String> {
+        let (hash, bytes) = (ArtifactHash([number; 32]), vec![offset as u8; 2]);
+        let request = UploadRequest { hash, size, offset, bytes, signer: 1, signature: Vec::new() };
+        uploads.add_chunk(request).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn chunks_may_repeat_but_not_skip_and_a_key_has_a_limit_of_uploads() {
+        let uploads = &mut Uploads::default();
+        assert_eq!([0, 2, 0, 2].map(|offset| add_chunk(uploads, 0, 6, offset)), [const { Ok(None) }; 4]);
+        assert_eq!(add_chunk(uploads, 0, 6, 4), Ok(Some(vec![0, 0, 2, 2, 4, 4])));
+        assert!(add_chunk(uploads, 0, 6, 2).unwrap_err().contains("have not arrived"));
+        assert!(add_chunk(uploads, 0, ARTIFACT_SIZE_MAX + 1, 0).unwrap_err().contains("expected at most"));
+        assert!((0..4).all(|number| add_chunk(uploads, number, 6, 0) == Ok(None)));
+        assert!(add_chunk(uploads, 4, 6, 0).unwrap_err().contains("unfinished uploads"));
+        assert_eq!(add_chunk(uploads, 4, 2, 0), Ok(Some(vec![0, 0])));
+    }
+}

@@ -1,0 +1,137 @@
+//! Moves an artifact to or from the replicas.
+
+use super::ARTIFACT_SIZE_MAX;
+use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UPLOAD_CHUNK_SIZE, UploadRequest};
+use anyhow::{Result, bail, ensure};
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::repeat_request_while_busy;
+use quorumloop_configuration::operators::get_signer_id;
+use quorumloop_controller::ArtifactHash;
+use quorumloop_engine::Shard;
+use quorumloop_wire::{Keyring, NodeId, QUORUM_SIZE, REPLICA_COUNT, SecretKey, WEAK_QUORUM_SIZE};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+use std::time::{Duration, Instant};
+
+/// A command may name an artifact that only 3 replicas have saved once this has passed. Until then the fourth gets its
+/// chance, so that one lost disk and one faulty replica usually still leave 2 copies.
+pub const UPLOAD_QUORUM_DELAY: Duration = Duration::from_secs(10);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// The last chunk also waits for the compilation and the disk.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(8);
+const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+fn fetch_from_node(configuration: &Configuration, node_id: NodeId, hash: ArtifactHash) -> Result<Vec<u8>> {
+    let (node, mut bytes) = (configuration.get_node(node_id), Vec::new());
+    loop {
+        let request = FetchRequest { hash, offset: bytes.len() };
+        let Chunk(chunk) = repeat_request_while_busy(configuration, node, &request, FETCH_TIMEOUT, FETCH_TIMEOUT)?;
+        bytes.extend(&chunk);
+        ensure!(bytes.len() <= ARTIFACT_SIZE_MAX, "it sends over {ARTIFACT_SIZE_MAX} bytes");
+        if chunk.len() < FETCH_CHUNK_SIZE {
+            ensure!(ArtifactHash::compute(&bytes) == hash, "its copy has another SHA-256");
+            return Ok(bytes);
+        }
+    }
+}
+
+/// Returns the artifact `hash` from the first of the replicas `node_ids` whose copy has that hash.
+pub fn fetch_artifact(configuration: &Configuration, node_ids: &[NodeId], hash: ArtifactHash) -> Result<Vec<u8>> {
+    let ((sender, results), shared_configuration) = (channel(), Arc::new(configuration.clone()));
+    for &node_id in node_ids {
+        // These threads are not joined, so that a replica which does not answer costs no time.
+        let (configuration, sender) = (shared_configuration.clone(), sender.clone());
+        std::thread::Builder::new()
+            .spawn(move || sender.send((node_id, fetch_from_node(&configuration, node_id, hash))))?;
+    }
+    drop(sender);
+    let mut failures = BTreeMap::new();
+    for (node_id, result) in results {
+        match result {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => failures.insert(node_id, describe_failure(configuration, node_id, &error)),
+        };
+    }
+    bail!("no replica has sent the artifact {hash:.12} ({})", Vec::from_iter(failures.into_values()).join("; "))
+}
+
+fn describe_failure(configuration: &Configuration, node_id: NodeId, error: &anyhow::Error) -> String {
+    format!("{}: {}", configuration.get_node(node_id).name, format!("{error:#}").escape_debug())
+}
+
+/// Returns once the replica `node_id` has compiled the artifact `bytes` and has it on its disk. `key` is an operator's.
+pub fn upload_artifact(configuration: &Configuration, key: &SecretKey, node_id: NodeId, bytes: &[u8]) -> Result<()> {
+    let (cluster_id, node) = (configuration.cluster.id, configuration.get_node(node_id));
+    let (keyring, signer) = (Keyring::new(cluster_id, 0, key, [])?, get_signer_id(&key.derive_public_key()));
+    let (hash, size) = (ArtifactHash::compute(bytes), bytes.len());
+    for (offset, chunk) in (0..).step_by(UPLOAD_CHUNK_SIZE).zip(bytes.chunks(UPLOAD_CHUNK_SIZE)) {
+        let mut request = UploadRequest { hash, size, offset, bytes: chunk.into(), signer, signature: Vec::new() };
+        request.signature = keyring.sign_bytes(&request.get_signed_bytes(&cluster_id)).into();
+        if repeat_request_while_busy(configuration, node, &request, UPLOAD_TIMEOUT, UPLOAD_TIMEOUT)? {
+            return Ok(());
+        }
+    }
+    bail!("it has not confirmed the last chunk")
+}
+
+/// Uploads each artifact to the replicas of its shard. It returns once all 4 have saved it, or after
+/// [`UPLOAD_QUORUM_DELAY`]. For each of `uploads` that fewer than 3 have saved, the result has what the others said.
+/// `note_delay` is called once, with what a replica said, if the fourth is being waited for.
+pub fn upload_to_shards(
+    configuration: &Configuration,
+    key: &SecretKey,
+    uploads: &[(Arc<[u8]>, &Shard)],
+    note_delay: impl FnOnce(&str),
+) -> Result<Vec<Result<(), Vec<String>>>> {
+    let (deadline, (sender, results)) = (Instant::now() + UPLOAD_QUORUM_DELAY, channel());
+    let hashes = Vec::from_iter(uploads.iter().map(|(bytes, _)| ArtifactHash::compute(bytes)));
+    let mut queues = BTreeMap::<NodeId, BTreeMap<ArtifactHash, Arc<[u8]>>>::new();
+    for ((bytes, shard), &hash) in uploads.iter().zip(&hashes) {
+        shard.replicas.iter().for_each(|&node_id| _ = queues.entry(node_id).or_default().insert(hash, bytes.clone()));
+    }
+    let shared_configuration = Arc::new(configuration.clone());
+    for (node_id, mut queue) in queues {
+        let (configuration, key, sender) = (shared_configuration.clone(), key.clone(), sender.clone());
+        // It ends with its queue, or once nobody receives its results.
+        std::thread::Builder::new().spawn(move || {
+            let mut is_awaited = true;
+            while is_awaited && !queue.is_empty() {
+                queue.retain(|&hash, bytes| {
+                    let result = upload_artifact(&configuration, &key, node_id, bytes);
+                    let failure = result.as_ref().err().map(|error| describe_failure(&configuration, node_id, error));
+                    let is_refusal = result.as_ref().is_err_and(|error| !error.is::<std::io::Error>());
+                    is_awaited &= sender.send(((node_id, hash), failure.map(|text| (text, is_refusal)))).is_ok();
+                    is_awaited && result.is_err()
+                });
+                std::thread::sleep(UPLOAD_RETRY_INTERVAL);
+            }
+        })?;
+    }
+    // A failure has its text, and whether the replica has refused the artifact.
+    let (mut answers, mut note_delay) = (BTreeMap::<_, Option<(String, bool)>>::new(), Some(note_delay));
+    let mut open_indexes = Vec::from_iter(0..uploads.len());
+    while !open_indexes.is_empty()
+        && let Ok((upload, failure)) = results.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+    {
+        answers.insert(upload, failure);
+        open_indexes.retain(|&index| {
+            let known = uploads[index].1.replicas.iter().filter_map(|&node_id| answers.get(&(node_id, hashes[index])));
+            let saved_count = known.clone().filter(|failure| failure.is_none()).count();
+            if let Some((text, _)) = known.clone().flatten().next().filter(|_| saved_count == QUORUM_SIZE) {
+                note_delay.take().into_iter().for_each(|note_delay| note_delay(text));
+            }
+            saved_count < REPLICA_COUNT
+                && known.flatten().filter(|(_, is_refusal)| *is_refusal).count() < WEAK_QUORUM_SIZE
+        });
+    }
+    let create_result = |((_, shard), &hash): (&(_, &Shard), _)| {
+        let describe_replica = |&node_id: &NodeId| match answers.get(&(node_id, hash)) {
+            Some(failure) => failure.as_ref().map(|(text, _)| text.clone()),
+            None => Some(format!("{}: no answer", configuration.get_node(node_id).name)),
+        };
+        let failures = Vec::from_iter(shard.replicas.iter().filter_map(describe_replica));
+        if failures.len() <= REPLICA_COUNT - QUORUM_SIZE { Ok(()) } else { Err(failures) }
+    };
+    Ok(uploads.iter().zip(&hashes).map(create_result).collect())
+}

@@ -1,0 +1,82 @@
+//! Describes a change of the configuration, in the same words on every replica.
+
+use super::AuditResult;
+use super::record::Record;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::keys::OPERATOR_NAME;
+use quorumloop_engine::hash_state;
+use quorumloop_wire::{PublicKey, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+const GENERATION: &str = "generation";
+/// A description names at most this many items.
+const ITEM_COUNT_MAX: usize = 20;
+
+/// What the audit log follows of a configuration, by the name of each item.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ConfigurationSummary(BTreeMap<String, String>);
+
+fn format_key(key: &PublicKey) -> String {
+    hex::encode(&key.signing[..6])
+}
+
+impl ConfigurationSummary {
+    pub fn new(configuration: &Configuration) -> Self {
+        let (cluster, program) = (&configuration.cluster, &configuration.cluster.program);
+        let (description, fingerprint) = (program.get_description(), program.get_fingerprint());
+        let mut items = BTreeMap::from([
+            (GENERATION.into(), configuration.plan.generation.to_string()),
+            ("controller".into(), format!("{} version {} ({fingerprint:016x})", description.name, description.version)),
+            ("period_us".into(), (cluster.settings.timing.period_ns / 1000).to_string()),
+        ]);
+        for operator in configuration.operators.get_operators() {
+            let actions = Vec::from_iter(operator.actions.iter().map(|action| action.get_name())).join(", ");
+            let sites = operator.sites.as_ref().map_or("all sites".into(), |sites| sites.join(", "));
+            items.insert(
+                format!("key {}", operator.name),
+                format!("{} ({actions} on {sites})", format_key(&operator.public_key)),
+            );
+        }
+        for node in &configuration.nodes {
+            items
+                .insert(format!("node {}", node.name), format!("{} at {}", format_key(&node.public_key), node.address));
+        }
+        for site in &configuration.sites {
+            let hashes = site.loops.iter().flat_map(|&loop_id| program.get_profile(loop_id).parameter_set.get_hash());
+            let parameters = hash_state(&Vec::from_iter(hashes)) as u32;
+            items.insert(
+                format!("site {}", site.name),
+                format!("{} loops with parameters {parameters:08x}", site.loops.len()),
+            );
+        }
+        Self(items)
+    }
+
+    /// Returns the record of the change from `previous` to this, if there is one.
+    pub fn create_record(&self, previous: &Self, time: Time) -> Option<Record> {
+        let describe_item = |name: &String| match (previous.0.get(name), self.0.get(name)) {
+            (old, new) if old == new => None,
+            (None, Some(new)) => Some(format!("added {name}: {new}")),
+            (_, Some(new)) => Some(format!("{name}: {new}")),
+            (_, None) => Some(format!("removed {name}")),
+        };
+        let mut items = Vec::from_iter(
+            BTreeSet::from_iter(previous.0.keys().chain(self.0.keys())).into_iter().filter_map(describe_item),
+        );
+        if items.len() > ITEM_COUNT_MAX {
+            let omitted_count = items.split_off(ITEM_COUNT_MAX).len();
+            items.push(format!("{omitted_count} more"));
+        }
+        // Only the main key signs a generation.
+        let key = if previous.0.get(GENERATION) == self.0.get(GENERATION) { "" } else { OPERATOR_NAME };
+        (!items.is_empty()).then(|| Record {
+            time,
+            id: hash_state(format!("{:?}", self.0).as_bytes()),
+            key: key.into(),
+            action: format!("change the configuration: {}", items.join("; ")),
+            loops: Vec::new(),
+            result: AuditResult::Applied,
+        })
+    }
+}

@@ -1,0 +1,14 @@
+//! The audit log: each command and each change of the configuration, with its key, time and result.
+//!
+//! Every replica keeps its own, in the directory `audit` of its data directory. [`read_audit_log`] merges them, and marks what
+//! only one replica reports.
+
+mod changes;
+mod files;
+mod merging;
+mod record;
+mod service;
+
+pub use merging::{AuditEntry, AuditLog, read_audit_log};
+pub use record::AuditResult;
+pub(crate) use service::{AuditRecorder, ReceivedCommand};

@@ -1,0 +1,76 @@
+//! One line of a replica's audit log, and the request that reads them.
+
+use quorumloop_configuration::management::Request;
+use quorumloop_wire::{LoopId, Period, Time};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// What a replica knows about the outcome of a command or a change.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum AuditResult {
+    /// The loop's state no longer shows what became of it, or no 2 replicas agree on that.
+    Unknown,
+    /// The replica has verified it, and offers it to the loop.
+    Received,
+    /// The replica has refused it.
+    Refused {
+        /// Why.
+        reason: String,
+    },
+    /// The loop has not accepted it, because another command or a new epoch came first, or its periods have passed.
+    Lapsed,
+    /// The loop holds it until its start.
+    Pending,
+    /// It expired before any step got its values.
+    Expired,
+    /// Another command or the revocation of its key removed it before it took effect.
+    Cancelled,
+    /// A step has got it.
+    InEffect {
+        /// That of the first such step.
+        period: Period,
+    },
+    /// The replica runs the changed configuration.
+    Applied,
+}
+
+/// A later record with the same `id` replaces the result for its `loops`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Record {
+    /// By the replica's clock, when it received the command.
+    pub time: Time,
+    /// The command's id, or a hash of the changed configuration.
+    pub id: u64,
+    /// The name of the key that has signed it. It is empty for a file that was edited on the host.
+    pub key: String,
+    pub action: String,
+    /// Empty for a change of the configuration.
+    pub loops: Vec<Range<LoopId>>,
+    #[serde(flatten)]
+    pub result: AuditResult,
+}
+
+/// Adds `loop_id`, which is above all of `ranges`.
+pub(super) fn append_loop(ranges: &mut Vec<Range<LoopId>>, loop_id: LoopId) {
+    match ranges.last_mut().filter(|range| range.end == loop_id) {
+        Some(range) => range.end += 1,
+        None => ranges.push(loop_id..loop_id + 1),
+    }
+}
+
+/// The number of a file of the log, and an offset in it.
+pub(super) type Position = (u64, u64);
+
+/// Asks for the next records from `position` on whose time is in `times`. It needs no key, like `status`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AuditRequest {
+    pub times: Range<Time>,
+    pub position: Position,
+}
+
+impl Request for AuditRequest {
+    const NAME: &'static str = "read_audit_log";
+    /// The position to ask for next is `None` at the end of the log.
+    type Response = (Vec<Record>, Option<Position>);
+}

@@ -1,0 +1,226 @@
+//! Writes a replica's audit log on a thread of its own, so that no command waits for the disk.
+
+use super::AuditResult;
+use super::changes::ConfigurationSummary;
+use super::files::LogFiles;
+use super::record::{AuditRequest, Record, append_loop};
+use crate::ServiceContext;
+use anyhow::Result;
+use quorumloop_alarm::AlarmKind;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::Handlers;
+use quorumloop_controller::commands::{Command, Effect, Verdict};
+use quorumloop_node::{create_directory_durably, read_system_clock, write_atomically};
+use quorumloop_wire::{LoopId, Time};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::Duration;
+
+/// Between two readings of the states. They keep the results of 8 commands, which take at least 8 periods.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The requests that wait while the disk blocks, and the records that wait while it fails.
+const QUEUE_LENGTH_MAX: usize = 10_000;
+/// The last files, in which a starting replica looks for commands without a result.
+const RECOVERED_FILE_COUNT: usize = 2;
+const SUMMARY_FILE_NAME: &str = "configuration.json";
+
+/// One loop's part of a request whose signature is valid.
+pub(crate) struct ReceivedCommand {
+    pub loop_id: LoopId,
+    pub command: Command,
+    pub action: Arc<str>,
+    /// Why the replica does not offer it.
+    pub refusal: Option<String>,
+}
+
+/// What the records of one command have in common: the time, the id, the key and the action.
+type Subject = (Time, u64, Arc<str>, Arc<str>);
+
+/// A command whose result is not final.
+struct OpenCommand {
+    subject: Subject,
+    /// `None` after a restart.
+    command: Option<Command>,
+    is_pending: bool,
+}
+
+/// Passes commands to the thread.
+pub(crate) struct AuditRecorder(SyncSender<(Time, Arc<str>, Vec<ReceivedCommand>)>);
+
+impl AuditRecorder {
+    /// Starts the thread, and makes the node answer requests for the log.
+    pub fn start_service(handlers: &mut Handlers, context: &ServiceContext) -> Result<Self> {
+        let (files, (sender, requests)) =
+            (LogFiles { directory: context.data_directory.join("audit") }, sync_channel(QUEUE_LENGTH_MAX));
+        let writer = Writer {
+            context: context.clone(),
+            files: files.clone(),
+            open_commands: BTreeMap::new(),
+            unwritten_records: Vec::new(),
+            configuration: None,
+            summary: None,
+            is_summary_saved: true,
+        };
+        std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&requests))?;
+        handlers.add_handler(move |AuditRequest { times, position }| Ok(files.read_records(&times, position)?));
+        Ok(Self(sender))
+    }
+
+    /// `key` is the name of the key that has signed `commands`.
+    pub fn record_commands(&self, key: &str, commands: Vec<ReceivedCommand>) {
+        if !commands.is_empty() && self.0.try_send((read_system_clock().now, key.into(), commands)).is_err() {
+            tracing::error!("the audit log omits a command of the key {key}, because its disk does not respond");
+        }
+    }
+}
+
+struct Writer {
+    context: ServiceContext,
+    files: LogFiles,
+    open_commands: BTreeMap<(LoopId, u64), OpenCommand>,
+    unwritten_records: Vec<Record>,
+    configuration: Option<Arc<Configuration>>,
+    summary: Option<ConfigurationSummary>,
+    is_summary_saved: bool,
+}
+
+/// The loops that have one result of one command.
+type Results = BTreeMap<(Subject, AuditResult), Vec<LoopId>>;
+
+impl Writer {
+    fn write_log(mut self, requests: &Receiver<(Time, Arc<str>, Vec<ReceivedCommand>)>) {
+        self.read_previous_run();
+        let mut alarm_cause = None;
+        loop {
+            match requests.recv_timeout(POLL_INTERVAL) {
+                Ok(request) => {
+                    [request].into_iter().chain(requests.try_iter()).for_each(|request| self.add_commands(request))
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            self.add_results();
+            self.add_configuration_change();
+            let cause = self.write_records().err().map(|error| format!("{}: {error}", self.files.directory.display()));
+            if std::mem::replace(&mut alarm_cause, cause.clone()) != cause {
+                (self.context.set_alarm)(AlarmKind::AuditFailed, cause);
+            }
+        }
+    }
+
+    fn read_previous_run(&mut self) {
+        let summary = std::fs::read(self.files.directory.join(SUMMARY_FILE_NAME));
+        self.summary = summary.ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let first_number = self.files.list_numbers().into_iter().rev().take(RECOVERED_FILE_COUNT).min();
+        let mut next_position = first_number.map(|number| (number, 0));
+        while let Some(Ok((records, position))) =
+            next_position.map(|position| self.files.read_records(&(0..Time::MAX), position))
+        {
+            for Record { time, id, key, action, loops, result } in records {
+                let (subject, is_pending) = ((time, id, key.into(), action.into()), result == AuditResult::Pending);
+                for loop_id in loops.into_iter().flatten() {
+                    match is_pending || result == AuditResult::Received {
+                        true => self.open_commands.insert(
+                            (loop_id, id),
+                            OpenCommand { subject: Subject::clone(&subject), command: None, is_pending },
+                        ),
+                        false => self.open_commands.remove(&(loop_id, id)),
+                    };
+                }
+            }
+            next_position = position;
+        }
+    }
+
+    fn add_commands(&mut self, (time, key, commands): (Time, Arc<str>, Vec<ReceivedCommand>)) {
+        let mut results = Results::new();
+        for ReceivedCommand { loop_id, command, action, refusal } in commands {
+            let (id, subject) = (command.id, (time, command.id, key.clone(), action));
+            let result = refusal.map_or(AuditResult::Received, |reason| AuditResult::Refused { reason });
+            if result == AuditResult::Received {
+                let open_command = OpenCommand { subject: subject.clone(), command: Some(command), is_pending: false };
+                self.open_commands.insert((loop_id, id), open_command);
+            }
+            results.entry((subject, result)).or_default().push(loop_id);
+        }
+        self.add_records(results);
+    }
+
+    fn add_results(&mut self) {
+        let (mailbox, mut results) = ((self.context.read_node)().command_mailbox, Results::new());
+        self.open_commands.retain(|&(loop_id, id), OpenCommand { subject, command, is_pending }| {
+            let snapshot = mailbox.read_status(loop_id).map(|status| status.certified);
+            let verdict = match snapshot.map(|snapshot| (snapshot.decode_commands(), snapshot.period)) {
+                None => Verdict::Unknown,
+                Some((None, _)) => Verdict::Open,
+                Some((Some(state), period)) => match command.as_ref().filter(|_| !*is_pending) {
+                    None => state.find_effect(id).map_or(Verdict::Unknown, Verdict::Accepted),
+                    Some(command) => match state.find_verdict(command, period) {
+                        // This replica's state may be older than the one that the sender has read.
+                        Verdict::Unknown if period < *command.periods.end() => Verdict::Open,
+                        verdict => verdict,
+                    },
+                },
+            };
+            let result = match verdict {
+                Verdict::Open => return true,
+                Verdict::Accepted(Effect::Pending) if std::mem::replace(is_pending, true) => return true,
+                Verdict::Accepted(Effect::Pending) => AuditResult::Pending,
+                Verdict::Accepted(Effect::InEffect(period)) => AuditResult::InEffect { period },
+                Verdict::Accepted(Effect::Expired) => AuditResult::Expired,
+                Verdict::Accepted(Effect::Removed) => AuditResult::Cancelled,
+                Verdict::Conflict | Verdict::Lapsed => AuditResult::Lapsed,
+                Verdict::Unknown => AuditResult::Unknown,
+            };
+            let is_open = result == AuditResult::Pending;
+            results.entry((subject.clone(), result)).or_default().push(loop_id);
+            is_open
+        });
+        self.add_records(results);
+    }
+
+    fn add_records(&mut self, results: Results) {
+        for (((time, id, key, action), result), mut loop_ids) in results {
+            let mut loops = Vec::new();
+            loop_ids.sort_unstable();
+            loop_ids.into_iter().for_each(|loop_id| append_loop(&mut loops, loop_id));
+            self.unwritten_records.push(Record {
+                time,
+                id,
+                key: key.to_string(),
+                action: action.to_string(),
+                loops,
+                result,
+            });
+        }
+    }
+
+    /// The first configuration of a data directory is no change.
+    fn add_configuration_change(&mut self) {
+        let configuration = (self.context.read_configuration)();
+        if self.configuration.replace(configuration.clone()).is_some_and(|known| Arc::ptr_eq(&known, &configuration)) {
+            return;
+        }
+        let summary = ConfigurationSummary::new(&configuration);
+        let previous = self.summary.replace(summary.clone());
+        self.is_summary_saved &= previous.as_ref() == Some(&summary);
+        self.unwritten_records
+            .extend(previous.and_then(|previous| summary.create_record(&previous, read_system_clock().now)));
+    }
+
+    fn write_records(&mut self) -> io::Result<()> {
+        self.unwritten_records.drain(..self.unwritten_records.len().saturating_sub(QUEUE_LENGTH_MAX));
+        if !self.unwritten_records.is_empty() {
+            self.files.append_records(&self.unwritten_records)?;
+            self.unwritten_records.clear();
+        }
+        if !self.is_summary_saved {
+            create_directory_durably(&self.files.directory)?;
+            write_atomically(&self.files.directory.join(SUMMARY_FILE_NAME), &serde_json::to_vec(&self.summary)?)?;
+            self.is_summary_saved = true;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,29 @@
+//! Starts what a replica node serves to operators: commands, artifacts and the audit log.
+
+use crate::audit::AuditRecorder;
+use anyhow::Result;
+use quorumloop_alarm::AlarmKind;
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::management::Handlers;
+use quorumloop_engine::Node;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// What the services need of their node. They keep no result of its functions, so they follow every change.
+#[derive(Clone)]
+pub struct ServiceContext {
+    pub data_directory: PathBuf,
+    pub read_node: Arc<dyn Fn() -> Node + Send + Sync>,
+    /// Before it gives other operator keys, the node's `command_mailbox` must get them.
+    pub read_configuration: Arc<dyn Fn() -> Arc<Configuration> + Send + Sync>,
+    pub set_alarm: Arc<dyn Fn(AlarmKind, Option<String>) + Send + Sync>,
+}
+
+/// Call it before the node's workers start. The threads that it starts run until the process exits.
+pub fn start_replica_services(handlers: &mut Handlers, context: &ServiceContext) -> Result<()> {
+    (context.read_node)().command_mailbox.set_signers((context.read_configuration)().operators.list_signer_ids());
+    let artifacts = crate::artifacts::start_service(handlers, context)?;
+    let audit = AuditRecorder::start_service(handlers, context)?;
+    crate::dispatch::add_handlers(handlers, context, artifacts, audit);
+    Ok(())
+}

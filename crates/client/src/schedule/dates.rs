@@ -1,0 +1,157 @@
+//! The times in a schedule's file, in the notations of spreadsheets. What has two readings is refused.
+
+use crate::times::{ClockTime, LocalTime, TimeZone};
+use anyhow::{Context, Result, anyhow, bail};
+use jiff::civil::{Date, DateTime};
+use jiff::fmt::strtime;
+use quorumloop_wire::Time;
+use std::str::FromStr;
+
+/// The order of the day, the month and the year in a date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateOrder {
+    /// `ymd`
+    YearFirst,
+    /// `dmy`
+    DayFirst,
+    /// `mdy`
+    MonthFirst,
+}
+
+impl DateOrder {
+    const ALL: [Self; 3] = [Self::YearFirst, Self::DayFirst, Self::MonthFirst];
+
+    fn get_name(self) -> &'static str {
+        ["ymd", "dmy", "mdy"][self as usize]
+    }
+}
+
+impl FromStr for DateOrder {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::ALL
+            .into_iter()
+            .find(|order| order.get_name().eq_ignore_ascii_case(text))
+            .ok_or("expected dmy, mdy or ymd")
+    }
+}
+
+/// A cell whose date has not been interpreted.
+struct Cell {
+    date_parts: [String; 3],
+    has_dots: bool,
+    clock: ClockTime,
+}
+
+fn parse_name(text: &str, formats: [&str; 2]) -> Option<strtime::BrokenDownTime> {
+    formats.into_iter().find_map(|format| strtime::parse(format, text).ok())
+}
+
+impl Cell {
+    fn parse_text(text: &str) -> Result<Self> {
+        // The hour precedes the first colon. Some locales write `14.03` instead, and spreadsheets omit a time of 00:00.
+        let find_hour = |end: usize| text[..end].trim_end_matches(|letter: char| letter.is_ascii_digit()).len();
+        let split_at_hour = |end| (&text[..find_hour(end)], text[find_hour(end)..].to_owned());
+        let (date, clock) = match (text.find(':').map(split_at_hour), text.rsplit_once(char::is_whitespace)) {
+            (Some(parts), _) => parts,
+            (None, Some((date, clock))) if clock.trim_end_matches('.').contains('.') => (date, clock.replace('.', ":")),
+            _ => (text, "00:00".into()),
+        };
+        let parts = date.strip_suffix(['T', 't']).unwrap_or(date).split(|letter: char| !letter.is_ascii_alphanumeric());
+        let parts = parts.filter(|part| !part.is_empty() && parse_name(part, ["%A", "%a"]).is_none()).map(String::from);
+        let date_parts =
+            Vec::from_iter(parts).try_into().ok().context("expected a date and a time, such as 2027-01-08 14:05")?;
+        Ok(Self { date_parts, has_dots: date.contains('.'), clock: clock.parse()? })
+    }
+
+    fn find_date_time(&self, order: DateOrder) -> Option<DateTime> {
+        let [year, month, day] = match (order, &self.date_parts) {
+            (DateOrder::YearFirst, [year, month, day]) | (DateOrder::DayFirst, [day, month, year]) => {
+                [year, month, day]
+            }
+            (DateOrder::MonthFirst, [month, day, year]) => [year, month, day],
+        };
+        let year = year.parse::<i16>().ok()? + [(2, 2000), (4, 0)].iter().find(|(length, _)| year.len() == *length)?.1;
+        let month = month.parse().ok().or_else(|| parse_name(month, ["%B", "%b"])?.month())?;
+        let date = Date::new(year, month, day.parse().ok().filter(|_| day.len() <= 2)?).ok()?;
+        self.clock.to_date_time(date).ok()
+    }
+
+    /// No locale separates a month and a following day by a dot.
+    fn may_have_order(&self, order: DateOrder) -> bool {
+        !(order == DateOrder::MonthFirst && self.has_dots && self.date_parts[0].parse::<u8>().is_ok())
+    }
+}
+
+/// An error with the index of its cell.
+type CellResult<T> = Result<T, (usize, anyhow::Error)>;
+
+fn select_date_times(cells: &[Cell], given_order: Option<DateOrder>) -> CellResult<Vec<DateTime>> {
+    let convert_cells = |order: DateOrder| {
+        let convert_cell = |(index, cell): (usize, &Cell)| {
+            // A date of the form 2027-01-08 has one reading, whatever the order of the others.
+            let order = if cell.date_parts[0].len() == 4 && cell.date_parts[0].parse::<u16>().is_ok() {
+                DateOrder::YearFirst
+            } else {
+                order
+            };
+            cell.find_date_time(order).filter(|_| given_order.is_some() || cell.may_have_order(order)).ok_or(index)
+        };
+        cells.iter().enumerate().map(convert_cell).collect::<Result<Vec<_>, _>>()
+    };
+    let orders = DateOrder::ALL.into_iter().filter(|&order| given_order.is_none_or(|given| given == order));
+    let readings = Vec::from_iter(orders.map(|order| (order, convert_cells(order))));
+    let mut valid_readings = readings.iter().filter_map(|(order, reading)| Some((order, reading.as_ref().ok()?)));
+    let Some((order, date_times)) = valid_readings.next() else {
+        let index = readings.iter().filter_map(|(_, reading)| reading.as_ref().err()).max();
+        let reference = given_order.map_or("that of the rows above it", DateOrder::get_name);
+        return Err((index.copied().unwrap_or(0), anyhow!("the date is not valid, or its order is not {reference}")));
+    };
+    for (other_order, others) in valid_readings {
+        if let Some(index) = date_times.iter().zip(others).position(|(date_time, other)| date_time != other) {
+            let ([date, other], [order, other_order]) =
+                ([date_times[index].date(), others[index].date()], [order, other_order].map(|it| it.get_name()));
+            let error = anyhow!("the date can be {date} ({order}) or {other} ({other_order}); give --date-order");
+            return Err((index, error));
+        }
+    }
+    Ok(date_times.clone())
+}
+
+/// Returns the instant of each of `local_times`. If rows pass twice through an hour that the clocks repeat, their order
+/// shows which is which.
+fn resolve_times(local_times: &[LocalTime]) -> CellResult<Vec<Time>> {
+    let mut times = Vec::new();
+    for run in
+        local_times.chunk_by(|left, right| matches!((left, right), (LocalTime::Repeated(_), LocalTime::Repeated(_))))
+    {
+        let is_step_back = |pair: &[LocalTime]| matches!(pair, [LocalTime::Repeated(left), LocalTime::Repeated(right)] if right <= left);
+        let last_earlier_index = run.windows(2).position(is_step_back);
+        for (index, local_time) in run.iter().enumerate() {
+            times.push(match (local_time, last_earlier_index) {
+                (LocalTime::Repeated(instants), Some(last_index)) => instants[usize::from(index > last_index)],
+                _ => local_time.get_instant().map_err(|error| (times.len(), error))?,
+            });
+        }
+    }
+    Ok(times)
+}
+
+/// Returns the UTC of each of `texts`. `zone` applies to those that name none.
+pub(super) fn parse_times(
+    texts: &[String],
+    zone: Option<&TimeZone>,
+    order: Option<DateOrder>,
+) -> CellResult<Vec<Time>> {
+    let cells = texts.iter().enumerate().map(|(index, text)| Cell::parse_text(text).map_err(|error| (index, error)));
+    let cells = cells.collect::<CellResult<Vec<_>>>()?;
+    let locate_time = |cell: &Cell, date_time| match cell.clock.zone.as_ref().or(zone) {
+        Some(zone) => LocalTime::new(date_time, zone),
+        None => bail!("the time has no zone; give --time-zone, such as Europe/Berlin or UTC"),
+    };
+    let pairs = cells.iter().zip(select_date_times(&cells, order)?).enumerate();
+    let local_times =
+        pairs.map(|(index, (cell, date_time))| locate_time(cell, date_time).map_err(|error| (index, error)));
+    resolve_times(&local_times.collect::<CellResult<Vec<_>>>()?)
+}

@@ -1,0 +1,145 @@
+use super::*;
+use crate::times::{format_timestamp, parse_time_zone};
+use quorumloop_controller::{Program, Registry};
+
+const HEADER: &str = "time;active_power_kw;reactive_power_kvar;mode";
+
+fn create_controller() -> RunningController {
+    let mut registry = Registry::default();
+    quorumloop_inverter::register_controllers(&mut registry);
+    let program: &Program = &registry.get("inverter").unwrap().program;
+    RunningController {
+        name: "inverter".into(),
+        fingerprint: 0,
+        field_names: HEADER.split(';').skip(1).map(String::from).collect(),
+        version: 0,
+        source_names: Vec::new(),
+        value_names: program.get_value_names().clone(),
+    }
+}
+
+/// Returns each row's time and values, or the error.
+fn parse_text(text: &str, options: FileOptions) -> String {
+    let options = FileOptions { time_zone: parse_time_zone("Europe/Berlin").ok(), ..options };
+    let format_row = |Row { time, values }: &Row| format!("{} {values:?}", format_timestamp(*time));
+    match ScheduleFile::parse_bytes(text.as_bytes(), &create_controller(), &options) {
+        Ok(file) => Vec::from_iter(file.schedule.get_rows().iter().map(format_row)).join("; "),
+        Err(error) => format!("{error:#}"),
+    }
+}
+
+fn parse_times(times: &[&str], date_order: Option<DateOrder>) -> String {
+    let rows = String::from_iter(times.iter().map(|time| format!("\n{time};0;0;0")));
+    parse_text(&format!("{HEADER}{rows}"), FileOptions { date_order, ..FileOptions::default() })
+        .replace(" [0.0, 0.0, 0.0]", "")
+}
+
+fn parse_powers(powers: [&str; 2], decimal_mark: Option<char>) -> String {
+    let text = format!(
+        "{}\n2027-01-08 01:00,\"{}\",0,0\n2027-01-08 02:00,\"{}\",0,0",
+        HEADER.replace(';', ","),
+        powers[0],
+        powers[1]
+    );
+    let text = parse_text(&text, FileOptions { decimal_mark, ..FileOptions::default() });
+    text.replace("2027-01-08T00:00:00Z [", "").replace(", 0.0, 0.0]", "").replace("2027-01-08T01:00:00Z [", "")
+}
+
+#[test]
+fn the_notations_of_spreadsheets_give_one_time() {
+    for time in [
+        "2027-01-18T14:05:00",
+        "2027-01-18 13:05Z",
+        "2027-01-18 08:05:00-05:00",
+        "2027/1/18 14:05",
+        "18.01.2027 14:05",
+        "18.1.2027 14.05",
+        "18/01/2027 14:05:00",
+        "1/18/2027 2:05 PM",
+        "1/18/27 2:05:00\u{202f}p.m.",
+        "18-Jan-2027 14:05",
+        "Monday, January 18, 2027 2:05 PM",
+        "2027. 01. 18. 14:05",
+        "2027年1月18日 14:05",
+    ] {
+        assert_eq!(parse_times(&[time], None), "2027-01-18T13:05:00Z", "{time}");
+    }
+    assert_eq!(parse_times(&["18.01.2027", "18.01.2027 24:00"], None), "2027-01-17T23:00:00Z; 2027-01-18T23:00:00Z");
+    assert_eq!(parse_times(&["02.01.2027 1:00"], None), "2027-01-02T00:00:00Z");
+}
+
+#[test]
+fn a_date_with_two_readings_needs_its_order() {
+    let times = ["01/02/2027 01:00", "01/03/2027 01:00"];
+    assert_eq!(
+        parse_times(&times, None),
+        "line 2: \"01/02/2027 01:00\": the date can be 2027-02-01 (dmy) or 2027-01-02 (mdy); give --date-order"
+    );
+    assert_eq!(parse_times(&times, Some(DateOrder::MonthFirst)), "2027-01-02T00:00:00Z; 2027-01-03T00:00:00Z");
+    assert_eq!(
+        parse_times(&["12/01/2027 01:00", "13/01/2027 01:00"], None),
+        "2027-01-12T00:00:00Z; 2027-01-13T00:00:00Z"
+    );
+    assert!(parse_times(&["18/01/27 01:00"], None).contains("give --date-order"));
+    assert!(parse_times(&["13/01/2027 01:00", "01/14/2027 01:00"], None).starts_with("line 3:"));
+}
+
+#[test]
+fn a_repeated_hour_needs_both_passes_and_a_skipped_one_is_refused() {
+    let times = ["01:30", "02:00", "02:30", "02:00", "02:30", "03:00"].map(|time| format!("2027-10-31 {time}"));
+    let times = times.each_ref().map(String::as_str);
+    let expected = ["30T23:30", "31T00:00", "31T00:30", "31T01:00", "31T01:30", "31T02:00"]
+        .map(|time| format!("2027-10-{time}:00Z"));
+    assert_eq!(parse_times(&times, None), expected.join("; "));
+    assert!(parse_times(&times[..3], None).starts_with("line 3: \"2027-10-31 02:00\": this time occurs twice"));
+    assert!(parse_times(&[times[1]; 3], None).starts_with("line 4: its time must be at least 1 s after"));
+    assert!(
+        parse_times(&["2027-03-28 01:55", "2027-03-28 02:00"], None)
+            .starts_with("line 3: \"2027-03-28 02:00\": this time does not exist")
+    );
+}
+
+#[test]
+fn a_number_is_read_only_if_the_file_shows_its_decimal_mark() {
+    for powers in [
+        ["1500.5", "-2"],
+        ["1500,5", "\u{2212}2"],
+        ["1.500,5", "-2"],
+        ["1,500.5", "-2"],
+        ["1\u{a0}500,5", "-2,0"],
+        ["1'500.5", "-2"],
+    ] {
+        assert_eq!(parse_powers(powers, None), "1500.5; -2.0", "{powers:?}");
+    }
+    for powers in [["1.500", "2"], ["1,500", "2,250"], ["1,5", "2.5"]] {
+        assert!(parse_powers(powers, None).contains("set --decimal-mark"), "{powers:?}");
+    }
+    assert_eq!([',', '.'].map(|mark| parse_powers(["1.500", "2"], Some(mark))), ["1500.0; 2.0", "1.5; 2.0"]);
+    for power in ["", "nan", "1e99", "1 5", "#N/A"] {
+        assert!(parse_powers(["1", power], None).starts_with("line 3: active_power_kw is"), "{power}");
+    }
+}
+
+#[test]
+fn columns_are_found_by_name_and_each_defect_is_named() {
+    let text = "Plan\n\nMode\tnote\tDate\tTime\tReactive Power kvar\tactive_power_kw\r\nRUN\tpeak\t18.01.2027\t14:05\t2\t1\r\n\t\t\t\t\t\r\n";
+    assert_eq!(parse_text(text, FileOptions::default()), "2027-01-18T13:05:00Z [1.0, 2.0, 1.0]");
+    for (text, expected) in [
+        (String::new(), "no row names a column \"time\""),
+        (HEADER.into(), "the schedule has 0 rows"),
+        ("time;mode\n2027-01-18 14:05;1".into(), "line 1: \"active_power_kw\" is missing"),
+        (format!("{HEADER};mode\n2027-01-18 14:05;1;1;1;1"), "line 1: the column \"mode\" occurs twice"),
+        (
+            format!("{HEADER}\n2027-01-18 14:05;1;1;go"),
+            "line 2: mode is \"go\", expected a finite number or one of: standby, run",
+        ),
+        (format!("{HEADER}\n14:05;1;1;1"), "line 2: \"14:05\": expected a date and a time"),
+        (format!("{HEADER}\n46405.5;1;1;1"), "line 2: \"46405.5\": expected a date and a time"),
+        (format!("{}\n2027-01-18 14:05,1,5,1,1", HEADER.replace(';', ",")), "line 2 has 5 cells"),
+        (format!("{HEADER}\n;1;1;1\n2027-01-18 14:05;1;1;1"), "line 2: \"\": expected a date and a time"),
+        (format!("{HEADER}{}", "\n2027-01-18 14:05;1;1;1".repeat(10_001)), "the schedule has 10001 rows"),
+    ] {
+        let actual = parse_text(&text, FileOptions::default());
+        assert!(actual.starts_with(expected), "{actual}");
+    }
+}

@@ -1,0 +1,145 @@
+//! Loads a schedule into loops, and reads the ones that they have.
+
+use crate::artifacts::{fetch_artifact, upload_to_shards};
+use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_commands};
+use anyhow::{Context, Result};
+use quorumloop_configuration::Configuration;
+use quorumloop_controller::commands::{CommandState, Schedule};
+use quorumloop_controller::{ArtifactHash, LoopTime};
+use quorumloop_engine::Shard;
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::{LoopId, NodeId, SecretKey, Time};
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::sync::Arc;
+
+/// The rows of the previous schedule are kept from this long before the present, which exceeds the error of the clocks.
+const HISTORY_DURATION: Time = 10_000_000_000;
+
+/// A schedule, or why it cannot be read.
+type FetchResult = Result<Arc<Schedule>, String>;
+
+/// What 2 replicas report about one loop.
+#[derive(Clone, Debug)]
+pub struct LoopSchedule {
+    /// With the schedule's hash, and the commands that override it.
+    pub commands: CommandState,
+    /// That of the same state.
+    pub time: LoopTime,
+    /// The rows, or why they cannot be read. `None` if the loop has no schedule.
+    pub schedule: Option<FetchResult>,
+}
+
+/// What [`load_schedule`] has done.
+pub struct LoadReport {
+    /// Has the results in the order of the loops.
+    pub dispatch: DispatchReport,
+    /// The loops that keep rows of their previous schedule until the first new row.
+    pub continued_loops: Vec<LoopId>,
+}
+
+/// Fetches each schedule once from the replicas of a shard.
+struct ScheduleCache<'a> {
+    configuration: &'a Configuration,
+    schedules: BTreeMap<(ArtifactHash, &'a [NodeId]), FetchResult>,
+}
+
+impl<'a> ScheduleCache<'a> {
+    fn fetch_schedule(&mut self, hash: ArtifactHash, shard: &'a Shard) -> FetchResult {
+        let fetch =
+            || anyhow::Ok(Schedule::decode(&fetch_artifact(self.configuration, &shard.replicas, hash)?)?.into());
+        let entry = self.schedules.entry((hash, &shard.replicas));
+        entry.or_insert_with(|| fetch().map_err(|error| format!("{error:#}"))).clone()
+    }
+}
+
+fn get_shard(configuration: &Configuration, loop_id: LoopId) -> &Shard {
+    configuration.cluster.find_shard(loop_id).expect("LoopStates has checked the loop")
+}
+
+/// Returns the schedule of each of `loops`, or what its replicas said if no 2 of them agree.
+pub fn read_schedules(
+    configuration: &Configuration,
+    loops: &[LoopId],
+) -> Result<Vec<Result<LoopSchedule, Vec<String>>>> {
+    let (states, mut cache) = (
+        LoopStates::read_from_replicas(configuration, loops)?,
+        ScheduleCache { configuration, schedules: BTreeMap::new() },
+    );
+    let read_schedule = |&loop_id| {
+        let (commands, time) = states.find_state(loop_id)?;
+        let fetch_schedule = |hash| cache.fetch_schedule(hash, get_shard(configuration, loop_id));
+        Ok(LoopSchedule {
+            schedule: commands.schedule.as_ref().map(|state| state.hash).map(fetch_schedule),
+            commands,
+            time,
+        })
+    };
+    Ok(loops.iter().map(read_schedule).collect())
+}
+
+/// Makes `loops` follow `schedule`. Until its first row, each keeps to its previous schedule. After an error, no command has
+/// been sent. `note_delay` is called if a replica delays the upload.
+pub fn load_schedule(
+    configuration: &Configuration,
+    key: &SecretKey,
+    loops: &[LoopId],
+    schedule: &Schedule,
+    note_delay: impl FnOnce(&str),
+) -> Result<LoadReport> {
+    let (states, now) = (LoopStates::read_from_replicas(configuration, loops)?, read_system_clock().now);
+    let mut cache = ScheduleCache { configuration, schedules: BTreeMap::new() };
+    // By the schedule that is continued.
+    let mut artifacts = BTreeMap::<Option<ArtifactHash>, (ArtifactHash, Arc<[u8]>)>::new();
+    let (mut uploads, mut upload_indexes, mut plans) = (Vec::new(), BTreeMap::new(), Vec::new());
+    for &loop_id in loops {
+        let shard = get_shard(configuration, loop_id);
+        let mut plan_loop = || {
+            let (commands, _) = states.find_state(loop_id).map_err(|replies| Outcome::Unreachable { replies })?;
+            let previous = commands.schedule.as_ref().map(|state| state.hash);
+            let continued =
+                previous.filter(|_| now < schedule.get_rows()[0].time && !commands.is_schedule_superseded());
+            let mut create_schedule = || {
+                let Some(hash) = continued else { return Ok(schedule.clone()) };
+                let rows = cache.fetch_schedule(hash, shard).map_err(anyhow::Error::msg);
+                rows.and_then(|rows| Ok(schedule.continue_schedule(&rows, now - HISTORY_DURATION)?))
+                    .context("cannot keep the present schedule until the first new row; `schedule clear` removes it")
+            };
+            let (hash, bytes) = match artifacts.entry(continued) {
+                Entry::Occupied(entry) => &*entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let schedule =
+                        create_schedule().map_err(|error| Outcome::Refused { replies: vec![format!("{error:#}")] })?;
+                    let bytes = schedule.encode();
+                    entry.insert((ArtifactHash::compute(&bytes), bytes.into()))
+                }
+            };
+            let upload_index = *upload_indexes.entry((*hash, shard.id)).or_insert_with(|| {
+                uploads.push((bytes.clone(), shard));
+                uploads.len() - 1
+            });
+            Ok((*hash, previous, upload_index))
+        };
+        plans.push(plan_loop());
+    }
+    let upload_results = upload_to_shards(configuration, key, &uploads, note_delay)?;
+    let own_hash = ArtifactHash::compute(&schedule.encode());
+    let continued_loops =
+        loops.iter().zip(&plans).filter(|(_, plan)| plan.as_ref().is_ok_and(|plan| plan.0 != own_hash));
+    let continued_loops = continued_loops.map(|(&loop_id, _)| loop_id).collect();
+    let create_request = |(hash, previous, upload_index): (_, _, usize)| match upload_results[upload_index].clone() {
+        Ok(()) => Ok(Request::LoadSchedule { hash, previous }),
+        Err(replies) => {
+            Err(Outcome::Refused { replies: [vec!["fewer than 3 replicas have saved it".into()], replies].concat() })
+        }
+    };
+    let requests = Vec::from_iter(plans.into_iter().map(|plan| plan.and_then(create_request)));
+    let sent_requests = loops.iter().zip(&requests).filter_map(|(&id, request)| Some((id, request.clone().ok()?)));
+    let mut dispatch = dispatch_commands(configuration, key, sent_requests.collect())?;
+    let mut sent_results = std::mem::take(&mut dispatch.results).into_iter();
+    let find_result = |request: Result<_, _>| match request {
+        Ok(_) => sent_results.next(),
+        Err(outcome) => Some(DispatchResult { outcome, sequence: None }),
+    };
+    dispatch.results = requests.into_iter().filter_map(find_result).collect();
+    Ok(LoadReport { dispatch, continued_loops })
+}

@@ -1,0 +1,9 @@
+//! An operator's side of schedules: reading a CSV file, loading it, and reading what the loops follow.
+
+mod dates;
+mod file;
+mod loading;
+
+pub use dates::DateOrder;
+pub use file::{FileOptions, ScheduleFile};
+pub use loading::{LoadReport, LoopSchedule, load_schedule, read_schedules};

@@ -1,0 +1,108 @@
+//! The command `audit`.
+
+use super::deployment::{ConfigurationArguments, read_operator_configuration};
+use super::dispatch_output::{print_failure, print_line, print_table};
+use anyhow::{Context, Result};
+use clap::Args;
+use quorumloop_client::audit::{AuditEntry, AuditResult, read_audit_log};
+use quorumloop_client::dispatch::describe_loops;
+use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_time, format_timestamp, parse_time_zone};
+use quorumloop_configuration::Configuration;
+use quorumloop_controller::Registry;
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::Time;
+use serde_json::{Value, json};
+use std::process::ExitCode;
+
+const SECOND: Time = 1_000_000_000;
+const DEFAULT_DURATION: Time = 7 * 86_400 * SECOND;
+
+#[derive(Args)]
+pub struct AuditArguments {
+    /// The first time, such as 08:00Z or 2027-01-08 [default: 7 days ago]
+    #[arg(long, visible_alias = "since", value_name = "TIME")]
+    from: Option<TypedTime>,
+    /// The last time [default: now]
+    #[arg(long, visible_alias = "until", value_name = "TIME")]
+    to: Option<TypedTime>,
+    /// Of the printed times, and of given ones that name none
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, default_value = "UTC")]
+    time_zone: TimeZone,
+    /// Only what the key of this name has signed
+    #[arg(long, value_name = "NAME")]
+    key: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+}
+
+fn describe_result(AuditEntry { result, only_reporter, .. }: &AuditEntry) -> String {
+    let text = match result {
+        AuditResult::Unknown => "unknown".into(),
+        AuditResult::Received => "received".into(),
+        AuditResult::Refused { reason } => format!("refused: {reason}"),
+        AuditResult::Lapsed => "not accepted".into(),
+        AuditResult::Pending => "pending".into(),
+        AuditResult::Expired => "expired".into(),
+        AuditResult::Cancelled => "cancelled".into(),
+        AuditResult::InEffect { period } => format!("in effect in period {period}"),
+        AuditResult::Applied => "applied".into(),
+    };
+    only_reporter.as_ref().map_or(text.clone(), |name| format!("UNVERIFIED, only {name} reports it: {text}"))
+}
+
+fn create_json_entry(configuration: &Configuration, entry: &AuditEntry) -> Value {
+    let sites = configuration.cluster.get_sites();
+    let names =
+        Vec::from_iter(entry.loops.iter().map(|&loop_id| sites.find_name(loop_id).map(|name| name.to_string())));
+    let mut value = json!(entry.result);
+    for (name, field) in [
+        ("time", json!(format_timestamp(entry.time))),
+        ("key", json!(Some(&entry.key).filter(|key| !key.is_empty()))),
+        ("action", json!(entry.action)),
+        ("loops", json!(entry.loops)),
+        ("names", json!(names)),
+        ("only_reporter", json!(entry.only_reporter)),
+    ] {
+        value[name] = field;
+    }
+    value
+}
+
+pub fn print_audit_log(arguments: AuditArguments, registry: &Registry) -> Result<ExitCode> {
+    let configuration = &read_operator_configuration(&arguments.configuration.path, registry)?;
+    let (zone, now) = (&arguments.time_zone, read_system_clock().now);
+    let resolve_time = |time: &TypedTime| time.resolve_time(Some(zone), now, Direction::Past);
+    let end = arguments.to.as_ref().map(|time| anyhow::Ok(resolve_time(time)?.saturating_add(time.clock.resolution)));
+    let end = end.transpose().context("--to")?;
+    let start = arguments.from.as_ref().map(resolve_time).transpose().context("--from")?;
+    let start = start.unwrap_or(end.unwrap_or(now) / SECOND * SECOND - DEFAULT_DURATION);
+    let mut log = read_audit_log(configuration, start..end.unwrap_or(Time::MAX));
+    log.entries.retain(|entry| arguments.key.as_ref().is_none_or(|key| *key == entry.key));
+    if arguments.json {
+        let entries = Vec::from_iter(log.entries.iter().map(|entry| create_json_entry(configuration, entry)));
+        let (from, is_complete, errors) = (format_timestamp(start), log.is_complete, &log.failures);
+        print_line(
+            &json!({ "from": from, "is_complete": is_complete, "entries": entries, "errors": errors }).to_string(),
+        );
+    } else {
+        let create_row = |entry: &AuditEntry| {
+            vec![
+                format_time(entry.time - entry.time % SECOND, zone),
+                if entry.key.is_empty() { "(file)".into() } else { entry.key.clone() },
+                if entry.loops.is_empty() { "-".into() } else { describe_loops(configuration, &entry.loops) },
+                entry.action.clone(),
+                describe_result(entry),
+            ]
+        };
+        print_table(&["TIME", "KEY", "LOOPS", "ACTION", "RESULT"], log.entries.iter().map(create_row));
+        print_line(&format!("{} entries since {}.", log.entries.len(), format_time(start, zone)));
+        if !log.failures.is_empty() {
+            let consequence = if log.is_complete { "the others suffice" } else { "entries may be missing" };
+            print_failure(&format!("Not every replica's log can be read; {consequence}."), &log.failures);
+        }
+    }
+    Ok(if log.is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
