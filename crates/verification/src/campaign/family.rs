@@ -53,6 +53,9 @@ pub enum Family {
     Changes,
     /// The same changes during outages, beside a liar and while sensor and actuator nodes stop or lose their disks.
     ChangesInOutage,
+    /// Any faults of one of two sensor nodes and of one of two actuator nodes, and later of the others, beside one faulty
+    /// replica. No deadline may be missed.
+    DevicePairs,
 }
 
 impl Family {
@@ -68,7 +71,7 @@ impl Family {
                 | ExcessInput
                 | BudgetFlood
                 | SelectiveLiar
-                | LargestShard
+                | LargestShard | DevicePairs
         )
     }
 }

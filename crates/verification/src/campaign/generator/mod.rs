@@ -37,6 +37,7 @@ struct Generator {
     random: Random,
     loop_count: usize,
     device_count: usize,
+    has_device_pairs: bool,
     reliable_loops: Vec<LoopId>,
     worker_count: usize,
     sensor_delay_us: i64,
@@ -82,6 +83,7 @@ impl Case {
             Family::ShiftedRestarts => generator.add_shifted_restarts(),
             Family::SeveralDevices => generator.add_several_devices(),
             Family::SensorDelay => generator.add_sensor_delay(),
+            Family::DevicePairs => generator.add_pair_faults(),
             Family::Stalls => generator.add_stalls(),
             Family::Changes => generator.add_changes_within_limit(),
             Family::ChangesInOutage => generator.add_changes_past_limit(),
@@ -125,6 +127,7 @@ impl Generator {
             random,
             loop_count,
             device_count: 1,
+            has_device_pairs: family == Family::DevicePairs,
             reliable_loops: Vec::new(),
             worker_count,
             sensor_delay_us: 0,
@@ -240,7 +243,11 @@ impl Generator {
             ("fault", format_tables(&self.faults)),
         ];
         let ride_through = random.draw_chance(33).then(|| ("ride_through", "{}".into()));
-        keys.into_iter().chain(ride_through).map(|(key, value)| format!("{key} = {value}\n")).collect()
+        let other_keys = match self.has_device_pairs {
+            true => Vec::from(["sensor_node_count", "actuator_node_count"].map(|key| (key, "2".into()))),
+            false => Vec::from_iter(ride_through),
+        };
+        keys.into_iter().chain(other_keys).map(|(key, value)| format!("{key} = {value}\n")).collect()
     }
 }
 

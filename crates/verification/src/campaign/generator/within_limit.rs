@@ -46,6 +46,26 @@ impl Generator {
         }
     }
 
+    pub(super) fn add_pair_faults(&mut self) {
+        let first_numbers = [(); 2].map(|()| self.random.draw_index(2));
+        let mut start = 0;
+        for turn in 0..2 {
+            for (role, number) in ["sensor", "actuator"].into_iter().zip(first_numbers) {
+                let node = &format!("'{role}{}'", (number + turn) % 2);
+                for _ in 0..=self.random.draw_index(3) {
+                    self.add_fault(start..start + 30, |random| match random.draw_index(6) {
+                        0 | 1 => draw_stop(random, node),
+                        2 => draw_clock_step(random, node),
+                        3 => format!("{}, to = [{node}], from = [{}]", draw_impairment(random), draw_replica_list(random)),
+                        _ => format!("{}, {} = [{node}]", draw_impairment(random), random.draw_item(&["from", "to"])),
+                    });
+                }
+            }
+            self.add_faulty_replica(start..start + 30);
+            start = self.end_period + HANDOVER_PERIODS;
+        }
+    }
+
     pub(super) fn add_budget_flood(&mut self) {
         let [flooder, next, ..] = &self.draw_replicas().map(format_replica);
         for _ in 0..=self.random.draw_index(2) {
