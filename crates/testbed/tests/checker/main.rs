@@ -5,6 +5,7 @@ mod clean_runs;
 mod clocks;
 mod commands;
 mod conditions;
+mod device_pairs;
 mod early_votes;
 mod export;
 mod faulty_replica;

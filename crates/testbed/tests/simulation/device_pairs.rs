@@ -136,3 +136,18 @@ fn a_scenario_refuses_what_a_pair_cannot_do() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+/// From the fifth miss on the feedback is invalid, as it is while a single actuator node is silent.
+#[test]
+fn after_misses_beside_a_dead_actuator_node_the_power_resumes_no_faster_than_after_a_silent_one() {
+    let keys = "controller = 'inverter'; duration_ms = 2700; command = [{ values = [1000, 0, 1] }]";
+    let get_resumed_power = |run: Run| run.get_setpoints(0).range(1000..).next().unwrap().1[0];
+    for (duration_ms, single_kind) in [(4.0, "cut_to"), (20.0, "pause"), (100.0, "pause"), (600.0, "pause")] {
+        let [single_fault, cut] =
+            [single_kind, "cut_to"].map(|kind| format_outage(kind, "actuator0", 2000.0, duration_ms));
+        let single_kw = get_resumed_power(Run::simulate(keys, &[single_fault]));
+        let faults = [&cut, "kind = 'crash', node = 'actuator1'"];
+        let paired_kw = get_resumed_power(Run::simulate(&format!("{keys}; actuator_node_count = 2"), &faults));
+        assert!(paired_kw < single_kw + 10.0, "duration_ms={duration_ms}: {paired_kw} kW, and {single_kw} kW alone");
+    }
+}

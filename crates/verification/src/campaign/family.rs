@@ -71,7 +71,8 @@ impl Family {
                 | ExcessInput
                 | BudgetFlood
                 | SelectiveLiar
-                | LargestShard | DevicePairs
+                | LargestShard
+                | DevicePairs
         )
     }
 }

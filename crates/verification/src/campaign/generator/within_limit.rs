@@ -56,7 +56,11 @@ impl Generator {
                     self.add_fault(start..start + 30, |random| match random.draw_index(6) {
                         0 | 1 => draw_stop(random, node),
                         2 => draw_clock_step(random, node),
-                        3 => format!("{}, to = [{node}], from = [{}]", draw_impairment(random), draw_replica_list(random)),
+                        3 => format!(
+                            "{}, to = [{node}], from = [{}]",
+                            draw_impairment(random),
+                            draw_replica_list(random)
+                        ),
                         _ => format!("{}, {} = [{node}]", draw_impairment(random), random.draw_item(&["from", "to"])),
                     });
                 }

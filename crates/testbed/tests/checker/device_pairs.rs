@@ -1,0 +1,56 @@
+//! The checks of a loop with two sensor nodes and two actuator nodes fail on planted violations.
+
+use crate::fixture::{Trace, flip_bit, format_scenario};
+use quorumloop_analysis::report::Check::*;
+use quorumloop_engine::Record;
+use quorumloop_wire::NodeId;
+
+const PERIOD: i64 = 20;
+const SECOND_SENSOR_NODE: NodeId = 6;
+const SECOND_ACTUATOR_NODE: NodeId = 7;
+
+/// The setpoints change in every period, because they ramp towards the command.
+fn simulate_pairs(faults: &[&str]) -> Trace {
+    let keys = "sensor_node_count = 2\nactuator_node_count = 2\ncommand = [{ values = [1000, 0, 1] }]";
+    let trace = Trace::simulate_text(&(format_scenario(100, 1, faults) + keys));
+    trace.expect_clean();
+    trace
+}
+
+#[test]
+fn two_values_for_one_period_are_a_violation() {
+    let trace = simulate_pairs(&[]).edit_records(|origin, record| match record {
+        Record::Applied { setpoints, .. } if (origin.node, origin.period) == (SECOND_ACTUATOR_NODE, PERIOD) => {
+            *setpoints = flip_bit(setpoints, 0)
+        }
+        _ => {}
+    });
+    let violations = trace.create_report().violations;
+    assert!(violations.iter().any(|it| it.detail.contains("two different setpoints")), "{violations:?}");
+}
+
+#[test]
+fn a_stopped_actuator_node_explains_no_miss_of_the_other() {
+    for fault in ["kind = 'crash', node = 'actuator0'", "kind = 'link', to = ['actuator0'], loss = 1.0"] {
+        let trace = simulate_pairs(&[fault]).ignore_feedback();
+        let is_application = |record: &Record| matches!(record, Record::Applied { .. });
+        let report =
+            trace.remove_records(|origin, record| origin.period == PERIOD && is_application(record)).create_report();
+        assert!(report.violations.iter().any(|violation| violation.check == UnexplainedMiss), "{report}");
+    }
+}
+
+#[test]
+fn outdated_feedback_of_the_second_sensor_node_is_a_violation() {
+    let mut readings = std::collections::HashMap::new();
+    let trace = simulate_pairs(&[]).edit_records(|origin, record| match record {
+        Record::Frame { sample, .. } if origin.period == PERIOD => {
+            readings.insert(sample.source, &*sample.values.to_vec().leak());
+        }
+        Record::Frame { sample, .. } if (origin.node, origin.period) == (SECOND_SENSOR_NODE, 2 * PERIOD) => {
+            sample.values = readings[&sample.source]
+        }
+        _ => {}
+    });
+    trace.expect_violations(&[StaleFeedback]);
+}
