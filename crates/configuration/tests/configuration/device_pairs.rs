@@ -54,7 +54,11 @@ fn what_a_pair_cannot_do_is_refused_with_the_reason() {
     let (second_site, sensor, actuator) = ("[[site]]\nname = \"site1\"", get_table("sensor1"), get_table("actuator1"));
     let third_actuator = actuator.replace("[site.actuator]", "[[site.actuator]]");
     for (old, new, expected) in [
-        (second_site, format!("[[site.sunspec]]\n{second_site}"), "SunSpec equipment cannot arbitrate"),
+        (
+            second_site,
+            format!("[[site.sunspec]]\nsetpoints.a = 1\n{second_site}"),
+            "SunSpec equipment cannot arbitrate",
+        ),
         (second_site, format!("{third_actuator}\n{second_site}"), "the number of actuators of site site0 is 3"),
         ("\n[[replica]]", "\n[ride_through]\n[[replica]]".into(), "cannot share the latch"),
         ("name = \"actuator2\"", "nam = \"actuator2\"".into(), "unknown field `nam`"),
