@@ -38,6 +38,8 @@ mod health;
 mod hosts;
 #[path = "deployment/incidents.rs"]
 mod incidents;
+#[path = "deployment/live_changes.rs"]
+mod live_changes;
 #[path = "deployment/logs.rs"]
 mod logs;
 #[cfg(target_arch = "x86_64")]

@@ -1,10 +1,13 @@
-//! The commands `apply` and `restore`.
+//! The commands `apply`, `restore` and `create-key`.
 
 use super::deployment::ConfigurationArguments;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions, apply_file};
+use quorumloop_configuration::create_node_key;
+use quorumloop_configuration::keys::format_public_key;
 use quorumloop_controller::{Registry, Retention};
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -26,6 +29,12 @@ pub struct ApplyArguments {
     /// Remove the loops that the file no longer has, with their commands and trips
     #[arg(long)]
     allow_removal: bool,
+    /// Let the nodes that cannot take the change while they run stop and start again by themselves
+    #[arg(long)]
+    allow_restart: bool,
+    /// Only store the file on the nodes; each runs it from its next start, or after an `apply` without this option
+    #[arg(long, conflicts_with = "allow_restart")]
+    defer: bool,
     /// Keep the state of a loop that has another name in the file; repeat for more loops
     #[arg(long, value_name = "SITE/OLD=NEW", value_parser = parse_rename)]
     rename: Vec<(String, String)>,
@@ -59,6 +68,24 @@ pub struct RestoreArguments {
     apply: ApplyArguments,
 }
 
+#[derive(Args)]
+pub struct CreateKeyArguments {
+    /// The node's name; the key becomes keys/NAME.key beside the configuration file
+    name: String,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+}
+
+pub fn create_key(CreateKeyArguments { name, configuration }: CreateKeyArguments) -> Result<ExitCode> {
+    let (path, public_key) = create_node_key(&configuration.path, &name)?;
+    let (path, public_key) = (path.display(), format_public_key(&public_key));
+    writeln!(
+        stdout(),
+        "# {path} has the secret key. Put this line into the table of {name}.\npublic_key = \"{public_key}\""
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
 fn parse_rename(text: &str) -> Result<(String, String)> {
     let (former_name, name) = text.rsplit_once('=').context("expected SITE/OLD=NEW")?;
     Ok((former_name.into(), name.into()))
@@ -87,11 +114,13 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         },
         is_dry_run: arguments.dry_run,
         allows_removal: arguments.allow_removal,
+        allows_restart: arguments.allow_restart || backup_directory.is_some(),
+        defers_activation: arguments.defer,
         supersedes: arguments.supersede,
         base_path: arguments.from,
         backup_directory,
         key_path: arguments.key_file,
     };
-    let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut std::io::stdout())?;
+    let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut stdout())?;
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

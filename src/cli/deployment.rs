@@ -1,21 +1,22 @@
 //! The commands `init`, `replica`, `sensor` and `actuator`.
 
 use crate::Devices;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use quorumloop_configuration::init::{self, DeploymentParameters};
 use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_secret_key};
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::Registry;
-use quorumloop_daemon::log::start_node_log;
+use quorumloop_daemon::log::{flush_log, start_node_log};
 use quorumloop_daemon::{Daemon, DaemonOptions, DeviceSettingsError, StartCancelled, TransientError};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_iec61850 as iec61850;
 use quorumloop_sunspec as sunspec;
 use quorumloop_wire::SecretKey;
 use std::io::{Write, stderr};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
 #[derive(Args)]
 pub struct ConfigurationArguments {
@@ -199,13 +200,24 @@ impl NodeArguments {
         let Self { name, configuration, key_file, data_directory } = self;
         let options =
             DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };
-        match Daemon::open(&options, kind, registry) {
-            Err(error) if error.is::<StartCancelled>() => tracing::info!("{error}"),
-            result => run(result?).map_err(|error| match error.is::<DeviceSettingsError>() {
-                true => error,
-                false => TransientError(error).into(),
-            })?,
+        // After an upgrade, this path has the new program and `/proc/self/exe` the former one.
+        let program_path = std::env::current_exe().unwrap_or_else(|_| "/proc/self/exe".into());
+        let daemon = match Daemon::open(&options, kind, registry) {
+            Err(error) if error.is::<StartCancelled>() => {
+                tracing::info!("{error}");
+                return Ok(ExitCode::SUCCESS);
+            }
+            result => result?,
+        };
+        let is_restart_requested = daemon.create_restart_reader();
+        let result = run(daemon);
+        if is_restart_requested() {
+            result.err().into_iter().for_each(|error| tracing::error!("{error:#}"));
+            flush_log();
+            let error = Command::new(&program_path).args(std::env::args_os().skip(1)).exec();
+            bail!(TransientError(anyhow!("cannot execute {}: {error}", program_path.display())));
         }
+        result.map_err(|error| if error.is::<DeviceSettingsError>() { error } else { TransientError(error).into() })?;
         Ok(ExitCode::SUCCESS)
     }
 }

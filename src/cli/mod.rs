@@ -107,6 +107,8 @@ enum Command {
     Backup(backup::BackupArguments),
     /// Give every loop its state from a backup, and an operator's trip
     Restore(apply::RestoreArguments),
+    /// Create the key of a new node, and print the line for its table in the configuration
+    CreateKey(apply::CreateKeyArguments),
     /// Give a node a new key and address in the configuration, to replace its host
     Replace(operations::ReplaceArguments),
     /// Make every node save the recent past that it keeps in memory; exit with 1 if one does not
@@ -153,6 +155,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Apply(arguments) => apply::apply_configuration(arguments, registry),
         Command::Backup(arguments) => backup::run_backup(arguments, registry),
         Command::Restore(arguments) => apply::restore_backup(arguments, registry),
+        Command::CreateKey(arguments) => apply::create_key(arguments),
         Command::Replace(arguments) => operations::replace_host(arguments, registry),
         Command::SaveRecording(arguments) => incidents::save_recordings(arguments, registry),
         Command::Merge(arguments) => operations::merge_directory(arguments, registry),

@@ -5,19 +5,22 @@ use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 
-const HOST_FILE: &str = "installed.toml";
+pub const HOST_FILE: &str = "installed.toml";
 
 impl Site {
     /// Returns running nodes. `quorumloop.toml` is only the operator's copy.
-    fn install_hosts(loop_count: usize) -> Self {
-        let mut site = Self::new(loop_count);
-        fs::copy(site.get_path("quorumloop.toml"), site.get_path(HOST_FILE)).unwrap();
-        site.start_hosts(&NODE_NAMES);
-        site.wait_for_recovery();
-        site
+    pub fn install_hosts(loop_count: usize) -> Self {
+        Self::new(loop_count).start_installed_hosts()
     }
 
-    fn start_hosts(&mut self, names: &[&'static str]) {
+    pub fn start_installed_hosts(mut self) -> Self {
+        fs::copy(self.get_path("quorumloop.toml"), self.get_path(HOST_FILE)).unwrap();
+        self.start_hosts(&NODE_NAMES);
+        self.wait_for_recovery();
+        self
+    }
+
+    pub fn start_hosts(&mut self, names: &[&'static str]) {
         for &name in names {
             let arguments = format!("{} {name} --config {HOST_FILE}", name.trim_end_matches(char::is_numeric));
             let log = fs::File::create(self.get_path(&format!("{name}.log"))).unwrap();
@@ -26,18 +29,18 @@ impl Site {
         names.iter().for_each(|name| self.wait_for_log(name, "is running"));
     }
 
-    fn restart_hosts(&mut self) {
+    pub fn restart_hosts(&mut self) {
         self.stop_all_nodes(Signal::TERM);
         self.start_hosts(&NODE_NAMES);
     }
 
-    fn command_loop(&self, loop_name: &str, power_kw: u32, mode: u32) {
+    pub fn command_loop(&self, loop_name: &str, power_kw: u32, mode: u32) {
         let values = format!("active_power_kw={power_kw} reactive_power_kvar=0 mode={mode}");
         self.run_command(&format!("dispatch --loop {loop_name} --delay-ms 1000 {values}"), 0);
     }
 
     /// Waits until the replicas agree on the command of each loop, and returns its power and its mode.
-    fn fetch_loop_commands<const COUNT: usize>(&self, loop_names: [&str; COUNT]) -> [Option<[f64; 2]>; COUNT] {
+    pub fn fetch_loop_commands<const COUNT: usize>(&self, loop_names: [&str; COUNT]) -> [Option<[f64; 2]>; COUNT] {
         let mut groups = Vec::new();
         wait_until("the commands are known", || {
             groups = serde_json::from_value::<Vec<Value>>(self.fetch_commands()).unwrap();
@@ -51,7 +54,7 @@ impl Site {
     }
 
     /// Returns the active power that the actuator node applies.
-    fn scrape_power_kw(&self, loop_name: &str) -> Option<f64> {
+    pub fn scrape_power_kw(&self, loop_name: &str) -> Option<f64> {
         let (metrics, label) = (self.scrape_metrics(6), format!("loop=\"{loop_name}\""));
         let is_power = |line: &&str| line.starts_with("quorumloop_setpoint{") && line.contains("\"active_power\"");
         metrics.lines().filter(is_power).find(|line| line.contains(&label))?.rsplit(' ').next()?.parse().ok()
@@ -138,7 +141,7 @@ fn a_trip_between_apply_and_the_restart_outlasts_a_controller_that_keeps_nothing
     site.command_loop("site0/0,site0/1", 1500, 1);
     site.edit_configuration("controller = \"inverter\"", "controller = 'droop-50hz'");
     assert!(site.run_command("apply", 2).contains("the stored state cannot be converted"));
-    site.run_command("apply --keep nothing", 0);
+    site.run_command("apply --defer --keep nothing", 0);
     assert!(site.run_command("trip --loop site0/0", 0).contains("Using generation 0"));
     site.restart_hosts();
     assert_eq!(site.fetch_loop_commands(["site0/1"]), [None]);
@@ -169,7 +172,7 @@ fn a_second_apply_reaches_the_node_that_the_first_has_missed() {
 fn replicas_of_two_generations_run_the_shard_that_both_have() {
     let mut site = Site::install_hosts(1);
     site.edit_configuration("loop_count = 1", "loop_count = 2");
-    site.run_command("apply", 0);
+    site.run_command("apply --defer", 0);
     for name in ["replica0", "replica1"] {
         site.stop_node(name, Signal::TERM);
         site.start_hosts(&[name]);
@@ -222,7 +225,7 @@ fn a_new_member_waits_until_every_remaining_one_has_left_the_former_member() {
     site.run_command(&format!("replace replica0 --address {}.7", site.subnet), 0);
     fs::rename(site.get_path("keys/replica0.key"), site.get_path("keys/replica4.key")).unwrap();
     site.edit_configuration("\"replica0\"", "\"replica4\"");
-    let output = site.run_command("apply", 0);
+    let output = site.run_command("apply --defer", 0);
     assert!(output.contains("replace replica0 with replica4") && output.contains("replica4 is new"), "{output}");
     for name in ["replica1", "replica2", "sensor0", "actuator0"] {
         site.stop_node(name, Signal::TERM);
@@ -251,7 +254,7 @@ fn apply_refuses_a_library_that_a_host_lacks() {
     fs::rename(path("libsecond.so"), path("workstation/libsecond.so")).unwrap();
     let text = fs::read_to_string(path("quorumloop.toml")).unwrap().replace("libfirst", "libsecond");
     fs::write(path("workstation/quorumloop.toml"), text).unwrap();
-    let arguments = "apply --config workstation/quorumloop.toml --key-file keys/operator.key --keep everything";
+    let arguments = "apply --config workstation/quorumloop.toml --key-file keys/operator.key --keep everything --defer";
     assert!(site.run_command(arguments, 2).contains("install the controller_library on the host of"));
     fs::copy(path("workstation/libsecond.so"), path("libsecond.so")).unwrap();
     site.run_command(arguments, 0);

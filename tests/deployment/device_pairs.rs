@@ -141,7 +141,7 @@ fn apply_adds_a_second_sensor_and_actuator_node() {
             .unwrap();
     }
     fs::write(site.get_path("quorumloop.toml"), text).unwrap();
-    let plan = String::from_utf8(site.create_command("apply").output().unwrap().stdout).unwrap();
+    let plan = String::from_utf8(site.create_command("apply --defer").output().unwrap().stdout).unwrap();
     assert!(plan.contains("Generation 1") && plan.contains("sensor1") && plan.contains("actuator1"), "{plan}");
 
     site.stop_all_nodes(Signal::TERM);

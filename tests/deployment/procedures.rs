@@ -137,7 +137,7 @@ impl Deployment {
     /// Applies `edit` while the nodes run, and restarts them. A command between the two must stay in force.
     fn apply_edit(&mut self, signal: Signal, options: &str, edit: impl FnOnce(&mut Table)) {
         self.edit_settings(edit);
-        self.site.run_command(format!("apply {options}").trim_end(), 0);
+        self.site.run_command(format!("apply --defer {options}").trim_end(), 0);
         self.dispatch_commands();
         self.site.stop_all_nodes(signal);
         self.start_nodes();

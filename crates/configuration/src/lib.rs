@@ -28,4 +28,4 @@ pub use configuration::{
     TripCondition, layout, plan, read_text, settings, stored,
 };
 pub use operator_tables::{add_operator, remove_operator};
-pub use replacement::replace_node;
+pub use replacement::{create_node_key, replace_node};

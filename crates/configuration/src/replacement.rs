@@ -1,13 +1,14 @@
-//! Gives a node a new key, and optionally a new address, when its host is replaced.
+//! Creates the key of a new node, or of a node whose host is replaced.
 
 use crate::address::split_address;
+use crate::configuration::is_valid_name;
 use crate::keys::{draw_secret_key, format_public_key, get_key_path, write_key_file};
 use crate::{Address, Configuration};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorumloop_node::{replace_contents, sync_parent_directory};
 use quorumloop_wire::PublicKey;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use toml_edit::{DocumentMut, Item, Value};
 
 /// Replaces the string and keeps the comment after it.
@@ -39,6 +40,17 @@ fn find_node_table<'a>(document: &'a mut DocumentMut, name: &str) -> Option<&'a 
         Some(index) => &mut site["sensor"][index],
         None => &mut site["actuator"],
     })
+}
+
+/// Writes the key of the node `name` beside the configuration file `path`, which need not have that node yet. Returns the
+/// key's path and its public part. An existing key is an error.
+pub fn create_node_key(path: &Path, name: &str) -> Result<(PathBuf, PublicKey)> {
+    ensure!(is_valid_name(name), "the node name {name:?} must be 1 to 64 letters, digits, - or _");
+    fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (key_path, secret_key) = (get_key_path(&path.with_file_name(""), name), draw_secret_key()?);
+    write_key_file(&key_path, &secret_key)?;
+    sync_parent_directory(&key_path).with_context(|| format!("cannot write {}", key_path.display()))?;
+    Ok((key_path, secret_key.derive_public_key()))
 }
 
 /// Edits the configuration file, and returns the path of the new key. An old key there is renamed, not overwritten.

@@ -154,7 +154,7 @@ impl Sites {
                 Some((loop_id, LoopName::new(site_id, shard.renamed_loops.get(&loop_id).map_or(name, String::as_str))))
             })
         };
-        shards.flat_map(list_names).collect()
+        Self::from_iter(shards.flat_map(list_names)).with_restore_id(self.restore_id)
     }
 
     /// By loop id; 0 in a gap.

@@ -3,7 +3,7 @@
 use crate::lane::Lane;
 use crate::link::Sender;
 use crate::{Host, Node, Shard, Work};
-use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, OutputStatement, Time};
+use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, OutputStatement, Time};
 
 /// Empties `batch`, whose statements must be in loop order. `buffer` must be empty, and is left so.
 pub fn send_outputs<State>(
@@ -15,6 +15,9 @@ pub fn send_outputs<State>(
     sender: &mut Sender,
     host: &mut dyn Host,
 ) {
+    if !remove_masked_outputs(node, &lane.shard, batch) {
+        return;
+    }
     let get_recipient = |statement: &[u8]| get_device_index(&lane.shard, statement);
     batch.sign_groups(kind, &node.keyring, buffer, get_recipient, |device_index, signature_count, buffer| {
         (0..signature_count).for_each(|_| host.note_work(Work::Sign));
@@ -31,6 +34,9 @@ pub fn prepare_outputs(
     buffer: &mut DatagramBuffer,
     host: &mut dyn Host,
 ) {
+    if !remove_masked_outputs(node, shard, batch) {
+        return;
+    }
     let get_recipient = |statement: &[u8]| get_device_index(shard, statement);
     batch.sign_groups(Kind::Outputs, &node.keyring, buffer, get_recipient, |_, signature_count, buffer| {
         (0..signature_count).for_each(|_| host.note_work(Work::Sign));
@@ -38,9 +44,23 @@ pub fn prepare_outputs(
     });
 }
 
+fn get_loop_id(statement: &[u8]) -> LoopId {
+    OutputStatement::parse(statement).expect("this node encoded it").loop_id
+}
+
+/// An actuator node that has missed a removal must not drive equipment that takes no trip. Returns false if no output remains.
+#[inline]
+fn remove_masked_outputs(node: &Node, shard: &Shard, batch: &mut BatchBuilder) -> bool {
+    let masked_loops = &node.cluster.get_shard(shard.id).masked_loops;
+    if !masked_loops.is_empty() {
+        batch.retain_statements(|statement| !masked_loops.contains(&get_loop_id(statement)));
+    }
+    !batch.is_empty()
+}
+
 fn get_device_index(shard: &Shard, statement: &[u8]) -> usize {
     match shard.devices.len() {
         1 => 0,
-        _ => shard.get_device_index(OutputStatement::parse(statement).expect("this node encoded it").loop_id),
+        _ => shard.get_device_index(get_loop_id(statement)),
     }
 }

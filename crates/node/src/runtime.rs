@@ -72,7 +72,7 @@ pub struct Scheduling {
 /// Running threads. Dropping it stops and joins them.
 pub struct Runtime {
     /// Of the first node.
-    host: CurrentHost,
+    pub(crate) host: CurrentHost,
     /// By thread.
     replacements: Vec<Arc<Replacement>>,
     polling: Polling,

@@ -4,8 +4,8 @@ use crate::saved_periods::PeriodWriter;
 use crate::saving::{SavedData, WriteRequest};
 use crate::system::heap::reserve_whole_heaps;
 use crate::{
-    CheckpointFile, Network, NetworkError, RecordRings, Runtime, SavedPeriods, Scheduling, StorageError, StoredState,
-    SystemHost, draw_random_bytes, load_stored_state, set_idle_policy,
+    CheckpointFile, CurrentHost, Network, NetworkError, RecordRings, Runtime, SavedPeriods, Scheduling, StorageError,
+    StoredState, SystemHost, draw_random_bytes, load_stored_state, set_idle_policy,
 };
 use quorumloop_engine::{Cluster, ClusterError, Node, Worker};
 use quorumloop_migration::ReleaseContext;
@@ -45,6 +45,8 @@ pub struct NodeSettings<'a> {
 /// A node that has its keys, sockets and checkpoints, but no threads yet.
 pub struct OpenNode {
     pub host: SystemHost,
+    /// Follows the changes of the [`Runtime`] that [`Self::start_threads`] returns.
+    pub current_host: CurrentHost,
     /// Empty unless the node is a replica.
     pub stored: StoredState,
     /// Once the workers have started, all other work gets the idle policy. That suits only a test run on shared cores,
@@ -99,7 +101,8 @@ impl OpenNode {
                 .map_err(|cause| StartupError::Storage { path: checkpoint_path, cause })?;
         }
         let period_writer = PeriodWriter::new(periods_path, cluster.id);
-        Ok(Self { host: SystemHost::new(&node, network, rings)?, stored, has_idle_background: false, period_writer })
+        let host = SystemHost::new(&node, network, rings)?;
+        Ok(Self { current_host: CurrentHost::new(&host), host, stored, has_idle_background: false, period_writer })
     }
 
     /// `prepare_write` runs before each write of the checkpoints or periods, so that the testbed can delay or fail it.
@@ -112,6 +115,7 @@ impl OpenNode {
         report_disk: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<Runtime> {
         let mut runtime = Runtime::start_workers(&self.host, workers, scheduling)?;
+        runtime.host = self.current_host;
         self.has_idle_background.then(set_idle_policy).transpose()?;
         let (StoredState { file, needs_write, timelines, mut writer, .. }, mut period_writer) =
             (self.stored, self.period_writer);

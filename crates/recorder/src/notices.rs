@@ -179,7 +179,7 @@ impl NoticeExchange {
             (state.configuration.clone(), state.recorder.clone(), state.clock.clone())
         };
         let shift_s = notice.signer.map_or(0, |signer| clock.get_shared_shift_s(signer));
-        notice.verify_notice(&configuration, clock.0.get_id(), clock.read_time_s() + shift_s)?;
+        notice.verify_notice(&configuration, clock.get_node().get_id(), clock.read_time_s() + shift_s)?;
         notice.trigger.time_s -= shift_s;
         match notice.signer.map(|signer| configuration.get_node(signer)) {
             Some(signer) if signer.kind == NodeKind::Replica => {
@@ -209,7 +209,7 @@ impl NoticeExchange {
 }
 
 fn send_notices(state: &Weak<Mutex<State>>, clock: &RecordingClock) {
-    let (keyring, mut queue) = (&clock.0.keyring, NoticeQueue::default());
+    let (keyring, mut queue) = (&clock.get_node().keyring.clone(), NoticeQueue::default());
     while let Some(exchange) = state.upgrade().map(NoticeExchange) {
         let configuration = exchange.lock_state().configuration.clone();
         let announcements = std::mem::take(&mut exchange.lock_state().announcements);

@@ -37,6 +37,8 @@ pub struct Trigger {
 struct LoopState {
     consecutive_miss_count: Option<i64>,
     is_tripped: Option<bool>,
+    /// The node has got it while running.
+    is_added: bool,
 }
 
 pub struct TriggerDetector {
@@ -71,7 +73,7 @@ impl TriggerDetector {
     /// Call it before the first block of a loop that `configuration` adds.
     pub fn replace_configuration(&mut self, configuration: &Configuration) {
         let Self { cluster, trip_condition, loops, .. } = Self::new(configuration);
-        self.loops.resize(self.loops.len().max(loops.len()), LoopState::default());
+        self.loops.resize(self.loops.len().max(loops.len()), LoopState { is_added: true, ..LoopState::default() });
         (self.cluster, self.trip_condition) = (cluster, trip_condition);
     }
 
@@ -83,7 +85,8 @@ impl TriggerDetector {
                 Item::Applications(run) => {
                     for ApplicationRow { loop_id, setpoints, .. } in run {
                         let miss_count = self.loops[loop_id as usize].consecutive_miss_count.replace(0);
-                        if miss_count.map_or(has_start_ended, |count| count >= OUTAGE_MISS_COUNT) {
+                        let is_late = has_start_ended && !self.loops[loop_id as usize].is_added;
+                        if miss_count.map_or(is_late, |count| count >= OUTAGE_MISS_COUNT) {
                             self.note_event(Severity::Major, loop_id, "resumed after an outage");
                         }
                         self.note_setpoints(loop_id, setpoints);
@@ -137,6 +140,9 @@ impl TriggerDetector {
     }
 
     fn note_event(&mut self, severity: Severity, loop_id: LoopId, description: &'static str) {
+        if !self.cluster.has_loop(loop_id) {
+            return;
+        }
         self.event_loops.insert(loop_id);
         if self.event.is_none_or(|(previous_severity, ..)| severity > previous_severity) {
             self.event = Some((severity, loop_id, description));

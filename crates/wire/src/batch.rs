@@ -261,6 +261,19 @@ impl BatchBuilder {
         self.statement_count += 1;
     }
 
+    /// Removes the statements for which `is_kept` is false.
+    pub fn retain_statements(&mut self, is_kept: impl Fn(&[u8]) -> bool) {
+        let (size, mut kept_count) = (self.statements.len() / self.statement_count.max(1), 0);
+        for start in (0..self.statement_count).map(|index| index * size) {
+            if is_kept(&self.statements[start..start + size]) {
+                self.statements.copy_within(start..start + size, kept_count * size);
+                kept_count += 1;
+            }
+        }
+        self.statements.truncate(kept_count * size);
+        self.statement_count = kept_count;
+    }
+
     /// Signs each [`BATCH_SIZE_MAX`] statements, appends the datagrams to `output`, and empties the builder, which must
     /// not be empty. Returns the number of signatures that it computed. It reuses its last [`BUILDER_BATCH_COUNT`].
     pub fn sign_batch(&mut self, kind: Kind, keyring: &Keyring, output: &mut DatagramBuffer) -> usize {

@@ -79,7 +79,7 @@ impl LoopClocks {
             shards.retain(|shard| clocks.list_times(shard).len() < QUORUM_SIZE);
             answered_at = answered_at.or((shards.len() < shard_count).then(Instant::now));
         }
-        let delayed_loops = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.loops.clone()));
+        let delayed_loops = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.get_active_loops()));
         Ok((clocks, loops.iter().copied().filter(|loop_id| delayed_loops.contains(loop_id)).collect()))
     }
 

@@ -70,7 +70,7 @@ pub(super) fn group_commands(configuration: &Configuration, reports: &[Option<&N
     let names: Vec<_> = fields.iter().map(|field| field.name.clone()).collect();
     let (mut groups, period_ns) = (BTreeMap::new(), configuration.cluster.settings.timing.period_ns);
     for shard in &configuration.cluster.shards {
-        for loop_id in shard.loops.clone() {
+        for loop_id in shard.get_active_loops() {
             let commands = find_agreed_commands(shard, loop_id, reports, &names, period_ns);
             if commands.is_tripped || !fields.is_empty() {
                 groups.entry(commands.format_identity()).or_insert((Vec::new(), commands)).0.push(loop_id);

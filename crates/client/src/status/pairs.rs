@@ -38,7 +38,7 @@ fn find_partner_fault(shard: &Shard, partner: NodeId, reports: NodeReports) -> O
         links.filter(|link| link.is_heard).count()
     };
     let link_count_max = list_partners(shard, partner).into_iter().flatten().map(count_links).max().unwrap_or(0);
-    if is_actuator && reports.find_controlled_count(shard, partner) != Some(shard.loops.len()) {
+    if is_actuator && reports.find_controlled_count(shard, partner) != Some(shard.count_active_loops(&shard.loops)) {
         Some("does not apply the setpoints of all loops")
     } else if count_links(partner) < link_count_max.max(shard.replicas.len() - 1) {
         Some("is not connected to all replicas")

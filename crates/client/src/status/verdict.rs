@@ -62,14 +62,14 @@ impl NodeReports<'_> {
     /// The others' evidence outlasts a quick restart, which only the replica's own report shows at once.
     pub fn claims_to_vote(self, shard: &Shard, node: NodeId) -> bool {
         let report = self.0[usize::from(node)].and_then(|report| report.shards.get(&shard.id));
-        report.is_some_and(|report| report.signing_loop_count == shard.loops.len())
+        report.is_some_and(|report| report.signing_loop_count == shard.count_active_loops(&shard.loops))
     }
 
     /// No replica can vote on a loop that only the file has.
     fn count_running_loops(self, shard: &Shard, device: &Device) -> usize {
         let report =
             self.0[usize::from(self.select_actuator(shard, device))].and_then(|report| report.shards.get(&shard.id));
-        report.and_then(|report| report.actuated_loop_count).unwrap_or(device.loops.len())
+        report.and_then(|report| report.actuated_loop_count).unwrap_or(shard.count_active_loops(&device.loops))
     }
 
     /// The loops for which no replica has setpoints to sign: 2 replicas report a failed step, and nothing is applied.

@@ -6,17 +6,20 @@ use crate::management::{Handlers, Request};
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use quorumloop_engine::{Node, Shard, hash_state};
-use quorumloop_node::CheckpointFile;
+use quorumloop_engine::{Shard, hash_state};
+use quorumloop_node::{CheckpointFile, CurrentHost};
 use quorumloop_wire::{ClusterId, LoopId, SecretKey, ShardId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop apply 1";
 /// Of a configuration file, in one request. Its hexadecimal form fits the limit of a request.
-pub const UPLOAD_CHUNK_SIZE: usize = 96 << 10;
+const UPLOAD_CHUNK_SIZE: usize = 96 << 10;
+/// The files that a node receives at once.
+const UPLOAD_COUNT_MAX: usize = 4;
 /// Of a configuration file or of certificates, in one response.
 const DOWNLOAD_CHUNK_SIZE: usize = 1 << 20;
 pub const FILE_SIZE_MAX: usize = 64 << 20;
@@ -39,6 +42,12 @@ pub struct GenerationReport {
     pub settled_shards: BTreeMap<ShardId, u32>,
     /// By node name: [`hash_key`] of the key that a replica accepts, reloads included.
     pub key_hashes: BTreeMap<String, u64>,
+    /// `None` from a release that takes a change only at its start.
+    #[serde(default)]
+    pub running_generation: Option<u32>,
+    /// The shards in which the replica has joined every loop.
+    #[serde(default)]
+    pub started_shards: BTreeSet<ShardId>,
 }
 
 /// The response has the node's newest configuration file from `offset`, and is empty at its end.
@@ -55,11 +64,62 @@ impl Request for DownloadRequest {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Bytes(#[serde(with = "hex")] pub Vec<u8>);
 
+/// A part of a configuration file of `size` bytes.
+#[derive(Serialize, Deserialize)]
+pub struct Chunk {
+    file_hash: u64,
+    size: usize,
+    offset: usize,
+    bytes: Bytes,
+}
+
+pub fn split_file(text: &str) -> impl Iterator<Item = Chunk> {
+    let (file_hash, size) = (hash_state(text.as_bytes()), text.len());
+    let chunks = (0..).step_by(UPLOAD_CHUNK_SIZE).zip(text.as_bytes().chunks(UPLOAD_CHUNK_SIZE));
+    chunks.map(move |(offset, bytes)| Chunk { file_hash, size, offset, bytes: Bytes(bytes.into()) })
+}
+
+/// How a running node gets to another generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transition {
+    /// While it runs, or it has that generation already.
+    Live,
+    /// With the cause.
+    Restart(String),
+    /// That generation does not have the node.
+    Stop,
+}
+
+/// What a node's main thread is asked to do with a signed file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeAction {
+    Check,
+    Activate { allows_restart: bool },
+}
+
+/// A replayed one changes nothing, because a node activates only its newest file, and only once.
+#[derive(Serialize, Deserialize)]
+pub enum ChangeOrder {
+    /// The response to the last chunk is the transition that the file would take.
+    Check(Chunk),
+    /// Runs the stored file, whose table has `digest`.
+    Activate { digest: String, allows_restart: bool },
+}
+
+/// Has a [`ChangeOrder`].
+#[derive(Serialize, Deserialize)]
+pub struct SignedChange(pub SignedOrder);
+
+impl Request for SignedChange {
+    const NAME: &'static str = "change";
+    type Response = Option<Transition>;
+}
+
 /// What only the operator may ask for. A replayed order changes nothing, because no older generation is stored.
 #[derive(Serialize, Deserialize)]
 pub enum Order {
-    /// The node stores the file once it has all `size` bytes.
-    Upload { file_hash: u64, size: usize, offset: usize, bytes: Bytes },
+    /// The node stores the file once it has all of it.
+    Upload(Chunk),
     /// Fails unless the file at `path`, relative to the node's configuration file, has `file_hash`.
     CheckLibrary { path: PathBuf, file_hash: u64 },
     /// The response has saved certificates from `first_loop` on, and is empty after the last.
@@ -79,10 +139,18 @@ impl Request for SignedOrder {
 }
 
 impl SignedOrder {
-    pub fn new(order: &Order, cluster_id: &ClusterId, operator_key: &SecretKey) -> Result<Self> {
+    pub fn new(order: &impl Serialize, cluster_id: &ClusterId, operator_key: &SecretKey) -> Result<Self> {
         let json = serde_json::to_string(order)?;
         let sign = SignatureScope { context: SIGNATURE_CONTEXT, cluster_id }.create_signer(operator_key)?;
         Ok(Self { signature: sign(&json), json })
+    }
+
+    fn open_order<T: DeserializeOwned>(&self, configuration: &Mutex<Arc<Configuration>>) -> Result<T> {
+        let configuration = configuration.lock().clone();
+        let scope = SignatureScope { context: SIGNATURE_CONTEXT, cluster_id: &configuration.cluster.id };
+        let verify = scope.create_verifier(&configuration.operator_public_key)?;
+        ensure!(verify(&self.json, &self.signature), "the node has another operator_public_key");
+        Ok(serde_json::from_str(&self.json)?)
     }
 }
 
@@ -102,23 +170,23 @@ pub fn read_certificates(data_directory: &Path, cluster_id: &ClusterId) -> Resul
 pub struct ConfigurationStore {
     data_directory: PathBuf,
     configuration_directory: PathBuf,
-    name: String,
+    cluster_id: ClusterId,
     newest: Mutex<Option<Arc<AppliedFile>>>,
     /// Held from the check of a file until it is on the disk.
     write_lock: Mutex<()>,
-    /// The hash of a file that is being uploaded, and its bytes so far.
-    upload: Mutex<(u64, Vec<u8>)>,
+    /// The hash of each file that is being uploaded, and its bytes so far.
+    uploads: Mutex<VecDeque<(u64, Vec<u8>)>>,
 }
 
 impl ConfigurationStore {
-    pub fn new(configuration: &Configuration, node: &NodeConfiguration, data_directory: &Path) -> Self {
+    pub fn new(configuration: &Configuration, data_directory: &Path) -> Self {
         Self {
             data_directory: data_directory.into(),
             configuration_directory: configuration.get_directory(),
-            name: node.name.clone(),
+            cluster_id: configuration.cluster.id,
             newest: Mutex::default(),
             write_lock: Mutex::default(),
-            upload: Mutex::default(),
+            uploads: Mutex::default(),
         }
     }
 
@@ -139,21 +207,27 @@ impl ConfigurationStore {
         self.newest.lock().clone().context("the node is starting")
     }
 
-    fn receive_chunk(&self, file_hash: u64, size: usize, offset: usize, bytes: &[u8], node: &Node) -> Result<()> {
-        let mut upload = self.upload.lock();
-        if offset == 0 {
-            *upload = (file_hash, Vec::new());
-        }
-        ensure!((upload.0, upload.1.len()) == (file_hash, offset), "another upload has interrupted this one");
+    /// Returns the file once `chunk` completes it.
+    fn receive_chunk(&self, Chunk { file_hash, size, offset, bytes }: Chunk) -> Result<Option<AppliedFile>> {
         ensure!(size <= FILE_SIZE_MAX, "the file has {size} bytes, expected at most {FILE_SIZE_MAX}");
-        upload.1.extend(bytes);
-        if upload.1.len() < size {
-            return Ok(());
+        let mut uploads = self.uploads.lock();
+        let index = uploads.iter().position(|(hash, received)| (*hash, received.len()) == (file_hash, offset));
+        let mut received = index.and_then(|index| uploads.remove(index)).unwrap_or_default().1;
+        ensure!(received.len() == offset, "other uploads have interrupted this one");
+        received.extend(bytes.0);
+        if received.len() < size {
+            uploads.truncate(UPLOAD_COUNT_MAX - 1);
+            uploads.push_front((file_hash, received));
+            return Ok(None);
         }
-        let text = String::from_utf8(std::mem::take(&mut upload.1))?;
-        let file = AppliedFile::parse_text(&text)?.context("the file has no table `applied`")?;
-        ensure!(file.cluster_id == node.cluster.id, "the file has another cluster_id");
-        ensure!(file.plan.node_ids.contains_key(&self.name), "the file has no node {}", self.name);
+        drop(uploads);
+        let file =
+            AppliedFile::parse_text(&String::from_utf8(received)?)?.context("the file has no table `applied`")?;
+        ensure!(file.cluster_id == self.cluster_id, "the file has another cluster_id");
+        Ok(Some(file))
+    }
+
+    fn store_upload(&self, file: AppliedFile) -> Result<()> {
         // A file of the same generation can have later keys than this one, which may be replayed.
         let newest = AppliedFile::read_from_directory(&self.data_directory, &file.cluster_id);
         if newest.is_some_and(|newest| newest.plan == file.plan) {
@@ -161,21 +235,37 @@ impl ConfigurationStore {
         }
         let generation = file.plan.generation;
         self.store_file(file)?;
-        tracing::info!("stored generation {generation} of the configuration, which takes effect at the next start");
+        tracing::info!("stored generation {generation} of the configuration");
         Ok(())
     }
 
-    fn execute_order(&self, order: Order, node: &Node) -> Result<BTreeMap<LoopId, Bytes>> {
+    /// Returns the file that `order` is about, and what to do with it. Returns `None` if the file is not complete yet.
+    fn select_change(&self, order: ChangeOrder) -> Result<Option<(AppliedFile, ChangeAction)>> {
         match order {
-            Order::Upload { file_hash, size, offset, bytes } => {
-                self.receive_chunk(file_hash, size, offset, &bytes.0, node)?
+            ChangeOrder::Check(chunk) => {
+                let Some(file) = self.receive_chunk(chunk)? else { return Ok(None) };
+                let result = self.newest.lock().as_ref().map_or(Ok(()), |newest| file.check_succession(newest));
+                result.context("another `apply` has reached it first")?;
+                Ok(Some((file, ChangeAction::Check)))
             }
+            ChangeOrder::Activate { digest, allows_restart } => {
+                // A node must not run what a restart would take from it.
+                let file = AppliedFile::read_from_directory(&self.data_directory, &self.cluster_id);
+                let file = file.filter(|file| file.table.compute_digest() == digest).context("it has another file")?;
+                Ok(Some((file, ChangeAction::Activate { allows_restart })))
+            }
+        }
+    }
+
+    fn execute_order(&self, order: Order) -> Result<BTreeMap<LoopId, Bytes>> {
+        match order {
+            Order::Upload(chunk) => self.receive_chunk(chunk)?.map_or(Ok(()), |file| self.store_upload(file))?,
             Order::CheckLibrary { path, file_hash } => {
                 let path = self.configuration_directory.join(path);
                 ensure!(hash_file(&path)? == file_hash, "{} differs from the operator's", path.display());
             }
             Order::ReadCertificates { first_loop } => {
-                let certificates = read_certificates(&self.data_directory, &node.cluster.id)?.split_off(&first_loop);
+                let certificates = read_certificates(&self.data_directory, &self.cluster_id)?.split_off(&first_loop);
                 let count = DOWNLOAD_CHUNK_SIZE / certificates.values().map(Vec::len).fold(1, usize::max);
                 return Ok(certificates.into_iter().take(count).map(|(id, bytes)| (id, Bytes(bytes))).collect());
             }
@@ -183,16 +273,20 @@ impl ConfigurationStore {
         Ok(BTreeMap::new())
     }
 
-    /// `configuration` is that of the latest reload.
+    /// `configuration` is the one that the node runs. `execute_change` passes a file to the node's main thread.
     pub fn add_handlers(
         self: Arc<Self>,
         handlers: &mut Handlers,
-        node: &Node,
+        host: CurrentHost,
         configuration: Arc<Mutex<Arc<Configuration>>>,
+        execute_change: impl Fn(AppliedFile, ChangeAction) -> Result<Transition> + Send + Sync + 'static,
     ) {
         super::running::add_running_handler(handlers, configuration.clone());
-        let (store, own_node, current) = (self.clone(), node.clone(), configuration.clone());
+        let (store, current) = (self.clone(), configuration.clone());
         handlers.add_handler(move |GenerationRequest| {
+            let own_node = host.get_host().get_node().clone();
+            let has_started =
+                |shard: &&Shard| shard.get_active_loops().all(|id| own_node.start_conditions.has_started(id));
             let is_settled = |shard: &&Shard| shard.loops.clone().all(|id| own_node.start_conditions.is_settled(id));
             let settled_shards = own_node.get_shards().filter(is_settled).map(|shard| (shard.id, shard.generation));
             let file = store.get_newest_file()?;
@@ -206,6 +300,8 @@ impl ConfigurationStore {
                 digest,
                 settled_shards: settled_shards.collect(),
                 key_hashes: key_hashes.collect(),
+                running_generation: Some(own_node.cluster.generation),
+                started_shards: own_node.get_shards().filter(has_started).map(|shard| shard.id).collect(),
             })
         });
         let store = self.clone();
@@ -213,12 +309,11 @@ impl ConfigurationStore {
             let file = store.get_newest_file()?;
             Ok(Bytes(file.text.bytes().skip(offset).take(DOWNLOAD_CHUNK_SIZE).collect()))
         });
-        let node = node.clone();
-        handlers.add_handler(move |SignedOrder { json, signature }| {
-            let scope = SignatureScope { context: SIGNATURE_CONTEXT, cluster_id: &node.cluster.id };
-            let key = configuration.lock().operator_public_key;
-            ensure!(scope.create_verifier(&key)?(&json, &signature), "the node has another operator_public_key");
-            self.execute_order(serde_json::from_str(&json)?, &node)
+        let (store, current) = (self.clone(), configuration.clone());
+        handlers.add_handler(move |SignedChange(order)| {
+            let change = store.select_change(order.open_order(&current)?)?;
+            change.map(|(file, action)| execute_change(file, action)).transpose()
         });
+        handlers.add_handler(move |order: SignedOrder| self.execute_order(order.open_order(&configuration)?));
     }
 }

@@ -1,7 +1,8 @@
-//! `quorumloop apply`: plans the change that an edit of the file asks for, checks it, signs it and sends it to the nodes.
+//! `quorumloop apply`: plans the change that an edit of the file asks for, checks it, signs it and has the nodes run it.
 //!
-//! The nodes keep running with their former descriptors, so commands and trips up to their stop are in their stored state.
+//! Every node first stores the file, and keeps running. A second order then activates it, so each step can be repeated.
 
+mod activation;
 mod backup;
 mod host_edits;
 mod messages;
@@ -12,7 +13,7 @@ mod survey;
 
 pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{BackupSummary, create_backup};
-pub use messages::{ConfigurationStore, hash_file};
+pub use messages::{ChangeAction, ConfigurationStore, Transition, hash_file};
 
 use crate::configuration::file::RootTable;
 use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_source_hash};
@@ -23,11 +24,12 @@ use crate::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeKind};
+use activation::Activation;
 use anyhow::{Context, Result, bail, ensure};
 use backup::Backup;
-use messages::{Bytes, Order, UPLOAD_CHUNK_SIZE};
+use messages::{Order, split_file};
 use quorumloop_controller::Registry;
-use quorumloop_engine::{LoopName, hash_state};
+use quorumloop_engine::LoopName;
 use quorumloop_node::{describe_conversion_failure, replace_contents};
 use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
@@ -40,6 +42,10 @@ pub struct ApplyOptions {
     pub revision: RevisionOptions,
     pub is_dry_run: bool,
     pub allows_removal: bool,
+    /// Lets the running nodes that cannot take the change while they run stop and start again.
+    pub allows_restart: bool,
+    /// The nodes only store the file, and run it from their next start or the next call without this.
+    pub defers_activation: bool,
     /// Plans from the nodes' generation even if the file is based on another.
     pub supersedes: bool,
     /// A file with the configuration that the nodes have.
@@ -99,7 +105,7 @@ fn remove_applied_renames(options: &RevisionOptions, base: &Plan, source_hash: u
 /// Refuses to give the loops of one site, and so their commands, to a sensor or actuator node of another.
 fn check_device_nodes(base: &Plan, plan: &Plan) -> Result<()> {
     let list_device_nodes = |plan: &Plan| {
-        let sites = plan.list_sites();
+        let sites = plan.list_bound_sites();
         let devices = plan.descriptors.iter().flat_map(|descriptor| &descriptor.shard.devices);
         let devices = devices.filter(|device| device.loops.start < base.next_ids.r#loop);
         let devices = devices.filter_map(|device| Some((device, sites.find_name(device.loops.start)?.site_id)));
@@ -176,16 +182,17 @@ fn check_libraries(table: &RootTable, path: &Path, survey: &Survey, operator_key
 
 fn upload_file(view: &NodeView, text: &str, operator_key: &SecretKey) -> Result<()> {
     ensure!(view.is_running, "it does not answer");
-    let (file_hash, size) = (hash_state(text.as_bytes()), text.len());
-    for (offset, chunk) in (0..).step_by(UPLOAD_CHUNK_SIZE).zip(text.as_bytes().chunks(UPLOAD_CHUNK_SIZE)) {
-        view.send_order(&Order::Upload { file_hash, size, offset, bytes: Bytes(chunk.into()) }, operator_key)?;
-    }
-    Ok(())
+    split_file(text).try_for_each(|chunk| view.send_order(&Order::Upload(chunk), operator_key).map(drop))
 }
 
 /// Returns the result for each of `views`, or `None` if another plan has reached a node before any had `file`. Every
-/// `apply` starts with the same node, which so decides between two of them.
-fn distribute_file(file: &AppliedFile, views: &[&NodeView], operator_key: &SecretKey) -> Option<Vec<Result<()>>> {
+/// `apply` starts with the same node, which so decides between two of them. `stop_removed_nodes` follows that decision.
+fn distribute_file(
+    file: &AppliedFile,
+    views: &[&NodeView],
+    operator_key: &SecretKey,
+    stop_removed_nodes: impl FnOnce(),
+) -> Option<Vec<Result<()>>> {
     let mut results = Vec::new();
     while let Some(view) = views.get(results.len()).filter(|_| !results.last().is_some_and(Result::is_ok)) {
         let result = upload_file(view, &file.text, operator_key);
@@ -198,6 +205,7 @@ fn distribute_file(file: &AppliedFile, views: &[&NodeView], operator_key: &Secre
         }
         results.push(result);
     }
+    stop_removed_nodes();
     let upload = |view: &&NodeView| upload_file(view, &file.text, operator_key);
     let other_results = map_in_parallel(&views[results.len()..], CLIENT_THREAD_COUNT, upload);
     Some(results.into_iter().chain(other_results).collect())
@@ -212,10 +220,6 @@ fn report_distribution(
     output: &mut dyn Write,
 ) -> Result<bool> {
     let (generation, path) = (configuration.plan.generation, configuration.path.display());
-    if !views.iter().any(|view| view.is_running) {
-        writeln!(output, "No node is running. Copy {path} to every host, and start the nodes.")?;
-        return Ok(true);
-    }
     let mut is_complete = true;
     for (view, error) in views.iter().zip(results).filter_map(|(view, result)| Some((view, result.as_ref().err()?))) {
         let name = &view.node.name;
@@ -233,11 +237,10 @@ fn report_distribution(
     }
     let stored_count = results.iter().filter(|result| result.is_ok()).count();
     writeln!(output, "{stored_count} of {} nodes have stored generation {generation}.", views.len())?;
-    writeln!(output, "It takes effect when they restart: stop all nodes, and start them again.")?;
     Ok(is_complete)
 }
 
-/// Writes the plan, starting with `changes`, and its cost.
+/// Writes the plan, starting with `changes`.
 fn report_plan(
     base: &Plan,
     configuration: &Configuration,
@@ -263,20 +266,14 @@ fn report_plan(
             "Without a shard, and not to be started: {idle_names}. A shard changes one member per `apply`."
         )?;
     }
-    let changed_shards = plan.descriptors.iter().filter(|descriptor| descriptor.shard.generation == plan.generation);
-    writeln!(
-        output,
-        "It changes {} of {} shards. A restart of all nodes holds the safe setpoints until about 70 periods after the start.",
-        changed_shards.count(),
-        plan.descriptors.len()
-    )?;
-    if configuration.cluster.program.get_unknown_state_setpoints().is_some() {
-        writeln!(
-            output,
-            "That restart also trips each loop with a command, until its controller reconnects: by default after 300 s for the inverter."
-        )?;
-    }
     Ok(())
+}
+
+/// Returns the file that most replicas have, or else that of `--from`.
+fn find_former_table(replica_texts: &[String], options: &ApplyOptions) -> Option<RootTable> {
+    let count_holders = |text: &&String| replica_texts.iter().filter(|other| other == text).count();
+    let named_text = options.base_path.as_ref().and_then(|path| read_text(path).ok());
+    RootTable::parse_text(replica_texts.iter().max_by_key(count_holders).or(named_text.as_ref())?).ok()
 }
 
 /// Applies the configuration file `path`, and describes each step to `output`. It changes nothing before all checks have
@@ -307,7 +304,10 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     let settled_shards = &survey.list_settled_shards(base);
     let source_hash = compute_source_hash(&text)?;
     let revision_options = &remove_applied_renames(&options.revision, base, source_hash);
-    let planner = Planner { base, settled_shards, table, requests, program, options: revision_options };
+    let replica_texts = &survey.download_replica_texts();
+    let former_table = find_former_table(replica_texts, options);
+    let former_table = former_table.as_ref();
+    let planner = Planner { base, settled_shards, table, former_table, requests, program, options: revision_options };
     let mut plan = planner.plan_revision(source_hash)?;
     check_device_nodes(base, &plan)?;
     let (program, retention) = (&registration.program, options.revision.retention);
@@ -325,7 +325,6 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
     configuration.check_loops()?;
-    let replica_texts = &survey.download_replica_texts();
     report_plan(base, configuration, table, replica_texts, restore_lines, output)?;
     if !options.supersedes && !is_repetition {
         host_edits::check_host_edits(replica_texts, base, &plan, table)?;
@@ -355,11 +354,25 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     if base.get_program().controller != plan.get_program().controller {
         check_libraries(table, path, survey, operator_key)?;
     }
+    let mut former_nodes = former_table.and_then(|table| list_nodes(table).ok()).unwrap_or_default();
+    former_nodes.retain(|former| nodes.iter().all(|node| node.name != former.name));
+    let former_survey = &Survey::new(&former_nodes, &table.cluster_id, &table.get_data_directory(path));
+    let (views, removed_views): (Vec<_>, Vec<_>) =
+        survey.views.iter().chain(&former_survey.views).partition(|view| plan.node_ids.contains_key(&view.node.name));
+    let activation = Activation::check_nodes(configuration, &[&views[..], &removed_views].concat(), operator_key)?;
+    activation.report_cost(output)?;
+    let restarting_names =
+        activation.find_restarting_names().filter(|_| !options.allows_restart && !options.defers_activation);
     if options.is_dry_run {
-        let note =
-            if removed_loops.is_empty() || options.allows_removal { "" } else { " The change needs --allow-removal." };
-        writeln!(output, "This was a dry run, and nothing has changed.{note}")?;
+        let needs_removal = !removed_loops.is_empty() && !options.allows_removal;
+        let flags = [(needs_removal, "--allow-removal"), (restarting_names.is_some(), "--allow-restart")];
+        let notes =
+            flags.iter().filter(|(is_needed, _)| *is_needed).map(|(_, flag)| format!(" The change needs {flag}."));
+        writeln!(output, "This was a dry run, and nothing has changed.{}", String::from_iter(notes))?;
         return Ok(true);
+    }
+    if let Some(names) = restarting_names {
+        bail!("the change restarts {names}: pass --allow-restart");
     }
 
     let write_file = |text: &str| {
@@ -368,10 +381,31 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     ensure!(read_text(path)? == text, "{} has been edited meanwhile: run `apply` again", path.display());
     // The file is first, so that a run after a crash sends the same generation.
     write_file(&new_text)?;
-    let views = Vec::from_iter(survey.views.iter().filter(|view| plan.node_ids.contains_key(&view.node.name)));
-    let Some(results) = distribute_file(&configuration.create_applied_file()?, &views, operator_key) else {
+    let (file, mut failures) = (&configuration.create_applied_file()?, Vec::new());
+    let stop_removed_nodes = || {
+        // A node that fails to store the file also refuses the order.
+        map_in_parallel(&removed_views, CLIENT_THREAD_COUNT, |view| {
+            upload_file(view, &file.text, operator_key).is_ok()
+        });
+        if !options.defers_activation {
+            failures = activation.stop_removed_devices(file);
+        }
+    };
+    let Some(results) = distribute_file(file, &views, operator_key, stop_removed_nodes) else {
         write_file(&text)?;
         bail!("another `apply` has reached the nodes first, so this one has changed nothing");
     };
-    report_distribution(configuration, base, &views, &results, output)
+    if !views.iter().any(|view| view.is_running) {
+        writeln!(output, "Copy {} to every host, and start the nodes.", path.display())?;
+        return Ok(true);
+    }
+    failures.iter().try_for_each(|line| writeln!(output, "{line}"))?;
+    let is_everywhere = report_distribution(configuration, base, &views, &results, output)?;
+    if options.defers_activation {
+        writeln!(output, "It takes effect when they restart, or with an `apply` without --defer.")?;
+        return Ok(is_everywhere);
+    }
+    let lacks_file =
+        |view: &NodeView| views.iter().zip(&results).any(|(it, result)| it.node == view.node && result.is_err());
+    Ok(activation.activate_file(file, |view| !lacks_file(view), is_everywhere, output)? && failures.is_empty())
 }

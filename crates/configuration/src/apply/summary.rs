@@ -38,7 +38,7 @@ fn describe_program_changes(base: &Plan, plan: &Plan) -> Vec<String> {
 
 fn describe_shard_changes(base: &Plan, plan: &Plan) -> Vec<String> {
     let mut former_shards: BTreeMap<_, _> = base.descriptors.iter().map(|it| (it.shard.id, &it.shard)).collect();
-    let (sites, mut lines) = (plan.list_sites(), Vec::new());
+    let (sites, mut lines) = (plan.list_bound_sites(), Vec::new());
     let names: BTreeMap<_, _> = base.node_ids.iter().chain(&plan.node_ids).map(|(name, &id)| (id, &**name)).collect();
     for shard in plan.descriptors.iter().map(|descriptor| &descriptor.shard) {
         let [first, last] =

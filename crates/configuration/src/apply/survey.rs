@@ -1,8 +1,8 @@
 //! Finds out which generation the nodes have, and what their replicas have saved.
 
 use super::messages::{
-    Bytes, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest, Order, SignedOrder, hash_key,
-    read_certificates,
+    Bytes, ChangeOrder, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest, Order, SignedChange,
+    SignedOrder, Transition, hash_key, read_certificates,
 };
 use crate::configuration::plan::{Descriptor, Plan};
 use crate::configuration::stored::AppliedFile;
@@ -31,7 +31,7 @@ pub struct NodeView<'a> {
 impl<'a> NodeView<'a> {
     fn new(node: &'a NodeConfiguration, cluster_id: &'a ClusterId, data_directory: PathBuf) -> Self {
         let mut view = Self { node, cluster_id, is_running: false, report: None, data_directory };
-        view.report = view.send_request(&GenerationRequest).ok();
+        view.report = view.fetch_report().ok();
         view.is_running = view.report.is_some();
         view.report = view.report.take().or_else(|| {
             let AppliedFile { plan, table, .. } = view.download_file().ok()?;
@@ -48,6 +48,19 @@ impl<'a> NodeView<'a> {
 
     pub fn send_order(&self, order: &Order, operator_key: &SecretKey) -> Result<BTreeMap<LoopId, Bytes>> {
         self.send_request(&SignedOrder::new(order, self.cluster_id, operator_key)?)
+    }
+
+    pub fn send_change(&self, order: &ChangeOrder, operator_key: &SecretKey) -> Result<Option<Transition>> {
+        self.send_request(&SignedChange(SignedOrder::new(order, self.cluster_id, operator_key)?))
+    }
+
+    pub fn fetch_report(&self) -> Result<GenerationReport> {
+        self.send_request(&GenerationRequest)
+    }
+
+    /// As of the survey.
+    pub fn find_running_generation(&self) -> Option<u32> {
+        self.report.as_ref()?.running_generation
     }
 
     pub fn download_file(&self) -> Result<AppliedFile> {

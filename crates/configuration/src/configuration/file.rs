@@ -206,3 +206,9 @@ impl RootTable {
         Ok(Timing { period_ns, delay_bound_ns, sensor_delay_ns })
     }
 }
+
+impl SiteTable {
+    pub fn get_id(&self) -> &str {
+        self.id.as_deref().unwrap_or(&self.name)
+    }
+}

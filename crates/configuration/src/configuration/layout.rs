@@ -36,7 +36,7 @@ impl Configuration {
     /// Returns the id of the loop that `text` names: `SITE/NAME`, with the site's name or id, or that id itself.
     pub fn find_loop(&self, text: &str) -> Result<LoopId> {
         let Some((site_text, name)) = text.rsplit_once('/') else {
-            let loop_id = text.parse().ok().filter(|&loop_id| self.cluster.find_shard(loop_id).is_some());
+            let loop_id = text.parse().ok().filter(|&loop_id| self.cluster.has_loop(loop_id));
             let ids = list_examples(self.get_loops().map(|loop_id| loop_id.to_string()));
             return loop_id.with_context(|| format!("there is no loop {text:?}: expected SITE/NAME, or one of {ids}"));
         };

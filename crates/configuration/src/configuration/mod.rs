@@ -2,6 +2,7 @@
 
 pub(crate) mod file;
 mod flight_recorder;
+mod kept_shards;
 pub mod layout;
 mod loading;
 mod nodes;
@@ -24,7 +25,7 @@ pub(crate) use file::RootTable;
 pub use flight_recorder::{FlightRecorderSettings, TripCondition};
 pub(crate) use loading::load_registration;
 pub use nodes::NodeConfiguration;
-pub(crate) use nodes::list_nodes;
+pub(crate) use nodes::{is_valid_name, list_nodes};
 pub use placeholder::RunningController;
 use plan::{Plan, ShardProgram};
 use quorumloop_controller::{Registration, Registry, RideThrough};
@@ -224,7 +225,7 @@ impl Configuration {
         let program = if table.ignores_parameters {
             program
         } else {
-            sites::assign_parameters(&program, &table, requests, &sites)?
+            sites::assign_parameters(&program, &table, requests, &sites, &plan)?
         };
         let program =
             program.with_initial_trips(plan.descriptors.iter().flat_map(|it| it.initial_trips.iter().copied()));
@@ -243,7 +244,7 @@ impl Configuration {
         let ride_through =
             table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
         let cluster = cluster
-            .with_sites(plan.list_sites())
+            .with_sites(plan.list_bound_sites())
             .with_generation(plan.generation, plan.descriptors.iter().flat_map(|it| it.predecessors.clone()).collect())
             .with_early_votes(table.early_votes)
             .with_step_timeout(step_timeout)

@@ -11,8 +11,7 @@ pub type LoopParameters = BTreeMap<LoopId, ParameterValues>;
 
 /// Leaves out the loops of `sites` whose site `table` lacks.
 pub fn list_loop_parameters(table: &RootTable, sites: &Sites) -> LoopParameters {
-    let tables: HashMap<_, _> =
-        table.site.iter().map(|site| (site.id.as_deref().unwrap_or(&site.name), site)).collect();
+    let tables: HashMap<_, _> = table.site.iter().map(|site| (site.get_id(), site)).collect();
     let loops = sites.get_names().filter_map(|(loop_id, name)| {
         let site = tables.get(name.site_id)?;
         let values = site.parameters.iter().chain(site.loop_parameters.get(name.name).into_iter().flatten());

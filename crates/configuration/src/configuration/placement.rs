@@ -98,6 +98,7 @@ pub fn create_initial_plan(
         predecessors: Vec::new(),
         initial_trips: Default::default(),
         start_states: Default::default(),
+        masked_parameters: Default::default(),
     };
     let descriptors = shards.into_iter().map(create_descriptor).collect();
     Ok(Plan {

@@ -47,7 +47,7 @@ impl ShardProgram {
 pub struct Descriptor {
     /// With its id, its generation, its members and their ports.
     pub shard: Shard,
-    /// The names of its loops.
+    /// The bound names of its loops, masked ones included.
     pub sites: Sites,
     pub program: ShardProgram,
     /// Kept until a later `apply` finds that 3 members have saved a certificate of each loop under this descriptor.
@@ -58,9 +58,17 @@ pub struct Descriptor {
     /// What its loops start with instead of the controller's initial state. They are kept for as long.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub start_states: BTreeMap<LoopId, StartState>,
+    /// The bits of the parameter values that the file gave each masked loop.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub masked_parameters: BTreeMap<LoopId, BTreeMap<String, u64>>,
 }
 
 impl Descriptor {
+    /// Returns the present names of the loops that are not masked.
+    pub fn list_sites(&self) -> Sites {
+        self.sites.list_present_names([&self.shard].into_iter())
+    }
+
     pub fn get_layout(&self) -> Layout {
         let ShardProgram { checkpoint_version: version, controller, state_size, period_ns, .. } = self.program.clone();
         let shards = vec![(self.shard.loops.clone(), self.shard.replicas.clone())];
@@ -226,6 +234,7 @@ impl Plan {
             let is_valid = std::mem::replace(&mut loop_id_end, shard.loops.end) <= shard.loops.start
                 && sites.get_names().map(|(loop_id, _)| loop_id).eq(shard.loops.clone())
                 && device_loops.eq(shard.loops.clone())
+                && shard.get_active_loops().next().is_some()
                 && shard.get_nodes().all(|node_id| node_ids.contains(&node_id))
                 && predecessors.iter().all(|predecessor| predecessor.layout.period_ns > 0)
                 && program == self.get_program();
@@ -239,7 +248,13 @@ impl Plan {
         &self.descriptors[0].program
     }
 
+    /// Returns the present names of the loops that are not masked.
     pub fn list_sites(&self) -> Sites {
+        self.list_bound_sites().list_present_names(self.descriptors.iter().map(|descriptor| &descriptor.shard))
+    }
+
+    /// See [`quorumloop_engine::Cluster::get_bound_sites`].
+    pub fn list_bound_sites(&self) -> Sites {
         let names = self.descriptors.iter().flat_map(|descriptor| descriptor.sites.get_names());
         Sites::from_iter(names).with_restore_id(self.descriptors[0].sites.get_restore_id())
     }

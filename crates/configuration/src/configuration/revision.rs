@@ -1,6 +1,7 @@
 //! Plans the generation that follows another. Ids, members and ports stay wherever the file allows it.
 
 use super::file::RootTable;
+use super::kept_shards::KeptShards;
 use super::parameters::{hash_parameters, list_loop_parameters};
 use super::plan::{Descriptor, NextIds, Plan, ShardProgram};
 use super::sites::SiteRequest;
@@ -27,10 +28,13 @@ pub struct RevisionOptions {
 }
 
 /// Consecutive loops of one site, which are in one shard of the base or all new.
+#[derive(Clone)]
 struct Part<'a> {
     loops: Range<LoopId>,
     site: &'a SiteRequest<'a>,
     origin: Option<&'a Descriptor>,
+    /// The part is a whole device of `origin`, which [keeps its loops](KeptShards).
+    is_kept: bool,
 }
 
 /// A shard of the new plan.
@@ -74,9 +78,10 @@ fn take_id(next_id: &mut u16, kind: &str) -> Result<u16> {
     Ok(id)
 }
 
-/// The most loops that a shard of `site` may have.
-fn get_size_max(site: &SiteRequest) -> usize {
-    let share = site.shard_count.filter(|&count| count > 1).map(|count| site.loop_names.len().div_ceil(count));
+/// The most loops that the shard of `part` may have.
+fn get_size_max(&Part { site, is_kept, .. }: &Part) -> usize {
+    let share =
+        site.shard_count.filter(|&count| count > 1 && !is_kept).map(|count| site.loop_names.len().div_ceil(count));
     share.unwrap_or(usize::MAX).min(site.shard_size)
 }
 
@@ -91,6 +96,8 @@ pub struct Planner<'a> {
     /// The shards of `base` whose predecessors no certificate needs any more.
     pub settled_shards: &'a BTreeSet<ShardId>,
     pub table: &'a RootTable,
+    /// The file with which the nodes run `base`, if it is known.
+    pub former_table: Option<&'a RootTable>,
     pub requests: &'a [SiteRequest<'a>],
     pub program: ShardProgram,
     pub options: &'a RevisionOptions,
@@ -110,12 +117,14 @@ impl<'a> Planner<'a> {
             };
             match parts.last_mut().filter(is_continued) {
                 Some(part) => part.loops.end += 1,
-                None => parts.push(Part { loops: loop_id..loop_id + 1, site, origin }),
+                None => parts.push(Part { loops: loop_id..loop_id + 1, site, origin, is_kept: false }),
             }
         };
         let base_sites = self.base.list_sites();
         for descriptor in &self.base.descriptors {
-            for (loop_id, former) in descriptor.sites.get_names() {
+            for (loop_id, former) in
+                descriptor.shard.get_active_loops().filter_map(|id| Some((id, base_sites.find_name(id)?)))
+            {
                 let new_name =
                     self.options.renames.get(&former.to_string()).inspect(|_| _ = renames.remove(&former.to_string()));
                 let entry = unassigned.remove_entry(&(former.site_id, new_name.map_or(former.name, String::as_str)));
@@ -147,6 +156,22 @@ impl<'a> Planner<'a> {
         Ok((Sites::from_iter(names).with_restore_id(base_sites.get_restore_id()), parts))
     }
 
+    /// Replaces the parts of each kept shard with its whole devices.
+    fn extend_kept_parts(&self, parts: &[Part<'a>], kept_shards: &KeptShards<'a, '_>, sites: &Sites) -> Vec<Part<'a>> {
+        let get_id = |part: &Part| part.origin.map(|origin| origin.shard.id);
+        let extend_parts = |parts: &[Part<'a>]| {
+            let origin = parts[0].origin.filter(|_| !self.options.merges_shards);
+            let Some((origin, requests)) = origin.and_then(|it| Some((it, kept_shards.find_sites(it, sites)?))) else {
+                return parts.to_vec();
+            };
+            let devices = origin.shard.devices.iter().zip(requests);
+            devices
+                .map(|(device, site)| Part { loops: device.loops.clone(), site, origin: Some(origin), is_kept: true })
+                .collect()
+        };
+        parts.chunk_by(|left, right| get_id(left) == get_id(right)).flat_map(extend_parts).collect()
+    }
+
     fn may_join(&self, parts: &[Part], part: &Part, node_ids: &BTreeMap<String, NodeId>) -> bool {
         let (first, last) = (&parts[0], &parts[parts.len() - 1]);
         let get_members = |origin: &Descriptor| BTreeSet::from_iter(origin.shard.replicas.clone());
@@ -161,7 +186,7 @@ impl<'a> Planner<'a> {
         let node_count: usize = sites.iter().map(|site| site.create_device(0..0, node_ids).get_nodes().count()).sum();
         has_same_origin
             && last.loops.end == part.loops.start
-            && sites.iter().all(|site| (first.loops.start..part.loops.end).len() <= get_size_max(site))
+            && parts.iter().chain([part]).all(|it| (first.loops.start..part.loops.end).len() <= get_size_max(it))
             && sites.len() <= self.table.sites_per_shard.unwrap_or(1)
             && BTreeSet::from_iter(sites.iter().map(|site| site.id)).len() == sites.len()
             && node_count <= DEVICE_NODE_COUNT_MAX
@@ -170,10 +195,10 @@ impl<'a> Planner<'a> {
     /// Splits the parts that are too large, and puts those together that may share a shard.
     fn form_shards(&self, parts: Vec<Part<'a>>, node_ids: &BTreeMap<String, NodeId>) -> Vec<Draft<'a>> {
         let mut drafts = Vec::<Draft>::new();
-        for Part { loops, site, origin } in parts {
-            for range in split_evenly(loops.len(), loops.len().div_ceil(get_size_max(site))) {
+        for whole @ Part { loops, .. } in &parts {
+            for range in split_evenly(loops.len(), loops.len().div_ceil(get_size_max(whole))) {
                 let loops = loops.start + range.start as LoopId..loops.start + range.end as LoopId;
-                let part = Part { loops, site, origin };
+                let (part, origin) = (Part { loops, ..*whole }, whole.origin);
                 match drafts.last_mut().filter(|draft| self.may_join(&draft.parts, &part, node_ids)) {
                     Some(draft) => draft.parts.push(part),
                     None => {
@@ -232,7 +257,6 @@ impl<'a> Planner<'a> {
             ids.sort_by_key(|id| loads[id]);
             ids
         };
-        let rebalances = self.options.rebalances || loads.values().any(|&load| load == 0);
         for draft in &mut *drafts {
             let get_name = |&id: &NodeId| self.base.find_node_name(id).unwrap_or_default();
             let removed = Vec::from_iter(draft.replicas.iter().copied().filter(|id| !loads.contains_key(id)));
@@ -248,20 +272,21 @@ impl<'a> Planner<'a> {
                     vec![incoming.with_context(|| {
                         format!(
                             "cannot remove {} yet: one of its shards has got another member, and has not saved its \
-                             state since. Restart all nodes with generation {} first",
+                             state since. Finish generation {} first",
                             get_name(&outgoing),
                             self.base.generation
                         )
                     })?]
                 }
                 _ => bail!(
-                    "{} hold the same shard, which can change only one member at a time. Remove one of them, apply that \
-                     and restart, before you remove the next",
+                    "{} hold the same shard, which can change only one member at a time. Remove one of them, and apply \
+                     that, before you remove the next",
                     Vec::from_iter(removed.iter().map(get_name)).join(" and ")
                 ),
             };
             incoming.into_iter().for_each(|id| *loads.entry(id).or_default() += 1);
         }
+        let rebalances = self.options.rebalances || loads.values().any(|&load| load == 0);
         for draft in drafts.iter_mut().filter(|_| rebalances) {
             let ids = sort_by_load(&loads);
             let members = Vec::from_iter(ids.iter().rev().copied().filter(|id| draft.replicas.contains(id)));
@@ -300,7 +325,11 @@ impl<'a> Planner<'a> {
                 },
             );
         }
+        // A shard that stops still has its ports while the new ones open theirs.
+        shards
+            .extend(self.base.descriptors.iter().map(|it| &it.shard).filter(|it| !used_ids.contains(&it.id)).cloned());
         assign_ports(&mut shards);
+        shards.truncate(drafts.len());
         Ok(shards)
     }
 
@@ -344,7 +373,8 @@ impl<'a> Planner<'a> {
             node_ids.insert(node.name.clone(), id);
         }
         let (sites, parts) = self.assign_loop_ids(next_loop_id)?;
-        let mut drafts = self.form_shards(parts, &node_ids);
+        let kept_shards = &KeptShards::new(self.base, self.former_table, self.table, self.requests, &self.program);
+        let mut drafts = self.form_shards(self.extend_kept_parts(&parts, kept_shards, &sites), &node_ids);
         self.assign_members(&mut drafts, &Vec::from_iter(self.table.replica.iter().map(|node| node_ids[&node.name])))?;
         let shards = self.create_shards(&drafts, &node_ids, next_shard_id)?;
         let used_ids = BTreeSet::from_iter(shards.iter().flat_map(Shard::get_nodes));
@@ -355,10 +385,15 @@ impl<'a> Planner<'a> {
             let (sites, program) = (sites.select_loops(shard.loops.clone()), self.program.clone());
             let start_states = self.list_start_states(&draft);
             let initial_trips = initial_trips.range(shard.loops.clone()).copied().collect();
+            let (predecessors, masked_parameters) = Default::default();
             let mut descriptor =
-                Descriptor { shard, sites, program, predecessors: Vec::new(), initial_trips, start_states };
+                Descriptor { shard, sites, program, predecessors, initial_trips, start_states, masked_parameters };
+            if let Part { origin: Some(origin), is_kept: true, .. } = draft.parts[0] {
+                kept_shards.mask_loops(&mut descriptor, origin);
+            }
             let is_unchanged = |origin: &Descriptor| {
-                (&origin.shard, &origin.sites, &origin.program)
+                let Shard { masked_loops, renamed_loops, .. } = descriptor.shard.clone();
+                (&Shard { masked_loops, renamed_loops, ..origin.shard.clone() }, &origin.sites, &origin.program)
                     == (&descriptor.shard, &descriptor.sites, &descriptor.program)
             };
             let is_unchanged = draft.parts[0].origin.is_some_and(is_unchanged);

@@ -18,6 +18,28 @@ const PEER_KEYS: [&str; 7] = ["address", "public_key", "metrics_address", "worke
 /// The keys of the root table and of a site's table whose values are in the descriptors.
 const PLANNED_KEYS: [&str; 7] =
     ["applied", "controller", "period_us", "delay_bound_us", "sensor_delay_us", "loops", "loop_count"];
+/// The entries of [`NodeSettings`] that only the descriptors and the parameters give a meaning to.
+const PLANNED_SETTINGS: [&str; 6] = [
+    "generation of the descriptors",
+    "sites_per_shard",
+    "set of parameters",
+    "list of replicas",
+    "list of sites",
+    "set of addresses",
+];
+/// The keys of a site's table that concern no device.
+const PLANNED_SITE_KEYS: [&str; 10] = [
+    "name",
+    "id",
+    "loops",
+    "loop_count",
+    "shard_count",
+    "shard_size",
+    "parameters",
+    "loop_parameters",
+    "sensor",
+    "actuator",
+];
 const RECORDING_BUDGET_KEY: &str = "recording_budget_mib";
 /// Longer values are keys or hashes, whose start identifies them.
 const SHOWN_LENGTH_MAX: usize = 40;
@@ -232,6 +254,31 @@ impl SettingsFile {
             }
         }
         settings
+    }
+
+    /// Returns the tables of equipment of the site that has `node`.
+    fn find_equipment_tables(&self, node: &NodeConfiguration) -> Option<Table> {
+        let mut sites = self.root.get("site")?.as_array()?.iter().filter_map(Value::as_table).cloned();
+        sites.find_map(|mut site| {
+            let has_node = list_node_tables(&mut site).iter().any(|table| get_name(table) == node.name);
+            site.retain(|key, _| !PLANNED_SITE_KEYS.contains(&key));
+            has_node.then_some(site)
+        })
+    }
+
+    /// Names a setting outside the descriptors in which `revision` differs, and which `node` reads only at its start.
+    pub fn find_restart_setting(&self, revision: &Self, node: &NodeConfiguration) -> Result<Option<String>> {
+        let [tables, revised_tables] =
+            [self, revision].map(|file| file.find_equipment_tables(node).unwrap_or_default());
+        if let Some(key) =
+            tables.keys().chain(revised_tables.keys()).find(|&key| tables.get(key) != revised_tables.get(key))
+        {
+            return Ok(Some(format!("its site's table `{key}`")));
+        }
+        let merged = Self::parse_text(&self.merge_reloadable_settings(revision, node)?)?;
+        let (running, configured) = (merged.list_settings(node), revision.list_settings(node));
+        let names = running.list_differences(&configured).into_iter().map(|difference| difference.name);
+        Ok(names.into_iter().find(|name| !PLANNED_SETTINGS.contains(name)).map(String::from))
     }
 
     /// Returns the text of this version, with those settings of `revision` that `node` can apply while it runs.

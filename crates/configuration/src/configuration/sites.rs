@@ -174,7 +174,7 @@ pub fn list_planned_sites(plan: &Plan, requests: &[SiteRequest]) -> Result<Vec<S
     let indexes: HashMap<_, _> = requests.iter().map(|request| request.id).zip(0..).collect();
     let mut sites = BTreeMap::<usize, Site>::new();
     for descriptor in &plan.descriptors {
-        for (loop_id, name) in descriptor.sites.get_names() {
+        for (loop_id, name) in descriptor.list_sites().get_names() {
             let &index = indexes.get(name.site_id).with_context(|| format!("the file lacks site {}", name.site_id))?;
             let site = sites.entry(index).or_insert_with(|| {
                 let Device { sources, actuator, second_sources, second_actuator, .. } =
@@ -204,6 +204,7 @@ pub fn assign_parameters(
     root: &RootTable,
     requests: &[SiteRequest],
     sites: &[Site],
+    plan: &Plan,
 ) -> Result<Program> {
     let mut builder = ProfileBuilder::new(program, root.convert_timing()?.period_ns);
     let sites: HashMap<_, _> = sites.iter().map(|site| (&*site.id, site)).collect();
@@ -213,6 +214,13 @@ pub fn assign_parameters(
         loops.extend(planned.map(|(name, &loop_id)| (&**name, Some(loop_id))));
         (builder.add_site(&table.parameters, &table.loop_parameters, loops.into_iter()))
             .with_context(|| format!("site {}", request.name))?;
+    }
+    for descriptor in &plan.descriptors {
+        for loop_id in &descriptor.shard.masked_loops {
+            let values = descriptor.masked_parameters.get(loop_id).into_iter().flatten();
+            let values = values.map(|(name, &bits)| (name.clone(), f64::from_bits(bits))).collect();
+            builder.add_loops(&[&values], &[*loop_id]).context("the parameters of a removed loop")?;
+        }
     }
     Ok(builder.build_program())
 }

@@ -16,6 +16,8 @@ pub struct AppliedFile {
     pub table: AppliedTable,
     pub cluster_id: ClusterId,
     pub operator_public_key: PublicKey,
+    /// It names a `controller_library`.
+    pub has_library: bool,
 }
 
 impl AppliedFile {
@@ -25,9 +27,18 @@ impl AppliedFile {
 
     /// Returns `None` if `text` has no table `applied`.
     pub fn parse_text(text: &str) -> Result<Option<Self>> {
-        let RootTable { applied, cluster_id, operator_public_key, .. } = RootTable::parse_text(text)?;
+        let RootTable { applied, cluster_id, operator_public_key, controller_library, .. } =
+            RootTable::parse_text(text)?;
+        let has_library = controller_library.is_some();
         let create_file = |table: AppliedTable| {
-            Ok(Self { text: text.into(), plan: table.parse_plan()?, table, cluster_id, operator_public_key })
+            Ok(Self {
+                text: text.into(),
+                plan: table.parse_plan()?,
+                table,
+                cluster_id,
+                operator_public_key,
+                has_library,
+            })
         };
         applied.map(create_file).transpose()
     }

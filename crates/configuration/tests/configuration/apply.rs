@@ -40,14 +40,21 @@ fn a_change_of_one_site_leaves_the_shards_ports_and_links_of_the_others_as_they_
         .edit_configuration("[[site]]", &format!("[[site]]\nname = 'first'\nloop_count = 1{node_tables}[[site]]"));
     let plan = deployment.apply_file(&ApplyOptions { is_dry_run: true, ..Default::default() }).unwrap();
     for expected in
-        ["add loops, without a command: first/0, site0/3", "trips: site0/1", "changes 4 of 6 shards", "dry run"]
+        ["add loops, without a command: first/0, site0/3", "trips: site0/1", "start shard 4 with site0/3", "dry run"]
     {
         assert!(plan.contains(expected), "{plan}");
     }
     deployment.apply_file(&create_options(Default::default())).unwrap();
     let cluster = &deployment.configuration.cluster;
     let shards = Vec::from_iter(cluster.shards.iter().map(|shard| (shard.id, shard.loops.clone(), shard.generation)));
-    assert_eq!(shards, [(0, 0..1, 1), (3, 2..3, 1), (1, 3..6, 0), (2, 6..9, 0), (4, 9..10, 1), (5, 10..11, 1)]);
+    assert_eq!(shards, [(0, 0..3, 0), (1, 3..6, 0), (2, 6..9, 0), (3, 9..10, 1), (4, 10..11, 1)]);
+    assert!(former.nodes.iter().all(|node| former.cluster.find_restart_cause(cluster, node.id).is_none()));
+    assert_eq!(cluster.shards[0].masked_loops, [1].into());
+
+    deployment.apply_file(&create_options(RevisionOptions { merges_shards: true, ..Default::default() })).unwrap();
+    let cluster = &deployment.configuration.cluster;
+    let shards = Vec::from_iter(cluster.shards.iter().map(|shard| (shard.id, shard.loops.clone(), shard.generation)));
+    assert_eq!(shards, [(0, 0..1, 2), (5, 2..3, 2), (1, 3..6, 0), (2, 6..9, 0), (3, 9..10, 1), (4, 10..11, 1)]);
     for shard in &former.cluster.shards[1..] {
         assert_eq!(
             (cluster.get_shard(shard.id), cluster.get_fingerprint(shard.id)),
@@ -221,7 +228,6 @@ fn a_parameter_that_only_the_replicas_files_have_is_not_replaced() {
         deployment.apply_file(&ApplyOptions { is_dry_run: true, supersedes: true, ..Default::default() }).unwrap();
     let lines = Vec::from_iter(plan.lines().filter(|line| line.starts_with("  change")));
     assert_eq!(lines, ["  change site site0: parameters.rated_power_kw from 1000 to unset"]);
-    assert!(plan.contains("also trips each loop with a command"), "{plan}");
 
     // Once an `apply` has signed the value, the next may change it.
     for value in [1000, 2000] {

@@ -161,6 +161,6 @@ impl Deployment {
         let describe_loop = |(&loop_id, bytes): (_, &Vec<u8>)| {
             format!("{} {}", node.cluster.get_loop_name(loop_id), open_certificate(&node, loop_id, bytes).unwrap().1)
         };
-        stored.file.certificates.iter().map(describe_loop).collect()
+        stored.file.certificates.iter().filter(|(id, _)| node.cluster.has_loop(**id)).map(describe_loop).collect()
     }
 }

@@ -7,7 +7,7 @@ use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The time for a device's own thread to output the safe setpoints before the process exits.
 const FLUSH_DURATION: Duration = Duration::from_millis(250);
@@ -15,6 +15,7 @@ const FLUSH_DURATION: Duration = Duration::from_millis(250);
 const HANDOVER_PERIOD_COUNT: Period = 4;
 
 struct DeviceState {
+    loop_id: LoopId,
     device: Box<dyn ActuatorDevice>,
     /// Of the last call.
     period: Option<Period>,
@@ -77,24 +78,53 @@ impl Drop for ObservedDevice {
 pub struct ActuatorDevices {
     cluster: Arc<Cluster>,
     pub period_writes: WriteMonitor,
-    /// The node's first period, for a device that has had no call.
+    /// The first period of the newest devices, for a device that has had no call.
     first_period: Period,
     /// The site has two actuator nodes.
     has_partner: bool,
     latches: Vec<(LoopId, Arc<AtomicBool>)>,
     released_states: (Sender<DeviceState>, Receiver<DeviceState>),
+    /// The devices of removed loops, with the time of their last call.
+    closing_devices: Vec<(Instant, DeviceState)>,
 }
 
 impl ActuatorDevices {
-    pub fn new(cluster: Arc<Cluster>, first_period: Period) -> Self {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
         let period_writes = WriteMonitor::default();
         Self {
             cluster,
             period_writes,
-            first_period,
+            first_period: 0,
+            closing_devices: Vec::new(),
             has_partner: false,
             latches: Vec::new(),
             released_states: channel(),
+        }
+    }
+
+    /// Call it before wrapping the new devices of `cluster`.
+    pub fn replace_cluster(&mut self, cluster: Arc<Cluster>, first_period: Period) {
+        (self.cluster, self.first_period) = (cluster, first_period);
+    }
+
+    /// Nothing runs a ramp after this call, so a ride-through policy does not apply.
+    fn signal_last_miss(&self, DeviceState { device, period, setpoints, .. }: &mut DeviceState) {
+        if self.cluster.program.get_unknown_state_setpoints() != Some(setpoints) {
+            self.cluster.program.write_final_safe_setpoints(setpoints);
+        }
+        device.signal_miss(period.map_or(self.first_period, |period| period + 1), setpoints);
+    }
+
+    /// Gives the devices of removed loops their safe setpoints, and later drops them. Waits for them until `deadline` at most.
+    pub fn close_removed_devices(&mut self, deadline: Instant) {
+        self.closing_devices.retain(|(called_at, _)| called_at.elapsed() < FLUSH_DURATION);
+        while self.latches.iter().any(|&(loop_id, _)| !self.cluster.has_loop(loop_id))
+            && let Ok(mut state) =
+                self.released_states.1.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+        {
+            self.signal_last_miss(&mut state);
+            self.latches.retain(|&(loop_id, _)| loop_id != state.loop_id);
+            self.closing_devices.push((Instant::now(), state));
         }
     }
 
@@ -107,7 +137,7 @@ impl ActuatorDevices {
         let is_latched = Arc::<AtomicBool>::default();
         self.latches.push((loop_id, is_latched.clone()));
         Box::new(ObservedDevice {
-            state: Some(DeviceState { device, period: None, setpoints }),
+            state: Some(DeviceState { loop_id, device, period: None, setpoints }),
             is_latched,
             released_states: self.released_states.0.clone(),
         })
@@ -123,20 +153,14 @@ impl ActuatorDevices {
 }
 
 impl Drop for ActuatorDevices {
-    /// Nothing runs a ramp after the exit, so a ride-through policy does not apply.
     fn drop(&mut self) {
-        let (program, mut states) = (&self.cluster.program, Vec::from_iter(self.released_states.1.try_iter()));
+        let mut states = Vec::from_iter(self.released_states.1.try_iter());
         if self.has_partner {
             // The equipment ignores the miss once the other node has applied a later period.
             let delay_ns = self.cluster.settings.timing.get_tick(HANDOVER_PERIOD_COUNT);
             std::thread::sleep(Duration::from_nanos(delay_ns as u64));
         }
-        for DeviceState { device, period, setpoints } in &mut states {
-            if program.get_unknown_state_setpoints() != Some(setpoints) {
-                program.write_final_safe_setpoints(setpoints);
-            }
-            device.signal_miss(period.map_or(self.first_period, |period| period + 1), setpoints);
-        }
+        states.iter_mut().for_each(|state| self.signal_last_miss(state));
         tracing::info!(loop_count = states.len(), "gave the devices their safe setpoints");
         std::thread::sleep(FLUSH_DURATION);
     }

@@ -45,7 +45,9 @@ pub struct AlarmLog {
 fn list_alarms(configuration: &Configuration, node_id: NodeId, report: &NodeReport) -> BTreeMap<String, String> {
     let mut alarms = BTreeMap::new();
     let get_name = |node_id| &configuration.get_node(node_id).name;
-    for (shard, shard_report) in configuration.cluster.get_shards_of(node_id).zip(report.shards.values()) {
+    for shard in configuration.cluster.get_shards_of(node_id) {
+        let Some(shard_report) = report.shards.get(&shard.id) else { continue };
+        let loop_count = shard.count_active_loops(&shard.loops);
         let loops = format!("on loops {} to {}", shard.loops.start, shard.loops.end - 1);
         for (&peer, refusal) in shard_report.links.iter().filter_map(|(peer, link)| Some((peer, link.refusal?))) {
             let expectation = match refusal {
@@ -56,14 +58,14 @@ fn list_alarms(configuration: &Configuration, node_id: NodeId, report: &NodeRepo
             let details = format!("{}; this node has {expectation}", refusal.get_description());
             alarms.insert(format!("refusing {}", get_name(peer)), details);
         }
-        if shard_report.votes.is_some() && shard_report.controlled_loop_count < shard.loops.len() {
+        if shard_report.votes.is_some() && shard_report.controlled_loop_count < loop_count {
             alarms.entry("holding safe setpoints".into()).or_insert(format!("no setpoints applied {loops}"));
             continue;
         }
         for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {
             if votes.contradicting_loop_count > 0 {
                 alarms.entry(format!("{} disagrees", get_name(replica))).or_insert(format!("false setpoints {loops}"));
-            } else if votes.matching_loop_count < shard.loops.len() {
+            } else if votes.matching_loop_count < loop_count {
                 let subject = format!("redundancy lost without {}", get_name(replica));
                 alarms.entry(subject).or_insert(format!("no timely votes {loops}"));
             }
@@ -117,6 +119,7 @@ impl AlarmLog {
         let new_subjects = alarms.keys().filter(|subject| !self.alarms.contains_key(*subject));
         let raised = new_subjects.map(|subject| (get_severity(subject), format!("alarm: {subject}"))).max();
         self.alarms = alarms;
+        self.recurrence_times.retain(|&loop_id, _| configuration.cluster.has_loop(loop_id));
         let mut started_loops = report.initial_state_loops.clone();
         started_loops.retain(|loop_id| self.initial_state_loops.binary_search(loop_id).is_err());
         if !started_loops.is_empty() {

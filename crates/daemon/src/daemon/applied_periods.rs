@@ -4,8 +4,9 @@ use super::actuator_devices::ActuatorDevices;
 use super::telemetry::SharedObserver;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_engine::{Node, Shard};
-use quorumloop_node::{AppliedPeriods, PERIOD_SAVE_INTERVAL, read_system_clock};
-use quorumloop_wire::{Period, Time};
+use quorumloop_node::{AppliedPeriods, CurrentHost, PERIOD_SAVE_INTERVAL, read_system_clock};
+use quorumloop_wire::{Period, ShardId, Time};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
@@ -51,21 +52,29 @@ fn has_outdated_period(saved_periods: &[Period], applied_periods: &[Period], per
     saved_periods.iter().zip(applied_periods).any(|(saved, applied)| (applied - saved) * period_ns >= interval_ns)
 }
 
+/// `first_node` has the periods that `file` has restored.
 pub fn start_saving(
     mut file: AppliedPeriods,
-    node: Node,
+    first_node: &Node,
+    host: CurrentHost,
     devices: &ActuatorDevices,
     observer: SharedObserver,
 ) -> io::Result<SavingThread> {
     let ((stop, stop_receiver), (exit_sender, exit)) = (channel(), channel());
     let (mut saved_at, mut is_last) = (Instant::now(), false);
     let monitor = devices.period_writes.clone();
-    let mut saved_periods = vec![0; node.get_shards().count()];
+    let (saved_timelines, mut saved_by_shard) = (first_node.saved_timelines.clone(), BTreeMap::new());
     std::thread::Builder::new().name("periods".into()).spawn(move || {
         while !is_last {
             is_last = stop_receiver.recv_timeout(POLL_INTERVAL) != Err(RecvTimeoutError::Timeout);
             let mut observer = observer.lock_observer();
-            let mut applied_periods = observer.list_applied_periods();
+            let node = Node { saved_timelines: saved_timelines.clone(), ..host.get_host().get_node().clone() };
+            let list_periods = |periods: &BTreeMap<ShardId, Period>| {
+                Vec::from_iter(node.get_shards().map(|shard| periods.get(&shard.id).copied().unwrap_or(0)))
+            };
+            let (observed_periods, saved_periods) =
+                (list_periods(&observer.list_applied_periods()), list_periods(&saved_by_shard));
+            let mut applied_periods = observed_periods.clone();
             for ((shard, applied_period), &saved_period) in
                 node.get_shards().zip(&mut applied_periods).zip(&saved_periods)
             {
@@ -82,17 +91,18 @@ pub fn start_saving(
             if !is_last && !is_outdated && saved_at.elapsed() < PERIOD_SAVE_INTERVAL {
                 continue;
             }
-            for (shard, &applied_period) in node.get_shards().zip(&observer.list_applied_periods()) {
+            for (shard, &applied_period) in node.get_shards().zip(&observed_periods) {
                 let Some(period) = read_confirmed_period(&node, shard) else { continue };
                 let used_period = get_restored_period(&node, shard).max(applied_period);
                 let cause = (period + ALARM_PERIOD_COUNT_MIN <= used_period).then_some(ALARM_CAUSE);
-                for loop_id in shard.loops.clone() {
+                for loop_id in shard.get_active_loops() {
                     observer.alarms.set_loop_alarm(AlarmKind::PeriodsReused, loop_id, cause.map(String::from));
                 }
             }
             drop(observer);
             monitor.run_write(|| file.save_periods(&node, &applied_periods));
-            (saved_periods, saved_at) = (applied_periods, Instant::now());
+            (saved_by_shard, saved_at) =
+                (node.get_shards().map(|shard| shard.id).zip(applied_periods).collect(), Instant::now());
         }
         if let Some(failure) = monitor.find_failure() {
             tracing::warn!("cannot save the applied periods: {failure}");

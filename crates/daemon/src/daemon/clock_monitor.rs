@@ -80,7 +80,7 @@ impl ClockMonitor {
         let replicas = cluster.get_shards_of(self.node_id).take(1).flat_map(|shard| shard.replicas.iter().copied());
         let create_target = |node_id| {
             let address = peers.get_address(node_id);
-            let port = address.port() + cluster.get_shards_of(node_id).count() as u16;
+            let port = address.port() + cluster.count_ports_of(node_id) as u16;
             let name = peers.configuration.get_node(node_id).name.clone();
             (!address.ip().is_unspecified()).then(|| Target { node_id, name, address: (address.ip(), port).into() })
         };

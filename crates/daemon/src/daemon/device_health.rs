@@ -3,7 +3,8 @@
 use crate::observer::Observer;
 use parking_lot::Mutex;
 use quorumloop_alarm::AlarmKind;
-use quorumloop_engine::{Cluster, LoopName};
+use quorumloop_configuration::Configuration;
+use quorumloop_engine::LoopName;
 use quorumloop_wire::LoopId;
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -35,7 +36,7 @@ struct State {
 /// Creates the [`DeviceReporter`]s of a sensor or actuator node. Clones share their state.
 #[derive(Clone)]
 pub struct DeviceHealth {
-    cluster: Arc<Cluster>,
+    configuration: Arc<Mutex<Arc<Configuration>>>,
     state: Arc<Mutex<State>>,
 }
 
@@ -48,8 +49,8 @@ pub struct DeviceReporter {
 }
 
 impl DeviceHealth {
-    pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, state: Arc::default() }
+    pub(super) fn new(configuration: Arc<Mutex<Arc<Configuration>>>) -> Self {
+        Self { configuration, state: Arc::default() }
     }
 
     /// A loop can have several reporters. The success of one does not clear the error of another.
@@ -58,16 +59,19 @@ impl DeviceHealth {
     ///
     /// If the configuration has no loop `name`.
     pub fn create_reporter(&self, name: LoopName) -> DeviceReporter {
-        let loop_id = self.cluster.get_sites().find_loop(name).unwrap_or_else(|| panic!("there is no loop {name}"));
+        let cluster = self.configuration.lock().cluster.clone();
+        let loop_id = cluster.get_sites().find_loop(name).unwrap_or_else(|| panic!("there is no loop {name}"));
         let mut state = self.state.lock();
         state.reporter_count += 1;
         DeviceReporter { key: (loop_id, state.reporter_count), state: self.state.clone() }
     }
 
     pub(super) fn update_observer(&self, observer: &mut Observer) {
+        let cluster = self.configuration.lock().cluster.clone();
         let (mut state, mut causes) = (self.state.lock(), BTreeMap::<LoopId, Vec<String>>::new());
         state.failures.retain(|&(loop_id, _), failure| {
-            let is_raised = !failure.is_followed_by_success || failure.last_error_at.elapsed() < HOLD_DURATION;
+            let is_raised = cluster.has_loop(loop_id)
+                && (!failure.is_followed_by_success || failure.last_error_at.elapsed() < HOLD_DURATION);
             causes.entry(loop_id).or_default().extend(is_raised.then(|| failure.cause.clone()));
             is_raised
         });

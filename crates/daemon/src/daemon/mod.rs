@@ -5,6 +5,7 @@ mod address_file;
 mod alarms;
 mod applied_periods;
 mod backlog;
+mod changes;
 mod clock_monitor;
 mod device_health;
 mod directory_lock;
@@ -14,6 +15,8 @@ mod orderly_stop;
 mod partner;
 mod peers;
 mod reload;
+mod roles;
+mod running_node;
 mod scheduling;
 mod state_claims;
 mod stored_state;
@@ -26,7 +29,7 @@ pub use failure::{DeviceSettingsError, StartCancelled, TransientError};
 pub(crate) use scheduling::plan_workers;
 
 use crate::metrics::{format_metrics, serve_metrics};
-use crate::preflight::probe::{get_probe_address, start_responder};
+use crate::preflight::probe::{Responder, get_probe_address, start_responder};
 use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, anyhow, ensure};
 use clock_monitor::ClockMonitor;
@@ -45,8 +48,7 @@ use quorumloop_configuration::settings::SettingsFile;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::{PlantSettings, Registry};
 use quorumloop_engine::{
-    ActuatorDevice, DeviceKind, Host, LoopName, Node, SensorDevice, Worker, create_actuator_workers,
-    create_replica_workers, create_sensor_workers,
+    ActuatorDevice, DeviceKind, Host, LoopName, Node, SensorDevice, Shard, Worker, create_replica_workers,
 };
 use quorumloop_migration::ReleaseContext;
 use quorumloop_node::{
@@ -56,12 +58,16 @@ use quorumloop_node::{
 use quorumloop_recorder::list_version_1_layouts;
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
+use roles::Role;
+use running_node::{Exit, RunningNode};
 use serde::de::DeserializeOwned;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 use stored_state::StoredStateSummary;
-use supervisor::{DeviceReports, Signals, supervise_node};
+use supervisor::{Signals, supervise_node};
 use telemetry::Telemetry;
 
 /// Selects the node that [`Daemon::open`] opens, and its files.
@@ -98,7 +104,9 @@ pub struct Daemon {
     signals: Signals,
     created_at: Time,
     is_simulated: bool,
-    actuator_devices: Option<ActuatorDevices>,
+    allows_loop_changes: bool,
+    is_restart_requested: Arc<AtomicBool>,
+    responder: Responder,
     applied_periods: Option<(AppliedPeriods, Node)>,
 }
 
@@ -141,8 +149,9 @@ impl Daemon {
         };
         let management_listener = bind_listener(address, "management").map_err(classify_system_error)?;
         let metrics_listener = bind_listener(metrics_address, "metrics").map_err(classify_system_error)?;
-        start_responder(get_probe_address(&configuration, &node, address.ip()), peers.create_host_filter())
-            .map_err(classify_system_error)?;
+        let responder =
+            start_responder(get_probe_address(&configuration, &node, address.ip()), peers.create_host_filter())
+                .map_err(classify_system_error)?;
 
         let core_count = count_cores();
         let (worker_count, scheduling) = plan_workers(&configuration, &node, core_count);
@@ -166,8 +175,8 @@ impl Daemon {
         let reloader = Reloader::new(&configuration, &node, secret_key, registry, data_directory);
         reloader.store_configuration(&configuration);
         Ok(Self {
+            device_health: DeviceHealth::new(reloader.current_configuration.clone()),
             reloader,
-            device_health: DeviceHealth::new(configuration.cluster.clone()),
             configuration,
             node,
             handlers: Handlers::default(),
@@ -181,7 +190,9 @@ impl Daemon {
             signals,
             created_at,
             is_simulated: false,
-            actuator_devices: None,
+            allows_loop_changes: false,
+            is_restart_requested: Arc::default(),
+            responder,
             applied_periods: None,
         })
     }
@@ -195,17 +206,30 @@ impl Daemon {
         self.open_node.host.get_node()
     }
 
-    fn create_device_node(&self) -> Node {
-        let device_kind = if self.is_simulated { DeviceKind::Simulated } else { DeviceKind::Real };
-        Node { device_kind, ..self.get_engine_node().clone() }
+    fn get_device_kind(&self) -> DeviceKind {
+        if self.is_simulated { DeviceKind::Simulated } else { DeviceKind::Real }
     }
 
     /// The node's loops, in the order in which their devices are created.
     pub fn get_loops(&self) -> impl Iterator<Item = LoopId> {
-        self.get_engine_node().get_shards().flat_map(|shard| shard.loops.clone())
+        self.get_engine_node().get_shards().flat_map(Shard::get_active_loops)
     }
 
-    /// Returns a function that gives [`Self::configuration`] with the keys and addresses of the latest reload.
+    /// Lets `quorumloop apply` change the loops of this sensor or actuator node without a restart. `create_device` is then also
+    /// called for each added loop, on this thread. A renamed loop keeps its device. That of a removed loop is dropped, in an
+    /// actuator node after a last miss signal with the safe setpoints.
+    pub fn allow_loop_changes(&mut self) {
+        self.allows_loop_changes = true;
+    }
+
+    /// Returns a function that tells whether a `run_` method has returned because `quorumloop apply` restarts the node. The
+    /// program should then execute itself again, unless a service manager does that.
+    pub fn create_restart_reader(&self) -> impl Fn() -> bool + use<> {
+        let is_restart_requested = self.is_restart_requested.clone();
+        move || is_restart_requested.load(Relaxed)
+    }
+
+    /// Returns a function that gives [`Self::configuration`] as the latest reload or change has left it.
     pub fn create_configuration_reader(&self) -> impl Fn() -> Arc<Configuration> + Send + use<> {
         let current_configuration = self.reloader.current_configuration.clone();
         move || current_configuration.lock().clone()
@@ -221,7 +245,7 @@ impl Daemon {
 
     /// A node whose configuration describes real devices must not silently run the simulated plant.
     fn select_simulation(&mut self) -> Result<(), DeviceSettingsError> {
-        self.is_simulated = true;
+        (self.is_simulated, self.allows_loop_changes) = (true, true);
         let Some(_) = self.node.device else { return Ok(()) };
         let name = &self.node.name;
         Err(DeviceSettingsError(anyhow!("{name} has a table `device`, but this program has only the simulated plant")))
@@ -232,17 +256,17 @@ impl Daemon {
         self.run_wrapped_replica(|_, workers| workers)
     }
 
-    /// For tests, which make a deployed replica lie.
+    /// For tests, which make a deployed replica lie. `wrap_workers` is called for each generation.
     #[doc(hidden)]
     pub fn run_wrapped_replica(
         mut self,
-        wrap_workers: impl FnOnce(&Node, Vec<Box<dyn Worker>>) -> Vec<Box<dyn Worker>>,
+        mut wrap_workers: impl FnMut(&Node, Vec<Box<dyn Worker>>) -> Vec<Box<dyn Worker>>,
     ) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let OpenNode { host, stored, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| stored.file.find_certificate(id));
         let workers = wrap_workers(host.get_node(), workers);
-        self.run_workers(workers)
+        self.run_workers(Role::Replica(Box::new(wrap_workers)), workers)
     }
 
     /// `create_device` is called once for each of the node's loops, with a name that no change of other sites moves.
@@ -250,17 +274,15 @@ impl Daemon {
         self,
         mut create_device: impl FnMut(LoopName) -> Result<Box<dyn SensorDevice>>,
     ) -> Result<()> {
-        let configuration = self.configuration.clone();
-        self.run_sensor(|loop_id| create_device(configuration.cluster.get_loop_name(loop_id)))
+        let read_configuration = self.create_configuration_reader();
+        self.run_sensor(|loop_id| create_device(read_configuration().get_loop_name(loop_id)))
     }
 
     /// As [`Self::run_named_sensor`], with each loop's id, which no change of the configuration moves.
-    pub fn run_sensor(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn SensorDevice>>) -> Result<()> {
+    pub fn run_sensor(self, create_device: impl FnMut(LoopId) -> Result<Box<dyn SensorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Sensor)?;
-        let take_device = self.create_devices(create_device)?;
-        let started_at = self.open_node.host.read_clock();
-        let workers = create_sensor_workers(self.create_device_node(), started_at, take_device);
-        self.run_workers(workers)
+        let node = self.get_engine_node().clone();
+        self.run_devices(Role::new_sensor(Box::new(create_device)), &node)
     }
 
     /// `create_device` is called once for each of the node's loops, with a name that no change of other sites moves.
@@ -269,31 +291,25 @@ impl Daemon {
         self,
         mut create_device: impl FnMut(LoopName) -> Result<Box<dyn ActuatorDevice>>,
     ) -> Result<()> {
-        let configuration = self.configuration.clone();
-        self.run_actuator(|loop_id| create_device(configuration.cluster.get_loop_name(loop_id)))
+        let read_configuration = self.create_configuration_reader();
+        self.run_actuator(|loop_id| create_device(read_configuration().get_loop_name(loop_id)))
     }
 
     /// As [`Self::run_named_actuator`], with each loop's id, which no change of the configuration moves.
     pub fn run_actuator(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn ActuatorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Actuator)?;
-        let mut take_device = self.create_devices(create_device)?;
-        let clock = self.open_node.host.read_clock();
-        let mut node = self.create_device_node();
-        let first_period = node.cluster.settings.timing.get_period(clock.now);
-        let file = AppliedPeriods::read_from_directory(&mut node, &self.data_directory, clock.monotonic);
-        let mut devices = ActuatorDevices::new(node.cluster.clone(), first_period);
+        let (mut node, monotonic) = (self.get_engine_node().clone(), read_system_clock().monotonic);
+        let file = AppliedPeriods::read_from_directory(&mut node, &self.data_directory, monotonic);
         self.applied_periods = Some((file, node.clone()));
-        let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
-        let workers = create_actuator_workers(node, clock, take_device);
-        self.actuator_devices = Some(devices);
-        self.run_workers(workers)
+        self.run_devices(Role::Actuator(Box::new(create_device), ActuatorDevices::new(node.cluster.clone())), &node)
     }
 
     /// Runs a sensor node on the controller's simulated plant. It sends frames only to a simulated actuator node's loops.
     pub fn run_simulated_sensor(mut self) -> Result<()> {
         self.select_simulation()?;
-        let configuration = self.configuration.clone();
+        let read_configuration = self.create_configuration_reader();
         self.run_sensor(|loop_id| {
+            let configuration = read_configuration();
             let plant = configuration.registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale: 1.0 });
             Ok(Box::new(SimulatedSensors::new(plant, configuration.cluster.settings.timing)))
         })
@@ -310,22 +326,19 @@ impl Daemon {
         Ok(())
     }
 
-    /// Creates every device first, because that can fail, and returns a function that hands them out.
-    fn create_devices<Device, Create: FnMut(LoopId) -> Result<Device>>(
-        &self,
-        mut create_device: Create,
-    ) -> Result<impl FnMut(LoopId) -> Device + use<Device, Create>> {
-        let create_entry = |id| Ok((id, create_device(id).with_context(|| format!("the device of loop {id}"))?));
-        let mut devices = self.get_loops().map(create_entry).collect::<Result<std::collections::HashMap<_, _>>>()?;
-        Ok(move |loop_id| devices.remove(&loop_id).expect("the engine asks once for each of the node's loops"))
+    fn run_devices(mut self, mut role: Role, node: &Node) -> Result<()> {
+        let workers = role.create_workers(node, self.get_device_kind(), &mut self.open_node.host)?;
+        self.run_workers(role, workers)
     }
 
-    fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
-        let Self { configuration, node, mut handlers, mut open_node, actuator_devices, data_directory, .. } = self;
+    fn run_workers(self, role: Role, workers: Vec<Box<dyn Worker>>) -> Result<()> {
+        let (device_kind, actuator_devices) = (self.get_device_kind(), role.find_actuator_devices());
+        let Self { configuration, node, mut handlers, mut open_node, data_directory, .. } = self;
         let (host, is_replica) = (open_node.host.clone(), node.kind == NodeKind::Replica);
+        let current_host = open_node.current_host.clone();
         let stored_state = is_replica
             .then(|| StoredStateSummary::log_stored_state(host.get_node(), &mut open_node.stored, &data_directory));
-        let run_log = actuator_devices.as_ref().map(|_| RunLog::start_thread(&data_directory));
+        let run_log = actuator_devices.map(|_| RunLog::start_thread(&data_directory));
         let run_log = run_log.transpose().map_err(classify_system_error)?;
         let telemetry = Telemetry::start_threads(&host, &configuration, data_directory.clone(), self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
@@ -337,20 +350,22 @@ impl Daemon {
             tracing::warn!("this node keeps restarting, and its loops miss their deadlines each time");
             telemetry.observer.lock_observer().note_restart_loop(open_node.host.read_clock().monotonic);
         }
-        let start_saving =
-            |((file, node), devices)| applied_periods::start_saving(file, node, devices, telemetry.observer.clone());
-        let period_saving = self.applied_periods.zip(actuator_devices.as_ref()).map(start_saving).transpose()?;
+        let start_saving = |((file, node), devices)| {
+            applied_periods::start_saving(file, &node, current_host.clone(), devices, telemetry.observer.clone())
+        };
+        let period_saving = self.applied_periods.zip(actuator_devices).map(start_saving).transpose()?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
         };
         if is_replica {
             let configuration = &self.reloader.current_configuration;
-            state_claims::start_exchange(&mut handlers, host.get_node(), &open_node.stored, configuration)?;
-            let (host, configuration, observer) = (host.clone(), configuration.clone(), telemetry.observer.clone());
+            state_claims::start_exchange(&mut handlers, current_host.clone(), &open_node.stored, configuration)?;
+            let (host, configuration, observer) =
+                (current_host.clone(), configuration.clone(), telemetry.observer.clone());
             let context = ServiceContext {
                 data_directory,
-                read_node: Arc::new(move || host.get_node().clone()),
+                read_node: Arc::new(move || host.get_host().get_node().clone()),
                 read_configuration: Arc::new(move || configuration.lock().clone()),
                 set_alarm: Arc::new(move |kind, cause| observer.set_alarm(kind, cause)),
             };
@@ -367,42 +382,57 @@ impl Daemon {
         telemetry.observer.lock_observer().totals.node_settings =
             SettingsFile::parse_text(&configuration.text)?.list_settings(&node);
         let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
-        let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
+        let (observer, reported_host) = (telemetry.observer.clone(), current_host.clone());
         handlers.add_handler(move |ReportRequest| {
-            Ok(NodeReport { commands: list_commands(&engine_node), ..observer.create_report_with_samples() })
+            Ok(NodeReport {
+                commands: list_commands(reported_host.get_host().get_node()),
+                ..observer.create_report_with_samples()
+            })
         });
         telemetry.add_handlers(&mut handlers);
+        let (execute_change, change_requests) = changes::create_channel();
+        let current_configuration = self.reloader.current_configuration.clone();
         self.reloader.store.clone().add_handlers(
             &mut handlers,
-            host.get_node(),
-            self.reloader.current_configuration.clone(),
+            current_host.clone(),
+            current_configuration,
+            execute_change,
         );
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
+        let configuration = telemetry.configuration.clone();
         serve_metrics(self.metrics_listener, move || {
-            format_metrics(&configuration, &node, &observer.create_report_with_samples())
+            format_metrics(&configuration.lock(), &node, &observer.create_report_with_samples())
         })?;
         tracing::info!(worker_count, %metrics_address, "{name} is running at {address} with {}", runtime.policy);
         if self.is_simulated {
             tracing::info!("{name} runs the simulated plant, not real devices");
         }
 
-        supervise_node(
-            &host,
-            self.peers,
-            &self.reloader,
-            &telemetry,
-            &clock_monitor,
-            DeviceReports { health: &self.device_health, actuator_devices: actuator_devices.as_ref() },
-            &self.signals,
-        );
+        // It would keep the sockets of the shards that stop.
+        drop(host);
+        let mut running_node = RunningNode {
+            runtime,
+            role,
+            telemetry,
+            peers: self.peers,
+            reloader: self.reloader,
+            responder: Some(self.responder),
+            device_kind,
+            allows_loop_changes: self.allows_loop_changes,
+            started_at: Instant::now(),
+            exit: None,
+        };
+        supervise_node(&mut running_node, change_requests, &clock_monitor, &self.device_health, &self.signals);
         if is_replica {
-            orderly_stop::stop_replicas(host.get_node());
+            orderly_stop::stop_replicas(current_host.get_host().get_node());
         }
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
+        let RunningNode { runtime, role, telemetry, exit, .. } = running_node;
         let last_write = runtime.stop_threads();
-        drop((run_log, actuator_devices, telemetry, period_saving));
+        drop((run_log, role, telemetry, period_saving));
+        self.is_restart_requested.store(exit == Some(Exit::Restart) && !self.signals.is_stopping(), Relaxed);
         last_write.with_context(|| format!("{name} has stopped, but cannot save checkpoints"))?;
         tracing::info!("{name} has stopped");
         Ok(())

@@ -128,11 +128,22 @@ impl Peers {
         bail!(StartCancelled)
     }
 
-    /// Takes the peers' addresses from `configuration`, which must have the same nodes and shards, and looks their names
-    /// up again.
+    /// Takes the peers and their addresses from `configuration`, and looks their names up again.
     pub fn replace_configuration(&mut self, configuration: Arc<Configuration>) {
+        *self.addresses.lock() = self.list_addresses_in(&configuration);
+        let node_ids = configuration.get_peers(self.node_id).map(|peer| peer.id).chain([self.node_id]);
+        self.links = node_ids.map(|node_id| (node_id, self.links.remove(&node_id).unwrap_or_default())).collect();
         self.configuration = configuration;
         expire_lookups();
+    }
+
+    /// Returns the present addresses of the node and its peers in `configuration`. A refresh connects the new peers.
+    pub fn list_addresses_in(&self, configuration: &Configuration) -> Vec<SocketAddr> {
+        let (known, mut addresses) = (self.addresses.lock(), vec![UNRESOLVED_ADDRESS; configuration.get_node_id_end()]);
+        for index in configuration.get_peers(self.node_id).map(|peer| peer.id).chain([self.node_id]).map(usize::from) {
+            addresses[index] = known.get(index).copied().unwrap_or(UNRESOLVED_ADDRESS);
+        }
+        addresses
     }
 
     pub fn get_addresses(&self) -> Vec<SocketAddr> {

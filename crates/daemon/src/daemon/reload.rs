@@ -19,8 +19,8 @@ use std::time::Duration;
 
 pub struct Reloader {
     node: NodeConfiguration,
-    secret_key: SecretKey,
-    registry: Registry,
+    pub secret_key: SecretKey,
+    pub registry: Registry,
     pub current_configuration: Arc<Mutex<Arc<Configuration>>>,
     /// Of the file at the path of `controller_library` when the node started.
     library_hash: Option<u64>,
@@ -50,7 +50,7 @@ impl Reloader {
             library_hash: hash_library(configuration),
             file_hash: hash_file(&configuration.path).ok().into(),
             data_directory: data_directory.into(),
-            store: ConfigurationStore::new(configuration, node, data_directory).into(),
+            store: ConfigurationStore::new(configuration, data_directory).into(),
         }
     }
 
@@ -65,6 +65,16 @@ impl Reloader {
             }
             Ok(())
         });
+    }
+
+    /// Returns the file with which the node would start, if that is of a later generation than `running` and on the disk.
+    pub fn store_later_file(&self, running: &Configuration) -> Option<AppliedFile> {
+        let text = select_node_text(&running.path, &self.node.name, Some(&self.data_directory)).ok()?;
+        let file = AppliedFile::parse_text(&text).ok()??;
+        let is_later = file.cluster_id == running.cluster.id && file.plan.generation > running.plan.generation;
+        let (store, stored_file) = (self.store.clone(), is_later.then(|| file.clone())?);
+        let store_file = move || store.store_file(stored_file).map_err(std::io::Error::other);
+        write_with_timeout(SAVE_DURATION_MAX, store_file).ok().map(|()| file)
     }
 
     pub fn reload_configuration(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) {
@@ -100,6 +110,26 @@ impl Reloader {
         Ok(())
     }
 
+    /// Gives the node of `host` the operator keys of `new`, and tells its checkpoint file of the keys that `replace_keys` replaces.
+    pub fn adopt_keys(&self, old: &Configuration, new: &Configuration, host: &SystemHost, replace_keys: impl FnOnce()) {
+        if new.operators != old.operators {
+            host.get_node().command_mailbox.set_signers(new.operators.list_signer_ids());
+            let has_new_key = new.operator_public_key != old.operator_public_key;
+            tracing::info!(
+                "{}",
+                if has_new_key { "the operator has a new key" } else { "the named keys have changed" }
+            );
+        }
+        let mut updates = host.get_store().lock_updates();
+        replace_keys();
+        let is_replaced =
+            |node: &NodeConfiguration| old.find_node(node.id).is_some_and(|it| it.public_key != node.public_key);
+        if self.node.kind == NodeKind::Replica && new.nodes.iter().any(is_replaced) {
+            updates.signing_keys.push(new.cluster.list_signing_keys(self.node.id));
+            host.get_store().request_save();
+        }
+    }
+
     /// Returns the changes that need a restart. They do not hold back the others: a replaced key must stop being valid.
     fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
         let old = peers.configuration.clone();
@@ -131,25 +161,13 @@ impl Reloader {
                 .with_context(|| format!("cannot replace the key of {}", peer.name))?;
         }
 
-        if new.operators != old.operators {
-            host.get_node().command_mailbox.set_signers(new.operators.list_signer_ids());
-            let has_new_key = new.operator_public_key != old.operator_public_key;
-            tracing::info!(
-                "{}",
-                if has_new_key { "the operator has a new key" } else { "the named keys have changed" }
-            );
-        }
-        let mut updates = host.get_store().lock_updates();
-        for peer in replaced_peers {
-            let result = host.get_node().keyring.replace_public_key(&self.secret_key, peer.id, &peer.public_key);
-            result.expect("a keyring has been created with this key");
-            tracing::info!("{} has a new key", peer.name);
-        }
-        if self.node.kind == NodeKind::Replica && new.cluster.public_keys != old.cluster.public_keys {
-            updates.signing_keys.push(new.cluster.list_signing_keys(self.node.id));
-            host.get_store().request_save();
-        }
-        drop(updates);
+        self.adopt_keys(&old, &new, host, || {
+            for peer in replaced_peers {
+                let result = host.get_node().keyring.replace_public_key(&self.secret_key, peer.id, &peer.public_key);
+                result.expect("a keyring has been created with this key");
+                tracing::info!("{} has a new key", peer.name);
+            }
+        });
         *self.current_configuration.lock() = new.clone();
         peers.replace_configuration(new.clone());
         peers.refresh_addresses(host);

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::{Handlers, Request, send_request};
 use quorumloop_engine::{Node, Shard};
-use quorumloop_node::StoredState;
+use quorumloop_node::{CurrentHost, StoredState};
 use quorumloop_wire::{LoopId, NodeId, Period};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,7 +73,9 @@ impl Exchange {
 
     fn log_blocked_loops(&self, configuration: &Configuration) {
         let (claims, mut loops_by_remedy) = (self.claims.lock(), BTreeMap::<_, Vec<_>>::new());
-        let is_blocked = |awaited: &&AwaitedLoop| self.node.start_conditions.is_blocked(awaited.loop_id);
+        let is_blocked = |awaited: &&AwaitedLoop| {
+            configuration.cluster.has_loop(awaited.loop_id) && self.node.start_conditions.is_blocked(awaited.loop_id)
+        };
         for awaited in self.loops.iter().filter(is_blocked) {
             let Some(peer) = awaited.find_holder(&claims).map(|id| &configuration.get_node(id).name) else { continue };
             let remedy = format!(
@@ -82,7 +84,8 @@ impl Exchange {
             );
             loops_by_remedy.entry(remedy).or_default().push(awaited.loop_id);
         }
-        for shard in self.node.get_shards() {
+        let shards = self.node.get_shards().filter_map(|shard| configuration.cluster.find_shard(shard.loops.start));
+        for shard in shards {
             let is_awaited =
                 |&(replica, _): &(usize, _)| self.node.challenges[usize::from(shard.id)].is_awaited(replica);
             if let Some((_, &peer)) = shard.replicas.iter().enumerate().find(is_awaited) {
@@ -91,7 +94,7 @@ impl Exchange {
                     configuration.get_node(peer).name,
                     configuration.cluster.generation
                 );
-                loops_by_remedy.entry(remedy).or_default().extend(shard.loops.clone());
+                loops_by_remedy.entry(remedy).or_default().extend(shard.get_active_loops());
             }
         }
         for (remedy, loops) in loops_by_remedy {
@@ -111,13 +114,16 @@ impl Exchange {
             .map(|count| Duration::from_nanos(cluster.settings.timing.get_tick(count) as u64));
         loop {
             let configuration = self.configuration.lock().clone();
-            let response = send_request(&configuration, configuration.get_node(peer), &ClaimRequest, REQUEST_TIMEOUT);
+            let Some(peer_node) = configuration.find_node(peer) else { return };
+            let response = send_request(&configuration, peer_node, &ClaimRequest, REQUEST_TIMEOUT);
             let (is_answered, mut claims) = (response.is_ok(), self.claims.lock());
             let claim = claims.entry(peer).or_default();
             response.into_iter().for_each(|response| *claim = response);
             self.update_start_conditions(&claims);
             drop(claims);
-            if self.loops.iter().all(|awaited| self.node.start_conditions.has_started(awaited.loop_id)) {
+            let is_done =
+                |id| self.node.start_conditions.has_started(id) || configuration.cluster.find_shard(id).is_none();
+            if self.loops.iter().all(|awaited| is_done(awaited.loop_id)) {
                 return;
             }
             let is_delayed = started_at.elapsed() >= log_delay;
@@ -132,19 +138,21 @@ impl Exchange {
 /// Answers with the claim of `stored`, and asks for the claims that its loops need. Call it before the workers start.
 pub fn start_exchange(
     handlers: &mut Handlers,
-    node: &Node,
+    host: CurrentHost,
     stored: &StoredState,
     configuration: &Arc<Mutex<Arc<Configuration>>>,
 ) -> std::io::Result<()> {
-    let (loaded_loops, own_node) = (Claim::from_iter(stored.file.certificates.keys().copied()), node.clone());
+    let (loaded_loops, node) =
+        (Claim::from_iter(stored.file.certificates.keys().copied()), host.get_host().get_node().clone());
     handlers.add_handler(move |ClaimRequest| {
+        let own_node = host.get_host().get_node().clone();
         let has_state =
             |loop_id: &LoopId| loaded_loops.contains(loop_id) || own_node.start_conditions.is_settled(*loop_id);
         Ok(own_node.get_shards().flat_map(|shard| shard.loops.clone()).filter(has_state).collect())
     });
     let exchange = Arc::new(Exchange {
-        node: node.clone(),
-        loops: list_awaited_loops(node, stored),
+        loops: list_awaited_loops(&node, stored),
+        node,
         claims: Mutex::default(),
         logged_remedies: Mutex::default(),
         configuration: configuration.clone(),

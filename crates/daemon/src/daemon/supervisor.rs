@@ -1,19 +1,19 @@
-//! The main thread of a running node: signals, reloads and the log.
+//! The main thread of a running node: signals, reloads, changes and the log.
 
-use super::actuator_devices::ActuatorDevices;
 use super::alarms::{AlarmLog, RaisedAlarm};
+use super::changes::ChangeRequest;
 use super::clock_monitor::ClockMonitor;
 use super::device_health::DeviceHealth;
-use super::peers::Peers;
-use super::reload::Reloader;
-use super::telemetry::Telemetry;
+use super::running_node::RunningNode;
 use crate::observer::Observer;
+use quorumloop_configuration::apply::{ChangeAction, Transition};
 use quorumloop_node::{SystemHost, read_system_clock};
 use quorumloop_recorder::{Severity, get_start_duration};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -41,44 +41,53 @@ impl Signals {
     }
 }
 
-/// What the devices of a sensor or an actuator node report.
-pub struct DeviceReports<'a> {
-    pub health: &'a DeviceHealth,
-    pub actuator_devices: Option<&'a ActuatorDevices>,
-}
-
 fn save_initial_starts(host: &SystemHost, Observer { lost_state, alarms, .. }: &mut Observer) {
     if let Some(starts) = lost_state.update_listings(host.get_node(), read_system_clock().monotonic, alarms) {
         host.get_store().lock_updates().initial_starts = Some(starts);
     }
 }
 
-/// Returns on SIGTERM or SIGINT.
+/// Takes the host's file if that is of a later generation which needs no restart, and then what a reload applies.
+fn reload_configuration(node: &mut RunningNode) {
+    if let Some(file) = node.reloader.store_later_file(&node.peers.configuration)
+        && node.execute_change(&file, ChangeAction::Check).is_ok_and(|transition| transition == Transition::Live)
+        && let Err(error) = node.execute_change(&file, ChangeAction::Activate { allows_restart: false })
+    {
+        tracing::error!("cannot run generation {}: {error:#}", file.plan.generation);
+    }
+    node.reloader.reload_configuration(&node.runtime.get_current_host().get_host(), &mut node.peers, &node.telemetry);
+}
+
+/// Returns on SIGTERM or SIGINT, or once a change has set [`RunningNode::exit`].
 pub fn supervise_node(
-    host: &SystemHost,
-    mut peers: Peers,
-    reloader: &Reloader,
-    telemetry: &Telemetry,
+    node: &mut RunningNode,
+    requests: Receiver<ChangeRequest>,
     clock_monitor: &ClockMonitor,
-    DeviceReports { health, actuator_devices }: DeviceReports,
+    health: &DeviceHealth,
     signals: &Signals,
 ) {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
-    let (started_at, mut probed_at, mut is_starting) = (Instant::now(), Instant::now(), true);
-    let timing = host.get_node().cluster.settings.timing;
+    let (mut probed_at, mut is_starting) = (Instant::now(), true);
+    let timing = node.peers.configuration.cluster.settings.timing;
     // Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
     let start_duration = Duration::from_nanos(get_start_duration(timing) as u64);
-    while !signals.is_stopping() {
+    while !signals.is_stopping() && node.exit.is_none() {
         if signals.needs_reload.swap(false, Relaxed) {
-            reloader.reload_configuration(host, &mut peers, telemetry);
+            reload_configuration(node);
         }
+        if let Ok(ChangeRequest { file, action, response }) = requests.recv_timeout(POLL_INTERVAL) {
+            _ = response.send(node.execute_change(&file, action));
+        }
+        node.role.close_removed_devices(Instant::now());
+        let RunningNode { runtime, role, telemetry, peers, started_at, .. } = node;
+        let host = &runtime.get_current_host().get_host();
         if probed_at.elapsed() >= CLOCK_INTERVAL {
-            clock_monitor.request_measurement(&peers);
+            clock_monitor.request_measurement(peers);
             probed_at = Instant::now();
         }
         if logged_at.elapsed() >= ALARM_INTERVAL {
             health.update_observer(&mut telemetry.observer.lock_observer());
-            if let Some(devices) = actuator_devices {
+            if let Some(devices) = role.find_actuator_devices() {
                 devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);
             }
             let report = telemetry.observer.create_report();
@@ -96,6 +105,5 @@ pub fn supervise_node(
         }
         save_initial_starts(host, &mut telemetry.observer.lock_observer());
         peers.refresh_addresses(host);
-        std::thread::sleep(POLL_INTERVAL);
     }
 }

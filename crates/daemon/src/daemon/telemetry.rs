@@ -17,11 +17,11 @@ use quorumloop_recorder::{
     NoticeExchange, Recorder, RecorderInput, RecordingClock, Trigger, TriggerDetector, get_cold_start_duration_max,
 };
 use quorumloop_wire::{LoopId, Period, ShardId, Time};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
@@ -78,12 +78,13 @@ struct Drain {
     recorder: Option<SyncSender<RecorderInput>>,
     backlog: Arc<Backlog>,
     configuration: Arc<Configuration>,
+    /// The generation that all workers run. `None` during a change.
+    generation: Option<u32>,
     /// By lane: blocks that are missing from the recording since its last entry.
     lost_counts: Vec<u64>,
     detector: TriggerDetector,
     unsent_trigger: Option<(Trigger, BTreeSet<LoopId>)>,
     trip_saves: TripSaves,
-    configurations: Receiver<Arc<Configuration>>,
     unsent_configuration: Option<Arc<Configuration>>,
 }
 
@@ -178,10 +179,7 @@ impl Drain {
             observer.observe_block(*shard, bytes).expect("this process encoded the block");
         }
         let Some(recorder) = &self.recorder else { return };
-        let configuration = self.configurations.try_iter().last().or(self.unsent_configuration.take());
-        configuration.iter().for_each(|new| self.configuration = new.clone());
-        self.unsent_configuration =
-            configuration.filter(|new| recorder.try_send(RecorderInput::Configuration(new.clone())).is_err());
+        self.unsent_configuration.take_if(|new| recorder.try_send(RecorderInput::Configuration(new.clone())).is_ok());
         // A trigger goes first, and waits while the queue is full.
         let triggers = self.detector.take_trigger(time_s).into_iter().chain(self.unsent_trigger.take());
         let trigger = triggers.reduce(|(new, new_loops), (old, old_loops)| {
@@ -203,7 +201,8 @@ impl Drain {
             observer.totals.counters.lost_block_count += blocks.len() as u64;
             blocks.drain(..).for_each(|(lane_index, ..)| lost_counts[lane_index] += 1);
         };
-        if self.backlog.is_full(self.configuration.flight_recorder.memory_mib) {
+        // The recorder must have the configuration of a block's shard.
+        if self.backlog.is_full(self.configuration.flight_recorder.memory_mib) || self.unsent_configuration.is_some() {
             drop_blocks(&mut blocks, &mut self.lost_counts);
         }
         let mut entries = Vec::with_capacity(blocks.iter().map(|(.., bytes)| bytes.len() + 16).sum());
@@ -212,6 +211,10 @@ impl Drain {
         }
         for &(_, shard, ref bytes) in &blocks {
             encode_entry(&Entry::Block { node: node.get_id(), shard, bytes }, &mut entries);
+        }
+        if let Some(generation) = self.generation.filter(|_| self.unsent_configuration.is_none()) {
+            let at = read_system_clock().monotonic + self.read_offset();
+            encode_entry(&Entry::Generation { node: node.get_id(), generation, at }, &mut entries);
         }
         let size = entries.len();
         self.backlog.add_drain(size);
@@ -262,8 +265,9 @@ pub struct Telemetry {
     pub observer: SharedObserver,
     pub notices: NoticeExchange,
     recorder: Option<SyncSender<RecorderInput>>,
-    /// They reach the recorder through the thread that drains the rings, so that no reload waits for the disk.
-    configurations: Sender<Arc<Configuration>>,
+    drain: Arc<parking_lot::Mutex<Drain>>,
+    /// That of the observer's reports, while it is locked.
+    pub configuration: Arc<parking_lot::Mutex<Arc<Configuration>>>,
     history_threads: Option<HistoryThreads>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
@@ -285,10 +289,9 @@ impl Telemetry {
         let observer = SharedObserver { observer: Arc::new(Observer::new(host.get_node()).into()), history };
         let (sender, inputs) = sync_channel(QUEUE_CAPACITY);
         let (node, recorder) = (host.get_node(), (configuration.recording_budget_mib > 0).then_some(sender));
-        let clock = RecordingClock(node.clone());
+        let clock = RecordingClock::new(node);
         let notices = NoticeExchange::start_thread(configuration.clone(), clock.clone(), recorder.clone())?;
-        let (configurations, pending_configurations) = channel();
-        let mut drain = Drain {
+        let drain = Drain {
             host: host.clone(),
             clock: clock.clone(),
             created_at: created_at - read_system_clock().get_offset(),
@@ -303,33 +306,37 @@ impl Telemetry {
             detector: TriggerDetector::new(configuration),
             unsent_trigger: None,
             trip_saves: TripSaves::default(),
-            configurations: pending_configurations,
+            generation: Some(node.cluster.generation),
             unsent_configuration: None,
         };
+        let (backlog, drain) = (drain.backlog.clone(), Arc::new(parking_lot::Mutex::new(drain)));
         let mut telemetry = Self {
             observer,
             notices,
             recorder,
-            configurations,
             history_threads,
+            drain: drain.clone(),
+            configuration: Arc::new(configuration.clone().into()),
             is_stopping: Arc::default(),
             threads: Vec::new(),
         };
         if telemetry.recorder.is_some() {
             let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
             let recorder = Recorder::new(configuration.clone(), data_directory);
-            let backlog = drain.backlog.clone();
             let run = move || run_recorder(recorder, inputs, backlog, observer, notices, is_replica, clock);
             telemetry.threads.push(Builder::new().name("recorder".into()).spawn(run)?);
         }
         let is_stopping = telemetry.is_stopping.clone();
         telemetry.threads.push(Builder::new().name("observer".into()).spawn(move || {
             while !is_stopping.load(Relaxed) {
-                drain.drain_rings();
+                drain.lock().drain_rings();
                 std::thread::sleep(DRAIN_INTERVAL);
             }
+            let mut drain = drain.lock();
             drain.drain_rings();
             drain.record_change(ProcessChange::Killed, read_system_clock().monotonic);
+            // The recorder's thread ends with the last sender.
+            drain.recorder = None;
         })?);
         Ok(telemetry)
     }
@@ -353,9 +360,33 @@ impl Telemetry {
         self.observer.lock_observer().totals.settings = SharedSettings::new(&configuration.cluster);
         self.notices.replace_configuration(configuration.clone());
         self.observer.history.iter().for_each(|history| history.replace_configuration(configuration.clone()));
-        if self.recorder.is_some() {
-            _ = self.configurations.send(configuration.clone());
-        }
+        *self.configuration.lock() = configuration.clone();
+        // It reaches the recorder with the next drain, so that no reload waits for the disk.
+        let mut drain = self.drain.lock();
+        (drain.configuration, drain.unsent_configuration) = (configuration.clone(), Some(configuration.clone()));
+    }
+
+    /// Call it before the workers change, and [`Self::replace_host`] after that.
+    pub fn suspend_generation(&self) {
+        self.drain.lock().generation = None;
+    }
+
+    /// Drains the rings of the former host, and continues with those of `host`, whose workers all run `configuration`.
+    pub fn replace_host(&self, host: &SystemHost, configuration: &Arc<Configuration>, node_settings: NodeSettings) {
+        let (node, mut reported_configuration, mut drain) =
+            (host.get_node(), self.configuration.lock(), self.drain.lock());
+        drain.drain_rings();
+        let former_ids = drain.host.get_node().get_shards().map(|shard| shard.id);
+        let lost_counts = BTreeMap::from_iter(former_ids.zip(drain.lost_counts.iter().copied()));
+        drain.lost_counts = node.get_shards().map(|shard| lost_counts.get(&shard.id).copied().unwrap_or(0)).collect();
+        drain.detector.replace_configuration(configuration);
+        drain.clock.replace_node(node);
+        (drain.host, drain.generation) = (host.clone(), Some(node.cluster.generation));
+        (drain.configuration, drain.unsent_configuration) = (configuration.clone(), Some(configuration.clone()));
+        self.observer.lock_observer().replace_node(node);
+        *reported_configuration = configuration.clone();
+        drop((reported_configuration, drain));
+        self.note_configuration(configuration, node_settings);
     }
 }
 

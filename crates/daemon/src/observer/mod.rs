@@ -32,6 +32,7 @@ use quorumloop_engine::{
     ApplicationRow, ApplicationRun, Block, Clock, Decision, DecisionRun, Item, Node, Record, RestartCause, Shard,
     WITNESS_PERIODS,
 };
+use quorumloop_recorder::get_start_duration;
 use quorumloop_wire::{
     Certificate, Checkpoint, DecodeError, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, Root,
     ShardId, SignedBatch, Time,
@@ -57,6 +58,8 @@ struct ShardState {
     signed_periods: Vec<Period>,
     /// By replica index: the last root of surplus votes whose signature was valid.
     verified_roots: [Option<Root>; REPLICA_COUNT],
+    /// By loop, if the node has got the shard while running: the periods that may still pass uncounted before its first setpoints.
+    start_period_counts: Vec<Period>,
 }
 
 /// Takes the blocks of one node, each shard's in order. It reads no clock, so it also works in virtual time.
@@ -101,7 +104,9 @@ impl Observer {
     pub fn replace_node(&mut self, node: &Node) {
         let mut previous_states = std::mem::take(&mut self.shards);
         for shard in node.get_shards() {
-            let mut state = ShardState::new(node, shard);
+            let timing = node.cluster.settings.timing;
+            let start_period_counts = vec![timing.round_to_periods(get_start_duration(timing)); shard.loops.len()];
+            let mut state = ShardState { start_period_counts, ..ShardState::new(node, shard) };
             let is_continued = |previous: &ShardState| {
                 previous.shard.loops == shard.loops && previous.shard.replicas == shard.replicas
             };
@@ -109,10 +114,17 @@ impl Observer {
                 state.links.iter_mut().for_each(|(peer, link)| *link = previous.links.remove(peer).unwrap_or_default());
                 state = ShardState { shard: state.shard, links: state.links, ..previous };
             }
+            for index in shard.masked_loops.iter().filter_map(|&loop_id| shard.find_loop_index(loop_id)) {
+                state.signed_periods[index] = 0;
+                state.loops.get_mut(index).into_iter().for_each(|votes| *votes = LoopVotes::default());
+            }
             self.shards.insert(shard.id, state);
         }
-        let has_loop =
-            |loop_id: LoopId| node.cluster.find_shard(loop_id).is_some_and(|shard| self.shards.contains_key(&shard.id));
+        let has_loop = |loop_id: LoopId| {
+            node.cluster.has_loop(loop_id)
+                && node.cluster.find_shard(loop_id).is_some_and(|shard| self.shards.contains_key(&shard.id))
+        };
+        self.lost_state.started_loops.retain(|&loop_id| has_loop(loop_id));
         self.stalled_loops.retain(|&loop_id| has_loop(loop_id));
         self.stale_inputs.replace_program(&node.cluster.program, has_loop);
         self.late_outputs.retain_loops(has_loop);
@@ -145,7 +157,7 @@ impl Observer {
 
     fn observe_decisions(&mut self, shard: ShardId, clock: Clock, run: DecisionRun) {
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
-        for Decision { loop_id, frames, .. } in run {
+        for Decision { loop_id, frames, .. } in run.filter(|it| !state.shard.masked_loops.contains(&it.loop_id)) {
             self.totals.counters.decision_count += 1;
             self.totals.counters.recovery_count += u64::from(run.milestones.needed_recovery);
             self.stalled_loops.remove(&loop_id);
@@ -175,7 +187,7 @@ impl Observer {
     pub(crate) fn count_downtime(&mut self, downtime: Time, monotonic: Time) {
         self.pair_misses.down_since = (downtime > 0).then_some(monotonic - downtime);
         let unpaired_shards = self.shards.values().filter(|state| !state.has_partner());
-        let loop_count: usize = unpaired_shards.map(|state| state.loops.len()).sum();
+        let loop_count: usize = unpaired_shards.filter_map(ShardState::count_actuated_loops).sum();
         let timing = self.node.cluster.settings.timing;
         let period_count = timing.round_to_periods(downtime) as u64;
         self.deadlines.count_downtime(loop_count as u64, period_count, timing.period_ns, monotonic);
@@ -193,10 +205,10 @@ impl Observer {
     }
 
     /// Returns the last period that this process has applied in each of its shards, or 0.
-    pub(crate) fn list_applied_periods(&self) -> Vec<Period> {
+    pub(crate) fn list_applied_periods(&self) -> BTreeMap<ShardId, Period> {
         let get_last_period =
             |state: &ShardState| state.loops.iter().map(|votes| votes.applied_period).fold(0, Period::max);
-        self.shards.values().map(get_last_period).collect()
+        self.shards.iter().map(|(&id, state)| (id, get_last_period(state))).collect()
     }
 
     fn observe_applications(&mut self, shard: ShardId, clock: Clock, run: ApplicationRun) {
@@ -222,6 +234,7 @@ impl Observer {
         let timing = self.node.cluster.settings.timing;
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
         match record {
+            _ if state.is_ignored(&record) => {}
             Record::Installed { certificate } => {
                 if let Ok(Checkpoint { loop_id, period, .. }) = Certificate::parse_checkpoint(certificate) {
                     self.failed_steps.note_installation(loop_id, period, clock.monotonic, &mut self.alarms);
@@ -293,7 +306,8 @@ impl Observer {
             period != 0 && (clock.monotonic + state.clock_offset - timing.get_tick(period)).abs() <= timeout
         };
         let list_uncontrolled_loops = |state: &ShardState| {
-            let loops = state.shard.loops.clone().zip(&state.loops);
+            let loops =
+                state.shard.loops.clone().zip(&state.loops).filter(|(id, _)| !state.shard.masked_loops.contains(id));
             Vec::from_iter(loops.filter(|(_, votes)| !is_within(state, votes.applied_period, timeout)).map(|it| it.0))
         };
         let report_shard = |state: &ShardState| {
@@ -313,7 +327,7 @@ impl Observer {
             ShardReport {
                 shift_ns: state.shift,
                 links: state.report_links(clock.monotonic, timeout),
-                actuated_loop_count: (!state.loops.is_empty()).then_some(state.loops.len()),
+                actuated_loop_count: state.count_actuated_loops(),
                 controlled_loop_count: count_loops(&|votes| is_within(votes.applied_period, timeout)),
                 signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),
                 stale_device_loop_counts: (state.shard.devices.iter())
@@ -360,12 +374,36 @@ impl ShardState {
             punctuality: Punctuality::default(),
             signed_periods: vec![0; shard.loops.len()],
             verified_roots: [None; _],
+            start_period_counts: Vec::new(),
         }
     }
 
     /// On an actuator node: whether the site has another one.
     fn has_partner(&self) -> bool {
         self.shard.devices[0].second_actuator.is_some()
+    }
+
+    /// Returns `None` unless the node is the actuator.
+    fn count_actuated_loops(&self) -> Option<usize> {
+        (!self.loops.is_empty()).then(|| self.shard.count_active_loops(&self.shard.loops))
+    }
+
+    /// True if `record` is a replica's about a masked loop, or a miss of an added loop that is still starting.
+    fn is_ignored(&mut self, record: &Record) -> bool {
+        let loop_id = match *record {
+            Record::Missed { loop_id, period_count, .. } => {
+                let index = (loop_id - self.shard.loops.start) as usize;
+                let count = self.start_period_counts.get_mut(index).filter(|_| self.loops[index].applied_period == 0);
+                return count.is_some_and(|count| std::mem::replace(count, (*count - period_count).max(0)) > 0);
+            }
+            Record::Installed { certificate } => Certificate::parse_checkpoint(certificate).ok().map(|it| it.loop_id),
+            Record::Health { loop_id, .. }
+            | Record::Stalled { loop_id, .. }
+            | Record::StepFailed { loop_id, .. }
+            | Record::Restarted { loop_id, .. } => Some(loop_id),
+            _ => None,
+        };
+        loop_id.is_some_and(|loop_id| self.shard.masked_loops.contains(&loop_id))
     }
 
     fn report_links(&self, monotonic: Time, timeout: Time) -> BTreeMap<NodeId, LinkReport> {
@@ -392,7 +430,9 @@ impl ShardState {
         let Ok(batch) = SignedBatch::parse(payload) else { return };
         // A correct replica's early vote can differ from the decision, and its final vote follows anyway.
         for vote in batch.get_votes().filter(|vote| vote.early_slot.is_none()) {
-            if let Some(index) = self.shard.find_loop_index(vote.loop_id) {
+            if let Some(index) =
+                self.shard.find_loop_index(vote.loop_id).filter(|_| !self.shard.masked_loops.contains(&vote.loop_id))
+            {
                 self.loops[index].note_vote(replica, &vote, current_period);
             }
         }

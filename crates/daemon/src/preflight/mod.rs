@@ -226,7 +226,7 @@ pub fn run_preflight(
     let (local, peers) = (resolve_probe_address(node)?, Vec::from_iter(configuration.get_peers(node.id)));
     let remotes = map_in_parallel(&peers, usize::MAX, |peer| resolve_probe_address(peer));
     let peer_ips: Vec<_> = remotes.iter().flatten().map(SocketAddr::ip).collect();
-    let answered_at = match start_responder(local, move |ip| peer_ips.contains(&ip)) {
+    let answered_at = match start_responder(local, move |ip| peer_ips.contains(&ip)).map(|it| it.answered_at) {
         // The node is running, and answers the probes itself.
         Err(error)
             if error

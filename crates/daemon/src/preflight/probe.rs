@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 const REQUEST: Time = Time::from_le_bytes(*b"QLPROBE?");
@@ -49,7 +51,9 @@ fn encode_probe(words: Words) -> [u8; DATAGRAM_SIZE_MAX] {
 
 fn receive_probe(socket: &UdpSocket) -> io::Result<(Option<Words>, SocketAddr)> {
     let mut bytes = [0; DATAGRAM_SIZE_MAX];
-    let (size, sender) = socket.recv_from(&mut bytes)?;
+    // Unlike `recv_from`, this does not panic at a shutdown, which has no sender.
+    let (size, _, sender) = rustix::net::recvfrom(socket, &mut bytes, rustix::net::RecvFlags::empty())?;
+    let sender = sender.ok_or(io::ErrorKind::NotConnected)?.try_into()?;
     let words = std::array::from_fn(|index| Time::from_le_bytes(bytes.as_chunks().0[index]));
     Ok(((size == DATAGRAM_SIZE_MAX).then_some(words), sender))
 }
@@ -59,17 +63,34 @@ pub fn get_probe_address(configuration: &Configuration, node: &NodeConfiguration
     SocketAddr::new(ip, node.address.port + configuration.cluster.count_ports_of(node.id) as u16)
 }
 
-/// Answers the probes of the hosts that `is_allowed` until the process exits. Returns the monotonic time of the last.
-pub fn start_responder(
-    address: SocketAddr,
-    is_allowed: impl Fn(IpAddr) -> bool + Send + 'static,
-) -> Result<Arc<AtomicI64>> {
+pub struct Responder {
+    /// The monotonic time of the last probe.
+    pub answered_at: Arc<AtomicI64>,
+    socket: Arc<UdpSocket>,
+    is_stopping: Arc<AtomicBool>,
+    thread: JoinHandle<()>,
+}
+
+impl Responder {
+    /// Returns once its port is free.
+    pub fn stop_thread(self) {
+        self.is_stopping.store(true, SeqCst);
+        // It fails for a socket that is not connected, but still ends the wait for a datagram.
+        _ = rustix::net::shutdown(&*self.socket, rustix::net::Shutdown::Read);
+        _ = self.thread.join();
+    }
+}
+
+/// Answers the probes of the hosts that `is_allowed`, until it is stopped or the process exits.
+pub fn start_responder(address: SocketAddr, is_allowed: impl Fn(IpAddr) -> bool + Send + 'static) -> Result<Responder> {
     let socket =
         UdpSocket::bind(address).with_context(|| format!("cannot use the UDP address {address} for probes"))?;
-    let answered_at = Arc::new(AtomicI64::new(0));
-    let published = answered_at.clone();
-    std::thread::Builder::new().name("probes".into()).spawn(move || {
-        loop {
+    let (socket, answered_at, is_stopping) =
+        (Arc::new(socket), Arc::<AtomicI64>::default(), Arc::<AtomicBool>::default());
+    let shared = (socket.clone(), answered_at.clone(), is_stopping.clone());
+    let thread = std::thread::Builder::new().name("probes".into()).spawn(move || {
+        let (socket, published, is_stopping) = shared;
+        while !is_stopping.load(SeqCst) {
             if let Ok((Some([REQUEST, sent_at, purpose]), sender)) = receive_probe(&socket)
                 && is_allowed(sender.ip())
             {
@@ -81,7 +102,7 @@ pub fn start_responder(
             }
         }
     })?;
-    Ok(answered_at)
+    Ok(Responder { answered_at, socket, is_stopping, thread })
 }
 
 /// `sent_times` identify the probes, in order. `samples` has the answered ones, by that time.

@@ -1,0 +1,186 @@
+//! Takes a running node to another generation of the configuration, or says why that needs a restart.
+
+use super::running_node::{Exit, RunningNode};
+use crate::preflight::probe::{get_probe_address, start_responder};
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_configuration::apply::{ChangeAction, Transition};
+use quorumloop_configuration::settings::SettingsFile;
+use quorumloop_configuration::stored::AppliedFile;
+use quorumloop_configuration::{Configuration, NodeKind};
+use quorumloop_engine::{Shard, Worker};
+use quorumloop_node::{SystemHost, open_successor};
+use std::net::UdpSocket;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
+use std::time::{Duration, Instant};
+
+/// In addition to 2 periods, in which the workers release the devices of masked loops.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub struct ChangeRequest {
+    pub file: AppliedFile,
+    pub action: ChangeAction,
+    pub response: SyncSender<Result<Transition>>,
+}
+
+/// Returns a function with which a management thread has the main thread answer a request, and that thread's end.
+pub fn create_channel()
+-> (impl Fn(AppliedFile, ChangeAction) -> Result<Transition> + Send + Sync, Receiver<ChangeRequest>) {
+    let (sender, requests) = channel();
+    let execute_change = move |file, action| {
+        let (response, result) = sync_channel(1);
+        _ = sender.send(ChangeRequest { file, action, response });
+        result.recv().context("the node is stopping")?
+    };
+    (execute_change, requests)
+}
+
+enum Change {
+    Live(Arc<Configuration>),
+    Restart(String),
+    Stop,
+}
+
+/// True if the file of this program has been replaced since its start.
+fn is_program_replaced() -> bool {
+    std::fs::metadata("/proc/self/exe").is_ok_and(|metadata| metadata.nlink() == 0)
+}
+
+impl RunningNode<'_> {
+    /// A restart executes the program that is installed, of which only this one can be asked for its controllers.
+    fn check_controller(&self, file: &AppliedFile) -> Result<()> {
+        let controller = &file.plan.get_program().controller;
+        let registration = self.reloader.registry.get(&controller.name);
+        ensure!(
+            file.has_library
+                || registration.is_ok_and(|it| it.program.get_identity() == *controller)
+                || is_program_replaced(),
+            "its program lacks the controller {controller}: install the new program on its host"
+        );
+        Ok(())
+    }
+
+    /// Fails if another process has one of the UDP ports that the node needs in `new`.
+    fn check_ports(&self, new: &Configuration) -> Result<()> {
+        let (old, node_id) = (&self.peers.configuration, self.peers.node_id);
+        let address = self.peers.get_address(node_id);
+        let list_offsets = |configuration: &Configuration| {
+            let offsets = configuration.cluster.get_shards_of(node_id).map(|shard| shard.port_offsets[&node_id]);
+            Vec::from_iter(offsets.chain([configuration.cluster.count_ports_of(node_id) as u16]))
+        };
+        let own_offsets = list_offsets(old);
+        for port in list_offsets(new).into_iter().filter(|it| !own_offsets.contains(it)).map(|it| address.port() + it) {
+            UdpSocket::bind((address.ip(), port)).with_context(|| format!("cannot use the UDP port {port}"))?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the node would not start with `file`, as far as it can tell.
+    fn plan_change(&self, file: &AppliedFile) -> Result<Change> {
+        let old = &self.peers.configuration;
+        let node = old.get_node(self.peers.node_id);
+        let Some(&node_id) = file.plan.node_ids.get(&node.name) else { return Ok(Change::Stop) };
+        if file.plan.get_program().controller != old.plan.get_program().controller {
+            return self.check_controller(file).map(|()| Change::Restart("the controller changes".into()));
+        }
+        let new = old.parse_revision(&file.text)?;
+        new.check_descriptors()?;
+        let new_node = new.get_node(node_id);
+        ensure!(new_node.kind == node.kind, "it runs as a {}, and the file has it as a {}", node.kind, new_node.kind);
+        if new_node.address == node.address && node_id == node.id {
+            self.check_ports(&new)?;
+        }
+        let list_names = |configuration: &Configuration| {
+            let loops = configuration.cluster.get_shards_of(node.id).flat_map(Shard::get_active_loops);
+            Vec::from_iter(loops.map(|loop_id| (loop_id, configuration.get_loop_name(loop_id).to_string())))
+        };
+        let setting =
+            SettingsFile::parse_text(&old.text)?.find_restart_setting(&SettingsFile::parse_text(&new.text)?, node)?;
+        let causes = [
+            (node_id != node.id).then(|| "it has been removed and added again".into()),
+            old.cluster.find_restart_cause(&new.cluster, node.id),
+            setting.map(|name| format!("{name} changes")),
+            (node.kind != NodeKind::Replica && !self.allows_loop_changes && list_names(old) != list_names(&new))
+                .then(|| "its loops change, and its program opens devices only at the start".into()),
+        ];
+        Ok(causes.into_iter().flatten().next().map_or_else(|| Change::Live(new.into()), Change::Restart))
+    }
+
+    /// Does all that can fail, and changes nothing that the workers use.
+    fn prepare_successor(&mut self, new: &Arc<Configuration>) -> Result<(SystemHost, Vec<Box<dyn Worker>>)> {
+        let (host, addresses) = (self.runtime.get_current_host().get_host(), self.peers.list_addresses_in(new));
+        let mut successor = open_successor(&host, &new.cluster, &self.reloader.secret_key, &addresses)?;
+        let node = successor.get_node().clone();
+        let workers = self.role.create_workers(&node, self.device_kind, &mut successor)?;
+        Ok((successor, workers))
+    }
+
+    /// Passes `configuration` to the request handlers and to the functions that create devices.
+    fn publish_configuration(&self, configuration: &Arc<Configuration>) {
+        let host = self.runtime.get_current_host().get_host();
+        host.get_node().command_mailbox.set_signers(configuration.operators.list_signer_ids());
+        *self.reloader.current_configuration.lock() = configuration.clone();
+    }
+
+    fn start_generation(&mut self, new: Arc<Configuration>) -> Result<()> {
+        let (old, node_id) = (self.peers.configuration.clone(), self.peers.node_id);
+        // A new shard may need the responder's port, and a new device the name and the parameters of its loop.
+        self.responder.take().into_iter().for_each(|responder| responder.stop_thread());
+        self.publish_configuration(&new);
+        self.telemetry.suspend_generation();
+        let result = self.prepare_successor(&new).map(|(host, workers)| {
+            self.reloader.adopt_keys(&old, &new, &host, || ());
+            self.runtime.replace_workers(&host, workers);
+            self.role.close_removed_devices(Instant::now() + 2 * new.get_period() + RELEASE_TIMEOUT);
+            self.peers.replace_configuration(new.clone());
+            self.peers.refresh_addresses(&host);
+            if host.get_node().get_new_shards().next().is_some() {
+                self.started_at = Instant::now();
+            }
+        });
+        let (current, host) = (self.peers.configuration.clone(), self.runtime.get_current_host().get_host());
+        self.publish_configuration(&current);
+        let settings = SettingsFile::parse_text(&current.text)?.list_settings(current.get_node(node_id));
+        self.telemetry.replace_host(&host, &current, settings);
+        let address = get_probe_address(&current, current.get_node(node_id), self.peers.get_address(node_id).ip());
+        let responder = start_responder(address, self.peers.create_host_filter());
+        self.responder = responder.inspect_err(|error| tracing::warn!("{error:#}")).ok();
+        result.inspect(|()| tracing::info!("runs generation {} of the configuration", new.plan.generation))
+    }
+
+    /// Sets [`Self::exit`] if the node is to restart or stop.
+    pub fn execute_change(&mut self, file: &AppliedFile, action: ChangeAction) -> Result<Transition> {
+        let running = &self.peers.configuration.plan;
+        if file.plan == **running {
+            return Ok(Transition::Live);
+        }
+        let generation = file.plan.generation;
+        ensure!(generation > running.generation, "it runs another file, of generation {}", running.generation);
+        let change = self.plan_change(file)?;
+        let ChangeAction::Activate { allows_restart } = action else { return Ok(change.into_transition()) };
+        match &change {
+            Change::Live(new) => self.start_generation(new.clone())?,
+            Change::Restart(cause) if !allows_restart => bail!("it must restart, because {cause}"),
+            Change::Restart(cause) => {
+                tracing::info!("restarting with generation {generation}, because {cause}");
+                self.exit = Some(Exit::Restart);
+            }
+            Change::Stop => {
+                tracing::info!("stopping, because generation {generation} does not have this node");
+                self.exit = Some(Exit::Stop);
+            }
+        }
+        Ok(change.into_transition())
+    }
+}
+
+impl Change {
+    fn into_transition(self) -> Transition {
+        match self {
+            Self::Live(_) => Transition::Live,
+            Self::Restart(cause) => Transition::Restart(cause),
+            Self::Stop => Transition::Stop,
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! What the main thread of a running node owns.
+
+use super::peers::Peers;
+use super::reload::Reloader;
+use super::roles::Role;
+use super::telemetry::Telemetry;
+use crate::preflight::probe::Responder;
+use quorumloop_engine::DeviceKind;
+use quorumloop_node::Runtime;
+use std::time::Instant;
+
+/// Why a node stops without a signal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Exit {
+    Restart,
+    Stop,
+}
+
+/// The workers are dropped first.
+pub struct RunningNode<'a> {
+    pub runtime: Runtime,
+    pub role: Role<'a>,
+    pub telemetry: Telemetry,
+    /// Has the configuration that the workers run.
+    pub peers: Peers,
+    pub reloader: Reloader,
+    /// `None` if its port was in use at the last change.
+    pub responder: Option<Responder>,
+    pub device_kind: DeviceKind,
+    /// See [`Daemon::allow_loop_changes`](super::Daemon::allow_loop_changes).
+    pub allows_loop_changes: bool,
+    /// Of the node, or of its newest shard.
+    pub started_at: Instant,
+    pub exit: Option<Exit>,
+}

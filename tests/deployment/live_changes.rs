@@ -1,0 +1,154 @@
+//! `apply` on nodes that keep running.
+
+use crate::changes::HOST_FILE;
+use crate::{NODE_NAMES, Site, wait_until};
+use rustix::process::Signal;
+use std::fs;
+use std::net::UdpSocket;
+
+impl Site {
+    fn count_starts(&self, name: &str) -> usize {
+        fs::read_to_string(self.get_path(&format!("{name}.log"))).unwrap().matches(" is running at ").count()
+    }
+
+    #[track_caller]
+    fn apply_live(&self, old: &str, new: &str, options: &str) -> String {
+        self.edit_configuration(old, new);
+        let output = self.run_command(format!("apply {options}").trim_end(), 0);
+        assert!(output.contains("No node restarts") && output.contains("They run generation"), "{output}");
+        output
+    }
+
+    fn wait_for_loop_power(&self, loop_name: &str, power_kw: f64) {
+        let is_reached = || self.scrape_power_kw(loop_name).is_some_and(|it| (it - power_kw).abs() < 0.2 * power_kw);
+        wait_until(&format!("{loop_name} delivers {power_kw} kW"), is_reached);
+    }
+
+    /// Returns the table of a site with one loop, whose nodes are `sensor1` and `actuator1`.
+    fn create_second_site(&self) -> String {
+        let [sensor, actuator] = [("sensor1", 7), ("actuator1", 8)].map(|(name, host)| {
+            let output = self.run_command(&format!("create-key {name}"), 0);
+            let key_line = output.lines().find(|line| line.starts_with("public_key")).unwrap();
+            format!("name = '{name}'\naddress = '{}.{host}:7400'\npolling = 'sleep'\n{key_line}\n", self.subnet)
+        });
+        format!("[[site]]\nname = 'north'\nloop_count = 1\n[[site.sensor]]\n{sensor}[site.actuator]\n{actuator}")
+    }
+}
+
+#[test]
+fn loops_are_added_removed_and_renamed_without_a_restart() {
+    let site = Site::new(3);
+    site.edit_configuration("loop_count = 3", "loops = ['a', 'b', 'c']\nloop_parameters.b.rated_power_kw = 1000");
+    let mut site = site.start_installed_hosts();
+    site.command_loop("site0/a,site0/b", 700, 1);
+    site.run_command("trip --loop site0/c", 0);
+
+    site.apply_live("'c']", "'c', 'd']\nloop_parameters.d.rated_power_kw = 4200", "");
+    site.command_loop("site0/d", 4000, 1);
+    site.edit_configuration("loop_parameters.b.rated_power_kw = 1000", "");
+    site.apply_live("'b', ", "", "--allow-removal");
+    assert!(site.run_command("trip --loop 1", 2).contains("there is no loop"));
+    site.apply_live("'a'", "'west'", "--rename site0/a=west");
+    site.apply_live("'c'", "'b', 'c'", "");
+    let status = site.wait_for_recovery();
+    assert_eq!((&status["sites"][0]["loop_count"], &status["tripped_loops"]), (&4.into(), &[2, 4].into()));
+    assert_eq!(site.fetch_loop_commands(["site0/west", "site0/d"]), [Some([700.0, 1.0]), Some([4000.0, 1.0])]);
+    site.wait_for_loop_power("site0/west", 700.0);
+    assert_eq!(site.scrape_power_kw("site0/a"), None);
+    // The file of the installation has the former name.
+    site.run_command(
+        &format!("dispatch --config {HOST_FILE} --loop site0/a active_power_kw=9 reactive_power_kvar=0 mode=1"),
+        0,
+    );
+    assert_eq!(NODE_NAMES.map(|name| site.count_starts(name)), [1; _]);
+
+    // A replica that has started with a masked loop works with those that have masked it while running.
+    site.stop_node("replica0", Signal::KILL);
+    site.start_hosts(&["replica0"]);
+    site.wait_for_recovery();
+    site.restart_hosts();
+    assert_eq!(site.fetch_loop_commands(["site0/west", "site0/d"]), [Some([9.0, 1.0]), Some([4000.0, 1.0])]);
+    site.stop_all_nodes(Signal::TERM);
+    let report = site.run_command("check data", 0);
+    assert!(report.contains("violations 0"), "{report}");
+}
+
+#[test]
+fn a_site_with_new_nodes_is_added_and_removed_without_a_restart() {
+    let mut site = Site::install_hosts(1);
+    site.command_loop("site0/0", 700, 1);
+    let table = site.create_second_site();
+    let output = site.apply_live("[[site]]", &format!("{table}[[site]]"), "");
+    assert!(output.contains("sensor1 is new"), "{output}");
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));
+    site.wait_for_recovery();
+    site.command_loop("north/0", 300, 1);
+
+    let output = site.apply_live(&table, "", "--allow-removal");
+    assert!(output.contains("These nodes stop: actuator1, sensor1."), "{output}");
+    for name in ["sensor1", "actuator1"] {
+        assert!(site.processes.remove(name).unwrap().wait().unwrap().success());
+    }
+    site.wait_for_log("actuator1", "gave the devices their safe setpoints");
+    site.wait_for_recovery();
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+    assert_eq!(NODE_NAMES.map(|name| site.count_starts(name)), [1; _]);
+}
+
+#[test]
+fn a_new_period_restarts_the_nodes_only_with_consent_and_once_all_have_it() {
+    let mut site = Site::install_hosts(1);
+    site.command_loop("site0/0", 700, 1);
+    site.edit_configuration("period_us = 20000", "period_us = 25000");
+    let plan = site.run_command("apply --dry-run", 0);
+    for expected in ["must restart, because the timing changes", "also trips each loop", "needs --allow-restart"] {
+        assert!(plan.contains(expected), "{plan}");
+    }
+    assert!(site.run_command("apply", 2).contains("pass --allow-restart"));
+    site.stop_node("replica3", Signal::KILL);
+    assert!(site.run_command("apply --allow-restart", 1).contains("No node restarts until all have it"));
+    site.start_hosts(&["replica3"]);
+    assert_eq!(NODE_NAMES.map(|name| site.count_starts(name)), [1; _]);
+
+    assert!(site.run_command("apply --allow-restart", 0).contains("They run generation 1"));
+    assert_eq!(NODE_NAMES.map(|name| site.count_starts(name)), [2; _]);
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+    assert!(site.run_command("apply --allow-restart", 0).contains("No node restarts"));
+}
+
+#[test]
+fn a_port_in_use_refuses_the_change_before_any_node_has_it() {
+    let site = Site::install_hosts(1);
+    let socket = UdpSocket::bind(format!("{}.3:7402", site.subnet)).unwrap();
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    assert!(site.run_command("apply", 2).contains("replica2 refuses the change: cannot use the UDP port 7402"));
+    drop(socket);
+    assert!(site.run_command("apply", 0).contains("Generation 1 follows generation 0"));
+}
+
+#[test]
+fn an_actuator_node_that_misses_a_removal_gets_no_setpoint_for_that_loop() {
+    let site = Site::new(2);
+    site.set_parameters("enter_service_delay_s = 0, enter_service_ramp_s = 1");
+    let mut site = site.start_installed_hosts();
+    site.command_loop("site0/0,site0/1", 700, 1);
+    site.stop_node("actuator0", Signal::TERM);
+    site.edit_configuration("loop_count = 2", "loop_count = 1");
+    assert!(site.run_command("apply --allow-removal", 1).contains("actuator0 lacks it"));
+    site.start_hosts(&["actuator0"]);
+    wait_until("loop 0 gets power", || site.scrape_power_kw("site0/0") > Some(0.0));
+    let count_misses = || {
+        let metrics = site.scrape_metrics(6);
+        let line = metrics.lines().find(|line| line.starts_with("quorumloop_missed_periods_total")).unwrap();
+        line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    let missed_count = count_misses();
+    wait_until("loop 1 keeps missing its periods", || count_misses() > missed_count + 50.0);
+    assert_eq!(site.scrape_power_kw("site0/1"), Some(0.0));
+
+    // A reload takes a copied file as `apply` would.
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path(HOST_FILE)).unwrap();
+    site.reload_nodes();
+    site.wait_for_log("actuator0", "runs generation 1");
+    assert_eq!(site.scrape_power_kw("site0/1"), None);
+}
