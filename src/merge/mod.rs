@@ -1,5 +1,6 @@
 //! Merges the recordings of a deployment's nodes into one, which `check`, `export` and `replay` read like a run's.
 
+mod generations;
 mod incidents;
 mod part;
 mod source;
@@ -10,16 +11,16 @@ pub use split::{list_damaged_segments, split_recordings};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_analysis::manifest::{self, Deployment, Driver, Manifest};
-use quorumloop_configuration::{Configuration, NodeKind};
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
 use quorumloop_recorder::{IncidentFile, get_cold_start_duration_max};
 use quorumloop_scenario::Scenario;
-use quorumloop_wire::{NodeId, Period, Time};
+use quorumloop_wire::{NodeId, Period, ShardId, Time};
 use source::{Source, TimedEntry};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -52,6 +53,9 @@ fn check_for_copies(recordings: &[Vec<PathBuf>], sources: &mut [Source]) -> Resu
 
 struct Merger<'a> {
     configuration: &'a Configuration,
+    /// Those of all generations.
+    nodes: &'a BTreeMap<NodeId, NodeConfiguration>,
+    shard_ids: BTreeSet<ShardId>,
     writer: RecordingWriter,
     /// Earlier blocks are dropped, because some node has deleted its records of that time.
     start_time: Time,
@@ -70,7 +74,7 @@ struct Merger<'a> {
 impl Merger<'_> {
     /// Clocks differ between hosts, so a shift by a period keeps frames before decisions and those before applications.
     fn get_order(&self, entry: &TimedEntry) -> Result<Time> {
-        let node = self.configuration.find_node(entry.node);
+        let node = self.nodes.get(&entry.node);
         let shift = match node.with_context(|| format!("the configuration has no node {}", entry.node))?.kind {
             NodeKind::Sensor => -1,
             NodeKind::Replica => 0,
@@ -81,13 +85,17 @@ impl Merger<'_> {
 
     /// Time 0 comes shortly after the first block, or the first application of a cold start, so that it follows every block that is already written.
     fn write_entry(&mut self, entry: Entry) -> Result<()> {
+        // The first segment of a generation can have the last blocks of a shard that it stops.
+        if matches!(entry, Entry::Block { shard, .. } | Entry::Lost { shard, .. } if !self.shard_ids.contains(&shard)) {
+            return Ok(());
+        }
         if let Entry::Block { node, bytes, .. } = entry {
             let mut block = Block::parse(bytes)?;
             let period = self.configuration.cluster.settings.timing.get_period(block.clock.now);
             if block.clock.now < self.start_time {
                 return Ok(());
             }
-            if self.configuration.get_node(node).kind == NodeKind::Actuator {
+            if self.nodes[&node].kind == NodeKind::Actuator {
                 self.last_actuator_period =
                     if self.is_former_timeline { period.max(self.last_actuator_period) } else { period };
                 self.has_application =
@@ -161,7 +169,8 @@ pub fn merge_part(part: &Part, output_directory: &Path) -> Result<()> {
 }
 
 fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bool) -> Result<()> {
-    let Part { configuration, alternative_keys, segments, device_segments, .. } = part;
+    let Part { configuration, generations, segments, device_segments, .. } = part;
+    let (nodes, (keys, deployment)) = (generations.get_nodes(), generations.describe_deployment());
     let recordings: &Vec<_> = &segments.values().chain(device_segments.values()).cloned().collect();
     let mut sources: Vec<_> = recordings.iter().cloned().map(Source::new).collect();
     check_for_copies(recordings, &mut sources)?;
@@ -190,12 +199,14 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
     let start_time = truncated.values().copied().fold(part_start_time, Time::max);
     let writer = RecordingWriter::create(output_directory, u64::MAX >> 20)?;
     let count_running =
-        |kind| configuration.nodes.iter().filter(|node| node.kind == kind && truncated.contains_key(&node.id)).count();
+        |kind| nodes.values().filter(|node| node.kind == kind && truncated.contains_key(&node.id)).count();
     let is_cold_start =
         skips_cold_start && count_running(NodeKind::Actuator) == 0 && count_running(NodeKind::Replica) < 2;
     let (first_period, last_actuator_period, last_period, has_application) = Default::default();
     let mut merger = Merger {
         configuration,
+        nodes,
+        shard_ids: deployment.shards.iter().map(|shard| shard.id).collect(),
         writer,
         start_time,
         first_period,
@@ -207,7 +218,7 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
         creation_times: BTreeMap::new(),
         has_application,
     };
-    for node in configuration.nodes.iter().filter(|node| !truncated.contains_key(&node.id)) {
+    for node in nodes.values().filter(|node| !truncated.contains_key(&node.id)) {
         merger.write_entry(Entry::Process { node: node.id, change: ProcessChange::Killed, at: 0 })?;
     }
     merger.merge_sources(&mut sources, segments.len())?;
@@ -228,40 +239,32 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
         period_count > 0 && if part.needs_application { merger.has_application } else { has_evidence },
         NothingApplied
     );
-    let scenario =
-        Scenario::parse_recorded(&format_scenario(configuration, period_count)?, &configuration.registration)?;
-    let cluster = &configuration.cluster;
+    let loop_count = deployment.shards.iter().map(|shard| shard.loops.len()).sum();
+    let scenario = format_scenario(configuration, loop_count, period_count)?;
+    let scenario = Scenario::parse_recorded(&scenario, &configuration.registration)?;
     let deployment = Deployment {
-        node_names: (0..=quorumloop_wire::NodeId::MAX)
-            .take(configuration.get_node_id_end())
-            .map(|node_id| configuration.find_node(node_id).map_or_else(String::new, |node| node.name.clone()))
-            .collect(),
-        shards: cluster.shards.clone(),
-        sites: Some(cluster.get_bound_sites().clone()),
-        revisions: Vec::new(),
-        parameters: cluster.list_parameter_values(),
-        alternative_keys: alternative_keys.clone(),
         incident: part.describe_incident(),
         damaged_segments: sources
             .into_iter()
             .flat_map(|source| source.damaged_segments)
             .chain(part.unreadable_segments.clone())
             .collect(),
+        ..deployment
     };
     let manifest = Manifest {
-        nodes: cluster.public_keys.iter().map(|&key| key.into()).collect(),
+        nodes: keys,
         deployment: Some(deployment),
         records_version: part.records_version,
         has_timeline: part.controller.is_some(),
         controller: part.controller.as_ref().map(|file| file.description.clone()),
         controller_fingerprint: part.controller.as_ref().map_or([0; _], |file| file.fingerprint),
-        ..Manifest::new(Driver::Run, &scenario, cluster.id, &[], 1, None)
+        ..Manifest::new(Driver::Run, &scenario, configuration.cluster.id, &[], 1, None)
     };
     manifest.write_to(output_directory)
 }
 
 /// A scenario without faults, with the deployment's settings.
-fn format_scenario(configuration: &Configuration, period_count: i64) -> Result<String> {
+fn format_scenario(configuration: &Configuration, loop_count: usize, period_count: i64) -> Result<String> {
     let mut table: toml::Table = configuration.text.parse()?;
     let replica_node_count = table["replica"].as_array().map_or(0, Vec::len) as i64;
     table.retain(|key, _| SCENARIO_KEYS.contains(&key));
@@ -269,7 +272,7 @@ fn format_scenario(configuration: &Configuration, period_count: i64) -> Result<S
     table.insert("duration_ms".into(), duration_ms.into());
     // A scenario's default depends on the loop count, and a deployment's does not.
     table.insert("sensor_delay_us".into(), (configuration.cluster.settings.timing.sensor_delay_ns as f64 / 1e3).into());
-    table.insert("loop_count".into(), configuration.cluster.get_loop_count().into());
+    table.insert("loop_count".into(), (loop_count as i64).into());
     table.insert("replica_node_count".into(), replica_node_count.into());
     Ok(table.to_string())
 }

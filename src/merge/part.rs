@@ -1,10 +1,12 @@
 //! The segments of a deployment's recordings that can be checked together.
 
-use quorumloop_analysis::manifest::{DamagedSegment, NodeKeys};
+use super::generations::Generations;
+use quorumloop_analysis::manifest::DamagedSegment;
 use quorumloop_analysis::utc_time::UtcTime;
 use quorumloop_configuration::Configuration;
+use quorumloop_files::recording::GENERATION_VERSION;
 use quorumloop_recorder::{ControllerFile, IncidentFile};
-use quorumloop_wire::{NodeId, Time};
+use quorumloop_wire::Time;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
@@ -12,14 +14,13 @@ use std::path::PathBuf;
 /// Segments of nodes that accepted each other.
 #[derive(Clone)]
 pub struct Part {
-    /// That of one segment. The others differ from it at most in keys and in settings that concern one node.
+    /// That of one segment. The others differ from it at most in keys, in settings that concern one node and in live changes.
     pub configuration: Configuration,
     /// `None` for version 0.1.0.
     pub controller: Option<ControllerFile>,
     /// The version of the segments' `recording.bin`.
     pub records_version: u32,
-    /// Each other key that a node has in any segment.
-    pub alternative_keys: Vec<(NodeId, NodeKeys)>,
+    pub(super) generations: Generations,
     /// By the index of the recording, oldest first.
     pub segments: BTreeMap<usize, Vec<PathBuf>>,
     /// Those of sensor and actuator nodes that ran with these settings, but with another build of the controller.
@@ -55,6 +56,10 @@ impl fmt::Display for Part {
         }
         let (period_us, loop_count) = (cluster.settings.timing.period_ns as f64 / 1e3, cluster.get_loop_count());
         write!(formatter, ", period_us {period_us}, {loop_count} loops, {} nodes", self.segments.len())?;
+        let mut numbers = self.generations.get_numbers();
+        if let Some((first, last)) = numbers.next().zip(numbers.next_back()) {
+            write!(formatter, ", generations {first} to {last}")?;
+        }
         self.describe_incident().map_or(Ok(()), |text| write!(formatter, "; {text}"))
     }
 }
@@ -67,19 +72,6 @@ impl Part {
     }
 
     pub(super) fn has_settings_of(&self, other: &Configuration) -> bool {
-        self.configuration.find_incompatibility(other).is_none()
-    }
-
-    pub(super) fn note_keys(&mut self, other: &Configuration) {
-        for node in other.nodes.iter().filter(|node| node.public_key != self.configuration.get_node(node.id).public_key)
-        {
-            if !self
-                .alternative_keys
-                .iter()
-                .any(|(id, keys)| (*id, keys.signing_key) == (node.id, node.public_key.signing))
-            {
-                self.alternative_keys.push((node.id, node.public_key.into()));
-            }
-        }
+        self.generations.accepts_configuration(other, self.records_version >= GENERATION_VERSION)
     }
 }

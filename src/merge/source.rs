@@ -145,12 +145,16 @@ impl Source {
             }
             // A process change has its time on the wall clock, which is behind a shifted timeline.
             Entry::Process { at, .. } => *at = self.last_block_at.max(*at),
+            // It follows all blocks of the former generation, whatever the node's clock says.
+            Entry::Generation { at, .. } if let Some((_, time)) = self.running => *at = time,
             _ => {}
         }
         let (node, time, change) = match entry {
             Entry::Block { node, .. } => (node, self.last_block_at, None),
             Entry::Process { node, change, at } => (node, at, Some(change)),
-            Entry::Lost { node, .. } if let Some((_, time)) = self.running => (node, time, None),
+            Entry::Lost { node, .. } | Entry::Generation { node, .. } if let Some((_, time)) = self.running => {
+                (node, time, None)
+            }
             _ => return Ok(()),
         };
         if change == Some(ProcessChange::Created) {

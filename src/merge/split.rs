@@ -1,5 +1,6 @@
 //! Divides the segments of a deployment's recordings by the settings and the controller under which they were written.
 
+use super::generations::Generations;
 use super::incidents::split_incidents;
 use super::part::Part;
 use super::source::Source;
@@ -79,13 +80,13 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
                 && part.has_settings_of(configuration)
         });
         let index = index.unwrap_or_else(|| {
-            let (alternative_keys, segments, device_segments) = Default::default();
+            let (generations, segments, device_segments) = Default::default();
             let (configuration, start_time, has_replica) = (configuration.clone(), time, false);
             parts.push(Part {
                 configuration,
                 controller,
                 records_version,
-                alternative_keys,
+                generations,
                 segments,
                 device_segments,
                 start_time,
@@ -100,7 +101,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
             parts.len() - 1
         });
         let part = &mut parts[index];
-        part.note_keys(configuration);
+        part.generations.add_configuration(configuration);
         part.segments.entry(recording_index).or_default().push(segment.clone());
         part.start_time = part.start_time.min(time);
         let kind = configuration.find_node(node).map(|node| node.kind);
@@ -166,15 +167,21 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         if let Some(segment) =
             part.segments.values().flatten().find(|segment| actuator_segments.contains(segment)).cloned()
         {
-            let configuration = read_settings(&segment, registry, &mut cache)?.0.clone();
-            let former = std::mem::replace(&mut part.configuration, configuration);
-            part.note_keys(&former);
+            part.configuration = read_settings(&segment, registry, &mut cache)?.0.clone();
             if part.incident.as_ref().is_some_and(IncidentFile::is_on_timeline) {
                 let mut source = Source::new([segment]);
                 while source.take_entry().is_some() {}
                 part.shift_s = source.get_shift_s();
             }
         }
+        // An incident spans only some of the generations, but a stored certificate may have a key of any.
+        let mut generations = Generations::default();
+        for segment in part.segments.values().chain(part.device_segments.values()).flatten() {
+            let configuration = read_settings(segment, registry, &mut cache)?.0;
+            generations.add_configuration(configuration);
+        }
+        generations.add_keys(&part.generations);
+        part.generations = generations;
     }
     for (segment, damage) in &unreadable_segments {
         let file = read_file(segment);

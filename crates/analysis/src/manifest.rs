@@ -271,6 +271,7 @@ impl Setup {
     pub fn get_shard(&self, loop_id: LoopId) -> Result<&Shard> {
         let (first_loop_id, last_loop_id) = (self.cluster.shards[0].loops.start, self.cluster.get_loop_id_end() - 1);
         let shard = self.cluster.find_shard(loop_id);
+        ensure!(shard.is_none() || self.cluster.has_loop(loop_id), "loop {loop_id} was removed before the recording");
         shard.with_context(|| {
             format!("loop {loop_id} is not in the recording: expected {first_loop_id} to {last_loop_id}")
         })
@@ -326,7 +327,10 @@ impl Setup {
         let cluster = manifest.create_cluster(&scenario, program, shards)?;
         let cluster = match manifest.deployment.as_ref().and_then(|deployment| deployment.sites.clone()) {
             Some(sites) => {
-                let has_same_loops = sites.get_names().map(|(loop_id, _)| loop_id).eq(cluster.get_loops());
+                let has_same_loops = sites
+                    .get_names()
+                    .map(|(loop_id, _)| loop_id)
+                    .eq(cluster.shards.iter().flat_map(|shard| shard.loops.clone()));
                 ensure!(has_same_loops, "{FILE_NAME}: the sites do not hold the loops in order");
                 cluster.with_sites(sites)
             }

@@ -36,7 +36,9 @@ impl Setup {
 
     /// Returns `None` if `shard` exists from the start of the recording.
     pub fn find_adding_generation(&self, shard: &Shard) -> Option<u32> {
-        let revision = self.get_revisions().find(|revision| revision.added_loops.contains(&shard.loops.start))?;
+        let revision = self
+            .get_revisions()
+            .find(|revision| revision.added_loops.iter().any(|loop_id| shard.loops.contains(loop_id)))?;
         Some(revision.generation)
     }
 

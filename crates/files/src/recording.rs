@@ -15,6 +15,8 @@ const MAGIC: &[u8; 8] = b"QLRECORD";
 pub const VERSION: u32 = 7;
 /// The first version whose records have the present layouts of states and command frames.
 pub const STATE_LAYOUT_VERSION: u32 = 6;
+/// The first version that has [`Entry::Generation`].
+pub const GENERATION_VERSION: u32 = 7;
 /// Earlier versions have the encoded entries as they are. Versions 2, 4, 5 and 7 only add types of records.
 const FIRST_COMPRESSED_VERSION: u32 = 3;
 /// The stream of [`RecordingWriter::push_entry`].

@@ -25,9 +25,11 @@ pub struct Lifetime {
 }
 
 impl Lifetime {
-    pub fn new(adding_generation: Option<u32>) -> Self {
+    /// A loop that `is_masked` was removed before the recording.
+    pub fn new(adding_generation: Option<u32>, is_masked: bool) -> Self {
         let start = if adding_generation.is_some() { Period::MAX } else { Period::MIN };
-        Self { periods: start..Period::MAX, starting_generation: adding_generation, uncounted_period_count: 0 }
+        let end = if is_masked { Period::MIN } else { Period::MAX };
+        Self { periods: start..end, starting_generation: adding_generation, uncounted_period_count: 0 }
     }
 
     /// Returns the phase in `period`. Call it once for each period, in order.

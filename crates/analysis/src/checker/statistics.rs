@@ -247,7 +247,7 @@ impl Statistics {
         let missed_periods = self.missed_periods.into_iter().take(MISSED_PERIOD_COUNT_MAX);
         let healthy_loop_period_count = self.healthy_loop_count * period_count as u64 - self.healthy_uncounted_count;
         let report = Report {
-            loop_count,
+            loop_count: setup.cluster.get_loop_count() as usize,
             sensor_delay_us: setup.scenario.timing.sensor_delay_ns as f64 / 1e3,
             period_count,
             loop_period_count,

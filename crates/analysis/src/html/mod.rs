@@ -35,7 +35,7 @@ const SCENARIO_LEGEND: &[(&str, &str)] = &[
 /// The first loop that an event names, or else the first of the recording.
 pub(crate) fn get_default_loop(setup: &Setup) -> LoopId {
     let named_loop = setup.scenario.events.iter().find_map(|event| event.loops.0.as_ref()?.first().copied());
-    named_loop.unwrap_or(setup.cluster.shards[0].loops.start)
+    named_loop.or(setup.cluster.get_loops().next()).unwrap_or(0)
 }
 
 pub(crate) fn write_page(setup: &Setup, report: &Report, time_series: &mut TimeSeries, path: &Path) -> Result<()> {

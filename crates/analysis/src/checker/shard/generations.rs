@@ -24,6 +24,7 @@ struct NodeGeneration {
 }
 
 struct Removal {
+    /// 0 if it precedes the recording.
     generation: u32,
     /// By role: since when its present process has that generation, or [`Time::MAX`].
     times: Vec<Time>,
@@ -41,11 +42,13 @@ pub struct Generations {
 impl Generations {
     pub fn new(setup: &Setup, shard: &Shard, role_count: usize) -> Self {
         let adding_generation = setup.find_adding_generation(shard);
-        let removals = setup.get_revisions().flat_map(|revision| {
-            let indexes = revision.removed_loops.iter().filter_map(|&loop_id| shard.find_loop_index(loop_id));
-            indexes
-                .map(|index| (index, Removal { generation: revision.generation, times: vec![Time::MAX; role_count] }))
-        });
+        let revisions = setup
+            .get_revisions()
+            .flat_map(|revision| revision.removed_loops.iter().map(|id| (id, revision.generation)));
+        let removals =
+            shard.masked_loops.iter().map(|id| (id, 0)).chain(revisions).filter_map(|(&loop_id, generation)| {
+                Some((shard.find_loop_index(loop_id)?, Removal { generation, times: vec![Time::MAX; role_count] }))
+            });
         Self { adding_generation, nodes: vec![NodeGeneration::default(); role_count], removals: removals.collect() }
     }
 }
@@ -132,10 +135,10 @@ impl ShardChecker {
         statistics: &mut Statistics,
     ) {
         let tick = self.timing.get_tick(period - visit.period_shift);
-        for (&index, Removal { generation, times }) in &self.generations.removals {
+        for (&index, Removal { times, .. }) in &self.generations.removals {
             if loops.contains(index) && times[visit.role] <= tick {
                 let context = &mut self.reporter.open_context(self.shard.loops.start + index as LoopId, statistics);
-                let detail = format_args!("applied a setpoint although generation {generation} has removed the loop");
+                let detail = format_args!("applied a setpoint although the loop has been removed");
                 context.report_violation(Check::RemovedLoop, period, detail);
             }
         }

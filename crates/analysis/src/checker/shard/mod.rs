@@ -179,8 +179,10 @@ impl ShardChecker {
         let knows_deadlines = setup.manifest.has_timeline || !scenario.faults.iter().any(is_step);
         let findings = Findings::new(setup.manifest.monotonic_offset.is_none() || !knows_deadlines);
         let generations = Generations::new(setup, shard, role_count);
+        let create_lifetime =
+            |loop_id| Lifetime::new(generations.adding_generation, shard.masked_loops.contains(&loop_id));
         let mut checker = Self {
-            lifetimes: vec![Lifetime::new(generations.adding_generation); shard.loops.len()],
+            lifetimes: shard.loops.clone().map(create_lifetime).collect(),
             generations,
             shard: shard.clone(),
             timing: scenario.timing,
