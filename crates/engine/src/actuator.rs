@@ -1,11 +1,11 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
 use crate::constants::{SILENT_START_NS, WITNESS_PERIODS};
+use crate::device_kind::DeviceKind;
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
 use crate::pair_feedback::ReportKind;
 use crate::schedule::{Service, WorkerContext, create_workers};
-use crate::simulation_guard::DeviceKind;
 use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::unused_votes::UnusedVotes;
 use crate::vote_verifier::{SharedLane, VoteVerifier};

@@ -1,16 +1,19 @@
 #![doc = include_str!("../README.md")]
 
 mod actuator;
+mod bindings;
 mod budget;
 mod certificates;
 mod challenges;
 mod cluster;
 mod commands;
 mod constants;
+mod device_kind;
 mod digest_cache;
 mod fair_queue;
 mod feedback;
 mod frame_selector;
+mod handover;
 mod host;
 mod interface;
 mod lane;
@@ -18,6 +21,7 @@ mod layout;
 mod link;
 mod loop_names;
 mod loss_detector;
+mod node;
 mod output_sender;
 mod pair_feedback;
 mod parallel;
@@ -41,14 +45,17 @@ mod vote_demand;
 mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
-pub use certificates::{CertificateOpener, Handover, OpenError, SigningKeys, StateConverter};
-pub use cluster::{Cluster, ClusterError, Node};
+pub use certificates::{CertificateOpener, OpenError};
+pub use cluster::{Cluster, ClusterError};
 pub use commands::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError, select_command};
 pub use constants::{REFUSAL_STARTUP_PERIODS, WITNESS_PERIODS};
+pub use device_kind::DeviceKind;
+pub use handover::{Handover, SigningKeys, StateConverter};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use interface::compute_interface_hash;
 pub use layout::{CHECKPOINT_VERSION, Layout, Predecessor};
 pub use loop_names::{LOOP_ID_END_MAX, LoopName, LoopRun, Sites};
+pub use node::Node;
 pub use placement::{
     DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, assign_ports, place_devices,
     place_loops, split_evenly,
@@ -65,7 +72,6 @@ pub use record::{
 pub use replica::{classify_step_error, create_replica_workers};
 pub use samples::{SampleBuffer, SampleHeader, SamplePlan, SampleQueues, is_sample_period};
 pub use sensor::{SensorDevice, create_sensor_workers};
-pub use simulation_guard::DeviceKind;
 pub use start_conditions::StartConditions;
 
 /// The parts of which the roles are built, for a role that is defined outside this crate.

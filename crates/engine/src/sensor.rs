@@ -1,11 +1,12 @@
 //! The sensor node: at each tick it samples every loop and sends one frame per source to all replicas.
 
+use crate::device_kind::DeviceKind;
 use crate::feedback::FeedbackAge;
 use crate::lane::Lane;
 use crate::link::Datagram;
 use crate::pair_feedback::PairFeedback;
 use crate::schedule::{Service, WorkerContext, create_workers};
-use crate::simulation_guard::{DeviceKind, push_announcement};
+use crate::simulation_guard::push_announcement;
 use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::{DropReason, Host, LoopSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;

@@ -11,22 +11,6 @@ use quorumloop_protocol::Clock;
 use quorumloop_wire::{DatagramBuffer, Kind, Period, Reader, Time};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-/// What a sensor or actuator node drives.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum DeviceKind {
-    /// A scenario has only the testbed's own devices.
-    #[default]
-    Testbed,
-    Simulated,
-    Real,
-}
-
-impl DeviceKind {
-    pub(crate) fn get_feedback_kind(self) -> Kind {
-        if self == Self::Simulated { Kind::Simulated } else { Kind::Feedback }
-    }
-}
-
 pub fn push_announcement(buffer: &mut DatagramBuffer, period: Period) {
     buffer.push_datagram(Kind::Simulated, &period.to_le_bytes());
 }

@@ -204,7 +204,7 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
     let (predecessors, stored_keys) =
         (list_stored_predecessors(file, node, &present), &file.signing_keys | &file.former_keys);
     let all_predecessors = [&cluster.predecessors[..], &predecessors].concat();
-    let handover = Handover::new(node, &all_predecessors, &stored_keys, convert_state);
+    let handover = Handover::new((&cluster, node.get_id()), &all_predecessors, &stored_keys, convert_state);
     node.handover = Some(handover.into());
 
     let new_file = CheckpointFile {
