@@ -40,6 +40,8 @@ mod hosts;
 mod incidents;
 #[path = "deployment/live_changes.rs"]
 mod live_changes;
+#[path = "deployment/json_output.rs"]
+mod json_output;
 #[path = "deployment/logs.rs"]
 mod logs;
 #[cfg(target_arch = "x86_64")]

@@ -1,8 +1,10 @@
 //! The command `build-controller`.
 
+use super::output::OutputArguments;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use quorumloop_controller::{ModuleCache, Registration};
+use serde_json::json;
 use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -39,6 +41,8 @@ pub struct BuildControllerArguments {
     /// Further options for the compiler, such as -DNAME or -IDIRECTORY
     #[arg(last = true, value_name = "OPTION")]
     options: Vec<OsString>,
+    #[command(flatten)]
+    format: OutputArguments,
 }
 
 fn find_compiler() -> PathBuf {
@@ -57,7 +61,7 @@ fn is_toolchain_complete(compiler: &Path, options: &[OsString], directory: &Path
 }
 
 pub fn build_controller(arguments: BuildControllerArguments) -> Result<ExitCode> {
-    let BuildControllerArguments { sources, output, compiler, options } = arguments;
+    let BuildControllerArguments { sources, output, compiler, options, format } = arguments;
     let canonical_output = fs::canonicalize(&output).ok();
     for source in &sources {
         let source = fs::canonicalize(source).with_context(|| format!("cannot read {}", source.display()))?;
@@ -98,11 +102,10 @@ pub fn build_controller(arguments: BuildControllerArguments) -> Result<ExitCode>
     write_atomically(&output, &bytes).with_context(|| format!("cannot write {}", output.display()))?;
     let (description, hash) =
         (program.get_description(), program.get_module_hash().map(hex::encode).unwrap_or_default());
-    println!(
-        "Wrote {}: controller {:?} version {}, SHA-256 {hash}",
-        output.display(),
-        description.name,
-        description.version
+    let (path, name, version) = (output.display().to_string(), &description.name, description.version);
+    format.start_output().print_result(
+        format_args!("Wrote {path}: controller {name:?} version {version}, SHA-256 {hash}"),
+        json!({ "path": path, "name": name, "version": version, "sha256": hash }),
     );
     Ok(ExitCode::SUCCESS)
 }

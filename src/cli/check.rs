@@ -1,6 +1,7 @@
 //! The commands `check` and `export`.
 
 use super::recordings::{DefaultParts, RecordingArguments};
+use super::output::OutputArguments;
 use anyhow::{Result, bail};
 use clap::Args;
 use quorumloop_analysis::export::export_directory;
@@ -8,6 +9,7 @@ use quorumloop_analysis::monitor::check_directory;
 use quorumloop_analysis::report::Report;
 use quorumloop_controller::Registry;
 use quorumloop_wire::LoopId;
+use serde_json::json;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -22,6 +24,8 @@ pub struct CheckArguments {
     directory: PathBuf,
     #[command(flatten)]
     recording: RecordingArguments,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
 #[derive(Args)]
@@ -41,6 +45,10 @@ pub fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCod
     let location = output_directory.map(|directory| format!("\nReport and recording: {}", directory.display()));
     // The exit status must stand even if the reader of the summary has gone.
     _ = writeln!(std::io::stdout(), "{}{}", report.to_string().trim_end(), location.unwrap_or_default());
+    get_exit_status(report)
+}
+
+fn get_exit_status(report: &Report) -> ExitCode {
     match (report.violation_count, report.inconclusive_count) {
         (0, 0) => ExitCode::SUCCESS,
         (0, _) => ExitCode::from(INCONCLUSIVE_STATUS),
@@ -49,24 +57,26 @@ pub fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCod
 }
 
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
-    let CheckArguments { directory, recording } = arguments;
+    let CheckArguments { directory, recording, output: format } = arguments;
     let (registry, mut status) = (&recording.select_registry(registry)?, ExitCode::SUCCESS);
-    let mut named_segments = Vec::new();
+    let (mut output, mut named_segments, mut reports) = (format.start_output(), Vec::new(), Vec::new());
     let damaged_segments =
-        recording.read_recording(&directory, registry, DefaultParts::All, &mut std::io::stdout(), |directory| {
+        recording.read_recording(&directory, registry, DefaultParts::All, &mut output, |directory| {
             recording.time.as_ref().map(|time| time.check_coverage(directory, registry)).transpose()?;
             let report = check_directory(directory, registry)?;
-            let part_status = print_report(&report, None);
+            let part_status = if format.json { get_exit_status(&report) } else { print_report(&report, None) };
+            reports.extend(format.json.then(|| json!(report)));
             named_segments.extend(report.damaged_segments);
             status = if status == ExitCode::SUCCESS || part_status == ExitCode::FAILURE { part_status } else { status };
             Ok(())
         })?;
     for segment in damaged_segments {
         if !named_segments.contains(&segment) {
-            _ = writeln!(std::io::stdout(), "Incomplete, outside the checked parts: {}.", segment.description);
+            _ = writeln!(output, "Incomplete, outside the checked parts: {}.", segment.description);
             named_segments.push(segment);
         }
     }
+    output.print_result("", json!({ "parts": reports, "damaged_segments": named_segments }));
     match named_segments.iter().find(|segment| segment.is_corrupt) {
         Some(segment) if status != ExitCode::FAILURE => bail!("{}", segment.description),
         _ => Ok(status),

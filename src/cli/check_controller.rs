@@ -1,9 +1,11 @@
 //! The command `check-controller`.
 
+use super::output::OutputArguments;
 use anyhow::{Context, Result, bail};
 use clap::{Args, value_parser};
 use quorumloop_check::{CheckSettings, check_controller_with_new_process, replay_standard_input};
 use quorumloop_controller::{Registration, Registry};
+use serde_json::json;
 use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
@@ -27,6 +29,8 @@ pub struct CheckControllerArguments {
     /// Selects the sensor noise, the input faults and the execution orders
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
 fn select_controllers(controller: Option<&str>, registry: &Registry) -> Result<Vec<Registration>> {
@@ -61,13 +65,24 @@ pub fn run_check(arguments: CheckControllerArguments, registry: &Registry) -> Re
         replay_standard_input(registration.with_context(|| format!("unknown {REPLAY_VARIABLE} {name:?}"))?, &settings)?;
         return Ok(ExitCode::SUCCESS);
     }
-    let mut has_failed = false;
+    let (mut has_failed, mut results) = (false, Vec::new());
     for registration in &registrations {
         let (name, mut command) = (&registration.program.get_description().name, Command::new("/proc/self/exe"));
         command.args(std::env::args_os().skip(1)).env(REPLAY_VARIABLE, name);
         let report = check_controller_with_new_process(registration, &settings, command);
-        print!("{name}: {report}");
+        if !arguments.output.json {
+            print!("{name}: {report}");
+        }
+        results.push(json!({
+            "name": name,
+            "findings": Vec::from_iter(report.findings.iter().map(ToString::to_string)),
+            "step_count": report.step_count,
+            "step_time_median_s": report.step_time_median.as_secs_f64(),
+            "step_time_max_s": report.step_time_max.as_secs_f64(),
+            "step_budget_s": report.step_budget.as_secs_f64(),
+        }));
         has_failed |= !report.findings.is_empty();
     }
+    arguments.output.start_output().print_result("", json!({ "has_failed": has_failed, "controllers": results }));
     Ok(ExitCode::from(u8::from(has_failed)))
 }

@@ -1,11 +1,13 @@
 //! The commands `set-time` and `wait-for-clock`.
 
 use super::dispatch::RequestArguments;
+use super::output::OutputArguments;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_client::dispatch::Request;
 use quorumloop_controller::Registry;
 use quorumloop_node::{read_clock_error_bound, read_system_clock};
+use serde_json::json;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -16,6 +18,8 @@ pub struct WaitForClockArguments {
     /// How long to wait
     #[arg(long, default_value_t = 60)]
     wait_s: u32,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
 pub fn run_set_time(arguments: RequestArguments, registry: &Registry) -> Result<ExitCode> {
@@ -25,16 +29,14 @@ pub fn run_set_time(arguments: RequestArguments, registry: &Registry) -> Result<
 
 pub fn wait_for_clock(arguments: WaitForClockArguments) -> Result<ExitCode> {
     let timeout = Duration::from_secs(arguments.wait_s.into());
-    match wait_for_error_bound(timeout, read_clock_error_bound).context("cannot read the state of the clock")? {
-        Some(error_bound) => {
-            println!("The clock is synchronized, with an error of at most {error_bound:?}.");
-            Ok(ExitCode::SUCCESS)
-        }
-        None => {
-            println!("No time service has synchronized the clock after {timeout:?}. Check chrony or PTP.");
-            Ok(ExitCode::FAILURE)
-        }
-    }
+    let error_bound = wait_for_error_bound(timeout, read_clock_error_bound).context("cannot read the state of the clock")?;
+    let text = match error_bound {
+        Some(error_bound) => format!("The clock is synchronized, with an error of at most {error_bound:?}."),
+        None => format!("No time service has synchronized the clock after {timeout:?}. Check chrony or PTP."),
+    };
+    let object = json!({ "is_synchronized": error_bound.is_some(), "error_bound_s": error_bound.map(|it| it.as_secs_f64()) });
+    arguments.output.start_output().print_result(text, object);
+    Ok(ExitCode::from(u8::from(error_bound.is_none())))
 }
 
 fn wait_for_error_bound(

@@ -2,12 +2,13 @@
 
 use super::deployment::OperatorArguments;
 use super::recordings::{DefaultParts, RecordingArguments, find_loop};
+use super::output::OutputArguments;
 use anyhow::Result;
 use clap::Args;
 use quorumloop_analysis::monitor::{PAGE_FILE_NAME, write_page_of_directory};
 use quorumloop_controller::Registry;
 use quorumloop_recorder::request_recordings;
-use std::io::{self, Write};
+use serde_json::json;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -18,6 +19,8 @@ pub struct SaveRecordingArguments {
     reason: String,
     #[command(flatten)]
     operator: OperatorArguments,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
 #[derive(Args)]
@@ -33,6 +36,8 @@ pub struct ReportArguments {
     output_path: Option<PathBuf>,
     #[command(flatten)]
     recording: RecordingArguments,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
 pub fn save_recordings(arguments: SaveRecordingArguments, registry: &Registry) -> Result<ExitCode> {
@@ -40,20 +45,26 @@ pub fn save_recordings(arguments: SaveRecordingArguments, registry: &Registry) -
     let (failures, node_count) =
         (request_recordings(&configuration, &key, arguments.reason)?, configuration.nodes.len());
     failures.iter().for_each(|(node, error)| eprintln!("{}: {error:#}", node.name));
-    _ = writeln!(io::stdout(), "{} of {node_count} nodes have saved their recording.", node_count - failures.len());
+    let saved_count = node_count - failures.len();
+    let errors = Vec::from_iter(failures.iter().map(|(node, error)| json!({ "node": node.name, "error": format!("{error:#}") })));
+    arguments.output.start_output().print_result(
+        format_args!("{saved_count} of {node_count} nodes have saved their recording."),
+        json!({ "saved_count": saved_count, "node_count": node_count, "failures": errors }),
+    );
     Ok(ExitCode::from(u8::from(!failures.is_empty())))
 }
 
 pub fn write_report(arguments: ReportArguments, registry: &Registry) -> Result<ExitCode> {
-    let ReportArguments { directory, loop_text, output_path, recording } = arguments;
+    let ReportArguments { directory, loop_text, output_path, recording, output } = arguments;
     let (registry, path) =
         (&recording.select_registry(registry)?, output_path.unwrap_or(directory.join(PAGE_FILE_NAME)));
-    let mut has_violation = false;
-    recording.read_recording(&directory, registry, DefaultParts::Last, &mut io::stdout(), |directory| {
+    let (mut output, mut has_violation) = (output.start_output(), false);
+    recording.read_recording(&directory, registry, DefaultParts::Last, &mut output, |directory| {
         let loop_id = loop_text.as_ref().map(|text| find_loop(text, directory, registry)).transpose()?;
         has_violation = write_page_of_directory(directory, registry, loop_id, &path)?.violation_count > 0;
         Ok(())
     })?;
-    _ = writeln!(io::stdout(), "Wrote {}.", path.display());
+    let object = json!({ "path": path.display().to_string(), "has_violation": has_violation });
+    output.print_result(format_args!("Wrote {}.", path.display()), object);
     Ok(ExitCode::from(u8::from(has_violation)))
 }

@@ -19,6 +19,7 @@ mod keys;
 mod loop_selection;
 mod memory_limit;
 mod operations;
+mod output;
 mod recordings;
 mod replay;
 mod schedule;

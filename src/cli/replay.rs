@@ -1,12 +1,13 @@
 //! The command `replay`.
 
 use super::recordings::{DefaultParts, RecordingArguments, find_loop};
-use anyhow::Result;
+use super::output::OutputArguments;
+use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_analysis::replay::{Replay, Request, replay_directory};
 use quorumloop_controller::Registry;
 use quorumloop_wire::Period;
-use std::io::{self, Write};
+use serde_json::json;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -26,24 +27,24 @@ pub struct ReplayArguments {
     csv_path: Option<PathBuf>,
     #[command(flatten)]
     recording: RecordingArguments,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
 pub fn run_replay(arguments: ReplayArguments, registry: &Registry) -> Result<ExitCode> {
-    let ReplayArguments { directory, loop_text, period, csv_path, recording } = arguments;
+    let ReplayArguments { directory, loop_text, period, csv_path, recording, output } = arguments;
     let registry = &recording.select_registry(registry)?;
-    let mut has_difference = false;
-    recording.read_recording(&directory, registry, DefaultParts::Last, &mut io::stdout(), |directory| {
+    let (mut output, mut replay) = (output.start_output(), None);
+    recording.read_recording(&directory, registry, DefaultParts::Last, &mut output, |directory| {
         let loop_id = find_loop(&loop_text, directory, registry)?;
         let timed_period =
             recording.time.as_ref().map(|time| time.find_period(directory, registry, loop_id)).transpose()?;
         let request = Request { loop_id, period: period.or(timed_period), csv_path: csv_path.as_deref() };
-        let Replay { summary, explanation } = replay_directory(directory, registry, request)?;
-        let explanation = explanation.map(|text| text + "\n").unwrap_or_default();
-        has_difference = summary.difference_count > 0;
-        match writeln!(io::stdout(), "{explanation}{summary}") {
-            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
-        }
+        replay = Some(replay_directory(directory, registry, request)?);
+        Ok(())
     })?;
-    Ok(ExitCode::from(u8::from(has_difference)))
+    let Replay { summary, explanation } = replay.context("the recording has no part with a period")?;
+    let text = format!("{}{summary}", explanation.as_ref().map(|text| format!("{text}\n")).unwrap_or_default());
+    output.print_result(text, json!({ "summary": summary, "explanation": explanation }));
+    Ok(ExitCode::from(u8::from(summary.difference_count > 0)))
 }

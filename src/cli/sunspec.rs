@@ -1,7 +1,9 @@
 //! The commands `check-sunspec` and `arm`.
 
 use super::deployment::{ConfigurationArguments, OperatorArguments};
-use anyhow::{Context, Result, ensure};
+use super::loop_selection::LoopSelection;
+use super::output::OutputArguments;
+use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::parallel::map_in_parallel;
@@ -12,6 +14,7 @@ use quorumloop_sunspec::{
 };
 use quorumloop_wire::LoopId;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use serde_json::json;
 use std::collections::BTreeSet;
 use std::io::{Write, stdin, stdout};
 use std::process::ExitCode;
@@ -20,16 +23,6 @@ use std::time::Duration;
 
 /// The sites that `arm` serves at one time.
 const SITE_THREAD_COUNT: usize = 64;
-
-#[derive(Args)]
-struct LoopSelection {
-    /// These loops, each as SITE/NAME or as its number
-    #[arg(long = "loop", value_name = "LOOP,...", value_delimiter = ',')]
-    loops: Vec<String>,
-    /// Every loop of these sites
-    #[arg(long = "site", value_name = "NAME,...", value_delimiter = ',')]
-    sites: Vec<String>,
-}
 
 #[derive(Args)]
 pub struct CheckSunspecArguments {
@@ -52,6 +45,8 @@ pub struct CheckSunspecArguments {
     /// Confirm the addresses of equipment whose serial number is empty or equals another's
     #[arg(long)]
     accept_unknown_identity: bool,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
 #[derive(Args)]
@@ -67,22 +62,18 @@ pub struct ArmArguments {
     wait_s: u16,
     #[command(flatten)]
     operator: OperatorArguments,
+    #[command(flatten)]
+    output: OutputArguments,
 }
 
-impl LoopSelection {
-    /// Without a name, it selects the loops of each site that has a `[[site.sunspec]]` table.
-    fn select_loops(&self, configuration: &Configuration) -> Result<BTreeSet<LoopId>> {
-        let mut loops = self.loops.iter().map(|text| configuration.find_loop(text)).collect::<Result<BTreeSet<_>>>()?;
-        for name in &self.sites {
-            let site = configuration.sites.iter().find(|site| site.name == *name);
-            loops.extend(&site.with_context(|| format!("there is no site {name:?}"))?.loops);
-        }
-        if loops.is_empty() {
-            loops.extend(list_equipment(configuration)?.iter().flat_map(|group| &group.site.loops));
-        }
-        ensure!(!loops.is_empty(), "{} has no [[site.sunspec]] table", configuration.path.display());
-        Ok(loops)
+/// Without a name, it selects the loops of each site that has a `[[site.sunspec]]` table.
+fn select_loops(selection: &LoopSelection, configuration: &Configuration) -> Result<BTreeSet<LoopId>> {
+    let mut loops = selection.select_loops(configuration)?;
+    if loops.is_empty() {
+        loops.extend(list_equipment(configuration)?.iter().flat_map(|group| &group.site.loops));
     }
+    ensure!(!loops.is_empty(), "{} has no [[site.sunspec]] table", configuration.path.display());
+    Ok(loops)
 }
 
 fn ask_confirmation() -> Result<bool> {
@@ -95,8 +86,10 @@ fn ask_confirmation() -> Result<bool> {
 pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Result<ExitCode> {
     let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
     let (groups, file) = (list_equipment(&configuration)?, EquipmentFile::read_file(&configuration)?);
-    let selected_loops = arguments.selection.select_loops(&configuration)?;
+    let selected_loops = select_loops(&arguments.selection, &configuration)?;
+    let mut output = arguments.output.start_output();
     if arguments.commission {
+        ensure!(arguments.yes || !arguments.output.json, "--json cannot ask before the power flows: add --yes");
         check_stopped_actuators(&configuration, &selected_loops)?;
     }
     let options = CheckOptions {
@@ -105,10 +98,10 @@ pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Resul
         accepts_unknown_identity: arguments.accept_unknown_identity,
     };
     let (mut error_count, loops) =
-        check_equipment(groups, &selected_loops, &configuration, &file, &options, &mut stdout())?;
+        check_equipment(groups, &selected_loops, &configuration, &file, &options, &mut output)?;
     if arguments.commission {
         if let Some(description) = describe_test_power(&configuration, &loops) {
-            println!("{description}{}", if arguments.close { " It closes open switches for that time." } else { "" });
+            writeln!(output, "{description}{}", if arguments.close { " It closes open switches for that time." } else { "" })?;
             if !arguments.yes && !ask_confirmation()? {
                 println!("Nothing was written. --yes skips the question.");
                 return Ok(ExitCode::FAILURE);
@@ -119,15 +112,15 @@ pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Resul
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, Arc::clone(&is_cancelled))?;
         }
-        error_count += commission_loops(file, loops, arguments.close, &is_cancelled, &mut stdout())?;
+        error_count += commission_loops(file, loops, arguments.close, &is_cancelled, &mut output)?;
     }
-    println!("Errors: {error_count}");
+    output.print_result(format_args!("Errors: {error_count}"), json!({ "error_count": error_count }));
     Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 pub fn run_arm(arguments: ArmArguments, registry: &Registry) -> Result<ExitCode> {
     let (configuration, key) = arguments.operator.read_files(registry)?;
-    let selected_loops = arguments.selection.select_loops(&configuration)?;
+    let selected_loops = select_loops(&arguments.selection, &configuration)?;
     let sites = configuration.sites.iter().map(|site| {
         let loops = site.loops.iter().zip(&site.loop_names).filter(|(loop_id, _)| selected_loops.contains(loop_id));
         (site, Vec::from_iter(loops.map(|(_, name)| name)))
@@ -138,17 +131,16 @@ pub fn run_arm(arguments: ArmArguments, registry: &Registry) -> Result<ExitCode>
         let wait_timeout = Duration::from_secs(arguments.wait_s.into());
         arm_loops(&configuration, configuration.get_node(site.actuator), &loops, &key, wait_timeout)
     });
-    let mut exit_code = ExitCode::SUCCESS;
+    let (mut lines, mut loops, mut is_armed) = (Vec::new(), Vec::new(), true);
     for ((site, names), results) in sites.iter().zip(results) {
         for (index, name) in names.iter().enumerate() {
-            match results.as_ref().and_then(|results| results[index].as_ref()) {
-                Ok(()) => println!("{}/{name}: armed", site.name),
-                Err(error) => {
-                    println!("{}/{name}: error: {error:#}", site.name);
-                    exit_code = ExitCode::FAILURE;
-                }
-            }
+            let error = results.as_ref().and_then(|results| results[index].as_ref()).err().map(|it| format!("{it:#}"));
+            let outcome = error.as_ref().map_or("armed".into(), |error| format!("error: {error}"));
+            lines.push(format!("{}/{name}: {outcome}", site.name));
+            loops.push(json!({ "name": format!("{}/{name}", site.id), "error": error }));
+            is_armed &= error.is_none();
         }
     }
-    Ok(exit_code)
+    arguments.output.start_output().print_result(lines.join("\n"), json!({ "is_armed": is_armed, "loops": loops }));
+    Ok(ExitCode::from(u8::from(!is_armed)))
 }

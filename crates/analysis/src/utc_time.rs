@@ -8,6 +8,13 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UtcTime(pub Time);
 
+impl serde::Serialize for UtcTime {
+    /// As in RFC 3339.
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&jiff::Timestamp::from_nanosecond(self.0.into()).map_err(serde::ser::Error::custom)?)
+    }
+}
+
 impl UtcTime {
     pub fn from_seconds(time_s: i64) -> Self {
         Self(time_s.saturating_mul(1_000_000_000))

@@ -6,11 +6,12 @@ use crate::manifest::Setup;
 use crate::report::{EXAMPLE_COUNT_MAX, MissCause, get_variant_name};
 use crate::utc_time::UtcTime;
 use quorumloop_wire::{LoopId, Period};
+use serde::Serialize;
 use std::fmt;
 use std::ops::Range;
 
 /// Periods count from 0 at time 0.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Summary {
     pub loop_id: LoopId,
     /// Time 0; `None` in a simulation.
@@ -36,7 +37,7 @@ pub struct Summary {
     pub conditions: Vec<ConditionSpan>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ConditionSpan {
     pub text: String,
     pub first_period: Period,

@@ -5,6 +5,7 @@ use quorumloop_client::status::write_table;
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, SOCKET_BUFFER_SIZE};
 use quorumloop_wire::Time;
+use serde::Serialize;
 use std::fmt;
 
 /// Agreement, signatures and datagrams of one loop and period on one node, besides the control step.
@@ -18,14 +19,15 @@ const HOP_COUNT: Time = 4;
 /// A link has the first of these outcomes whose share of lost probes it exceeds. A probe crosses the link twice.
 const LOSS_RATIO_LIMITS: [(Outcome, f64); 2] = [(Outcome::Fail, 0.02), (Outcome::Warn, 0.001)];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Pass,
     Warn,
     Fail,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize)]
 pub struct Finding {
     pub outcome: Outcome,
     pub subject: String,
