@@ -38,10 +38,10 @@ mod health;
 mod hosts;
 #[path = "deployment/incidents.rs"]
 mod incidents;
-#[path = "deployment/live_changes.rs"]
-mod live_changes;
 #[path = "deployment/json_output.rs"]
 mod json_output;
+#[path = "deployment/live_changes.rs"]
+mod live_changes;
 #[path = "deployment/logs.rs"]
 mod logs;
 #[cfg(target_arch = "x86_64")]
@@ -72,6 +72,8 @@ mod shared_shard;
 mod state_claims;
 #[path = "deployment/stored_state.rs"]
 mod stored_state;
+#[path = "deployment/telemetry.rs"]
+mod telemetry;
 #[path = "deployment/throttled_replica.rs"]
 mod throttled_replica;
 #[path = "deployment/timeline.rs"]

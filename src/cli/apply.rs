@@ -1,13 +1,13 @@
 //! The commands `apply`, `restore` and `create-key`.
 
 use super::deployment::ConfigurationArguments;
+use super::output::OutputArguments;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions, apply_file};
 use quorumloop_configuration::create_node_key;
 use quorumloop_configuration::keys::format_public_key;
 use quorumloop_controller::{Registry, Retention};
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -57,6 +57,8 @@ pub struct ApplyArguments {
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
     #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
     configuration: ConfigurationArguments,
 }
 
@@ -73,16 +75,20 @@ pub struct CreateKeyArguments {
     /// The node's name; the key becomes keys/NAME.key beside the configuration file
     name: String,
     #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
     configuration: ConfigurationArguments,
 }
 
-pub fn create_key(CreateKeyArguments { name, configuration }: CreateKeyArguments) -> Result<ExitCode> {
+pub fn create_key(CreateKeyArguments { name, configuration, output }: CreateKeyArguments) -> Result<ExitCode> {
     let (path, public_key) = create_node_key(&configuration.path, &name)?;
     let (path, public_key) = (path.display(), format_public_key(&public_key));
-    writeln!(
-        stdout(),
-        "# {path} has the secret key. Put this line into the table of {name}.\npublic_key = \"{public_key}\""
-    )?;
+    output.start_output().print_result(
+        format_args!(
+            "# {path} has the secret key. Put this line into the table of {name}.\npublic_key = \"{public_key}\""
+        ),
+        serde_json::json!({ "key_path": path.to_string(), "public_key": public_key }),
+    );
     Ok(ExitCode::SUCCESS)
 }
 
@@ -121,6 +127,8 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         backup_directory,
         key_path: arguments.key_file,
     };
-    let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut stdout())?;
+    let mut output = arguments.output.start_output();
+    let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
+    output.print_result("", serde_json::json!({ "is_complete": is_complete, "is_dry_run": options.is_dry_run }));
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

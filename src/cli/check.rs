@@ -1,7 +1,7 @@
 //! The commands `check` and `export`.
 
-use super::recordings::{DefaultParts, RecordingArguments};
 use super::output::OutputArguments;
+use super::recordings::{DefaultParts, RecordingArguments};
 use anyhow::{Result, bail};
 use clap::Args;
 use quorumloop_analysis::export::export_directory;

@@ -29,12 +29,14 @@ pub fn run_set_time(arguments: RequestArguments, registry: &Registry) -> Result<
 
 pub fn wait_for_clock(arguments: WaitForClockArguments) -> Result<ExitCode> {
     let timeout = Duration::from_secs(arguments.wait_s.into());
-    let error_bound = wait_for_error_bound(timeout, read_clock_error_bound).context("cannot read the state of the clock")?;
+    let error_bound =
+        wait_for_error_bound(timeout, read_clock_error_bound).context("cannot read the state of the clock")?;
     let text = match error_bound {
         Some(error_bound) => format!("The clock is synchronized, with an error of at most {error_bound:?}."),
         None => format!("No time service has synchronized the clock after {timeout:?}. Check chrony or PTP."),
     };
-    let object = json!({ "is_synchronized": error_bound.is_some(), "error_bound_s": error_bound.map(|it| it.as_secs_f64()) });
+    let object =
+        json!({ "is_synchronized": error_bound.is_some(), "error_bound_s": error_bound.map(|it| it.as_secs_f64()) });
     arguments.output.start_output().print_result(text, object);
     Ok(ExitCode::from(u8::from(error_bound.is_none())))
 }

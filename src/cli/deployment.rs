@@ -1,15 +1,13 @@
-//! The commands `init`, `replica`, `sensor` and `actuator`.
+//! The commands `replica`, `sensor` and `actuator`.
 
 use crate::Devices;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
-use quorumloop_configuration::init::{self, DeploymentParameters};
 use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_secret_key};
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::Registry;
 use quorumloop_daemon::log::{flush_log, start_node_log};
 use quorumloop_daemon::{Daemon, DaemonOptions, DeviceSettingsError, StartCancelled, TransientError};
-use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_iec61850 as iec61850;
 use quorumloop_sunspec as sunspec;
 use quorumloop_wire::SecretKey;
@@ -77,45 +75,6 @@ impl OperatorArguments {
 }
 
 #[derive(Args)]
-pub struct InitArguments {
-    /// Where to write quorumloop.toml and keys/
-    #[arg(value_name = "DIR", default_value = ".")]
-    directory: PathBuf,
-    /// 4 or more addresses, each HOST or HOST:PORT
-    #[arg(
-        long,
-        value_name = "ADDRESSES",
-        value_delimiter = ',',
-        default_value = "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1"
-    )]
-    replicas: Vec<String>,
-    /// The addresses of a site's sensor node and actuator node, each as A+B for a redundant pair; repeat for more sites
-    #[arg(long = "site", value_name = "SENSOR,ACTUATOR", default_value = "127.0.0.1,127.0.0.1", value_parser = parse_site)]
-    sites: Vec<[String; 2]>,
-    /// A parameter of the controller, for every site; repeat for more
-    #[arg(long = "parameter", value_name = "NAME=VALUE", value_parser = parse_parameter)]
-    controller_parameters: Vec<(String, f64)>,
-    /// Loops per site
-    #[arg(long, default_value_t = 1)]
-    loop_count: usize,
-    /// [default: inverter, or else the first registered controller]
-    #[arg(long)]
-    controller: Option<String>,
-    /// A WebAssembly module or a shared library with the controller; it is copied to DIR
-    #[arg(long, value_name = "FILE", conflicts_with = "controller")]
-    controller_library: Option<PathBuf>,
-    /// The time between ticks, which is also the deadline
-    #[arg(long, default_value_t = 2000.0)]
-    period_us: f64,
-    /// The most that one hop may take [default: a tenth of the period]
-    #[arg(long)]
-    delay_bound_us: Option<f64>,
-    /// Connect the sites' equipment by GOOSE and Sampled Values, on this network interface
-    #[arg(long, value_name = "INTERFACE", value_parser = iec61850::parse_interface)]
-    iec61850: Option<String>,
-}
-
-#[derive(Args)]
 pub struct NodeArguments {
     /// The node's name in the configuration
     name: String,
@@ -127,65 +86,6 @@ pub struct NodeArguments {
     /// For checkpoints and the recording [default: NAME in the configuration's data_directory]
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
-}
-
-/// The controller `inverter` if it is registered, and otherwise the first in alphabetical order.
-pub fn get_default_controller(registry: &Registry) -> Result<&str> {
-    registry.get_names().min_by_key(|&name| name != DEFAULT_CONTROLLER).context("no controller is registered")
-}
-
-fn parse_parameter(text: &str) -> Result<(String, f64), &'static str> {
-    let parameter = text.split_once('=').and_then(|(name, value)| Some((name.into(), value.parse().ok()?)));
-    parameter.ok_or("expected a name and a number, such as rated_power_kw=4200")
-}
-
-fn parse_site(text: &str) -> Result<[String; 2]> {
-    let (sensor, actuator) = text.split_once(',').context("expected two addresses, separated by a comma")?;
-    Ok([sensor.into(), actuator.into()])
-}
-
-pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Result<ExitCode> {
-    let InitArguments {
-        controller_parameters,
-        directory,
-        replicas,
-        sites,
-        loop_count,
-        controller,
-        controller_library,
-        period_us,
-        delay_bound_us,
-        iec61850: interface,
-    } = arguments;
-    let registry = &super::recordings::select_registry(controller_library.as_deref(), registry)?;
-    let controller = controller.map_or_else(|| get_default_controller(registry).map(String::from), Ok)?;
-    let delay_bound_us = delay_bound_us.unwrap_or(period_us / 10.0);
-    let controller_parameters = controller_parameters.into_iter().collect();
-    let parameters = DeploymentParameters {
-        controller,
-        controller_parameters,
-        period_us,
-        delay_bound_us,
-        loop_count,
-        replicas,
-        sites,
-    };
-    let configuration = match &controller_library {
-        Some(library) => init::create_library_deployment(&directory, &parameters, registry, library),
-        None => init::create_deployment(&directory, &parameters, registry),
-    }?;
-    if let Some(interface) = interface {
-        let text = iec61850::add_tables(&configuration, &parameters.controller_parameters, &interface)?;
-        quorumloop_node::replace_contents(&configuration.path, text.as_bytes())?;
-    }
-    let path = configuration.path.display();
-    println!("Wrote {path} and the secret keys in {}.", directory.join("keys").display());
-    let library = if controller_library.is_some() { ", the controller library" } else { "" };
-    println!("Give each host the configuration{library} and only its own key, then start its node:");
-    for node in &configuration.nodes {
-        println!("  on {}: quorumloop {} {} --config {path}", node.address.host, node.kind, node.name);
-    }
-    Ok(ExitCode::SUCCESS)
 }
 
 impl NodeArguments {

@@ -1,6 +1,7 @@
 //! The commands `check-iec61850` and `export-scl`.
 
 use super::deployment::ConfigurationArguments;
+use super::output::OutputArguments;
 use anyhow::Result;
 use clap::{ArgGroup, Args};
 use quorumloop_configuration::Configuration;
@@ -26,6 +27,8 @@ pub struct CheckArguments {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["interface", "duration_s"])]
     capture: Option<PathBuf>,
     #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
     configuration: ConfigurationArguments,
 }
 
@@ -38,13 +41,15 @@ pub struct ExportArguments {
 }
 
 pub fn run_check(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
-    let CheckArguments { node, interface, duration_s, capture, configuration } = arguments;
+    let CheckArguments { node, interface, duration_s, capture, configuration, output } = arguments;
+    let mut output = output.start_output();
     let configuration = node.as_ref().map(|_| Configuration::read_file(&configuration.path, registry)).transpose()?;
     let source = match &capture {
         Some(path) => FrameSource::Capture(path),
         None => FrameSource::Interface(interface.as_deref(), Duration::from_secs(duration_s.into())),
     };
-    let error_count = check_bus(source, configuration.as_ref().zip(node.as_deref()), &mut stdout().lock())?;
+    let error_count = check_bus(source, configuration.as_ref().zip(node.as_deref()), &mut output)?;
+    output.print_result("", serde_json::json!({ "error_count": error_count }));
     Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

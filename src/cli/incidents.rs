@@ -1,8 +1,8 @@
 //! The commands `save-recording` and `report`.
 
 use super::deployment::OperatorArguments;
-use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use super::output::OutputArguments;
+use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use anyhow::Result;
 use clap::Args;
 use quorumloop_analysis::monitor::{PAGE_FILE_NAME, write_page_of_directory};
@@ -46,7 +46,9 @@ pub fn save_recordings(arguments: SaveRecordingArguments, registry: &Registry) -
         (request_recordings(&configuration, &key, arguments.reason)?, configuration.nodes.len());
     failures.iter().for_each(|(node, error)| eprintln!("{}: {error:#}", node.name));
     let saved_count = node_count - failures.len();
-    let errors = Vec::from_iter(failures.iter().map(|(node, error)| json!({ "node": node.name, "error": format!("{error:#}") })));
+    let errors = Vec::from_iter(
+        failures.iter().map(|(node, error)| json!({ "node": node.name, "error": format!("{error:#}") })),
+    );
     arguments.output.start_output().print_result(
         format_args!("{saved_count} of {node_count} nodes have saved their recording."),
         json!({ "saved_count": saved_count, "node_count": node_count, "failures": errors }),

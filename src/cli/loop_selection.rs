@@ -14,7 +14,7 @@ pub struct LoopSelection {
     loops: Vec<String>,
     /// Only the loops of these sites
     #[arg(long = "site", value_name = "NAME,...", value_delimiter = ',')]
-    sites: Vec<String>,
+    pub sites: Vec<String>,
 }
 
 impl LoopSelection {

@@ -13,18 +13,23 @@ mod dispatch;
 mod dispatch_output;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
+mod fleet;
 mod iec61850;
 mod incidents;
+mod init;
 mod keys;
 mod loop_selection;
 mod memory_limit;
 mod operations;
 mod output;
+mod progress_bar;
 mod recordings;
 mod replay;
 mod schedule;
 mod schedule_output;
+mod status;
 mod sunspec;
+mod telemetry;
 
 use crate::devices::{Devices, SimulatedDevices};
 use clap::{Parser, Subcommand};
@@ -65,7 +70,7 @@ enum Command {
     /// Test a controller for nondeterminism, hidden global state, non-finite output and step time
     CheckController(check_controller::CheckControllerArguments),
     /// Write a configuration file and a secret key for each node
-    Init(deployment::InitArguments),
+    Init(init::InitArguments),
     /// Run a replica node until SIGTERM
     Replica(deployment::NodeArguments),
     /// Run a sensor node until SIGTERM
@@ -101,7 +106,9 @@ enum Command {
     /// Wait until a time service has synchronized this host's clock; exit with 1 after the timeout
     WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node, site and loop; exit with 1 unless all is well
-    Status(operations::StatusArguments),
+    Status(status::StatusArguments),
+    /// Export the measurements of a time range as CSV, from the replicas' history
+    Telemetry(telemetry::TelemetryArguments),
     /// Plan, check and sign the changes of the configuration file, and send them to the nodes for their next start
     Apply(apply::ApplyArguments),
     /// Write the configuration and the loops' saved states to a new directory, while the nodes run
@@ -135,7 +142,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         #[cfg(feature = "modules")]
         Command::BuildController(arguments) => build_controller::build_controller(arguments),
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
-        Command::Init(arguments) => deployment::create_deployment(arguments, registry),
+        Command::Init(arguments) => init::create_deployment(arguments, registry),
         Command::Replica(arguments) => deployment::run_replica(arguments, registry),
         Command::Sensor(arguments) => deployment::run_sensor(arguments, registry, devices),
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
@@ -152,7 +159,8 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::CheckIec61850(arguments) => iec61850::run_check(arguments, registry),
         Command::ExportScl(arguments) => iec61850::export_scl(arguments, registry),
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
-        Command::Status(arguments) => operations::show_status(arguments, registry),
+        Command::Status(arguments) => status::show_status(arguments, registry),
+        Command::Telemetry(arguments) => telemetry::export_telemetry(arguments, registry),
         Command::Apply(arguments) => apply::apply_configuration(arguments, registry),
         Command::Backup(arguments) => backup::run_backup(arguments, registry),
         Command::Restore(arguments) => apply::restore_backup(arguments, registry),

@@ -1,50 +1,20 @@
-//! The commands `status`, `preflight`, `replace` and `merge`.
+//! The commands `preflight`, `replace` and `merge`.
 
 use super::deployment::{ConfigurationArguments, read_operator_configuration};
-use super::loop_selection::LoopSelection;
+use super::output::OutputArguments;
 use super::recordings::{DefaultParts, RecordingArguments};
 use crate::merge::merge_part;
-use super::output::OutputArguments;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_analysis::monitor::{PAGE_FILE_NAME, write_page_of_directory};
-use quorumloop_client::status::{FleetStatus, fetch_status};
 use quorumloop_configuration::{Configuration, replace_node};
 use quorumloop_controller::Registry;
 use quorumloop_daemon::preflight::{PreflightOptions, run_preflight};
 use quorumloop_recorder::find_node_recordings;
 use serde_json::json;
-use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
-
-const WATCH_INTERVAL: Duration = Duration::from_secs(1);
-const WAIT_INTERVAL: Duration = Duration::from_millis(100);
-const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
-
-#[derive(Args)]
-pub struct StatusArguments {
-    #[command(flatten)]
-    configuration: ConfigurationArguments,
-    /// Print one JSON object instead of tables
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    selection: LoopSelection,
-    /// List every node, site and loop, however many there are
-    #[arg(long)]
-    all: bool,
-    /// Repeat every second
-    #[arg(long, conflicts_with_all = ["safe_to_stop", "wait_s"])]
-    watch: bool,
-    /// Exit with 0 only if every loop of this replica stays controlled without it
-    #[arg(long, value_name = "NAME")]
-    safe_to_stop: Option<String>,
-    /// Wait this long for the exit status to become 0
-    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-    wait_s: u32,
-}
+use std::time::Duration;
 
 #[derive(Args)]
 pub struct PreflightArguments {
@@ -87,72 +57,6 @@ pub struct MergeArguments {
     recording: RecordingArguments,
     #[command(flatten)]
     output: OutputArguments,
-}
-
-fn format_status(
-    mut status: FleetStatus,
-    configuration: &Configuration,
-    arguments: &StatusArguments,
-) -> Result<String> {
-    let loops = arguments.selection.select_loops(configuration)?;
-    status.loops.retain(|status| loops.is_empty() || loops.contains(&status.id));
-    Ok(match arguments.all || !loops.is_empty() {
-        _ if arguments.json => serde_json::to_string(&status)?,
-        true => format!("{status:#}"),
-        false => status.to_string(),
-    })
-}
-
-/// Only `--safe-to-stop` needs the `controller_library`, because the replica cannot restart without it.
-fn read_status_configuration(arguments: &StatusArguments, registry: &Registry) -> Result<Configuration> {
-    let path = &arguments.configuration.path;
-    Configuration::read_file(path, registry).or_else(|error| {
-        match arguments.safe_to_stop.is_none().then(|| quorumloop_client::read_running_configuration(path)) {
-            Some(Ok(configuration)) => {
-                _ = writeln!(std::io::stderr(), "Continuing without the controller_library: {error:#}");
-                Ok(configuration)
-            }
-            _ => Err(error),
-        }
-    })
-}
-
-/// Ends when standard output is closed. The file is read anew each time, so that a replaced host shows.
-fn watch_status(arguments: &StatusArguments, registry: &Registry) -> Result<ExitCode> {
-    let prefix = if std::io::stdout().is_terminal() && !arguments.json { CLEAR_SCREEN } else { "" };
-    loop {
-        let configuration = read_status_configuration(arguments, registry)?;
-        let text = format_status(fetch_status(&configuration), &configuration, arguments)?;
-        if writeln!(std::io::stdout(), "{prefix}{text}").is_err() {
-            return Ok(ExitCode::SUCCESS);
-        }
-        std::thread::sleep(WATCH_INTERVAL);
-    }
-}
-
-pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<ExitCode> {
-    if arguments.watch {
-        return watch_status(&arguments, registry);
-    }
-    let configuration = read_status_configuration(&arguments, registry)?;
-    let node = arguments.safe_to_stop.as_ref().map(|name| configuration.get_node_by_name(name)).transpose()?;
-    let deadline = Instant::now() + Duration::from_secs(arguments.wait_s.into());
-    loop {
-        let status = fetch_status(&configuration);
-        let node = node.and_then(|node| status.nodes.iter().find(|other| other.name == node.name));
-        let is_success = node.map_or(status.is_healthy, |node| node.stop_hazard.is_none());
-        if is_success || Instant::now() >= deadline {
-            let text = match node.filter(|_| !arguments.json).map(|node| (&node.name, &node.stop_hazard)) {
-                Some((name, None)) => format!("It is safe to stop {name}."),
-                Some((name, Some(hazard))) => format!("It is not safe to stop {name}: {hazard}."),
-                None => format_status(status, &configuration, &arguments)?,
-            };
-            // The exit status holds the verdict even if the reader has closed the pipe.
-            _ = writeln!(std::io::stdout(), "{text}");
-            return Ok(ExitCode::from(u8::from(!is_success)));
-        }
-        std::thread::sleep(WAIT_INTERVAL);
-    }
 }
 
 pub fn check_host(arguments: PreflightArguments, registry: &Registry) -> Result<ExitCode> {

@@ -1,7 +1,7 @@
 //! The command `replay`.
 
-use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use super::output::OutputArguments;
+use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_analysis::replay::{Replay, Request, replay_directory};

@@ -13,8 +13,8 @@ use quorumloop_sunspec::{
     describe_test_power, list_equipment,
 };
 use quorumloop_wire::LoopId;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use serde_json::json;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::collections::BTreeSet;
 use std::io::{Write, stdin, stdout};
 use std::process::ExitCode;
@@ -101,7 +101,11 @@ pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Resul
         check_equipment(groups, &selected_loops, &configuration, &file, &options, &mut output)?;
     if arguments.commission {
         if let Some(description) = describe_test_power(&configuration, &loops) {
-            writeln!(output, "{description}{}", if arguments.close { " It closes open switches for that time." } else { "" })?;
+            writeln!(
+                output,
+                "{description}{}",
+                if arguments.close { " It closes open switches for that time." } else { "" }
+            )?;
             if !arguments.yes && !ask_confirmation()? {
                 println!("Nothing was written. --yes skips the question.");
                 return Ok(ExitCode::FAILURE);

@@ -5,7 +5,8 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 /// Nodes, the commands of the testbed, and those whose output is already a file format.
-const TEXT_COMMANDS: [&str; 10] = ["replica", "sensor", "actuator", "run", "simulate", "benchmark", "plot", "export", "export-scl", "help"];
+const TEXT_COMMANDS: [&str; 10] =
+    ["replica", "sensor", "actuator", "run", "simulate", "benchmark", "plot", "export", "export-scl", "help"];
 
 impl Site {
     #[track_caller]
@@ -20,7 +21,8 @@ impl Site {
         let Some((_, list)) = help.split_once("\nCommands:\n") else {
             return Vec::from_iter((!help.contains("--json")).then(|| command.into()));
         };
-        let names = list.lines().map_while(|line| line.split_whitespace().next()).filter(|name| !TEXT_COMMANDS.contains(name));
+        let names =
+            list.lines().map_while(|line| line.split_whitespace().next()).filter(|name| !TEXT_COMMANDS.contains(name));
         names.flat_map(|name| self.list_commands_without_json(format!("{command} {name}").trim_start())).collect()
     }
 }
@@ -34,7 +36,10 @@ fn every_command_of_an_operator_has_the_option() {
 fn standard_output_is_then_one_object_with_the_result() {
     let mut site = Site::new(1);
     let findings = site.run_with_json("preflight replica0 --wait-s 0 --duration-s 1");
-    assert!(findings["has_failure"] == true && findings["findings"].as_array().unwrap().iter().any(|it| it["outcome"] == "fail"));
+    assert!(
+        findings["has_failure"] == true
+            && findings["findings"].as_array().unwrap().iter().any(|it| it["outcome"] == "fail")
+    );
     site.start_nodes();
     assert_eq!(site.run_with_json("save-recording")["saved_count"], 6);
     NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));

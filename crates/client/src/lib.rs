@@ -8,6 +8,7 @@ pub mod artifacts;
 pub mod audit;
 #[warn(missing_docs)]
 pub mod dispatch;
+pub mod fleet;
 mod replica_services;
 pub mod report;
 mod running_configuration;

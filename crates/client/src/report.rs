@@ -30,7 +30,11 @@ impl Request for ReportRequest {
 /// Returns the responses in the order of `nodes`.
 pub fn fetch_reports(configuration: &Configuration, nodes: &[&NodeConfiguration]) -> Vec<anyhow::Result<NodeReport>> {
     let loop_count = nodes.iter().map(|node| configuration.cluster.count_loops_of(node.id)).max().unwrap_or(0);
-    send_requests(configuration, nodes, &ReportRequest, REQUEST_TIMEOUT + LOOP_TIMEOUT * loop_count as u32)
+    send_requests(configuration, nodes, &ReportRequest, REQUEST_TIMEOUT + compute_loop_timeout(loop_count))
+}
+
+pub(crate) fn compute_loop_timeout(loop_count: usize) -> Duration {
+    LOOP_TIMEOUT * loop_count as u32
 }
 
 /// Missing fields take their defaults, so that `status` works across versions during an upgrade.

@@ -1,8 +1,9 @@
 //! Creates a deployment: one commented configuration file, and a secret key for each node and for the operator.
 
 use crate::address::split_address;
+use crate::configuration::file::RootTable;
 use crate::configuration::{DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
-use crate::keys::{OPERATOR_NAME, draw_secret_key, format_public_key, get_key_path, write_key_file};
+use crate::keys::{OPERATOR_NAME, draw_secret_key, format_public_key, get_key_path, read_secret_key, write_key_file};
 use crate::{Address, Configuration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{ParameterValues, Registry};
@@ -11,6 +12,7 @@ use quorumloop_wire::SecretKey;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
 pub const FILE_NAME: &str = "quorumloop.toml";
@@ -34,18 +36,30 @@ pub struct DeploymentParameters {
     pub sites: Vec<[String; 2]>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct InitOptions<'a> {
+    /// The file from which the controller was loaded. It is copied to the directory.
+    pub library: Option<&'a Path>,
+    /// One for each site, or none for `site0` and so on.
+    pub site_names: &'a [String],
+    /// The parent of the directory. Its operator's key, which is created if it has none, is linked into the deployment.
+    pub fleet_directory: Option<&'a Path>,
+}
+
 #[derive(Default)]
-struct DeploymentBuilder {
+struct DeploymentBuilder<'a> {
+    site_names: &'a [String],
+    fleet_key: Option<SecretKey>,
     secret_keys: Vec<(String, SecretKey)>,
     /// By host.
     node_counts: HashMap<String, usize>,
     port_spacing: usize,
 }
 
-impl DeploymentBuilder {
+impl DeploymentBuilder<'_> {
     /// Returns the public key.
     fn add_key(&mut self, name: &str) -> Result<String> {
-        let key = draw_secret_key()?;
+        let key = self.fleet_key.clone().filter(|_| name == OPERATOR_NAME).map_or_else(draw_secret_key, Ok)?;
         self.secret_keys.push((name.into(), key.clone()));
         Ok(format_public_key(&key.derive_public_key()))
     }
@@ -92,7 +106,8 @@ impl DeploymentBuilder {
         }
         text += "\n# A site's loops share its sensor and actuator nodes. To name them, replace loop_count with loops = [\"a\", \"b\"].";
         for (index, [sensor, actuator]) in parameters.sites.iter().enumerate() {
-            text += &format!("\n[[site]]\nname = \"site{index}\"\nloop_count = {loop_count}\n");
+            let name = toml::Value::from(self.site_names.get(index).cloned().unwrap_or(format!("site{index}")));
+            text += &format!("\n[[site]]\nname = {name}\nloop_count = {loop_count}\n");
             if !parameters.controller_parameters.is_empty() {
                 text += &format!("\n[site.parameters]\n{}", toml::to_string(&parameters.controller_parameters)?);
             }
@@ -109,33 +124,34 @@ pub fn create_deployment(
     parameters: &DeploymentParameters,
     registry: &Registry,
 ) -> Result<Configuration> {
-    write_deployment(directory, parameters, registry, None)
+    create_deployment_with_options(directory, parameters, registry, InitOptions::default())
 }
 
-/// Like [`create_deployment`], for the controller of `registry` that was loaded from `library`. Copies that file to `directory`.
-pub fn create_library_deployment(
+/// Like [`create_deployment`].
+pub fn create_deployment_with_options(
     directory: &Path,
     parameters: &DeploymentParameters,
     registry: &Registry,
-    library: &Path,
+    options: InitOptions,
 ) -> Result<Configuration> {
-    let name = library.file_name().and_then(|name| name.to_str()).context("the library's file name is not UTF-8")?;
-    let bytes = std::fs::read(library).with_context(|| format!("cannot read {}", library.display()))?;
-    write_deployment(directory, parameters, registry, Some((name, &bytes)))
-}
-
-/// `library` is the name and the content of the `controller_library`.
-fn write_deployment(
-    directory: &Path,
-    parameters: &DeploymentParameters,
-    registry: &Registry,
-    library: Option<(&str, &[u8])>,
-) -> Result<Configuration> {
+    let read_library = |library| {
+        let name =
+            Path::file_name(library).and_then(|name| name.to_str()).context("the library's file name is not UTF-8")?;
+        anyhow::Ok((name, std::fs::read(library).with_context(|| format!("cannot read {}", library.display()))?))
+    };
+    let library = options.library.map(read_library).transpose()?;
+    let library = library.as_ref().map(|(name, bytes)| (*name, &bytes[..]));
+    let (name_count, site_count) = (options.site_names.len(), parameters.sites.len());
+    ensure!(name_count == 0 || name_count == site_count, "there are {name_count} names for {site_count} sites");
+    let fleet_key_path = options.fleet_directory.map(|directory| get_key_path(directory, OPERATOR_NAME));
+    let fleet_key =
+        fleet_key_path.as_deref().filter(|path| path.symlink_metadata().is_ok()).map(read_secret_key).transpose()?;
     let shard_count_max =
         parameters.loop_count.div_ceil(quorumloop_engine::DEFAULT_SHARD_SIZE).saturating_mul(parameters.sites.len());
     let port_spacing =
         (shard_count_max.min(u16::MAX.into()) + parameters.replicas.len()).next_multiple_of(PORT_SPACING);
-    let mut builder = DeploymentBuilder { port_spacing, ..DeploymentBuilder::default() };
+    let mut builder =
+        DeploymentBuilder { port_spacing, site_names: options.site_names, fleet_key, ..DeploymentBuilder::default() };
     let (text, path) = (builder.format_file(parameters, library.map(|(name, _)| name))?, directory.join(FILE_NAME));
     let timing = Configuration::parse(&text, &path, registry)?.cluster.settings.timing;
     let text = match timing.compute_default_sensor_delay(parameters.loop_count) / 1000 {
@@ -143,6 +159,7 @@ fn write_deployment(
         delay_us => text.replace("# sensor_delay_us = 0", &format!("sensor_delay_us = {delay_us}")),
     };
     let configuration = Configuration::parse(&text, &path, registry)?;
+    crate::configuration::check_site_names(&RootTable::parse_text(&text)?)?;
     let key_paths: Vec<_> = builder.secret_keys.iter().map(|(name, _)| get_key_path(directory, name)).collect();
     let library = library.map(|(name, bytes)| (directory.join(name), bytes));
     let library = library.filter(|(path, bytes)| !std::fs::read(path).is_ok_and(|present| present == *bytes));
@@ -150,8 +167,16 @@ fn write_deployment(
         ensure!(path.symlink_metadata().is_err(), "{} exists, and init never overwrites a file", path.display());
     }
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    for (path, (_, key)) in key_paths.iter().zip(&builder.secret_keys) {
-        write_key_file(path, key)?;
+    // A node's key creates the directory for the link.
+    for (path, (name, key)) in key_paths.iter().zip(&builder.secret_keys).rev() {
+        match fleet_key_path.as_ref().filter(|_| name == OPERATOR_NAME) {
+            Some(fleet_key_path) => {
+                builder.fleet_key.as_ref().map_or_else(|| write_key_file(fleet_key_path, key), |_| Ok(()))?;
+                let result = symlink(get_key_path(Path::new("../.."), OPERATOR_NAME), path);
+                result.with_context(|| format!("cannot create the link {}", path.display()))?
+            }
+            None => write_key_file(path, key)?,
+        }
     }
     for (path, bytes) in library.into_iter().chain([(path, text.as_bytes())]) {
         let result = File::create_new(&path).and_then(|mut file| file.write_all(bytes));

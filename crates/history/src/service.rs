@@ -72,13 +72,18 @@ impl Sampler {
         if self.formats.is_empty() || !Arc::ptr_eq(&configuration, &self.configuration) {
             self.formats.extend(Some(Format::new(&configuration)).filter(|format| self.formats.last() != Some(format)));
             self.formats.drain(..self.formats.len().saturating_sub(2));
-            (self.loop_count, self.configuration) =
-                (configuration.cluster.count_loops_of(history.node_id), configuration);
+            self.loop_count = configuration.cluster.get_shards_of(history.node_id).map(|shard| shard.loops.len()).sum();
+            self.configuration = configuration;
         }
         let (plan, mut collector) = (&self.formats[self.formats.len() - 1].plan, history.collector.lock());
+        let cluster = &self.configuration.cluster;
+        // A removed loop can stay in its shard.
+        let is_removed =
+            |loop_id| cluster.get_sites().find_name(loop_id).is_none() && cluster.find_shard(loop_id).is_some();
         history.queues.take_samples(&mut self.spare, (plan, self.loop_count, QUEUE_DURATION_S), |buffer| {
             if let Some(format) = self.formats.iter().find(|format| Arc::ptr_eq(&format.plan, &buffer.plan)) {
-                buffer.list_samples().for_each(|(header, values)| collector.add_sample(format, header, values, now));
+                let samples = buffer.list_samples().filter(|(header, _)| !is_removed(header.loop_id));
+                samples.for_each(|(header, values)| collector.add_sample(format, header, values, now));
             }
         });
         collector.close_batches(now);

@@ -2,7 +2,7 @@
 
 use super::progress::ProgressDisplay;
 use crate::cli::check::print_report;
-use crate::cli::deployment::get_default_controller;
+use crate::cli::init::get_default_controller;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_analysis::monitor::Monitor;

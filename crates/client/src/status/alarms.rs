@@ -73,9 +73,13 @@ mod tests {
         };
         let mut configuration = create_deployment(tempfile::tempdir().unwrap().path(), &parameters, &registry).unwrap();
         let alarms = vec![Alarm { name: "latched".into(), cause: String::new(), loops: vec![1] }];
-        let (report, mut reports) = (NodeReport { alarms, ..NodeReport::default() }, vec![None; configuration.get_node_id_end()]);
+        let (report, mut reports) =
+            (NodeReport { alarms, ..NodeReport::default() }, vec![None; configuration.get_node_id_end()]);
         reports[usize::from(configuration.sites[1].actuator)] = Some(&report);
         configuration.nodes.remove(0);
-        assert_eq!(ConfirmedAlarms::new(&configuration, &reports).list_site_alarms(&configuration.sites[1]), report.alarms);
+        assert_eq!(
+            ConfirmedAlarms::new(&configuration, &reports).list_site_alarms(&configuration.sites[1]),
+            report.alarms
+        );
     }
 }

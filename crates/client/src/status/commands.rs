@@ -3,8 +3,9 @@
 use super::verdict::NodeReports;
 use crate::dispatch::{CommandReport, LoopCommands};
 use crate::report::NodeReport;
+use crate::times::format_timestamp;
 use quorumloop_configuration::Configuration;
-use quorumloop_controller::ValueNames;
+use quorumloop_controller::{ArtifactHash, ValueNames};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::Serialize;
@@ -32,6 +33,7 @@ pub struct AgreedCommands {
     /// The steps get no command, because that depends on the time and the loop has none.
     pub is_time_unknown: bool,
     pub pending: Vec<PendingState>,
+    pub schedule: Option<ScheduleState>,
     /// At least 3 replicas report the last accepted command on their disks.
     pub is_saved: bool,
 }
@@ -45,6 +47,10 @@ pub enum CommandState {
     None,
     /// An operator's trip without values.
     Tripped,
+    /// A row of the schedule gives the values.
+    Scheduled {
+        values: NamedValues,
+    },
     InForce {
         sequence: u64,
         effect_period: Period,
@@ -52,6 +58,15 @@ pub enum CommandState {
         expiry_period: Option<Period>,
         remaining_s: Option<i64>,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ScheduleState {
+    pub hash: ArtifactHash,
+    /// In UTC; `None` once the last row has started.
+    pub next_row_at: Option<String>,
+    /// A command without an expiry has replaced it.
+    pub is_superseded: bool,
 }
 
 /// A command that has not started, or that waits for the loop's time.
@@ -109,7 +124,8 @@ fn find_agreed_commands(
         let state = if is_absent { CommandState::None } else { CommandState::Unknown };
         return AgreedCommands { state, ..AgreedCommands::default() };
     };
-    let LoopCommands { is_tripped, is_time_unknown, ref in_force, ref pending, .. } = matching[0].commands;
+    let LoopCommands { is_tripped, is_time_unknown, ref in_force, ref pending, ref schedule, .. } =
+        matching[0].commands;
     let mut periods: Vec<_> = matching.iter().map(|claim| claim.period).collect();
     periods.sort_unstable();
     let measure_until = |period: Option<Period>| {
@@ -125,8 +141,14 @@ fn find_agreed_commands(
             remaining_s: measure_until(command.expiry_period),
         },
         None if is_tripped => CommandState::Tripped,
-        None => CommandState::None,
+        None => (schedule.as_ref().and_then(|schedule| schedule.values.as_ref()))
+            .map_or(CommandState::None, |values| CommandState::Scheduled { values: name_values(values) }),
     };
+    let schedule = schedule.as_ref().map(|schedule| ScheduleState {
+        hash: schedule.hash,
+        next_row_at: schedule.next_row_at.map(format_timestamp),
+        is_superseded: schedule.is_superseded,
+    });
     let pending = pending.iter().map(|command| PendingState {
         sequence: command.sequence,
         values: name_values(&command.values),
@@ -134,7 +156,7 @@ fn find_agreed_commands(
         starts_in_s: measure_until(command.start_period),
     });
     let is_saved = matching.iter().filter(|claim| claim.is_saved).count() >= QUORUM_SIZE;
-    AgreedCommands { state, is_tripped, is_time_unknown, pending: pending.collect(), is_saved }
+    AgreedCommands { state, is_tripped, is_time_unknown, pending: pending.collect(), schedule, is_saved }
 }
 
 impl AgreedCommands {
@@ -156,7 +178,7 @@ fn format_values(values: &NamedValues, names: &ValueNames) -> String {
 impl AgreedCommands {
     pub(super) fn format_command(&self, names: &ValueNames) -> String {
         match &self.state {
-            CommandState::InForce { values, .. } => format_values(values, names),
+            CommandState::InForce { values, .. } | CommandState::Scheduled { values } => format_values(values, names),
             CommandState::Tripped | CommandState::None => "none".into(),
             CommandState::Unknown => "unknown".into(),
         }
@@ -164,12 +186,22 @@ impl AgreedCommands {
 
     /// Says what will replace the command in force, and what is wrong with it.
     pub(super) fn list_notes(&self, names: &ValueNames) -> Vec<String> {
-        let has_command = !matches!(self.state, CommandState::None | CommandState::Unknown) || !self.pending.is_empty();
+        let has_command = !matches!(self.state, CommandState::None | CommandState::Unknown)
+            || !self.pending.is_empty()
+            || self.schedule.is_some();
         let mut notes = Vec::from_iter((has_command && !self.is_saved).then(|| "NOT SAVED".into()));
         notes.extend(self.is_time_unknown.then(|| "the time is unknown".into()));
         if let CommandState::InForce { remaining_s: Some(remaining_s), .. } = self.state {
             notes.push(format!("expires in {remaining_s} s"));
         }
+        notes.extend(self.schedule.iter().map(|schedule| match (&self.state, &schedule.next_row_at) {
+            _ if schedule.is_superseded => "has replaced the schedule".into(),
+            (CommandState::InForce { .. }, _) => "overrides the schedule".into(),
+            (CommandState::Scheduled { .. }, Some(time)) => format!("by schedule, until {time}"),
+            (CommandState::Scheduled { .. }, None) => "by the schedule's last row".into(),
+            (_, Some(time)) if !self.is_time_unknown => format!("the schedule starts at {time}"),
+            _ => "the schedule waits".into(),
+        }));
         notes.extend(self.pending.iter().map(|PendingState { values, starts_in_s, .. }| match starts_in_s {
             Some(start_s) => format!("pending, in {start_s} s: {}", format_values(values, names)),
             None => format!("waits for the time: {}", format_values(values, names)),

@@ -17,7 +17,7 @@ fn format_number(value: f64) -> String {
 }
 
 /// Returns the value of one loop, or the sum or the range of several, and says how many have none.
-pub(super) fn format_values<'a>(
+pub(crate) fn format_values<'a>(
     column: &ColumnReport,
     loops: impl ExactSizeIterator<Item = &'a LoopStatus>,
     names: &ValueNames,

@@ -9,8 +9,10 @@ mod stop_hazard;
 mod table;
 mod verdict;
 
-pub use commands::{AgreedCommands, CommandGroup, CommandState, PendingState};
+pub use commands::{AgreedCommands, CommandGroup, CommandState, PendingState, ScheduleState};
+pub(crate) use loop_table::format_values;
 pub use loops::LoopStatus;
+pub(crate) use table::write_first_rows;
 pub use table::write_table;
 pub use verdict::State;
 

@@ -38,10 +38,10 @@ pub fn write_table(
 }
 
 /// Writes the first `row_count_max` of `rows`, and counts the others.
-fn write_first_rows<const WIDTH: usize>(
+pub(crate) fn write_first_rows(
     formatter: &mut Formatter,
-    header: [&str; WIDTH],
-    mut rows: impl Iterator<Item = [String; WIDTH]>,
+    header: impl IntoIterator<Item: Into<String>>,
+    mut rows: impl Iterator<Item: IntoIterator<Item = String>>,
     row_count_max: usize,
 ) -> fmt::Result {
     write_table(formatter, header, rows.by_ref().take(row_count_max))?;

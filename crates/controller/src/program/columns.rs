@@ -71,7 +71,7 @@ impl Program {
     ) -> impl Iterator<Item = f32> + 'a {
         let commands = LazyCell::new(|| {
             let (commands, interval) = (self.get_command_state(state), self.get_loop_time(state).get_interval());
-            (commands.is_tripped, commands.find_entry_in_force(interval).map(|entry| entry.target.values.clone()))
+            (commands.is_tripped, commands.find_values_in_force(interval).cloned())
         });
         let (values, ages) = (state.as_chunks().0, self.get_channel_ages(state).as_chunks().0);
         let read_column = move |&column: &Column| match column {

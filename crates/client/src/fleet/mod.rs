@@ -1,0 +1,90 @@
+//! Runs one job on many independent deployments at once. There is no coordinator, so a fleet is only a directory.
+
+mod status;
+
+pub use status::{FleetOverview, MemberState, MemberStatus, fetch_member_status};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::init::FILE_NAME;
+use quorumloop_configuration::keys::get_key_path;
+use quorumloop_configuration::parallel::map_in_parallel;
+use quorumloop_controller::Registry;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+/// The most by which a site that does not answer delays a result.
+pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(2800);
+const MEMBER_COUNT_MAX: usize = 4096;
+
+/// One site of a fleet.
+#[derive(Clone, Debug)]
+pub struct Member {
+    /// That of its directory.
+    pub name: String,
+    /// Of its configuration file.
+    pub path: PathBuf,
+}
+
+/// Returns the members in the order of their names. Every subdirectory is one, except `keys` and hidden ones, so that a site
+/// whose file is missing shows as a failure.
+pub fn list_members(directory: &Path) -> Result<Vec<Member>> {
+    let (mut members, key_path) = (Vec::new(), get_key_path(directory, "key"));
+    let entries = directory.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    for entry in entries.with_context(|| format!("cannot read the fleet {}", directory.display()))? {
+        let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
+        if !name.starts_with('.') && !path.is_file() && key_path.parent() != Some(&path) {
+            members.push(Member { name, path: path.join(FILE_NAME) });
+        }
+    }
+    let count = members.len();
+    ensure!(
+        count <= MEMBER_COUNT_MAX,
+        "{} has {count} sites, expected at most {MEMBER_COUNT_MAX}",
+        directory.display()
+    );
+    members.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(members)
+}
+
+impl Member {
+    /// Loads no `controller_library`: that would run or compile the code of every site, and the replicas know the controller.
+    pub fn read_configuration(&self, registry: &Registry) -> Result<Configuration> {
+        Configuration::read_file_without_library(&self.path).or_else(|_| Configuration::read_file(&self.path, registry))
+    }
+}
+
+/// Runs `job` for all `members` at once, and returns the results in their order. A file that cannot be read is that member's error.
+/// `report_result` is called as each ends.
+pub fn run_on_members<T: Send>(
+    members: &[Member],
+    registry: &Registry,
+    job: impl Fn(&Member, Configuration) -> Result<T> + Sync,
+    report_result: impl Fn() + Sync,
+) -> Vec<Result<T>> {
+    quorumloop_node::raise_descriptor_limit();
+    // All files are read first, so that this work takes nothing from any site's timeout.
+    let read_configuration = |member: &Member| member.read_configuration(registry);
+    let configurations = map_in_parallel(members, quorumloop_node::count_cores(), read_configuration);
+    std::thread::scope(|scope| {
+        let start_job = |(member, configuration): (_, Result<_>)| {
+            let (job, report_result) = (&job, &report_result);
+            let run_job =
+                move || (configuration.and_then(|configuration| job(member, configuration)), report_result()).0;
+            std::thread::Builder::new().spawn_scoped(scope, run_job).context("cannot start a thread")
+        };
+        let threads = Vec::from_iter(members.iter().zip(configurations).map(start_job));
+        threads.into_iter().map(|thread| thread?.join().map_err(|_| anyhow!("the job has panicked"))?).collect()
+    })
+}
+
+/// Returns `None` after `timeout`, and leaves `call` running. So it must change nothing.
+pub fn call_with_timeout<T: Send + 'static>(
+    timeout: Duration,
+    call: impl FnOnce() -> T + Send + 'static,
+) -> Result<Option<T>> {
+    let (sender, result) = channel();
+    std::thread::Builder::new().spawn(move || _ = sender.send(call())).context("cannot start a thread")?;
+    Ok(result.recv_timeout(timeout).ok())
+}

@@ -1,0 +1,180 @@
+//! One row for each site of a fleet, and their totals.
+
+use super::{Member, UNREACHABLE_TIMEOUT, call_with_timeout};
+use crate::report::{ColumnReport, ReportRequest, compute_loop_timeout};
+use crate::status::{FleetStatus, LoopStatus, State, format_values, write_first_rows};
+use anyhow::{Result, anyhow};
+use quorumloop_configuration::management::repeat_request_while_busy;
+use quorumloop_configuration::{Configuration, NodeKind};
+use quorumloop_controller::ValueNames;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+use std::time::Instant;
+
+const ROW_COUNT_MAX: usize = 30;
+const LISTED_NAME_COUNT_MAX: usize = 8;
+
+/// The most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    /// No node answers. The site may still control its loops.
+    Unreachable,
+    /// Its configuration file cannot be used.
+    Invalid,
+    Degraded,
+    Healthy,
+}
+
+#[derive(Debug, Serialize)]
+pub struct MemberStatus {
+    pub name: String,
+    pub state: MemberState,
+    /// The first reason why it is not healthy.
+    pub cause: Option<String>,
+    /// As without `--fleet`, unless the site is unreachable or invalid.
+    pub status: Option<FleetStatus>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FleetOverview {
+    pub is_healthy: bool,
+    /// By additive column: the sum over the loops that have a value.
+    pub totals: BTreeMap<String, f64>,
+    pub sites: Vec<MemberStatus>,
+    #[serde(skip)]
+    columns: Vec<ColumnReport>,
+}
+
+/// A node that has not answered after [`UNREACHABLE_TIMEOUT`] counts as unreachable, even if only its name is slow to resolve.
+pub fn fetch_member_status(configuration: Configuration) -> Result<FleetStatus> {
+    let timeout = UNREACHABLE_TIMEOUT + compute_loop_timeout(configuration.cluster.get_loop_count() as usize);
+    let (deadline, mut configuration, (sender, responses)) =
+        (Instant::now() + timeout, Arc::new(configuration), channel());
+    for index in 0..configuration.nodes.len() {
+        let (configuration, sender) = (configuration.clone(), sender.clone());
+        std::thread::Builder::new().spawn(move || {
+            let node = &configuration.nodes[index];
+            _ = sender.send((index, repeat_request_while_busy(&configuration, node, &ReportRequest, timeout, timeout)));
+        })?;
+    }
+    drop(sender);
+    let mut reports = Vec::from_iter(configuration.nodes.iter().map(|_| Err(anyhow!("timed out"))));
+    let wait_for_response = || responses.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
+    std::iter::from_fn(wait_for_response).for_each(|(index, report)| reports[index] = report);
+    if configuration.has_placeholder && reports.iter().any(Result::is_ok) {
+        let path = configuration.path.clone();
+        let running = call_with_timeout(UNREACHABLE_TIMEOUT, move || crate::read_running_configuration(&path))?;
+        configuration = running.and_then(Result::ok).map_or(configuration, Arc::new);
+    }
+    Ok(FleetStatus::new(&configuration, &reports))
+}
+
+fn find_cause(status: &FleetStatus) -> Option<String> {
+    let alarms = status.sites.iter().flat_map(|site| &site.alarms).map(ToString::to_string);
+    let loops = status
+        .loops
+        .iter()
+        .filter(|it| it.find_fault_rank().is_some())
+        .map(|it| format!("{} is {}", it.name, it.state));
+    let warnings = status.nodes.iter().filter_map(|node| Some(format!("{}: {}", node.name, node.warnings.first()?)));
+    let misses =
+        status.sites.iter().filter(|site| site.has_recurring_misses).map(|_| "it keeps missing deadlines".into());
+    alarms.chain(loops).chain(warnings).chain(misses).next()
+}
+
+impl MemberStatus {
+    pub fn new(member: &Member, result: Result<FleetStatus>) -> Self {
+        let (state, cause, status) = match result {
+            Err(error) => (MemberState::Invalid, Some(format!("{error:#}")), None),
+            Ok(status) if status.nodes.iter().all(|node| node.version.is_none()) => {
+                (MemberState::Unreachable, status.nodes[0].warnings.last().cloned(), None)
+            }
+            Ok(status) if status.is_healthy => (MemberState::Healthy, None, Some(status)),
+            Ok(status) => (MemberState::Degraded, find_cause(&status), Some(status)),
+        };
+        Self { name: member.name.clone(), state, cause, status }
+    }
+
+    /// The loops whose values for `column` have its unit.
+    fn list_loops(&self, column: &ColumnReport) -> &[LoopStatus] {
+        self.status.as_ref().filter(|status| status.columns.contains(column)).map_or(&[], |status| &status.loops)
+    }
+
+    fn format_row(&self, columns: &[ColumnReport]) -> Vec<String> {
+        let state = format!("{:?}", self.state);
+        let state = if self.state == MemberState::Healthy { state.to_lowercase() } else { state.to_uppercase() };
+        let counts = self.status.as_ref().map_or(["-", "-"].map(String::from), |status| {
+            let mut counts = BTreeMap::<_, usize>::new();
+            status.loops.iter().for_each(|it| *counts.entry(&it.state).or_default() += 1);
+            let replicas = status.nodes.iter().filter(|node| node.kind == NodeKind::Replica);
+            [
+                format!("{}/{}", replicas.clone().filter(|node| node.state == State::Voting).count(), replicas.count()),
+                Vec::from_iter(counts.iter().map(|(state, count)| format!("{count} {state}"))).join(", "),
+            ]
+        });
+        let values =
+            columns.iter().map(|column| format_values(column, self.list_loops(column).iter(), &ValueNames::default()));
+        [self.name.clone(), state]
+            .into_iter()
+            .chain(counts)
+            .chain(values)
+            .chain([self.cause.clone().unwrap_or_default()])
+            .collect()
+    }
+}
+
+impl FleetOverview {
+    pub fn new(sites: Vec<MemberStatus>) -> Self {
+        let mut columns = Vec::<ColumnReport>::new();
+        for column in sites.iter().flat_map(|site| &site.status).flat_map(|status| &status.columns) {
+            columns.extend((!columns.contains(column)).then(|| column.clone()));
+        }
+        let sum_column = |column: &ColumnReport| {
+            let values =
+                sites.iter().flat_map(|site| site.list_loops(column)).filter_map(|it| it.values.get(&column.name));
+            (format!("{} {}", column.name, column.unit).trim_end().into(), values.map(|&value| f64::from(value)).sum())
+        };
+        let totals = columns.iter().filter(|column| column.is_additive).map(sum_column).collect();
+        Self { is_healthy: sites.iter().all(|site| site.state == MemberState::Healthy), totals, sites, columns }
+    }
+}
+
+/// Formats `3 unreachable (a, b, c)`.
+pub(super) fn format_group<'a>(label: &str, names: impl Iterator<Item = &'a str>) -> Option<String> {
+    let names = Vec::from_iter(names.map(|name| name.escape_debug().to_string()));
+    let rest = if names.len() > LISTED_NAME_COUNT_MAX { ", ..." } else { "" };
+    (!names.is_empty()).then(|| {
+        format!("{} {label} ({}{rest})", names.len(), names[..names.len().min(LISTED_NAME_COUNT_MAX)].join(", "))
+    })
+}
+
+/// The alternate form has a row for every site.
+impl Display for FleetOverview {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        let mut sites = Vec::from_iter(&self.sites);
+        sites.sort_by_key(|site| site.state);
+        let names = self.columns.iter().map(|column| column.name.to_uppercase());
+        let header =
+            ["SITE", "STATE", "VOTING", "LOOPS"].map(String::from).into_iter().chain(names).chain(["NOTE".into()]);
+        let row_count_max = if formatter.alternate() { usize::MAX } else { ROW_COUNT_MAX };
+        write_first_rows(formatter, header, sites.iter().map(|site| site.format_row(&self.columns)), row_count_max)?;
+        let list_names = |state| self.sites.iter().filter(move |site| site.state == state).map(|site| &*site.name);
+        write!(formatter, "\n{} healthy", list_names(MemberState::Healthy).count())?;
+        for state in [MemberState::Degraded, MemberState::Unreachable, MemberState::Invalid] {
+            let group = format_group(&format!("{state:?}").to_lowercase(), list_names(state));
+            group.iter().try_for_each(|group| write!(formatter, ", {group}"))?;
+        }
+        for column in self.columns.iter().filter(|column| column.is_additive) {
+            let loops = Vec::from_iter(self.sites.iter().flat_map(|site| site.list_loops(column)));
+            let total = format_values(column, loops.into_iter(), &ValueNames::default());
+            write!(formatter, "; {}", format!("{} {total}", column.name).escape_debug())?;
+        }
+        let tripped_count: usize =
+            self.sites.iter().flat_map(|site| &site.status).map(|it| it.tripped_loops.len()).sum();
+        write!(formatter, "; {tripped_count} tripped loops.")
+    }
+}
