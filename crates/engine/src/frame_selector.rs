@@ -8,7 +8,7 @@ use quorumloop_protocol::{Clock, LoopSet, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Sample, decode_floats};
 use std::ops::Range;
 
-/// The second node is preferred after this many periods without a frame of the first, so that no period waits for the cutoff.
+/// The second node is preferred after this many periods with frames of only that node, so that no period waits for the cutoff.
 const SILENT_PERIOD_COUNT: Period = 2;
 
 /// The frames of one period. Each set is by source.
@@ -32,8 +32,8 @@ pub struct FrameSelector {
     /// By source, within one loop's row. Empty if no source of the shard has two nodes.
     frame_ranges: Vec<Range<usize>>,
     row_size: usize,
-    /// By device and source: the last two periods for which the first node has sent a frame.
-    first_node_periods: Vec<[[Period; 2]; SOURCE_COUNT_MAX]>,
+    /// By device, source and node: the last two periods for which that node has sent a frame.
+    recent_periods: Vec<[[[Period; 2]; 2]; SOURCE_COUNT_MAX]>,
     /// For the current period and the next, by their parity.
     periods: [PeriodFrames; 2],
 }
@@ -56,7 +56,7 @@ impl FrameSelector {
             first_loop_id: shard.loops.start,
             frame_ranges,
             row_size,
-            first_node_periods: vec![Default::default(); if has_pair { shard.devices.len() } else { 0 }],
+            recent_periods: vec![Default::default(); if has_pair { shard.devices.len() } else { 0 }],
             periods: std::array::from_fn(|_| PeriodFrames { readings: readings(), ..PeriodFrames::default() }),
         }
     }
@@ -86,16 +86,19 @@ impl FrameSelector {
     ) -> Option<Sample<'a>> {
         let Sample { loop_id, period, source, values } = frame;
         let (range, current_period) = (&self.frame_ranges[source], self.timing.get_period(clock.now));
+        // Old frames count too, so that a replica that has stalled prefers the same node as its peers.
+        let recent_periods = &mut self.recent_periods[device_index][source];
+        let [last_period, _] = recent_periods[usize::from(is_from_second)];
+        if last_period != period {
+            recent_periods[usize::from(is_from_second)] = [period, last_period];
+        }
         // The replica refuses such a frame, or has passed its cutoff.
         if values.len() != range.len() || !(current_period..=current_period + 1).contains(&period) {
             return Some(frame);
         }
-        let recent_periods = &mut self.first_node_periods[device_index][source];
-        if !is_from_second && recent_periods[0] != period {
-            *recent_periods = [period, recent_periods[0]];
-        }
-        let is_first_active = recent_periods.iter().any(|&it| (1..=SILENT_PERIOD_COUNT).contains(&(it - period).abs()));
-        let is_preferred = is_from_second != is_first_active;
+        let is_near = |other: Period| (1..=SILENT_PERIOD_COUNT as u64).contains(&other.abs_diff(period));
+        let is_second_preferred = recent_periods.map(|periods| periods.into_iter().any(is_near)) == [false, true];
+        let is_preferred = is_from_second == is_second_preferred;
 
         let (frames, index) = (&mut self.periods[period as usize % 2], (loop_id - self.first_loop_id) as usize);
         if frames.period != period {

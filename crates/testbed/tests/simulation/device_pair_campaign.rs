@@ -54,6 +54,7 @@ impl Controller for Relay {
         *state = match (*state, input.get_recent_value(2, 0)) {
             _ if input.get_recent_value(0, 0) == Some(COMMISSIONING) => CLOSED,
             (CLOSED, _) if input.is_state_lost => AWAITING_FEEDBACK,
+            (CLOSED, Some(TRIPPED | UNKNOWN)) => OPEN,
             (CLOSED, _) if input.get_recent_value(0, 0) == Some(1.0) => OPEN,
             (AWAITING_FEEDBACK, Some(mode)) => [OPEN, CLOSED][usize::from(mode == RUNNING)],
             (state, _) => state,

@@ -151,3 +151,20 @@ fn after_misses_beside_a_dead_actuator_node_the_power_resumes_no_faster_than_aft
         assert!(paired_kw < single_kw + 10.0, "duration_ms={duration_ms}: {paired_kw} kW, and {single_kw} kW alone");
     }
 }
+
+#[test]
+fn a_replica_that_has_stalled_prefers_the_same_sensor_node_as_its_peers() {
+    for duration_ms in [3.8, 5.8, 9.8, 99.8] {
+        // Without replica3, each decision needs the observation of the replica that has stalled.
+        let resumed_ms = 20.0 + duration_ms;
+        let faults = [
+            format_outage("pause", "replica0", 20.3, duration_ms),
+            format!("kind = 'withhold', node = 'replica3', at_ms = {}", resumed_ms - 1.0),
+        ];
+        let [single, paired] = ["sensor_node_count = 1", "sensor_node_count = 2"].map(|keys| {
+            let report = Run::simulate(&format!("{keys}; duration_ms = 200"), &faults).report;
+            (report.recovery_ballot_count, report.missed_count)
+        });
+        assert_eq!(paired, single, "duration_ms={duration_ms}");
+    }
+}
