@@ -71,7 +71,7 @@ fn a_site_follows_each_row_from_its_period_through_an_empty_disk_and_a_power_los
     site.expect_rows(&[&[(0, PERMANENT_KW)], &rows[..]].concat(), loaded_at);
 
     site.site.stop_all_nodes(Signal::KILL);
-    site.site.run_command("merge data --output-directory merged", 0);
+    site.site.run_command("merge data --output-directory merged --controller-library libfollower.so", 0);
     site.site.run_command("check merged --controller-library libfollower.so", 0);
     site.site.run_command("replay merged --loop 0 --controller-library libfollower.so", 0);
     std::thread::sleep(Duration::from_secs(2));

@@ -124,7 +124,9 @@ impl CommandState {
             &Action::LoadSchedule { hash, utc } => self.load_schedule(command, hash, utc, time, step)?,
             Action::ClearSchedule => _ = self.remove_schedule(),
             Action::ScheduleRows(window) => {
-                let schedule = self.schedule.as_mut().filter(|schedule| schedule.id == command.id);
+                // A replica whose state still has another time offers the rows of that time.
+                let is_present = (window.times[0]..window.times[2]).contains(&time.get_interval().earliest);
+                let schedule = self.schedule.as_mut().filter(|schedule| schedule.id == command.id && is_present);
                 let schedule = schedule.ok_or(Refusal::OutdatedBase)?;
                 (schedule.window, schedule.has_own_rows) = (window.clone(), true);
                 self.note_effect(command.id, Effect::InEffect(step.period));

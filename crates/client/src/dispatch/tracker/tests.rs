@@ -189,3 +189,23 @@ fn a_command_that_lost_steps_may_have_got_is_not_reported_as_refused() {
     start_attempt(&mut tracker, now);
     assert!(matches!(find_outcome(&mut tracker, now), Some(Outcome::Unconfirmed { .. })), "{:?}", tracker.result);
 }
+
+#[test]
+fn only_a_trip_is_signed_at_once_for_the_state_from_which_an_epoch_starts() {
+    let (now, state) = (Instant::now(), CommandState { epoch: PERIOD - 900, ..CommandState::default() });
+    let create_tracker = |request| {
+        let mut tracker = Tracker::new(request, 7, TIMING, Default::default(), now);
+        let view = create_view(&state, &state, PERIOD).map(|view| LoopView { is_epoch_start: true, ..view });
+        (0..4).for_each(|replica| tracker.store_state(replica, view.clone(), now));
+        start_attempt(&mut tracker, now);
+        tracker
+    };
+    assert!(create_tracker(Request::Trip).find_submission(0).is_some());
+    let mut tracker = create_tracker(create_request());
+    assert!(tracker.find_submission(0).is_none());
+    // If every step fails, no other state follows.
+    assert!(tracker.find_base(now + Duration::from_secs(1)).is_some());
+    store_states(&mut tracker, 0..4, &CommandState { epoch: PERIOD + 1, ..state }, PERIOD + 16, now);
+    start_attempt(&mut tracker, now);
+    assert_eq!(tracker.find_submission(0).and_then(|command| command.base).map(|base| base.epoch), Some(PERIOD + 1));
+}

@@ -62,6 +62,17 @@ fn a_new_schedule_takes_effect_with_its_first_frame_and_no_step_lacks_a_row() {
 }
 
 #[test]
+fn the_rows_of_another_time_do_not_replace_the_present_ones() {
+    let schedule = &create_schedule(&[1, 2, 3, 4].map(|index| (index * STEP, index as f32))).unwrap();
+    let mut control_loop = Loop::new();
+    let (command, _) = control_loop.load_schedule(schedule);
+    control_loop.follow_schedule(schedule, 3 * STEP);
+    for period in [STEP, 4 * STEP] {
+        assert_eq!(control_loop.apply_command(&Command::from_rows(command.id, schedule.get_window(period * PERIOD_NS))), 3.0);
+    }
+}
+
+#[test]
 fn without_time_only_a_last_row_that_has_started_stays_and_no_command_sets_the_time() {
     let schedule = &create_schedule(&[(1, 1.0), (2 * STEP, 2.0)]).unwrap();
     for (period, expected) in [(STEP, NO_COMMAND), (2 * STEP, 2.0)] {
