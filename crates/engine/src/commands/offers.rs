@@ -205,11 +205,11 @@ impl CommandOffers {
         }
         let (program, commands) = (&self.cluster.program, &mut self.loops[index]);
         let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
-        let (period, slot) = Certificate::parse_checkpoint(certificate).map_or((0, 0), |it| (it.period, it.id.slot));
+        let (period, is_reset) = Certificate::parse_checkpoint(certificate).map_or((0, true), |it| (it.period, it.is_reset()));
         let hash = xxh3_64(program.get_command_bytes(state));
         let mut has_new_command = false;
         match self.mailbox.statuses[index].try_lock() {
-            Ok(mut status) => status.certified.copy_state(program, period, slot == 0, state),
+            Ok(mut status) => status.certified.copy_state(program, period, is_reset, state),
             Err(_) if hash != commands.certified_hash => return false,
             Err(_) => {}
         }

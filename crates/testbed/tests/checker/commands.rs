@@ -298,3 +298,15 @@ fn a_trip_removes_a_pending_command_and_outlasts_a_power_loss_until_its_reset() 
     let first_untripped = actuations.iter().find(|actuation| actuation.setpoints[2] != TRIP).unwrap();
     assert!(first_untripped.period >= 360 && actuations.last().unwrap().setpoints[2] == RUN, "{first_untripped:?}");
 }
+
+#[test]
+fn the_checker_rejects_decided_rows_that_the_schedule_does_not_have() {
+    let text = format_commands(60, &[], &[]) + "\n[[schedule]]\nat_ms = 20\nrows = [[30, 500, 0, 1], [2000, 0, 0, 0]]";
+    let trace = Trace::simulate_text(&text);
+    trace.expect_violations(&[]);
+    let edited = trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("500", "501"));
+    let report = edited.expect_violations(&[Check::FrameOrigin]);
+    // The command that loads it, its first rows, and the next ones.
+    let periods = Vec::from_iter(report.violations.iter().map(|violation| violation.period));
+    assert!(matches!(periods[..], [10, 11, 15..]), "{periods:?}");
+}

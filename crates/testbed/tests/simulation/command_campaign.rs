@@ -110,7 +110,7 @@ impl Case {
         Self { operations, faults, booting_replicas, is_durable: unreliable_replicas.len() <= 1 }
     }
 
-    fn simulate(&self, seed: u64, registry: &Registry) -> Run {
+    fn simulate(&self, seed: u64, registry: &Registry, schedules: &str) -> Run {
         let mut tables = [const { String::new() }; 3];
         for (id, (at_ms, operation)) in (1..).zip(&self.operations) {
             let (table, keys) = match *operation {
@@ -132,7 +132,7 @@ impl Case {
         let [commands, trips, resets] = tables;
         let keys = format!(
             "controller = 'follower'; seed = {seed}; duration_ms = {DURATION_MS}; \
-             command = [{commands}]; trip = [{trips}]; reset = [{resets}]"
+             command = [{commands}]; trip = [{trips}]; reset = [{resets}]; schedule = [{schedules}]"
         );
         Run::simulate_unchecked(registry, format_scenario(&keys, &self.faults), false, |simulator| {
             simulator.booting_nodes = self.booting_replicas.iter().map(|&replica| get_replica_node(replica)).collect();
@@ -202,15 +202,47 @@ fn widen_range(range: Range<i64>, margin: i64) -> Range<i64> {
     range.start - margin..range.end + margin
 }
 
-#[test]
-fn no_power_follows_a_confirmed_trip_and_no_command_is_in_force_outside_its_real_time() {
+fn read_seeds() -> Range<u64> {
     let text = std::env::var("COMMAND_CAMPAIGN_SEEDS").unwrap_or("0..10".into());
     let (first_seed, end_seed) = text.split_once("..").expect("COMMAND_CAMPAIGN_SEEDS is FIRST..END");
-    let (mut registry, mut coverage) = (Registry::default(), Coverage::default());
+    first_seed.parse().unwrap()..end_seed.parse().unwrap()
+}
+
+fn create_follower_registry() -> Registry {
+    let mut registry = Registry::default();
     registry.register_trusted(Follower, |settings: &PlantSettings| NoisePlant::new(settings), &[]).unwrap();
-    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
+    registry
+}
+
+#[test]
+fn no_row_is_in_force_outside_its_real_time() {
+    let (registry, mut row_count, mut moved_count) = (create_follower_registry(), 0, 0);
+    // Row `i` has the power `i + 1`.
+    let get_start_ms = |power: i64| 1100 * (power - 1);
+    let rows = String::from_iter((1..20).map(|power| format!("[{}, {power}], ", get_start_ms(power))));
+    for seed in read_seeds() {
+        let case = Case { operations: Vec::new(), ..Case::draw_case(seed) };
+        let run = case.simulate(seed, &registry, &format!("{{ at_ms = 20, rows = [{rows}] }}"));
+        assert_eq!(run.report.violation_count, 0, "{run}");
+        for (true_period, record) in run.get_records(ACTUATOR_NODE) {
+            let Record::Applied { period, setpoints, .. } = record else { continue };
+            let (now_ms, power) = (true_period * PERIOD_MS, decode_floats(setpoints).next().unwrap() as i64);
+            let times = widen_range(get_start_ms(power)..get_start_ms(power + 1), TOLERANCE_MS);
+            assert!(power == 0 || times.contains(&now_ms), "power={power}, now_ms={now_ms}\n{run}");
+            row_count += usize::from(power != 0);
+            moved_count += usize::from(power != 0 && (period - run.first_period - true_period).abs() > 500);
+        }
+    }
+    assert!(row_count.min(moved_count) > 1000, "row_count={row_count}, moved_count={moved_count}");
+    println!("row_count={row_count}, moved_count={moved_count}");
+}
+
+#[test]
+fn no_power_follows_a_confirmed_trip_and_no_command_is_in_force_outside_its_real_time() {
+    let (registry, mut coverage) = (create_follower_registry(), Coverage::default());
+    for seed in read_seeds() {
         let case = Case::draw_case(seed);
-        check_run(&case, &case.simulate(seed, &registry), &mut coverage);
+        check_run(&case, &case.simulate(seed, &registry, ""), &mut coverage);
     }
     let Coverage { timed_count, moved_count, tripped_count } = coverage;
     assert!(timed_count.min(moved_count).min(tripped_count) > 1000, "{coverage:?}");
