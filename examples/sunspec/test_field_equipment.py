@@ -1,6 +1,7 @@
 """The gateway on running nodes, against field_equipment.py. The cases run at the same time, each on its own loop."""
 
 import asyncio
+import json
 import itertools
 import time
 from collections import defaultdict
@@ -109,6 +110,9 @@ def only_arm_undoes_a_local_disconnection(loop: Loop) -> None:
     with loop.expect_ramp():
         loop.deployment.run_command("arm", f"--loop=site0/{loop.loop_id}")
     assert loop.count_connect_writes() == 1
+    entries = json.loads(loop.deployment.run_command("audit", "--json"))["entries"]
+    armings = [entry for entry in entries if entry["action"] == "on actuator0: arm" and entry["loops"] == [loop.loop_id]]
+    assert (armings[-1]["key"], armings[-1]["result"]) == ("operator", "applied")
 
 
 def a_tripped_battery_that_restarts_is_disconnected_again(loop: Loop) -> None:

@@ -43,6 +43,7 @@ fn describe_result(AuditEntry { result, only_reporter, .. }: &AuditEntry) -> Str
         AuditResult::Unknown => "unknown".into(),
         AuditResult::Received => "received".into(),
         AuditResult::Refused { reason } => format!("refused: {reason}"),
+        AuditResult::Failed { reason } => format!("failed: {reason}"),
         AuditResult::Lapsed => "not accepted".into(),
         AuditResult::Pending => "pending".into(),
         AuditResult::Expired => "expired".into(),
@@ -101,7 +102,7 @@ pub fn print_audit_log(arguments: AuditArguments, registry: &Registry) -> Result
         print_line(&format!("{} entries since {}.", log.entries.len(), format_time(start, zone)));
         if !log.failures.is_empty() {
             let consequence = if log.is_complete { "the others suffice" } else { "entries may be missing" };
-            print_failure(&format!("Not every replica's log can be read; {consequence}."), &log.failures);
+            print_failure(&format!("Not every node's log can be read; {consequence}."), &log.failures);
         }
     }
     Ok(if log.is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -28,12 +28,9 @@ impl Site {
         wait_until(&format!("the entries {expected:?}"), || print_entries(self.list_audit_entries()) == expected);
     }
 
-    fn reload_keys(&self, change_count: usize) {
+    fn reload_keys(&self) {
         self.reload_nodes();
-        for name in &NODE_NAMES[2..] {
-            let read_log = || fs::read_to_string(self.get_path(&format!("{name}.log"))).unwrap();
-            wait_until("the reload", || read_log().matches("the named keys have changed").count() == change_count);
-        }
+        NODE_NAMES[2..].iter().for_each(|name| self.wait_for_log(name, "the named keys have changed"));
     }
 
     fn format_distant_dispatch(&self, key: &str) -> String {
@@ -126,7 +123,7 @@ fn a_revocation_on_running_nodes_removes_only_that_keys_pending_commands_and_sch
         .iter()
         .for_each(|name| _ = site.run_command(&format!("key add {name} --actions dispatch,schedule"), 0));
     assert!(site.run_command(&site.format_distant_dispatch("alice"), 1).contains("revoked or unknown"));
-    site.reload_keys(1);
+    site.reload_keys();
     fs::write(site.get_path("plan.csv"), "time,active_power_kw,reactive_power_kvar,mode\n2020-01-01T00:00Z,1,0,run\n")
         .unwrap();
     for (name, loop_id) in [("alice", 0), ("bob", 1)] {
@@ -142,16 +139,16 @@ fn a_revocation_on_running_nodes_removes_only_that_keys_pending_commands_and_sch
     }
     fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
     site.run_command("key revoke alice", 0);
-    site.reload_keys(2);
+    site.run_command("apply", 0);
     site.wait_for_audit_entries(&[
         "- change [] applied",
         "alice dispatch [0] cancelled",
         "alice schedule [0] in_effect",
         "bob dispatch [0] pending",
         "bob schedule [1] in_effect",
-        "- change [] applied",
+        "operator change [] applied",
     ]);
-    assert!(site.run_command("audit", 0).contains("change the configuration: removed key alice"));
+    assert!(site.run_command("audit", 0).contains("change the configuration: generation: 1; removed key alice"));
     let status: Value = serde_json::from_str(&site.run_command("schedule show --json", 0)).unwrap();
     assert_eq!([0, 1].map(|index| status["loops"][index]["state"].clone()), [json!("none"), json!("in_force")]);
     let dispatch = site.format_distant_dispatch("alice");

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
+const UNKNOWN_REQUEST_TEXT: &str = "this node does not answer the request";
 const REQUEST_SIZE_MAX: usize = 256 << 10;
 const RESPONSE_SIZE_MAX: usize = 4 << 20;
 /// A response can be this much larger for each loop of its node, whose commands a report lists.
@@ -60,7 +61,7 @@ impl Handlers {
 
     pub fn answer_request(&self, request: &[u8]) -> Result<Value> {
         let Envelope { name, arguments, .. } = serde_json::from_slice(request)?;
-        self.0.get(&*name).with_context(|| format!("this node does not answer the request {name:?}"))?(arguments)
+        self.0.get(&*name).with_context(|| format!("{UNKNOWN_REQUEST_TEXT} {name:?}"))?(arguments)
     }
 
     /// Serves until the process exits.
@@ -162,6 +163,11 @@ pub fn repeat_call_while_busy<T>(busy_timeout: Duration, call: impl Fn() -> Resu
             result => return result,
         }
     }
+}
+
+/// True if the node has answered that it has no handler for the request.
+pub fn is_unknown_request(error: &anyhow::Error) -> bool {
+    error.to_string().starts_with(UNKNOWN_REQUEST_TEXT)
 }
 
 /// True if a replica has closed the connection, as it does when it has too many.

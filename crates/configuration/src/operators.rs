@@ -26,15 +26,17 @@ pub enum Permission {
     Reset,
     /// `set-time`.
     SetTime,
+    /// `arm`.
+    Arm,
 }
 
 impl Permission {
     /// Every variant.
-    pub const ALL: [Self; 5] = [Self::Dispatch, Self::Schedule, Self::Trip, Self::Reset, Self::SetTime];
+    pub const ALL: [Self; 6] = [Self::Dispatch, Self::Schedule, Self::Trip, Self::Reset, Self::SetTime, Self::Arm];
 
     /// Returns its name in the configuration file.
     pub fn get_name(self) -> &'static str {
-        ["dispatch", "schedule", "trip", "reset", "set-time"][self as usize]
+        ["dispatch", "schedule", "trip", "reset", "set-time", "arm"][self as usize]
     }
 }
 

@@ -4,12 +4,16 @@
 //! request cannot undo a later action at the equipment's panel.
 
 use crate::loop_state::{Arming, LoopState};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
+use quorumloop_client::audit::{AuditResult, DeviceLog};
+use quorumloop_configuration::operators::{Operator, Permission, get_signer_id};
+use quorumloop_controller::commands::SignerId;
+use std::path::Path;
 use quorumloop_configuration::management::{Handlers, Request, send_request};
 use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_node::draw_random_bytes;
-use quorumloop_wire::{Keyring, PublicKey, SecretKey, VerifyingKey};
+use quorumloop_wire::{Keyring, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,8 +49,8 @@ impl Request for NonceRequest {
 #[derive(Serialize, Deserialize)]
 struct ArmRequest {
     loops: Vec<String>,
-    /// A nonce, and the operator's signature of it and `loops`.
-    authorization: Option<(Nonce, Vec<u8>)>,
+    /// A nonce, an operator key, and its signature of the nonce and `loops`.
+    authorization: Option<(Nonce, SignerId, Vec<u8>)>,
 }
 
 impl Request for ArmRequest {
@@ -66,11 +70,61 @@ fn get_signed_bytes(node_key: &PublicKey, nonce: Nonce, loops: &[String]) -> Res
     Ok([SIGNATURE_CONTEXT, &node_key.signing, &serde_json::to_vec(&(nonce, loops))?].concat())
 }
 
-/// `read_operator_key` gives the key of the latest reload.
+/// Starts the arming of loops, and logs who has asked for it.
+struct Service {
+    states: LoopStates,
+    log: DeviceLog,
+    /// By loop name: the id and the key of the request whose result is not logged yet.
+    open_requests: Mutex<BTreeMap<String, (u64, String)>>,
+}
+
+impl Service {
+    fn find_outcome(&self, name: &str, is_start: bool) -> Result<Outcome> {
+        let state = self.states.lock().get(name).cloned().context("the actuator node has no SunSpec setpoints for it")?;
+        let state = state.map_err(anyhow::Error::msg)?;
+        let mut state = state.lock();
+        if is_start && !state.start_arming()? {
+            return Ok(Outcome::NotStarted("the loop has no agreed setpoints; see `quorumloop status`".into()));
+        }
+        Ok(if let Arming::Finished(result) = &state.arming { Outcome::Finished(result.clone()) } else { Outcome::Running })
+    }
+
+    /// With `start`, which is the request's id and its key, it starts the arming of `loops`.
+    fn find_outcomes(&self, configuration: &Configuration, loops: &[String], start: Option<(u64, &Operator)>) -> Vec<Outcome> {
+        let (mut open_requests, mut results) = (self.open_requests.lock(), BTreeMap::<_, Vec<_>>::new());
+        let find_outcome = |name: &String| {
+            let site_id = name.split('/').next();
+            let outcome = (start.map_or(Ok(()), |(_, operator)| operator.check_permission(Permission::Arm, site_id)))
+                .and_then(|()| self.find_outcome(name, start.is_some()))
+                .unwrap_or_else(|error| Outcome::Finished(Err(error.to_string())));
+            let request = start.map(|(id, operator)| (id, operator.name.clone()));
+            let (request, result) = match (&outcome, request) {
+                (Outcome::Running, Some(request)) => {
+                    open_requests.insert(name.clone(), request.clone());
+                    (Some(request), AuditResult::Received)
+                }
+                (Outcome::Finished(Err(reason)), Some(request)) => (Some(request), AuditResult::Refused { reason: reason.clone() }),
+                (Outcome::Finished(Err(reason)), None) => (open_requests.remove(name), AuditResult::Failed { reason: reason.clone() }),
+                (Outcome::Finished(Ok(())), request) => (request.or_else(|| open_requests.remove(name)), AuditResult::Applied),
+                (Outcome::Running | Outcome::NotStarted(_), _) => return outcome,
+            };
+            if let Some((request, loop_id)) = request.zip(configuration.find_loop(name).ok()) {
+                results.entry(request).or_default().push((result, loop_id));
+            }
+            outcome
+        };
+        let outcomes = loops.iter().map(find_outcome).collect();
+        drop(open_requests);
+        results.into_iter().for_each(|((id, key), results)| self.log.record_results(id, &key, "arm", results));
+        outcomes
+    }
+}
+
+/// `read_configuration` gives that of the latest reload.
 pub fn add_handlers(
     handlers: &mut Handlers,
-    node_key: PublicKey,
-    read_operator_key: impl Fn() -> PublicKey + Send + Sync + 'static,
+    (node_key, data_directory): (PublicKey, &Path),
+    read_configuration: impl Fn() -> Arc<Configuration> + Send + Sync + 'static,
     states: LoopStates,
 ) -> Result<()> {
     let (random, started_at) = (Arc::new(Mutex::new(draw_random_bytes()?)), Instant::now());
@@ -78,36 +132,22 @@ pub fn add_handlers(
     handlers.add_handler(move |NonceRequest| {
         Ok(Nonce { random: *issued_random.lock(), issued_after: started_at.elapsed() })
     });
+    let service = Service { states, log: DeviceLog::new(handlers, data_directory), open_requests: Mutex::default() };
     handlers.add_handler(move |ArmRequest { loops, authorization }| {
-        if let Some((nonce, signature)) = &authorization {
-            let (key, bytes) =
-                (VerifyingKey::new(0, &read_operator_key())?, get_signed_bytes(&node_key, *nonce, &loops)?);
-            let is_signed = signature[..].try_into().is_ok_and(|signature| key.verify_signature(&bytes, signature));
-            ensure!(is_signed, "the request is not signed with the operator's key");
-            let (mut random, age) = (random.lock(), started_at.elapsed().checked_sub(nonce.issued_after));
-            if *random != nonce.random || age.is_none_or(|age| age > NONCE_LIFETIME) {
-                return Ok(loops.iter().map(|_| Outcome::NotStarted("the nonce is used or too old".into())).collect());
-            }
-            *random = draw_random_bytes()?;
-        }
-        let find_outcome = |name: &String| {
-            let state =
-                states.lock().get(name).cloned().context("the actuator node has no SunSpec setpoints for it")?;
-            let state = state.map_err(anyhow::Error::msg)?;
-            let mut state = state.lock();
-            if authorization.is_some() && !state.start_arming()? {
-                return Ok(Outcome::NotStarted("the loop has no agreed setpoints; see `quorumloop status`".into()));
-            }
-            anyhow::Ok(if let Arming::Finished(result) = &state.arming {
-                Outcome::Finished(result.clone())
-            } else {
-                Outcome::Running
-            })
+        let configuration = &read_configuration();
+        let Some((nonce, signer, signature)) = &authorization else {
+            return Ok(service.find_outcomes(configuration, &loops, None));
         };
-        Ok(loops
-            .iter()
-            .map(|name| find_outcome(name).unwrap_or_else(|error| Outcome::Finished(Err(error.to_string()))))
-            .collect())
+        let bytes = get_signed_bytes(&node_key, *nonce, &loops)?;
+        let operator = configuration.operators.find_operator(*signer).filter(|it| it.has_signed(&bytes, signature));
+        let operator = operator.context("the request is not signed with the operator's key")?;
+        let (mut random, age) = (random.lock(), started_at.elapsed().checked_sub(nonce.issued_after));
+        if *random != nonce.random || age.is_none_or(|age| age > NONCE_LIFETIME) {
+            return Ok(loops.iter().map(|_| Outcome::NotStarted("the nonce is used or too old".into())).collect());
+        }
+        *random = draw_random_bytes()?;
+        drop(random);
+        Ok(service.find_outcomes(configuration, &loops, Some((u128::from_le_bytes(nonce.random) as u64, operator))))
     });
     Ok(())
 }
@@ -134,8 +174,8 @@ pub fn arm_loops(
                         .collect());
                 }
             };
-            authorization =
-                Some((nonce, keyring.sign_bytes(&get_signed_bytes(&node.public_key, nonce, &loops)?).to_vec()));
+            let signature = keyring.sign_bytes(&get_signed_bytes(&node.public_key, nonce, &loops)?).to_vec();
+            authorization = Some((nonce, get_signer_id(&operator_key.derive_public_key()), signature));
         }
         // A request that may have arrived is never repeated.
         send_request(configuration, node, &ArmRequest { loops, authorization }, REQUEST_TIMEOUT)
@@ -174,13 +214,21 @@ pub fn arm_loops(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_support::create_example_group;
+    use quorumloop_configuration::keys::format_public_key;
     use serde_json::json;
 
     #[test]
     fn a_request_needs_the_operator_key_and_an_unused_recent_nonce() {
         let (mut handlers, node_key) = (Handlers::default(), SecretKey([1; 32]).derive_public_key());
-        add_handlers(&mut handlers, node_key, || SecretKey([2; 32]).derive_public_key(), LoopStates::default())
-            .unwrap();
+        let format_table = |(key_byte, action): (u8, &str)| {
+            let public_key = format_public_key(&SecretKey([key_byte; 32]).derive_public_key());
+            format!("\n[[operator]]\nname = 'key{key_byte}'\npublic_key = '{public_key}'\nactions = ['{action}']\n")
+        };
+        let (configuration, directory) = (create_example_group().0, tempfile::tempdir().unwrap());
+        let text = configuration.text.clone() + &[(2, "arm"), (4, "trip")].map(format_table).concat();
+        let configuration = Arc::new(configuration.parse_revision(&text).unwrap());
+        add_handlers(&mut handlers, (node_key, directory.path()), move || configuration.clone(), LoopStates::default()).unwrap();
         let send_json = |name, arguments| {
             handlers.answer_request(
                 json!({ "name": name, "nonce": "0".repeat(32), "arguments": arguments }).to_string().as_bytes(),
@@ -193,7 +241,7 @@ mod tests {
             let keyring = Keyring::new(Default::default(), 0, &key, [(0, key.derive_public_key())]).unwrap();
             let signature = keyring.sign_bytes(&get_signed_bytes(&node_key, nonce, &[signed_name.into()]).unwrap());
             let request =
-                ArmRequest { loops: vec!["site0/0".into()], authorization: Some((nonce, signature.to_vec())) };
+                ArmRequest { loops: vec!["site0/0".into()], authorization: Some((nonce, get_signer_id(&key.derive_public_key()), signature.to_vec())) };
             send_json(ArmRequest::NAME, json!(request))
                 .map_or_else(|error| error.to_string(), |value| value.to_string())
         };
@@ -202,6 +250,7 @@ mod tests {
         assert!(send_signed(nonce, 2, "site0/1").contains("not signed"));
         assert!(send_signed(nonce, 2, "site0/0").contains("no SunSpec setpoints"));
         assert!(send_signed(nonce, 2, "site0/0").contains("used or too old"));
+        assert!(send_signed(fetch_nonce(), 4, "site0/0").contains("the key key4 may not arm"));
         let nonce = fetch_nonce();
         std::thread::sleep(NONCE_LIFETIME);
         assert!(send_signed(nonce, 2, "site0/0").contains("used or too old"));

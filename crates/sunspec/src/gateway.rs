@@ -128,8 +128,8 @@ impl Gateway {
         let (cluster, health, states) =
             (daemon.configuration.cluster.clone(), daemon.device_health.clone(), LoopStates::default());
         let read_configuration = Mutex::new(daemon.create_configuration_reader());
-        let read_operator_key = move || read_configuration.lock()().operator_public_key;
-        add_handlers(&mut daemon.handlers, daemon.node.public_key, read_operator_key, states.clone())?;
+        let node = (daemon.node.public_key, &*daemon.get_data_directory().to_owned());
+        add_handlers(&mut daemon.handlers, node, move || read_configuration.lock()(), states.clone())?;
         let reversals = ReversalFile::read_from_directory(daemon.get_data_directory());
         let keys = self.loop_indexes.values().map(|&index| format_loop_name(&self.groups[0], index));
         let _saving_thread = reversals.clone().start_saving(states.clone(), keys.collect())?;

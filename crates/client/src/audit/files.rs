@@ -1,12 +1,13 @@
 //! The files of a replica's audit log: `NUMBER.jsonl`, each with one record per line.
 
-use super::record::{Position, Record};
+use super::record::{AuditRequest, Position, Record};
+use quorumloop_configuration::management::Handlers;
 use quorumloop_node::{create_directory_durably, sync_parent_directory};
 use quorumloop_wire::Time;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 const FILE_SIZE: u64 = 8 << 20;
@@ -21,6 +22,14 @@ pub(super) struct LogFiles {
 }
 
 impl LogFiles {
+    /// Returns the log in `data_directory`, and makes the node answer requests for it.
+    pub fn serve_directory(handlers: &mut Handlers, data_directory: &Path) -> Self {
+        let files = Self { directory: data_directory.join("audit") };
+        let served_files = files.clone();
+        handlers.add_handler(move |AuditRequest { times, position }| Ok(served_files.read_records(&times, position)?));
+        files
+    }
+
     fn get_path(&self, number: u64) -> PathBuf {
         self.directory.join(format!("{number:08}.jsonl"))
     }

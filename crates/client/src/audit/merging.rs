@@ -4,7 +4,7 @@
 use super::AuditResult;
 use super::record::{AuditRequest, Record};
 use anyhow::{Result, ensure};
-use quorumloop_configuration::management::repeat_request_while_busy;
+use quorumloop_configuration::management::{is_unknown_request, repeat_request_while_busy};
 use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_wire::{LoopId, Time, WEAK_QUORUM_SIZE};
@@ -16,7 +16,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// These bound what a faulty replica can cost.
 const READING_TIMEOUT: Duration = Duration::from_secs(60);
 const RECORD_COUNT_MAX: usize = 1_000_000;
-const THREAD_COUNT: usize = 16;
+const THREAD_COUNT: usize = 64;
 /// Replicas are asked for this much more on both sides, because each has its own time of one command.
 const TIME_MARGIN: Time = 60_000_000_000;
 
@@ -41,7 +41,7 @@ pub struct AuditEntry {
 pub struct AuditLog {
     /// In the order of their times.
     pub entries: Vec<AuditEntry>,
-    /// A line for each replica whose log could not be read.
+    /// A line for each node whose log could not be read.
     pub failures: Vec<String>,
     /// At most one replica of each shard is among those, so every command that took effect has an entry.
     pub is_complete: bool,
@@ -64,15 +64,22 @@ fn read_records(configuration: &Configuration, node: &NodeConfiguration, times: 
 
 /// Returns the commands and changes that the replicas received within `times`.
 pub fn read_audit_log(configuration: &Configuration, times: Range<Time>) -> AuditLog {
-    let replicas = Vec::from_iter(configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica));
+    let nodes = Vec::from_iter(configuration.nodes.iter().filter(|node| node.kind != NodeKind::Sensor));
     let wider_times = times.start.saturating_sub(TIME_MARGIN)..times.end.saturating_add(TIME_MARGIN);
-    let results = map_in_parallel(&replicas, THREAD_COUNT, |node| read_records(configuration, node, &wider_times));
-    let (mut logs, mut failures) = (Vec::new(), BTreeMap::new());
-    for (node, result) in replicas.into_iter().zip(results) {
-        match result {
-            Ok(records) => logs.push((&*node.name, records)),
-            Err(error) => {
-                _ = failures.insert(node.id, format!("{}: {}", node.name, format!("{error:#}").escape_debug()))
+    let results = map_in_parallel(&nodes, THREAD_COUNT, |node| read_records(configuration, node, &wider_times));
+    let (mut logs, mut failures, mut entries) = (Vec::new(), BTreeMap::new(), Vec::new());
+    let loop_id_end = configuration.plan.next_ids.r#loop;
+    for (node, result) in nodes.into_iter().zip(results) {
+        match (result, node.kind) {
+            (Ok(records), NodeKind::Replica) => logs.push((&*node.name, records)),
+            // Only the node knows what it did with its equipment. The entry names it, so it cannot pass for the replicas'.
+            (Ok(records), _) => entries.extend(merge_logs(&[(&node.name, records)], loop_id_end).into_iter().map(|entry| {
+                AuditEntry { action: format!("on {}: {}", node.name, entry.action), only_reporter: None, ..entry }
+            })),
+            // Most devices take no command.
+            (Err(error), NodeKind::Actuator) if is_unknown_request(&error) => {}
+            (Err(error), _) => {
+                failures.insert(node.id, format!("{}: {}", node.name, format!("{error:#}").escape_debug()));
             }
         }
     }
@@ -82,7 +89,8 @@ pub fn read_audit_log(configuration: &Configuration, times: Range<Time>) -> Audi
         .iter()
         .map(|shard| shard.replicas.iter().filter(|id| failures.contains_key(id)).count());
     let is_complete = failure_counts.all(|count| count < WEAK_QUORUM_SIZE);
-    let mut entries = merge_logs(&logs, configuration.plan.next_ids.r#loop);
+    entries.extend(merge_logs(&logs, loop_id_end));
+    entries.sort();
     entries.retain(|entry| times.contains(&entry.time));
     AuditLog { entries, failures: failures.into_values().collect(), is_complete }
 }

@@ -1,14 +1,16 @@
 //! The audit log: each command and each change of the configuration, with its key, time and result.
 //!
 //! Every replica keeps its own, in the directory `audit` of its data directory. [`read_audit_log`] merges them, and marks what
-//! only one replica reports.
+//! only one replica reports. An actuator node keeps a [`DeviceLog`] there.
 
 mod changes;
+mod device_log;
 mod files;
 mod merging;
 mod record;
 mod service;
 
+pub use device_log::DeviceLog;
 pub use merging::{AuditEntry, AuditLog, read_audit_log};
 pub use record::AuditResult;
 pub(crate) use service::{AuditRecorder, ReceivedCommand};

@@ -18,6 +18,11 @@ pub enum AuditResult {
         /// Why.
         reason: String,
     },
+    /// The equipment has not done what the actuator node asked.
+    Failed {
+        /// Why.
+        reason: String,
+    },
     /// The loop has not accepted it, because another command or a new epoch came first, or its periods have passed.
     Lapsed,
     /// The loop holds it until its start.
@@ -31,7 +36,7 @@ pub enum AuditResult {
         /// That of the first such step.
         period: Period,
     },
-    /// The replica runs the changed configuration.
+    /// The replica runs the changed configuration, or the equipment has done what the actuator node asked.
     Applied,
 }
 
@@ -51,12 +56,10 @@ pub(super) struct Record {
     pub result: AuditResult,
 }
 
-/// Adds `loop_id`, which is above all of `ranges`.
-pub(super) fn append_loop(ranges: &mut Vec<Range<LoopId>>, loop_id: LoopId) {
-    match ranges.last_mut().filter(|range| range.end == loop_id) {
-        Some(range) => range.end += 1,
-        None => ranges.push(loop_id..loop_id + 1),
-    }
+pub(super) fn create_ranges(mut loop_ids: Vec<LoopId>) -> Vec<Range<LoopId>> {
+    loop_ids.sort_unstable();
+    let runs = loop_ids.chunk_by(|&left, &right| right - left <= 1);
+    runs.map(|run| run[0]..run[run.len() - 1].saturating_add(1)).collect()
 }
 
 /// The number of a file of the log, and an offset in it.

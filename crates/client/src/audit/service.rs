@@ -3,7 +3,7 @@
 use super::AuditResult;
 use super::changes::ConfigurationSummary;
 use super::files::LogFiles;
-use super::record::{AuditRequest, Record, append_loop};
+use super::record::{Record, create_ranges};
 use crate::ServiceContext;
 use anyhow::Result;
 use quorumloop_alarm::AlarmKind;
@@ -53,10 +53,10 @@ impl AuditRecorder {
     /// Starts the thread, and makes the node answer requests for the log.
     pub fn start_service(handlers: &mut Handlers, context: &ServiceContext) -> Result<Self> {
         let (files, (sender, requests)) =
-            (LogFiles { directory: context.data_directory.join("audit") }, sync_channel(QUEUE_LENGTH_MAX));
+            (LogFiles::serve_directory(handlers, &context.data_directory), sync_channel(QUEUE_LENGTH_MAX));
         let writer = Writer {
             context: context.clone(),
-            files: files.clone(),
+            files,
             open_commands: BTreeMap::new(),
             unwritten_records: Vec::new(),
             configuration: None,
@@ -64,7 +64,6 @@ impl AuditRecorder {
             is_summary_saved: true,
         };
         std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&requests))?;
-        handlers.add_handler(move |AuditRequest { times, position }| Ok(files.read_records(&times, position)?));
         Ok(Self(sender))
     }
 
@@ -182,10 +181,8 @@ impl Writer {
     }
 
     fn add_records(&mut self, results: Results) {
-        for (((time, id, key, action), result), mut loop_ids) in results {
-            let mut loops = Vec::new();
-            loop_ids.sort_unstable();
-            loop_ids.into_iter().for_each(|loop_id| append_loop(&mut loops, loop_id));
+        for (((time, id, key, action), result), loop_ids) in results {
+            let loops = create_ranges(loop_ids);
             self.unwritten_records.push(Record {
                 time,
                 id,

@@ -6,7 +6,7 @@
 mod held_conditions;
 mod mailbox;
 mod offers;
-mod rows;
+mod pacing;
 mod selection;
 
 pub use mailbox::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError};

@@ -2,7 +2,7 @@
 
 use super::held_conditions::HeldConditions;
 use super::mailbox::{CommandTables, ShardMailbox};
-use super::rows::RowOffers;
+use super::pacing::{OfferPacer, TURN_PERIOD_COUNT};
 use super::select_command;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
@@ -24,7 +24,8 @@ struct LoopCommands {
     /// See [`select_command`].
     idle_slot_count: usize,
     decided_period: Period,
-    rows: RowOffers,
+    revocation_pacer: OfferPacer,
+    row_pacer: OfferPacer,
     conditions: Box<HeldConditions>,
     /// Of the command part that the mailbox has as certified.
     certified_hash: u64,
@@ -82,7 +83,8 @@ impl CommandOffers {
             has_revoked_entry: false,
             idle_slot_count: 0,
             decided_period: 0,
-            rows: RowOffers::default(),
+            revocation_pacer: OfferPacer::default(),
+ row_pacer: OfferPacer::default(),
             conditions: Box::new(HeldConditions::new()),
             certified_hash: 0,
             certified_period: None,
@@ -130,15 +132,18 @@ impl CommandOffers {
             let decided_period = replica.get_head(index).1;
             let has_decided = std::mem::replace(&mut commands.decided_period, decided_period) != decided_period;
             let offer = if has_moved { None } else { commands.select_offer(program, state, has_decided, step) };
+            let slot = (loop_id, period, has_decided);
             let offer = offer.or_else(|| {
-                let signers = commands.has_revoked_entry.then(|| self.tables.signers.try_read())?.ok()?;
-                create_revocation(&program.get_command_state(state), &signers, period)
+                commands.revocation_pacer.pace_offer(slot, commands.has_revoked_entry, || {
+                    let signers = commands.has_revoked_entry.then(|| self.tables.signers.try_read())?.ok()?;
+                    create_revocation(&program.get_command_state(state), &signers, period)
+                })
             });
-            // The first step of an epoch needs its frame for the time.
             let offer = offer.or_else(|| {
-                let demand =
-                    program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
-                commands.rows.select_offer(&self.tables, loop_id, demand, step, has_decided)
+                // The first step of an epoch needs its frame for the time.
+                let demand = program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
+                let is_urgent = demand.is_some_and(|demand| demand.slack < 2 * TURN_PERIOD_COUNT * step.period_ns);
+                commands.row_pacer.pace_offer(slot, is_urgent, || self.tables.create_rows_frame(demand?))
             });
             if let Some(command) = offer {
                 let values = &command.encode(program.get_description().command_fields.len())[..];
@@ -170,6 +175,7 @@ impl CommandOffers {
         commands.submitted.clone_from(&status.submitted);
         let certified = status.certified.decode_commands().unwrap_or_default();
         commands.has_revoked_entry = create_revocation(&certified, &signers, period).is_some();
+        (commands.revocation_pacer, commands.row_pacer) = Default::default();
         let is_offering = !commands.submitted.is_empty() || commands.has_revoked_entry || certified.schedule.is_some();
         self.offering_loops.set_member(index, is_offering);
         let saved = CommandState::decode(&status.saved_bytes).and_then(|state| state.find_last_change());
