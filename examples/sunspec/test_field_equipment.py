@@ -1,8 +1,8 @@
 """The gateway on running nodes, against field_equipment.py. The cases run at the same time, each on its own loop."""
 
 import asyncio
-import json
 import itertools
+import json
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator

@@ -7,15 +7,15 @@ use crate::loop_state::{Arming, LoopState};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use quorumloop_client::audit::{AuditResult, DeviceLog};
-use quorumloop_configuration::operators::{Operator, Permission, get_signer_id};
-use quorumloop_controller::commands::SignerId;
-use std::path::Path;
 use quorumloop_configuration::management::{Handlers, Request, send_request};
+use quorumloop_configuration::operators::{Operator, Permission, get_signer_id};
 use quorumloop_configuration::{Configuration, NodeConfiguration};
+use quorumloop_controller::commands::SignerId;
 use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::{Keyring, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -80,17 +80,27 @@ struct Service {
 
 impl Service {
     fn find_outcome(&self, name: &str, is_start: bool) -> Result<Outcome> {
-        let state = self.states.lock().get(name).cloned().context("the actuator node has no SunSpec setpoints for it")?;
+        let state =
+            self.states.lock().get(name).cloned().context("the actuator node has no SunSpec setpoints for it")?;
         let state = state.map_err(anyhow::Error::msg)?;
         let mut state = state.lock();
         if is_start && !state.start_arming()? {
             return Ok(Outcome::NotStarted("the loop has no agreed setpoints; see `quorumloop status`".into()));
         }
-        Ok(if let Arming::Finished(result) = &state.arming { Outcome::Finished(result.clone()) } else { Outcome::Running })
+        Ok(if let Arming::Finished(result) = &state.arming {
+            Outcome::Finished(result.clone())
+        } else {
+            Outcome::Running
+        })
     }
 
     /// With `start`, which is the request's id and its key, it starts the arming of `loops`.
-    fn find_outcomes(&self, configuration: &Configuration, loops: &[String], start: Option<(u64, &Operator)>) -> Vec<Outcome> {
+    fn find_outcomes(
+        &self,
+        configuration: &Configuration,
+        loops: &[String],
+        start: Option<(u64, &Operator)>,
+    ) -> Vec<Outcome> {
         let (mut open_requests, mut results) = (self.open_requests.lock(), BTreeMap::<_, Vec<_>>::new());
         let find_outcome = |name: &String| {
             let site_id = name.split('/').next();
@@ -103,9 +113,15 @@ impl Service {
                     open_requests.insert(name.clone(), request.clone());
                     (Some(request), AuditResult::Received)
                 }
-                (Outcome::Finished(Err(reason)), Some(request)) => (Some(request), AuditResult::Refused { reason: reason.clone() }),
-                (Outcome::Finished(Err(reason)), None) => (open_requests.remove(name), AuditResult::Failed { reason: reason.clone() }),
-                (Outcome::Finished(Ok(())), request) => (request.or_else(|| open_requests.remove(name)), AuditResult::Applied),
+                (Outcome::Finished(Err(reason)), Some(request)) => {
+                    (Some(request), AuditResult::Refused { reason: reason.clone() })
+                }
+                (Outcome::Finished(Err(reason)), None) => {
+                    (open_requests.remove(name), AuditResult::Failed { reason: reason.clone() })
+                }
+                (Outcome::Finished(Ok(())), request) => {
+                    (request.or_else(|| open_requests.remove(name)), AuditResult::Applied)
+                }
                 (Outcome::Running | Outcome::NotStarted(_), _) => return outcome,
             };
             if let Some((request, loop_id)) = request.zip(configuration.find_loop(name).ok()) {
@@ -228,7 +244,8 @@ mod tests {
         let (configuration, directory) = (create_example_group().0, tempfile::tempdir().unwrap());
         let text = configuration.text.clone() + &[(2, "arm"), (4, "trip")].map(format_table).concat();
         let configuration = Arc::new(configuration.parse_revision(&text).unwrap());
-        add_handlers(&mut handlers, (node_key, directory.path()), move || configuration.clone(), LoopStates::default()).unwrap();
+        add_handlers(&mut handlers, (node_key, directory.path()), move || configuration.clone(), LoopStates::default())
+            .unwrap();
         let send_json = |name, arguments| {
             handlers.answer_request(
                 json!({ "name": name, "nonce": "0".repeat(32), "arguments": arguments }).to_string().as_bytes(),
@@ -240,8 +257,10 @@ mod tests {
             let key = SecretKey([key_byte; 32]);
             let keyring = Keyring::new(Default::default(), 0, &key, [(0, key.derive_public_key())]).unwrap();
             let signature = keyring.sign_bytes(&get_signed_bytes(&node_key, nonce, &[signed_name.into()]).unwrap());
-            let request =
-                ArmRequest { loops: vec!["site0/0".into()], authorization: Some((nonce, get_signer_id(&key.derive_public_key()), signature.to_vec())) };
+            let request = ArmRequest {
+                loops: vec!["site0/0".into()],
+                authorization: Some((nonce, get_signer_id(&key.derive_public_key()), signature.to_vec())),
+            };
             send_json(ArmRequest::NAME, json!(request))
                 .map_or_else(|error| error.to_string(), |value| value.to_string())
         };

@@ -4,6 +4,7 @@ use super::maintenance::start_maintenance;
 use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UploadRequest};
 use super::{ARTIFACT_SIZE_MAX, ArtifactStore};
 use crate::ServiceContext;
+use crate::replica_services::wait_for_disk;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::management::Handlers;
@@ -50,8 +51,9 @@ impl Uploads {
 pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -> Result<Arc<ArtifactStore>> {
     let store = Arc::new(ArtifactStore::new(context));
     start_maintenance(store.clone(), context.clone())?;
-    let fetch_store = store.clone();
+    let (fetch_store, turn) = (store.clone(), Mutex::new(()));
     handlers.add_handler(move |FetchRequest { hash, offset }| {
+        let _turn = wait_for_disk(&turn)?;
         Ok(Chunk(fetch_store.read_chunk(hash, offset, FETCH_CHUNK_SIZE)?))
     });
     let (upload_store, context, uploads) = (store.clone(), context.clone(), Mutex::<Uploads>::default());

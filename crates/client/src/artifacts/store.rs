@@ -2,6 +2,7 @@
 
 use super::ARTIFACT_SIZE_MAX;
 use crate::ServiceContext;
+use crate::replica_services::wait_for_disk;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::operators::Permission;
@@ -110,7 +111,7 @@ impl ArtifactStore {
 
     /// Returns once the file is on the disk. Only one that a state names, which `is_needed` says, may exceed the size limit.
     pub(super) fn write_file(&self, hash: ArtifactHash, bytes: &[u8], is_needed: bool) -> Result<()> {
-        let (mut used_size, path) = (self.used_size.lock(), self.get_path(hash));
+        let (mut used_size, path) = (wait_for_disk(&self.used_size)?, self.get_path(hash));
         let count_size =
             || self.list_files().filter_map(|entry| entry.metadata().ok()).map(|it| round_size(it.len())).sum();
         let size =

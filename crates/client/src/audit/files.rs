@@ -1,6 +1,8 @@
 //! The files of a replica's audit log: `NUMBER.jsonl`, each with one record per line.
 
 use super::record::{AuditRequest, Position, Record};
+use crate::replica_services::wait_for_disk;
+use parking_lot::Mutex;
 use quorumloop_configuration::management::Handlers;
 use quorumloop_node::{create_directory_durably, sync_parent_directory};
 use quorumloop_wire::Time;
@@ -25,8 +27,10 @@ impl LogFiles {
     /// Returns the log in `data_directory`, and makes the node answer requests for it.
     pub fn serve_directory(handlers: &mut Handlers, data_directory: &Path) -> Self {
         let files = Self { directory: data_directory.join("audit") };
-        let served_files = files.clone();
-        handlers.add_handler(move |AuditRequest { times, position }| Ok(served_files.read_records(&times, position)?));
+        let served_files = Mutex::new(files.clone());
+        handlers.add_handler(move |AuditRequest { times, position }| {
+            Ok(wait_for_disk(&served_files)?.read_records(&times, position)?)
+        });
         files
     }
 

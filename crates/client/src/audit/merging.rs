@@ -73,9 +73,13 @@ pub fn read_audit_log(configuration: &Configuration, times: Range<Time>) -> Audi
         match (result, node.kind) {
             (Ok(records), NodeKind::Replica) => logs.push((&*node.name, records)),
             // Only the node knows what it did with its equipment. The entry names it, so it cannot pass for the replicas'.
-            (Ok(records), _) => entries.extend(merge_logs(&[(&node.name, records)], loop_id_end).into_iter().map(|entry| {
-                AuditEntry { action: format!("on {}: {}", node.name, entry.action), only_reporter: None, ..entry }
-            })),
+            (Ok(records), _) => {
+                entries.extend(merge_logs(&[(&node.name, records)], loop_id_end).into_iter().map(|entry| AuditEntry {
+                    action: format!("on {}: {}", node.name, entry.action),
+                    only_reporter: None,
+                    ..entry
+                }))
+            }
             // Most devices take no command.
             (Err(error), NodeKind::Actuator) if is_unknown_request(&error) => {}
             (Err(error), _) => {

@@ -84,7 +84,7 @@ impl CommandOffers {
             idle_slot_count: 0,
             decided_period: 0,
             revocation_pacer: OfferPacer::default(),
- row_pacer: OfferPacer::default(),
+            row_pacer: OfferPacer::default(),
             conditions: Box::new(HeldConditions::new()),
             certified_hash: 0,
             certified_period: None,
@@ -141,7 +141,8 @@ impl CommandOffers {
             });
             let offer = offer.or_else(|| {
                 // The first step of an epoch needs its frame for the time.
-                let demand = program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
+                let demand =
+                    program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
                 let is_urgent = demand.is_some_and(|demand| demand.slack < 2 * TURN_PERIOD_COUNT * step.period_ns);
                 commands.row_pacer.pace_offer(slot, is_urgent, || self.tables.create_rows_frame(demand?))
             });
@@ -211,7 +212,8 @@ impl CommandOffers {
         }
         let (program, commands) = (&self.cluster.program, &mut self.loops[index]);
         let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
-        let (period, is_reset) = Certificate::parse_checkpoint(certificate).map_or((0, true), |it| (it.period, it.is_reset()));
+        let (period, is_reset) =
+            Certificate::parse_checkpoint(certificate).map_or((0, true), |it| (it.period, it.is_reset()));
         let hash = xxh3_64(program.get_command_bytes(state));
         let mut has_new_command = false;
         match self.mailbox.statuses[index].try_lock() {

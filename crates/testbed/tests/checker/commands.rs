@@ -308,5 +308,5 @@ fn the_checker_rejects_decided_rows_that_the_schedule_does_not_have() {
     let report = edited.expect_violations(&[Check::FrameOrigin]);
     // The command that loads it, its first rows, and the next ones.
     let periods = Vec::from_iter(report.violations.iter().map(|violation| violation.period));
-    assert!(matches!(periods[..], [10, 11, 15..]), "{periods:?}");
+    assert!(matches!(periods[..], [10, 11, (15..)]), "{periods:?}");
 }

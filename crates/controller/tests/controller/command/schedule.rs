@@ -68,7 +68,10 @@ fn the_rows_of_another_time_do_not_replace_the_present_ones() {
     let (command, _) = control_loop.load_schedule(schedule);
     control_loop.follow_schedule(schedule, 3 * STEP);
     for period in [STEP, 4 * STEP] {
-        assert_eq!(control_loop.apply_command(&Command::from_rows(command.id, schedule.get_window(period * PERIOD_NS))), 3.0);
+        assert_eq!(
+            control_loop.apply_command(&Command::from_rows(command.id, schedule.get_window(period * PERIOD_NS))),
+            3.0
+        );
     }
 }
 
