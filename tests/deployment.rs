@@ -32,6 +32,8 @@ mod dispatch_races;
 mod failed_replicas;
 #[path = "deployment/failing_steps.rs"]
 mod failing_steps;
+#[path = "deployment/fleet.rs"]
+mod fleet;
 #[path = "deployment/health.rs"]
 mod health;
 #[path = "deployment/hosts.rs"]

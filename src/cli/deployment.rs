@@ -59,6 +59,10 @@ impl OperatorArguments {
             );
             configuration = running;
         }
+        self.read_key(&configuration).map(|key| (configuration, key))
+    }
+
+    pub fn read_key(&self, configuration: &Configuration) -> Result<SecretKey> {
         let key_path = self.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
         let key = read_secret_key(&key_path)?;
         ensure!(
@@ -70,7 +74,7 @@ impl OperatorArguments {
             "{} is not the key of {OPERATOR_NAME}, nor that of an [[operator]] table in the configuration",
             key_path.display()
         );
-        Ok((configuration, key))
+        Ok(key)
     }
 }
 

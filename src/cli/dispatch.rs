@@ -15,7 +15,9 @@ use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::BTreeSet;
 use std::io::{Write, stderr};
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::{Once, OnceLock};
 use std::time::Duration;
 
 type Assignment = (String, String);
@@ -28,7 +30,7 @@ pub struct Targets {
     loops: Vec<String>,
     /// Command every loop of these sites
     #[arg(long = "site", value_name = "NAME,...", value_delimiter = ',')]
-    sites: Vec<String>,
+    pub sites: Vec<String>,
     /// Command every loop
     #[arg(long, conflicts_with_all = ["loops", "sites"])]
     all: bool,
@@ -39,6 +41,15 @@ pub struct Targets {
 pub struct RequestArguments {
     #[command(flatten)]
     pub targets: Targets,
+    /// Command every site of this fleet, or those of --site, in place of --config
+    #[arg(long, value_name = "DIR", group = "Targets", conflicts_with = "loops")]
+    pub fleet: Option<PathBuf>,
+    /// Keep trying the sites that cannot be reached until this time
+    #[arg(long, value_name = "TIME", requires = "fleet")]
+    pub retry_until: Option<TypedTime>,
+    /// Of the times that name none, such as Europe/Berlin or UTC
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, allow_hyphen_values = true)]
+    pub time_zone: Option<TimeZone>,
     /// Print each loop's outcome as JSON
     #[arg(long)]
     pub json: bool,
@@ -53,7 +64,7 @@ pub struct DispatchArguments {
     values: Vec<Assignment>,
     #[command(flatten)]
     request: RequestArguments,
-    /// From now until the activation; at least 4 periods [default: 250]
+    /// From now until the activation; at least 4 periods [default: 250, or for a fleet 1500 and up to the next second]
     #[arg(long, conflicts_with = "activation_period", requires = "values")]
     delay_ms: Option<u32>,
     /// The activation as a period number
@@ -68,9 +79,6 @@ pub struct DispatchArguments {
     /// The expiry, as for --at
     #[arg(long, value_name = "TIME", requires = "values", group = "expiry")]
     until: Option<TypedTime>,
-    /// Of --at and --until if they name none, such as Europe/Berlin
-    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, allow_hyphen_values = true)]
-    time_zone: Option<TimeZone>,
     /// The values after the expiry [default: the previous command]
     #[arg(long, value_name = "FIELD=VALUE,...", value_parser = parse_assignment, value_delimiter = ',', requires = "expiry")]
     fallback: Option<Vec<Assignment>>,
@@ -104,6 +112,8 @@ fn order_values(assignments: &[Assignment], controller: &RunningController) -> R
 }
 
 impl Targets {
+    pub const ALL: Self = Self { loops: Vec::new(), sites: Vec::new(), all: true };
+
     fn select_sites<'a>(&self, configuration: &'a Configuration) -> Result<Vec<&'a Site>> {
         let find_site = |name: &String| {
             let site = configuration.sites.iter().find(|site| site.name == *name || site.id == *name);
@@ -113,7 +123,7 @@ impl Targets {
     }
 
     /// Returns a line for `--all` and for each `--site` of which the replicas run more loops than `configuration` has.
-    fn describe_omitted_loops(&self, configuration: &Configuration, clocks: &LoopClocks) -> Result<Vec<String>> {
+    pub fn describe_omitted_loops(&self, configuration: &Configuration, clocks: &LoopClocks) -> Result<Vec<String>> {
         let targets = self.select_sites(configuration)?.into_iter().map(Some).chain(self.all.then_some(None));
         let describe_target = |site: Option<&Site>| {
             let (count, path) = (clocks.find_larger_loop_count(site)?, configuration.path.display());
@@ -140,13 +150,32 @@ impl RequestArguments {
     pub fn send_request(
         &self,
         registry: &Registry,
-        create_request: impl FnOnce(&Configuration, &[LoopId]) -> Result<Request>,
+        create_request: impl Fn(&Configuration, &[LoopId]) -> Result<Request> + Sync,
     ) -> Result<ExitCode> {
+        let send_request = |configuration: &_, key: &_, loops: &[LoopId], request: &Request| {
+            dispatch_commands(configuration, key, loops.iter().map(|&id| (id, request.clone())).collect())
+        };
+        if let Some(directory) = &self.fleet {
+            return self.send_to_fleet(directory, registry, |_, configuration, key, loops| {
+                send_request(configuration, key, loops, &create_request(configuration, loops)?)
+            });
+        }
         let (configuration, key) = self.operator.read_files(registry)?;
         let loops = self.targets.select_loops(&configuration)?;
         let request = create_request(&configuration, &loops)?;
-        let report = dispatch_commands(&configuration, &key, loops.iter().map(|&id| (id, request.clone())).collect())?;
+        let report = send_request(&configuration, &key, &loops, &request)?;
         self.print_report(&configuration, describe_request(&request), &loops, report)
+    }
+
+    /// A time of day is its next occurrence, after `start` or else the present.
+    pub fn resolve_future_time(&self, time: &TypedTime, start: Option<Time>) -> Result<Time> {
+        let (reference, reference_name) =
+            start.map_or((read_system_clock().now, "the present"), |start| (start, "--at"));
+        let zone = self.time_zone.as_ref();
+        let result = time.resolve_time(zone, reference - LATENESS_MAX, Direction::Future)?;
+        let text = format_time(result, time.clock.zone.as_ref().or(zone).unwrap_or(&TimeZone::UTC));
+        ensure!(result > reference, "{text} is not after {reference_name}; give a date for a later day");
+        Ok(result)
     }
 
     /// Prints the outcome of `subject` on each of `loops`, and returns the exit status.
@@ -183,44 +212,63 @@ pub fn find_controller(configuration: &Configuration, loops: &[LoopId]) -> Resul
 /// A time of day that has passed by less than this is late, and does not mean the next day.
 const LATENESS_MAX: Time = 3_600_000_000_000;
 
+/// Until the activation on a fleet, so that sites behind slow links can take the command in time.
+const FLEET_DELAY: Time = 1_500_000_000;
+
+/// Equal for all sites of a fleet.
+struct CommandTimes {
+    start: Option<Time>,
+    expiry: Option<Time>,
+    /// Without `start`. It is set when the first site has answered.
+    fleet_start: OnceLock<Time>,
+}
+
 impl DispatchArguments {
-    /// Returns `--at` and `--until`. A time of day is its next occurrence, for `--until` after the activation.
-    fn resolve_times(&self) -> Result<[Option<Time>; 2]> {
-        let resolve_time = |time: &TypedTime, reference: Time, reference_name: &str| {
-            let zone = self.time_zone.as_ref();
-            let result = time.resolve_time(zone, reference - LATENESS_MAX, Direction::Future)?;
-            let text = format_time(result, time.clock.zone.as_ref().or(zone).unwrap_or(&TimeZone::UTC));
-            ensure!(result > reference, "{text} is not after {reference_name}; give a date for a later day");
-            Ok(result)
+    fn resolve_times(&self) -> Result<CommandTimes> {
+        let resolve_time = |time: &Option<TypedTime>, start| {
+            time.as_ref().map(|it| self.request.resolve_future_time(it, start)).transpose()
         };
-        let now = read_system_clock().now;
-        let start = self.at.as_ref().map(|time| resolve_time(time, now, "the present")).transpose().context("--at")?;
-        let (reference, reference_name) = start.map_or((now, "the present"), |start| (start, "--at"));
-        let expiry = self.until.as_ref().map(|time| resolve_time(time, reference, reference_name));
-        Ok([start, expiry.transpose().context("--until")?])
+        let start = resolve_time(&self.at, None).context("--at")?;
+        Ok(CommandTimes {
+            start,
+            expiry: resolve_time(&self.until, start).context("--until")?,
+            fleet_start: OnceLock::new(),
+        })
     }
 
-    fn create_request(&self, configuration: &Configuration, loops: &[LoopId]) -> Result<Request> {
+    fn select_activation(&self, times: &CommandTimes) -> Activation {
+        let delay = self.delay_ms.map(|delay_ms| Duration::from_millis(delay_ms.into()));
+        // A whole second is the tick of most periods, so small errors of the sites' times do not select different ones.
+        let compute_fleet_start = || {
+            let time = read_system_clock().now + delay.map_or(FLEET_DELAY, |delay| delay.as_nanos() as Time);
+            (time as u64).next_multiple_of(1_000_000_000) as Time
+        };
+        match (times.start, self.activation_period) {
+            (Some(start), _) => Activation::Time(start),
+            (_, Some(period)) => Activation::Period(period),
+            _ if self.request.fleet.is_some() => Activation::Time(*times.fleet_start.get_or_init(compute_fleet_start)),
+            _ => Activation::Delay(delay.unwrap_or(DEFAULT_DELAY)),
+        }
+    }
+
+    fn create_request(&self, configuration: &Configuration, loops: &[LoopId], times: &CommandTimes) -> Result<Request> {
         if self.cancel_pending && self.values.is_empty() {
             return Ok(Request::CancelPending);
         }
-        let (controller, [start, expiry]) = (&find_controller(configuration, loops)?, self.resolve_times()?);
+        let (controller, expiry) = (&find_controller(configuration, loops)?, times.expiry);
         let values = order_values(&self.values, controller)?;
         let fallback = self.fallback.as_ref().map(|values| order_values(values, controller).context("--fallback"));
         if (self.duration_ms.is_some() || expiry.is_some())
             && controller.field_names == RunningController::new(&configuration.cluster).field_names
             && configuration.cluster.program.without_warm_up().is_latching_command(&values)
         {
-            _ = writeln!(
-                stderr(),
-                "These values are latching: they stay in force until `quorumloop reset`, without an expiry."
-            );
+            static WARNING: Once = Once::new();
+            let text = "These values are latching: they stay in force until `quorumloop reset`, without an expiry.";
+            WARNING.call_once(|| _ = writeln!(stderr(), "{text}"));
         }
-        let delay = self.delay_ms.map_or(DEFAULT_DELAY, |delay_ms| Duration::from_millis(delay_ms.into()));
         Ok(Request::Command(Command {
             values,
-            activation: (start.map(Activation::Time).or(self.activation_period.map(Activation::Period)))
-                .unwrap_or(Activation::Delay(delay)),
+            activation: self.select_activation(times),
             expiry,
             duration: self.duration_ms.map(Duration::from_millis),
             fallback: fallback.transpose()?,
@@ -233,7 +281,10 @@ impl DispatchArguments {
 }
 
 pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result<ExitCode> {
-    arguments.request.send_request(registry, |configuration, loops| arguments.create_request(configuration, loops))
+    let times = &arguments.resolve_times()?;
+    arguments
+        .request
+        .send_request(registry, |configuration, loops| arguments.create_request(configuration, loops, times))
 }
 
 pub fn run_trip(arguments: RequestArguments, registry: &Registry) -> Result<ExitCode> {
@@ -241,5 +292,9 @@ pub fn run_trip(arguments: RequestArguments, registry: &Registry) -> Result<Exit
 }
 
 pub fn run_reset(arguments: RequestArguments, registry: &Registry) -> Result<ExitCode> {
+    ensure!(
+        arguments.retry_until.is_none(),
+        "reset takes no --retry-until: it could end a trip that is made meanwhile"
+    );
     arguments.send_request(registry, |_, _| Ok(Request::Reset))
 }

@@ -16,7 +16,7 @@ use quorumloop_controller::Registry;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::LoopId;
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 #[derive(Subcommand)]
@@ -31,12 +31,9 @@ pub enum ScheduleCommand {
 
 #[derive(Args)]
 pub struct LoadArguments {
-    /// With a column `time`, and one for each command field
+    /// With a column `time`, and one for each command field. With --fleet, {name} stands for each site's name
     #[arg(value_name = "FILE.csv")]
     file: PathBuf,
-    /// Of the times that name none, such as Europe/Berlin or UTC
-    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, allow_hyphen_values = true)]
-    time_zone: Option<TimeZone>,
     /// dmy, mdy or ymd, for dates such as 01/02/2027
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
@@ -44,7 +41,7 @@ pub struct LoadArguments {
     #[arg(long, value_name = "MARK", value_parser = PossibleValuesParser::new([".", ","]).try_map(|mark| mark.parse::<char>()))]
     decimal_mark: Option<char>,
     /// Print the rows as they are understood, and load nothing
-    #[arg(long)]
+    #[arg(long, conflicts_with = "fleet")]
     dry_run: bool,
     #[command(flatten)]
     request: RequestArguments,
@@ -68,13 +65,14 @@ pub struct ShowArguments {
 impl LoadArguments {
     fn read_file(
         &self,
+        path: &Path,
         configuration: &Configuration,
         controller: &RunningController,
         loops: &[LoopId],
     ) -> Result<ScheduleFile> {
-        let (time_zone, date_order, decimal_mark) = (self.time_zone.clone(), self.date_order, self.decimal_mark);
-        let file =
-            ScheduleFile::read_file(&self.file, controller, &FileOptions { time_zone, date_order, decimal_mark })?;
+        let (time_zone, date_order, decimal_mark) =
+            (self.request.time_zone.clone(), self.date_order, self.decimal_mark);
+        let file = ScheduleFile::read_file(path, controller, &FileOptions { time_zone, date_order, decimal_mark })?;
         // Only the replicas can check the values for another build of the controller.
         if *controller == RunningController::new(&configuration.cluster) {
             let (program, mut parameter_hashes) = (configuration.cluster.program.without_warm_up(), BTreeSet::new());
@@ -83,9 +81,7 @@ impl LoadArguments {
             {
                 let result =
                     program.validate_schedule(loop_id, &file.schedule).map_err(|error| file.locate_error(error));
-                result.with_context(|| {
-                    format!("{}, for {}", self.file.display(), configuration.get_loop_name(loop_id))
-                })?;
+                result.with_context(|| format!("{}, for {}", path.display(), configuration.get_loop_name(loop_id)))?;
             }
         }
         if !file.ignored_columns.is_empty() {
@@ -98,11 +94,19 @@ impl LoadArguments {
     }
 
     fn load_file(&self, registry: &Registry) -> Result<ExitCode> {
+        if let Some(directory) = &self.request.fleet {
+            return self.request.send_to_fleet(directory, registry, |member, configuration, key, loops| {
+                let path =
+                    self.file.to_str().map_or(self.file.clone(), |path| path.replace("{name}", &member.name).into());
+                let file = self.read_file(&path, configuration, &find_controller(configuration, loops)?, loops)?;
+                Ok(load_schedule(configuration, key, loops, &file.schedule, |_| ())?.dispatch)
+            });
+        }
         let ((configuration, key), is_json) = (&self.request.operator.read_files(registry)?, self.request.json);
         let loops = &self.request.targets.select_loops(configuration)?;
         let controller = &find_controller(configuration, loops)?;
-        let schedule = &self.read_file(configuration, controller, loops)?.schedule;
-        let zone = &self.time_zone.clone().unwrap_or(TimeZone::UTC);
+        let schedule = &self.read_file(&self.file, configuration, controller, loops)?.schedule;
+        let zone = &self.request.time_zone.clone().unwrap_or(TimeZone::UTC);
         if self.dry_run {
             print_line(&describe_rows(schedule, &controller.value_names, zone, None, is_json));
             return Ok(ExitCode::SUCCESS);

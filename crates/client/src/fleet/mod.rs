@@ -1,7 +1,9 @@
 //! Runs one job on many independent deployments at once. There is no coordinator, so a fleet is only a directory.
 
+mod commands;
 mod status;
 
+pub use commands::{Delivery, FleetResults, LoopResult, SiteOutcome, SiteResult, deliver_to_site};
 pub use status::{FleetOverview, MemberState, MemberStatus, fetch_member_status};
 
 use anyhow::{Context, Result, anyhow, ensure};

@@ -39,11 +39,19 @@ pub struct MemberStatus {
     pub status: Option<FleetStatus>,
 }
 
+/// The sum over the loops that have a value in this unit.
+#[derive(Debug, Serialize)]
+pub struct Total {
+    pub value: f64,
+    pub unit: String,
+    pub loop_count: usize,
+}
+
 #[derive(Debug, Serialize)]
 pub struct FleetOverview {
     pub is_healthy: bool,
-    /// By additive column: the sum over the loops that have a value.
-    pub totals: BTreeMap<String, f64>,
+    /// By the name of an additive column.
+    pub totals: BTreeMap<String, Total>,
     pub sites: Vec<MemberStatus>,
     #[serde(skip)]
     columns: Vec<ColumnReport>,
@@ -136,7 +144,8 @@ impl FleetOverview {
         let sum_column = |column: &ColumnReport| {
             let values =
                 sites.iter().flat_map(|site| site.list_loops(column)).filter_map(|it| it.values.get(&column.name));
-            (format!("{} {}", column.name, column.unit).trim_end().into(), values.map(|&value| f64::from(value)).sum())
+            let (value, loop_count) = (values.clone().map(|&value| f64::from(value)).sum(), values.count());
+            (column.name.clone(), Total { value, unit: column.unit.clone(), loop_count })
         };
         let totals = columns.iter().filter(|column| column.is_additive).map(sum_column).collect();
         Self { is_healthy: sites.iter().all(|site| site.state == MemberState::Healthy), totals, sites, columns }

@@ -1,0 +1,199 @@
+//! Sends a command to each site of a fleet, and classifies what became of it.
+
+use super::status::format_group;
+use super::{UNREACHABLE_TIMEOUT, call_with_timeout};
+use crate::dispatch::{DispatchResult, LoopClocks, Outcome};
+use crate::status::write_table;
+use anyhow::Result;
+use quorumloop_configuration::Configuration;
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::{LoopId, Period, Time};
+use serde::Serialize;
+use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteOutcome {
+    /// It may be in force. That includes an unreachable site, which an earlier run of the same command may have reached.
+    Unknown,
+    /// On at least one loop it is not in force and never will be. The others have confirmed it.
+    Refused,
+    /// Every loop has it, and has saved it.
+    Confirmed,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LoopResult {
+    #[serde(rename = "loop")]
+    pub loop_id: LoopId,
+    pub name: String,
+    #[serde(flatten)]
+    pub result: DispatchResult,
+}
+
+/// What one attempt has achieved on a site that answers.
+#[derive(Debug, Default)]
+pub struct Delivery {
+    pub loops: Vec<LoopResult>,
+    /// Says why further loops of the site have not got the command.
+    pub omissions: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SiteResult {
+    pub name: String,
+    pub outcome: SiteOutcome,
+    pub cause: Option<String>,
+    /// Empty if nothing was sent.
+    pub loops: Vec<LoopResult>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FleetResults {
+    pub is_confirmed: bool,
+    pub sites: Vec<SiteResult>,
+}
+
+/// Returns why no loop of the site can get a command now.
+fn find_obstacle(configuration: &Configuration) -> Result<Option<String>> {
+    let configuration = configuration.clone();
+    let probe_replicas = move || {
+        let loops = Vec::from_iter(configuration.cluster.shards.iter().map(|shard| shard.loops.start));
+        let (clocks, _) = LoopClocks::read_available_times(&configuration, &loops)?;
+        let failures = loops.iter().map(|&loop_id| clocks.read_time(loop_id).err()).collect::<Option<Vec<_>>>();
+        anyhow::Ok(failures.map(|failures| failures.concat().into_iter().next().unwrap_or_default()))
+    };
+    call_with_timeout(UNREACHABLE_TIMEOUT, probe_replicas)?.unwrap_or_else(|| Ok(Some("timed out".into())))
+}
+
+/// Calls `deliver` once the site answers, or returns why it has not by `retry_until`. An attempt is repeated only if it has sent
+/// nothing, so a command takes effect at most once. An error of `deliver` must mean that nothing was sent.
+pub fn deliver_to_site(
+    configuration: &Configuration,
+    retry_until: Option<Time>,
+    deliver: impl Fn() -> Result<Delivery>,
+) -> Result<Result<Delivery, String>> {
+    let is_unsent = |it: &LoopResult| matches!(it.result.outcome, Outcome::Unreachable { .. });
+    loop {
+        let result = match find_obstacle(configuration)? {
+            Some(obstacle) => Err(obstacle),
+            None => Ok(deliver()?),
+        };
+        let retry_at = read_system_clock().now + RETRY_INTERVAL.as_nanos() as Time;
+        if result.as_ref().is_ok_and(|delivery| !delivery.loops.iter().all(is_unsent)) || retry_until < Some(retry_at) {
+            return Ok(result);
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+}
+
+fn classify_outcome(outcome: &Outcome) -> (SiteOutcome, String) {
+    let (site_outcome, text, replies): (_, _, &[_]) = match outcome {
+        Outcome::InEffect { .. } | Outcome::Scheduled { .. } => (SiteOutcome::Confirmed, "", &[]),
+        Outcome::Refused { replies } => (SiteOutcome::Refused, "refused", replies),
+        Outcome::Expired => (SiteOutcome::Refused, "expired before it took effect", &[]),
+        Outcome::Cancelled => (SiteOutcome::Refused, "cancelled before it took effect", &[]),
+        Outcome::Unsaved { replies, .. } => (SiteOutcome::Unknown, "in force, but not saved", replies),
+        Outcome::Pending { replies } => (SiteOutcome::Unknown, "still pending", replies),
+        Outcome::Unreachable { replies } => (SiteOutcome::Unknown, "unreachable, so nothing was sent", replies),
+        Outcome::Unconfirmed { replies } => (SiteOutcome::Unknown, "not confirmed", replies),
+    };
+    (site_outcome, replies.first().map_or(text.into(), |reply| format!("{text}: {reply}")))
+}
+
+impl SiteResult {
+    /// `result` is that of [`deliver_to_site`].
+    pub fn new(name: String, result: Result<Result<Delivery, String>>) -> Self {
+        let (outcome, cause, loops) = match result {
+            Err(error) => (SiteOutcome::Refused, format!("{error:#}"), Vec::new()),
+            Ok(Err(obstacle)) => (
+                SiteOutcome::Unknown,
+                classify_outcome(&Outcome::Unreachable { replies: vec![obstacle] }).1,
+                Vec::new(),
+            ),
+            Ok(Ok(Delivery { loops, omissions })) => {
+                let outcomes = loops.iter().map(|it| classify_outcome(&it.result.outcome));
+                let omissions = omissions.into_iter().map(|omission| (SiteOutcome::Refused, omission));
+                let (outcome, cause) =
+                    outcomes.chain(omissions).min().unwrap_or((SiteOutcome::Confirmed, String::new()));
+                let cause = match loops.iter().filter(|it| it.result.outcome.is_confirmed()).count() {
+                    0 => cause,
+                    count => format!("only {count} loops have confirmed it; {cause}"),
+                };
+                (outcome, cause, loops)
+            }
+        };
+        Self { name, outcome, cause: (outcome != SiteOutcome::Confirmed).then_some(cause), loops }
+    }
+}
+
+impl FleetResults {
+    pub fn new(sites: Vec<SiteResult>) -> Self {
+        Self { is_confirmed: sites.iter().all(|site| site.outcome == SiteOutcome::Confirmed), sites }
+    }
+
+    fn list_periods(&self) -> impl Iterator<Item = Period> {
+        self.sites.iter().flat_map(|site| &site.loops).filter_map(|it| match it.result.outcome {
+            Outcome::InEffect { period } | Outcome::Scheduled { period } => Some(period),
+            _ => None,
+        })
+    }
+}
+
+/// Lists each site that has not confirmed.
+impl Display for FleetResults {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        let mut failures = Vec::from_iter(self.sites.iter().filter_map(|site| Some((site, site.cause.clone()?))));
+        failures.sort_by_key(|(site, _)| site.outcome);
+        if !failures.is_empty() {
+            let rows = failures
+                .into_iter()
+                .map(|(site, cause)| [site.name.clone(), format!("{:?}", site.outcome).to_lowercase(), cause]);
+            write_table(formatter, ["SITE", "OUTCOME", "CAUSE"], rows)?;
+            writeln!(formatter)?;
+        }
+        let list_names =
+            |outcome| self.sites.iter().filter(move |site| site.outcome == outcome).map(|site| &*site.name);
+        write!(formatter, "{} confirmed", list_names(SiteOutcome::Confirmed).count())?;
+        match self.list_periods().min().zip(self.list_periods().max()) {
+            Some((first, last)) if first == last => write!(formatter, " for period {first}")?,
+            Some((first, last)) => write!(formatter, " for periods {first} to {last}")?,
+            None => {}
+        }
+        let groups = [("refused", SiteOutcome::Refused), ("unknown", SiteOutcome::Unknown)];
+        let mut groups = groups.into_iter().filter_map(|(label, outcome)| format_group(label, list_names(outcome)));
+        groups.try_for_each(|group| write!(formatter, ", {group}"))?;
+        write!(formatter, ".")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_is_confirmed_only_if_all_its_loops_are_and_refused_only_if_none_is_uncertain() {
+        let (confirmed, replies) = (Outcome::InEffect { period: 7 }, vec!["cause".to_owned()]);
+        for (other, omissions, expected) in [
+            (Outcome::Scheduled { period: 7 }, vec![], SiteOutcome::Confirmed),
+            (confirmed.clone(), replies.clone(), SiteOutcome::Refused),
+            (Outcome::Expired, vec![], SiteOutcome::Refused),
+            (Outcome::Unsaved { period: 7, replies: replies.clone() }, replies.clone(), SiteOutcome::Unknown),
+            (Outcome::Pending { replies: replies.clone() }, vec![], SiteOutcome::Unknown),
+            (Outcome::Unconfirmed { replies: replies.clone() }, vec![], SiteOutcome::Unknown),
+        ] {
+            let create_result = |outcome| LoopResult {
+                loop_id: 0,
+                name: String::new(),
+                result: DispatchResult { outcome, sequence: None },
+            };
+            let loops = [confirmed.clone(), other].map(create_result).into();
+            let result = SiteResult::new("a".into(), Ok(Ok(Delivery { loops, omissions })));
+            assert_eq!((result.outcome, result.cause.is_none()), (expected, expected == SiteOutcome::Confirmed));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! `--fleet`, on sites that are deployments of their own.
+
+use super::{NODE_NAMES, Site, run_with_timeout, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use std::fs;
+use std::process::Stdio;
+
+const RUN_VALUES: &str = "reactive_power_kvar=0 mode=run";
+
+/// A workstation with the directory `fleet`, and a test site on which each member's nodes run.
+struct Fleet {
+    workstation: Site,
+    sites: Vec<Site>,
+}
+
+impl Fleet {
+    fn new(names: &[&str]) -> Self {
+        let workstation = Site::create_empty();
+        let create_site = |name| {
+            let site = Site::create_empty();
+            let hosts = format!("--replicas N.1,N.2,N.3,N.4 --site N.5,N.6 --name {name}").replace('N', &site.subnet);
+            workstation.run_command(&format!("init --fleet fleet {hosts} --period-us 20000 --delay-bound-us 2500"), 0);
+            for file_name in ["quorumloop.toml", "keys"] {
+                std::os::unix::fs::symlink(
+                    workstation.get_path(&format!("fleet/{name}/{file_name}")),
+                    site.get_path(file_name),
+                )
+                .unwrap();
+            }
+            site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+            fs::copy(site.get_path("quorumloop.toml"), workstation.get_path(&format!("fleet/{name}/quorumloop.toml")))
+                .unwrap();
+            site
+        };
+        Self { sites: names.iter().map(create_site).collect(), workstation }
+    }
+
+    /// Returns each site's `field`, and the whole result.
+    #[track_caller]
+    fn run_with_fleet(&self, arguments: &str, field: &str) -> (Value, Value) {
+        let output =
+            run_with_timeout(&mut self.workstation.create_command(&format!("{arguments} --fleet fleet --json")));
+        let result: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+        assert_eq!(
+            output.status.code(),
+            Some(i32::from(result["is_confirmed"] != true && result["is_healthy"] != true))
+        );
+        (result["sites"].as_array().unwrap().iter().map(|site| site[field].clone()).collect(), result)
+    }
+
+    fn send_signal(&self, index: usize, signal: Signal) {
+        self.sites[index]
+            .processes
+            .values()
+            .for_each(|process| kill_process(Pid::from_child(process), signal).unwrap());
+    }
+}
+
+#[test]
+fn a_command_reaches_each_site_that_answers_and_says_what_became_of_the_others() {
+    let mut fleet = Fleet::new(&["east", "north", "south", "west"]);
+    for site in &mut fleet.sites[..3] {
+        NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    }
+    fleet.sites[..3].iter().for_each(|site| _ = site.wait_for_recovery());
+    fleet.send_signal(2, Signal::STOP);
+    fs::create_dir(fleet.workstation.get_path("fleet/zero")).unwrap();
+
+    let (outcomes, result) =
+        fleet.run_with_fleet(&format!("dispatch active_power_kw=400 --delay-ms 4000 {RUN_VALUES}"), "outcome");
+    assert_eq!(outcomes, json!(["confirmed", "confirmed", "unknown", "unknown", "refused"]), "{result}");
+    assert_eq!(result["sites"][1]["loops"][0]["name"], "north/0");
+    wait_until("the fleet delivers 800 kW", || {
+        let (states, result) = fleet.run_with_fleet("status", "state");
+        assert_eq!(states.as_array().unwrap()[2..], ["unreachable", "unreachable", "invalid"]);
+        result["totals"]["active_power"]["value"].as_f64().is_some_and(|total| (total - 800.0).abs() < 40.0)
+    });
+
+    assert_eq!(fleet.run_with_fleet("trip --site north", "outcome").0, json!(["confirmed"]));
+    let text = fleet.workstation.run_command("status --fleet fleet --site east,north,west", 1);
+    assert!(text.contains(" 1 unreachable (west); active_power ") && text.contains("; 1 tripped loops."), "{text}");
+    assert!(text.lines().any(|line| line.starts_with("north  DEGRADED")), "{text}");
+    let text = fleet
+        .workstation
+        .run_command(&format!("dispatch --fleet fleet --site east,north active_power_kw=5 {RUN_VALUES}"), 1);
+    assert!(text.contains("\n1 confirmed for period ") && text.ends_with(", 1 refused (north).\n"), "{text}");
+    assert_eq!(fleet.run_with_fleet("reset --site north", "outcome").0, json!(["confirmed"]));
+
+    let start = jiff::Timestamp::from_second(jiff::Timestamp::now().as_second() + 3600).unwrap();
+    let text = format!("time,active_power_kw,reactive_power_kvar,mode\n{start},300,0,run\n");
+    fs::write(fleet.workstation.get_path("east.csv"), text).unwrap();
+    assert_eq!(
+        fleet.run_with_fleet("schedule load {name}.csv --site east,north", "outcome").0,
+        json!(["confirmed", "refused"])
+    );
+
+    fleet.send_signal(2, Signal::CONT);
+    let commands = &fleet.sites[2].wait_for_recovery()["commands"][0];
+    assert_eq!((&commands["state"], &commands["pending"]), (&json!("none"), &json!([])));
+}
+
+#[test]
+fn a_retry_reaches_a_site_that_returns_unless_the_command_has_expired() {
+    let mut fleet = Fleet::new(&["north"]);
+    let retry_until = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(120);
+    let expiry = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(5);
+    let clients =
+        ["active_power_kw=400".into(), format!("active_power_kw=900 --until {expiry}")].map(|values: String| {
+            let arguments = format!("dispatch --fleet fleet --retry-until {retry_until} {values} {RUN_VALUES}");
+            fleet.workstation.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap()
+        });
+    wait_until("the expiry has passed", || jiff::Timestamp::now() > expiry);
+    fleet.sites[0].start_nodes();
+    let [permanent, expired] =
+        clients.map(|client| String::from_utf8(client.wait_with_output().unwrap().stdout).unwrap());
+    assert!(permanent.starts_with("1 confirmed") && expired.contains("expired"), "{permanent}{expired}");
+    assert_eq!(fleet.sites[0].wait_for_recovery()["commands"][0]["values"][0][1], 400.0);
+    let message = fleet.workstation.run_command(&format!("reset --fleet fleet --retry-until {retry_until}"), 2);
+    assert!(message.contains("reset takes no --retry-until"), "{message}");
+}
+
+#[test]
+fn init_gives_each_site_its_name_and_addresses_and_all_one_operator_key() {
+    let site = Site::create_empty();
+    site.run_command("init --fleet fleet --name a,b", 0);
+    site.run_command(
+        "init --fleet fleet --name c,d --replicas {name}1,{name}2,{name}3,{name}4 --site {name}5,{name}6",
+        0,
+    );
+    let [a, b, d] = ["a", "b", "d"]
+        .map(|name| fs::read_to_string(site.get_path(&format!("fleet/{name}/quorumloop.toml"))).unwrap());
+    let find_line = |text: &str, key| text.lines().find(|line| line.starts_with(key)).unwrap().to_owned();
+    assert_eq!(find_line(&a, "operator_public_key"), find_line(&d, "operator_public_key"));
+    assert!(["cluster_id", "address"].into_iter().all(|key| find_line(&a, key) != find_line(&b, key)));
+    assert!(d.contains("name = \"d\"") && d.contains("address = \"d5:7400\""), "{d}");
+    assert_eq!(
+        fs::read(site.get_path("fleet/d/keys/operator.key")).unwrap(),
+        fs::read(site.get_path("fleet/keys/operator.key")).unwrap()
+    );
+    for (arguments, expected) in [
+        ("init --fleet fleet --name e,a", "fleet/a exists"),
+        ("init --fleet fleet --name e,e", "twice"),
+        ("init --fleet fleet --name e,../f", "cannot name a site's directory"),
+        ("init --fleet fleet --name e,f --replicas p,q,r,s", "all sites would have the address p"),
+        ("init single --name e,f --site p,q", "there are 2 names for 1 sites"),
+        ("status --fleet fleet --site e", "has no site \"e\""),
+        ("trip --fleet fleet/a", "has no subdirectory with a quorumloop.toml"),
+    ] {
+        let message = site.run_command(arguments, 2);
+        assert!(message.contains(expected) && !site.get_path("fleet/e").exists(), "{arguments}: {message}");
+    }
+}
