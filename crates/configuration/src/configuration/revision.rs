@@ -338,15 +338,19 @@ impl<'a> Planner<'a> {
     fn list_initial_trips(&self, sites: &Sites, shards: &[Shard]) -> BTreeSet<LoopId> {
         let (removed_names, mut former_sites) = (self.base.find_removed_names(), HashMap::new());
         for Descriptor { shard, sites, .. } in &self.base.descriptors {
-            let find_site = |device: &Device| Some((device.actuator, sites.find_name(device.loops.start)?.site_id));
-            former_sites.extend(shard.devices.iter().filter_map(find_site));
+            for (device, name) in shard.devices.iter().filter_map(|it| Some((it, sites.find_name(it.loops.start)?))) {
+                former_sites.extend(device.get_actuators().map(|node_id| (node_id, name.site_id)));
+            }
         }
         let mut loops =
             BTreeSet::from_iter(self.base.descriptors.iter().flat_map(|it| it.initial_trips.iter().copied()));
         for device in shards.iter().flat_map(|shard| &shard.devices) {
             let is_successor = |name: LoopName| {
                 removed_names.as_ref().is_none_or(|names| names.contains(&name.to_string()))
-                    || former_sites.get(&device.actuator).is_some_and(|&site_id| site_id != name.site_id)
+                    || device
+                        .get_actuators()
+                        .filter_map(|id| former_sites.get(&id))
+                        .any(|&site_id| site_id != name.site_id)
             };
             let new_loops = device.loops.clone().filter(|&loop_id| loop_id >= self.base.next_ids.r#loop);
             loops.extend(new_loops.filter(|&loop_id| sites.find_name(loop_id).is_some_and(is_successor)));

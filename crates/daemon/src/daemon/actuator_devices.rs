@@ -165,3 +165,34 @@ impl Drop for ActuatorDevices {
         std::thread::sleep(FLUSH_DURATION);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct TimedDevice(Sender<Instant>);
+
+    impl ActuatorDevice for TimedDevice {
+        fn apply_setpoints(&mut self, _period: Period, _setpoints: &[f32]) {}
+
+        fn signal_miss(&mut self, _period: Period, _held_setpoints: &[f32]) {
+            self.0.send(Instant::now()).unwrap();
+        }
+    }
+
+    /// An earlier miss would be current, and the equipment would hold the safe setpoints until the partner's next application.
+    #[test]
+    fn a_stopping_node_of_a_pair_signals_its_last_miss_once_the_partner_has_applied_later_periods() {
+        let mut registry = quorumloop_controller::Registry::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        let text = "loop_count = 1\nperiod_us = 50000\nactuator_node_count = 2";
+        let scenario = quorumloop_scenario::Scenario::parse(text, "test", &registry).unwrap();
+        let cluster =
+            quorumloop_testbed::simulator::Simulator::new(&scenario, &registry).unwrap().setup.cluster.clone();
+        let (mut devices, (sender, miss_times)) = (ActuatorDevices::new(cluster), channel());
+        drop(devices.wrap_device(0, Box::new(TimedDevice(sender))));
+        let stopped_at = Instant::now();
+        drop(devices);
+        assert!(miss_times.try_recv().unwrap() - stopped_at >= Duration::from_millis(3 * 50));
+    }
+}
