@@ -53,6 +53,9 @@ node = "replica3"
 
 const DIVERGENT_SENSORS: &str = "[[fault]]\nkind = 'divergent_sensor'\n";
 
+/// Beside a liar, no loop then has 3 equal observations.
+const LOST_FRAMES: &str = "[[fault]]\nkind = 'link'\nfrom = ['sensors']\nto = ['replica1']\nloss = 1.0\n";
+
 const FAULTS: [(&str, &str); 9] = [
     ("none", ""),
     ("crash", "[[fault]]\nkind = 'crash'\nnode = 'replica3'\n"),
@@ -111,7 +114,7 @@ fn create_default_case(name: &str, core_count: usize, registry: &Registry) -> Op
 }
 
 /// 200 loops on one worker per node, for the work of one replica.
-fn create_work_cases(duration_ms: f64) -> [Case; 4] {
+fn create_work_cases(duration_ms: f64) -> [Case; 6] {
     let keys = "worker_count = 1\nsensor_worker_count = 1\nactuator_worker_count = 1";
     let commands = String::from_iter((1..(duration_ms / 100.0) as usize).map(|index| {
         format!("[[command]]\nat_ms = {}\nloops = [{}]\nvalues = [900, 0, 1]\n", 100 * index, 37 * index % 200)
@@ -123,6 +126,8 @@ fn create_work_cases(duration_ms: f64) -> [Case; 4] {
         Case::new("work/uneven", keys, &[LOSSY_SENSORS, &commands, QUIET_LIAR]),
         Case::new("work/worst-liar", keys, &[WORST_LIAR]),
         Case::new("work/stall", keys, &[stall, QUIET_LIAR]),
+        Case::new("work/divergent", keys, &[DIVERGENT_SENSORS, QUIET_LIAR]),
+        Case::new("work/lost-frames", keys, &[LOST_FRAMES, QUIET_LIAR]),
     ]
 }
 
