@@ -21,7 +21,7 @@ fn classify_message(body: &Body) -> MessageClass {
         Body::Commit(..) | Body::CommitObserved | Body::CommitShared(_) => MessageClass::Commit,
         Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => MessageClass::Decision,
         Body::Status(..) => MessageClass::Status,
-        Body::Relay(..) => MessageClass::Relay,
+        Body::Relay(..) | Body::Stable(_) => MessageClass::Relay,
         Body::Readings(_) => MessageClass::Readings,
         Body::Checkpoint(_) => MessageClass::Checkpoint,
         _ => MessageClass::Other,
@@ -188,12 +188,13 @@ impl Equivocator {
             {
                 message.body
             }
+            Body::Stable(_) if keeps_references() => message.body,
             Body::Status(ballot, _) => {
                 self.status_bytes.clear();
                 append_forged_status(ballot, &compute_claim(), outgoing, &mut self.status_bytes);
                 Body::Status(ballot, Status::from_bytes(&self.status_bytes))
             }
-            Body::Relay(ballot, _) => {
+            Body::Relay(ballot, _) | Body::Stable(ballot) => {
                 let claim = compute_claim();
                 self.status_bytes.clear();
                 append_forged_status(ballot, &claim, outgoing, &mut self.status_bytes);

@@ -3,8 +3,8 @@
 //! Loops usually send the same message in the same slot, so a `COMMIT` of 64 loops takes only the header.
 
 use crate::{
-    Ballot, Body, DecodeError, Digest, LoopId, Message, MessageType, PAYLOAD_SIZE_MAX, Reader, SOURCE_COUNT_MAX,
-    SlotId, ValueDigest,
+    Ballot, Body, DecodeError, Digest, Input, LoopId, Message, MessageType, PAYLOAD_SIZE_MAX, Reader, SOURCE_COUNT_MAX,
+    SlotId, Status, ValueDigest, ValueView,
 };
 
 pub const GROUP_HEADER_SIZE: usize = 39;
@@ -45,10 +45,43 @@ impl<'a> MessageGroup<'a> {
 
     /// Passes each message's position in the mask and its body to `consume`, up to the first malformed row.
     #[inline(always)]
-    pub fn decode_rows(&self, mut consume: impl FnMut(u32, Body<'a>)) -> Result<(), DecodeError> {
+    pub fn decode_rows(&self, consume: impl FnMut(u32, Body<'a>)) -> Result<(), DecodeError> {
+        self.read_rows(|reader| Body::decode_row(self.header.message_type, self.header.ballot, reader), consume)
+    }
+
+    /// As [`Self::decode_rows`] for a group of [`Body::Prepare`], [`Body::Commit`] or [`Body::Decided`].
+    #[inline(always)]
+    pub fn decode_values(&self, consume: impl FnMut(u32, ValueView<'a>)) -> Result<(), DecodeError> {
+        self.read_rows(ValueView::decode, consume)
+    }
+
+    /// As [`Self::decode_rows`] for a group of [`Body::Readings`] or [`Body::Logged`].
+    #[inline(always)]
+    pub fn decode_inputs(&self, consume: impl FnMut(u32, Input<'a>)) -> Result<(), DecodeError> {
+        self.read_rows(Input::decode, consume)
+    }
+
+    /// As [`Self::decode_rows`] for a group of [`Body::Status`].
+    #[inline(always)]
+    pub fn decode_statuses(&self, consume: impl FnMut(u32, Status<'a>)) -> Result<(), DecodeError> {
+        self.read_rows(Status::decode_own, consume)
+    }
+
+    /// As [`Self::decode_rows`] for a group of [`Body::Relay`].
+    #[inline(always)]
+    pub fn decode_relays(&self, consume: impl FnMut(u32, [Option<Status<'a>>; 2])) -> Result<(), DecodeError> {
+        self.read_rows(Status::decode_pair, consume)
+    }
+
+    #[inline(always)]
+    fn read_rows<Row>(
+        &self,
+        read_row: impl Fn(&mut Reader<'a>) -> Result<Row, DecodeError>,
+        mut consume: impl FnMut(u32, Row),
+    ) -> Result<(), DecodeError> {
         let (reader, mut mask) = (&mut Reader::new(self.rows), self.mask);
         while mask != 0 {
-            consume(mask.trailing_zeros(), Body::decode_row(self.header.message_type, self.header.ballot, reader)?);
+            consume(mask.trailing_zeros(), read_row(reader)?);
             mask &= mask - 1;
         }
         reader.check_end()

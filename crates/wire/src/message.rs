@@ -46,6 +46,8 @@ pub enum Body<'a> {
     Status(Ballot, Status<'a>),
     /// What the sender received from the two replicas that [`get_relayed_origins`] returns.
     Relay(Ballot, [Option<Status<'a>>; 2]),
+    /// In place of a `RELAY`: the statuses that the sender has received give the same choice without any one of them.
+    Stable(Ballot),
     /// Readings that the recipient may lack. This is no vote.
     Readings(Input<'a>),
     /// Asks for everything from the message's slot on.
@@ -103,10 +105,11 @@ pub enum MessageType {
     Observed,
     PrepareShared,
     CommitShared,
+    Stable,
 }
 
 impl MessageType {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Prepare,
         Self::Commit,
         Self::CommitObserved,
@@ -123,6 +126,7 @@ impl MessageType {
         Self::Observed,
         Self::PrepareShared,
         Self::CommitShared,
+        Self::Stable,
     ];
 
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -155,6 +159,7 @@ impl<'a> Body<'a> {
             Self::Contested => MessageType::Contested,
             Self::Status(..) => MessageType::Status,
             Self::Relay(..) => MessageType::Relay,
+            Self::Stable(_) => MessageType::Stable,
             Self::Readings(_) => MessageType::Readings,
             Self::Fetch(_) => MessageType::Fetch,
             Self::Checkpoint(_) => MessageType::Checkpoint,
@@ -168,7 +173,7 @@ impl<'a> Body<'a> {
         match *self {
             Self::Prepare(ballot, _) | Self::Commit(ballot, _) => Some(ballot),
             Self::PrepareShared(ballot) | Self::CommitShared(ballot) => Some(ballot),
-            Self::Status(ballot, _) | Self::Relay(ballot, _) => Some(ballot),
+            Self::Status(ballot, _) | Self::Relay(ballot, _) | Self::Stable(ballot) => Some(ballot),
             Self::Observed(_) | Self::CommitObserved => Some(0),
             _ => None,
         }
@@ -198,7 +203,7 @@ impl<'a> Body<'a> {
                 output.extend_from_slice(&digest.0);
             }
             Self::CommitObserved | Self::DecidedObserved | Self::Contested => {}
-            Self::PrepareShared(_) | Self::CommitShared(_) => {}
+            Self::PrepareShared(_) | Self::CommitShared(_) | Self::Stable(_) => {}
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
             Self::Relay(_, statuses) => statuses.iter().for_each(|&status| Status::encode(status, output)),
@@ -240,8 +245,9 @@ impl<'a> Body<'a> {
             MessageType::DecidedObserved => Self::DecidedObserved,
             MessageType::Logged => Self::Logged(Input::decode(reader)?),
             MessageType::Contested => Self::Contested,
-            MessageType::Status => Self::Status(ballot, Status::decode(reader)?.unwrap_or(Status::UNKNOWN)),
-            MessageType::Relay => Self::Relay(ballot, [Status::decode(reader)?, Status::decode(reader)?]),
+            MessageType::Status => Self::Status(ballot, Status::decode_own(reader)?),
+            MessageType::Relay => Self::Relay(ballot, Status::decode_pair(reader)?),
+            MessageType::Stable => Self::Stable(ballot),
             MessageType::Readings => Self::Readings(Input::decode(reader)?),
             MessageType::Fetch => Self::Fetch(Request {
                 certified: CheckpointId::decode(reader)?,

@@ -1,7 +1,7 @@
 //! What a replica reports about a slot at the start of a recovery ballot.
 
 use crate::codec::write_sized_bytes;
-use crate::{Ballot, DecodeError, Digest, Period, Reader, SOURCE_COUNT_MAX, Value};
+use crate::{Ballot, DecodeError, Digest, Period, Reader, SOURCE_COUNT_MAX, Value, ValueView};
 use arrayvec::ArrayVec;
 
 const FIELD_COUNT: usize = 1 + SOURCE_COUNT_MAX;
@@ -15,10 +15,17 @@ pub const STATUS_SIZE_MAX: usize = 676;
 const EXPLICIT_FORM: u8 = 0;
 const OBSERVED_FORM: u8 = 8;
 const ABSENT_FORM: u8 = 16;
+/// A status starts with one of these, and then has the observation. It has no commit, an explicit one, or that of the observation
+/// in ballot 0.
+const UNCOMMITTED_FORM: u8 = 1;
+const COMMIT_FORM: u8 = 2;
+const COMMITTED_FORM: u8 = 5;
+/// The size of a status with an explicit commit and no entry.
+const COMMIT_SIZE_MAX: usize = 1 + 2 * Value::ENCODED_SIZE_MAX + size_of::<Ballot>();
 
 type Commit = (Ballot, Value);
-/// Room for a status with an observation and a commit.
-pub type ExpansionBuffer = [u8; 1 + 2 * Value::ENCODED_SIZE_MAX + size_of::<Ballot>()];
+/// Room for a status that has only an observation.
+pub type ExpansionBuffer = [u8; 1 + Value::ENCODED_SIZE_MAX];
 
 /// One part of a [`Value`], with its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,6 +58,8 @@ impl Field {
 pub struct PreparedTable(ArrayVec<(Field, Ballot), ENTRY_COUNT_MAX>);
 
 impl PreparedTable {
+    pub const EMPTY: Self = Self(ArrayVec::new_const());
+
     /// Omits contents for which there is no room. A status then supports fewer commits, which is safe.
     pub fn record_prepare(&mut self, ballot: Ballot, value: &Value) {
         for field in Field::split_value(value) {
@@ -63,6 +72,14 @@ impl PreparedTable {
 
     pub fn find_ballot(&self, field: &Field) -> Option<Ballot> {
         self.0.iter().find(|(stored, _)| stored == field).map(|&(_, ballot)| ballot)
+    }
+
+    /// True if every field of `value` was prepared in `ballot` or later. `observation` was prepared in ballot 0.
+    pub fn supports_commit(&self, observation: &Value, ballot: Ballot, value: &Value) -> bool {
+        Field::split_value(value)
+            .iter()
+            .zip(Field::split_value(observation))
+            .all(|(field, observed)| self.find_ballot(field).or((*field == observed).then_some(0)) >= Some(ballot))
     }
 }
 
@@ -78,18 +95,21 @@ pub struct History {
 impl History {
     /// True if every field of `value` was prepared in `ballot` or later.
     pub fn supports_commit(&self, ballot: Ballot, value: &Value) -> bool {
-        Field::split_value(value).iter().zip(Field::split_value(&self.observation)).all(|(field, observed)| {
-            self.prepared.find_ballot(field).or((*field == observed).then_some(0)) >= Some(ballot)
-        })
+        self.prepared.supports_commit(&self.observation, ballot, value)
     }
 
     /// Appends the bytes of a [`Status`]. Entries of `prepared` that exceed [`STATUS_SIZE_MAX`] are omitted.
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
         let end_max = output.len() + STATUS_SIZE_MAX;
-        output.push(1 + u8::from(self.commit.is_some()));
+        let form = match &self.commit {
+            None => UNCOMMITTED_FORM,
+            Some((0, value)) if *value == self.observation => COMMITTED_FORM,
+            Some(_) => COMMIT_FORM,
+        };
+        output.push(form);
         self.observation.encode(output);
-        if let Some((ballot, value)) = &self.commit {
+        if let (Some((ballot, value)), COMMIT_FORM) = (&self.commit, form) {
             output.extend(ballot.to_le_bytes());
             value.encode(output);
         }
@@ -111,9 +131,13 @@ impl History {
     #[inline]
     fn decode_in_place(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
         let form = reader.read_u8()?;
-        DecodeError::check_field(matches!(form, 1 | 2), "status_form", form)?;
         self.observation = Value::decode(reader)?;
-        self.commit = if form == 2 { Some((reader.read_number("ballot")?, Value::decode(reader)?)) } else { None };
+        self.commit = match form {
+            UNCOMMITTED_FORM => None,
+            COMMITTED_FORM => Some((0, self.observation)),
+            COMMIT_FORM => Some((reader.read_number("ballot")?, Value::decode(reader)?)),
+            _ => return Err(DecodeError::InvalidField { name: "status_form", value: form.into() }),
+        };
         self.prepared.0.clear();
         while !reader.is_empty() {
             let (tag, ballot) = (reader.read_u8()?, reader.read_number("ballot")?);
@@ -163,22 +187,25 @@ impl<'a> Status<'a> {
         'a: 'b,
     {
         let Some(has_commit) = self.find_reference() else { return self };
-        let size = 1 + observation().encode_into(&mut buffer[1..]);
-        buffer[0] = 1 + u8::from(has_commit);
-        if !has_commit {
-            return Status(&buffer[..size]);
-        }
-        let commit_offset = size + size_of::<Ballot>();
-        buffer[size..commit_offset].fill(0);
-        buffer.copy_within(1..size, commit_offset);
-        Status(&buffer[..commit_offset + size - 1])
+        Status::from_observation(observation(), has_commit, buffer)
     }
 
-    /// Returns the observation, unless this is a reference or its start is malformed.
-    #[inline]
-    pub fn decode_observation(self) -> Option<Value> {
-        let [1 | 2, bytes @ ..] = self.0 else { return None };
-        Value::decode(&mut Reader::new(bytes)).ok()
+    /// Returns the status of a replica that has cast no vote but `observation` and, with `has_commit`, its commit in ballot 0.
+    #[inline(always)]
+    pub fn from_observation(observation: &Value, has_commit: bool, buffer: &'a mut ExpansionBuffer) -> Self {
+        let size = 1 + observation.encode_into(&mut buffer[1..]);
+        buffer[0] = if has_commit { COMMITTED_FORM } else { UNCOMMITTED_FORM };
+        Self(&buffer[..size])
+    }
+
+    /// Returns the observation, unless this is a reference or its start is malformed. Also returns `has_commit` if the status is
+    /// one of [`Self::from_observation`].
+    #[inline(always)]
+    pub fn decode_observation(self) -> Option<(ValueView<'a>, Option<bool>)> {
+        let [form @ (UNCOMMITTED_FORM | COMMIT_FORM | COMMITTED_FORM), ref bytes @ ..] = *self.0 else { return None };
+        let reader = &mut Reader::new(bytes);
+        let observation = ValueView::decode(reader).ok()?;
+        Some((observation, (reader.is_empty() && form != COMMIT_FORM).then_some(form == COMMITTED_FORM)))
     }
 
     /// Returns the status, or [`Self::UNKNOWN`] if it is larger than that of a correct replica which has prepared in at most
@@ -186,7 +213,7 @@ impl<'a> Status<'a> {
     #[inline]
     pub fn limit_size(self, ballot_count: i64) -> Self {
         let entry_count = FIELD_COUNT * ballot_count.clamp(0, CONTENT_COUNT_MAX as i64) as usize;
-        if self.0.len() <= size_of::<ExpansionBuffer>() + entry_count * (1 + size_of::<Ballot>() + Digest::SIZE) {
+        if self.0.len() <= COMMIT_SIZE_MAX + entry_count * (1 + size_of::<Ballot>() + Digest::SIZE) {
             self
         } else {
             Self::UNKNOWN
@@ -204,16 +231,28 @@ impl<'a> Status<'a> {
         self.0
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn encode(status: Option<Self>, output: &mut Vec<u8>) {
         write_sized_bytes(status.map_or(&[], Self::as_bytes), output);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Option<Self>, DecodeError> {
         let bytes = reader.read_sized_bytes()?;
         DecodeError::check_field(bytes.len() <= STATUS_SIZE_MAX, "status_size", bytes.len())?;
         Ok((!bytes.is_empty()).then_some(Self(bytes)))
+    }
+
+    /// Decodes the row of a `STATUS`.
+    #[inline(always)]
+    pub(crate) fn decode_own(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(Self::decode(reader)?.unwrap_or(Self::UNKNOWN))
+    }
+
+    /// Decodes the row of a `RELAY`.
+    #[inline(always)]
+    pub(crate) fn decode_pair(reader: &mut Reader<'a>) -> Result<[Option<Self>; 2], DecodeError> {
+        Ok([Self::decode(reader)?, Self::decode(reader)?])
     }
 
     /// Returns false for an unknown status. `history` is then partly overwritten.

@@ -67,8 +67,8 @@ impl ValueDigest {
 impl Value {
     pub(crate) const ENCODED_SIZE_MAX: usize = 8 + 1 + SOURCE_COUNT_MAX * Digest::SIZE;
 
-    pub fn create_empty(period: Period) -> Self {
-        Self { period, ..Self::default() }
+    pub const fn create_empty(period: Period) -> Self {
+        Self { period, frames: [Digest::ABSENT; _] }
     }
 
     /// Bit `i` is set if the frame of source `i` is present.
@@ -78,19 +78,27 @@ impl Value {
 
     #[inline(always)]
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        let offset = output.len();
-        output.extend([0; Self::ENCODED_SIZE_MAX]);
-        let size = self.encode_into(&mut output[offset..]);
-        output.truncate(offset + size);
+        output.extend_from_slice(&self.period.to_le_bytes());
+        let (mask_offset, mut mask) = (output.len(), 0);
+        output.push(0);
+        for (source, frame) in self.frames.iter().enumerate() {
+            if !frame.is_absent() {
+                output.extend_from_slice(&frame.0);
+                mask |= 1 << source;
+            }
+        }
+        output[mask_offset] = mask;
     }
 
     /// As [`Self::encode`]. Returns the size.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn encode_into(&self, output: &mut [u8]) -> usize {
         let (mut mask, mut size) = (0, size_of::<Period>() + 1);
-        for (source, frame) in self.frames.iter().enumerate().filter(|(_, frame)| !frame.is_absent()) {
-            output[size..size + Digest::SIZE].copy_from_slice(&frame.0);
-            (mask, size) = (mask | 1 << source, size + Digest::SIZE);
+        for (source, frame) in self.frames.iter().enumerate() {
+            if !frame.is_absent() {
+                output[size..size + Digest::SIZE].copy_from_slice(&frame.0);
+                (mask, size) = (mask | 1 << source, size + Digest::SIZE);
+            }
         }
         output[..size_of::<Period>()].copy_from_slice(&self.period.to_le_bytes());
         output[size_of::<Period>()] = mask;
@@ -99,7 +107,39 @@ impl Value {
 
     #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (period, frames) = decode_fields(reader, |reader| reader.read_array().map(Digest))?;
+        ValueView::decode(reader).map(ValueView::to_value)
+    }
+}
+
+/// A [`Value`] whose digests stay where they are, as in a datagram. Most values that arrive are only compared.
+#[derive(Clone, Copy, Debug)]
+pub struct ValueView<'a> {
+    pub period: Period,
+    pub frames: [&'a Digest; SOURCE_COUNT_MAX],
+}
+
+impl<'a> ValueView<'a> {
+    #[inline(always)]
+    pub fn from_value(value: &'a Value) -> Self {
+        Self { period: value.period, frames: value.frames.each_ref() }
+    }
+
+    #[inline(always)]
+    pub fn to_value(self) -> Value {
+        let [first, second, third, fourth, fifth] = self.frames;
+        Value { period: self.period, frames: [*first, *second, *third, *fourth, *fifth] }
+    }
+
+    #[inline(always)]
+    pub fn equals(&self, value: &Value) -> bool {
+        (0..SOURCE_COUNT_MAX).all(|source| *self.frames[source] == value.frames[source]) && self.period == value.period
+    }
+
+    #[inline(always)]
+    pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let read_digest =
+            |reader: &mut Reader<'a>| Ok(zerocopy::transmute_ref!(reader.borrow_array::<{ Digest::SIZE }>()?));
+        let (period, frames) = decode_fields(reader, &Digest::ABSENT, read_digest)?;
         Ok(Self { period, frames })
     }
 }
@@ -129,14 +169,14 @@ impl<'a> Input<'a> {
         self.frames.iter().filter(|frame| !frame.is_empty()).for_each(|frame| write_sized_bytes(frame, output));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let (period, frames) = decode_fields(reader, read_readings)?;
+        let (period, frames) = decode_fields(reader, &[][..], read_readings)?;
         Ok(Self { period, frames })
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read_readings<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     let readings = reader.read_sized_bytes()?;
     let is_valid = (1..=FRAME_SIZE_MAX).contains(&readings.len());
@@ -145,13 +185,14 @@ pub(crate) fn read_readings<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], Dec
 
 /// Reads the period, a bit mask of the sources that are present, and their frames.
 #[inline(always)]
-fn decode_fields<'a, T: Copy + Default>(
+fn decode_fields<'a, T: Copy>(
     reader: &mut Reader<'a>,
+    absent: T,
     read_frame: impl Fn(&mut Reader<'a>) -> Result<T, DecodeError>,
 ) -> Result<(Period, [T; SOURCE_COUNT_MAX]), DecodeError> {
     let period = reader.read_number("period")?;
     let mask = reader.read_index("source_mask", 1 << SOURCE_COUNT_MAX)?;
-    let mut frames = [T::default(); SOURCE_COUNT_MAX];
+    let mut frames = [absent; SOURCE_COUNT_MAX];
     for (source, frame) in frames.iter_mut().enumerate() {
         if mask >> source & 1 == 1 {
             *frame = read_frame(reader)?;

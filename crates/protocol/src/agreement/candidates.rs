@@ -117,9 +117,10 @@ impl Agreement {
 fn select_alternatives<'a>(own: &'a Value, peers: impl Iterator<Item = &'a Value>) -> impl Iterator<Item = Value> {
     let peers: ArrayVec<_, REPLICA_COUNT> = peers.filter(|value| value.period == own.period).collect();
     let merge_without = |omitted_index: Option<usize>| {
-        let included = peers.iter().enumerate().filter(|(index, _)| Some(*index) != omitted_index);
-        let observations: ArrayVec<_, REPLICA_COUNT> = included.map(|(_, value)| *value).chain([own]).collect();
-        (observations.len() >= QUORUM_SIZE).then(|| merge_observations(observations.into_iter(), own.period - 1))
+        let find_peer = |index: usize| peers.get(index).copied().filter(|_| Some(index) != omitted_index);
+        let observations = [find_peer(0), find_peer(1), find_peer(2), Some(own)];
+        (observations.iter().flatten().count() >= QUORUM_SIZE)
+            .then(|| merge_observations(observations, own.period - 1).value)
     };
     let merges: ArrayVec<_, REPLICA_COUNT> =
         [None].into_iter().chain((0..peers.len()).map(Some)).filter_map(merge_without).collect();

@@ -1,44 +1,81 @@
 //! The value that a recovery ballot may prepare, given a vector of statuses (V.1 and V.2).
 //! `IsChoice` in `verification/model/Protocol.tla` specifies it.
 
-use crate::quorum::filter_repeated;
-use arrayvec::ArrayVec;
-use quorumloop_wire::{Ballot, Digest, History, Period, QUORUM_SIZE, REPLICA_COUNT, Status, Value, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Ballot, History, Period, PreparedTable, QUORUM_SIZE, REPLICA_COUNT, Value, WEAK_QUORUM_SIZE};
 
-type StatusVector<'a> = [Option<Status<'a>>; REPLICA_COUNT];
+static NO_PREPARES: PreparedTable = PreparedTable::EMPTY;
 
-pub fn choose_value(vector: &StatusVector, previous_period: Period) -> Option<Value> {
-    let (mut histories, mut history_count) = (<[History; REPLICA_COUNT]>::default(), 0);
-    for status in vector.iter().flatten() {
-        history_count += usize::from(status.decode_into(&mut histories[history_count]));
+/// The content of a status, which need not be stored as a [`History`].
+#[derive(Clone, Copy)]
+pub struct Votes<'a> {
+    observation: &'a Value,
+    commit: Option<(Ballot, &'a Value)>,
+    prepared: &'a PreparedTable,
+}
+
+impl<'a> Votes<'a> {
+    #[inline(always)]
+    pub fn from_observation(observation: &'a Value, has_commit: bool) -> Self {
+        Self { observation, commit: has_commit.then_some((0, observation)), prepared: &NO_PREPARES }
     }
-    let histories = &histories[..history_count];
-    let count_histories =
-        |predicate: &dyn Fn(&History) -> bool| histories.iter().filter(|history| predicate(history)).count();
 
-    if count_histories(&|history| history.commit.is_none()) >= QUORUM_SIZE {
-        return Some(merge_observations(histories.iter().map(|history| &history.observation), previous_period));
+    pub fn from_history(History { observation, commit, prepared }: &'a History) -> Self {
+        Self { observation, commit: commit.as_ref().map(|(ballot, value)| (*ballot, value)), prepared }
     }
-    let is_safe = |commit: &(Ballot, Value)| {
-        let is_compatible =
-            |history: &History| history.commit.is_none_or(|other| other.0 < commit.0 || other == *commit);
-        count_histories(&is_compatible) >= QUORUM_SIZE
-            && count_histories(&|history| history.supports_commit(commit.0, &commit.1)) >= WEAK_QUORUM_SIZE
+}
+
+#[inline]
+pub fn choose_value(vector: &[Option<Votes>; REPLICA_COUNT], previous_period: Period) -> Option<Value> {
+    let count_statuses =
+        |predicate: &dyn Fn(&Votes) -> bool| vector.iter().flatten().filter(|votes| predicate(votes)).count();
+    if count_statuses(&|votes| votes.commit.is_none()) >= QUORUM_SIZE {
+        return Some(merge_observations(vector.map(|votes| Some(votes?.observation)), previous_period).value);
+    }
+    let is_safe = |&commit @ (ballot, value): &(Ballot, &Value)| {
+        let is_compatible = |votes: &Votes| votes.commit.is_none_or(|other| other.0 < ballot || other == commit);
+        let is_supporting = |votes: &Votes| votes.prepared.supports_commit(votes.observation, ballot, value);
+        count_statuses(&is_compatible) >= QUORUM_SIZE && count_statuses(&is_supporting) >= WEAK_QUORUM_SIZE
     };
-    histories.iter().filter_map(|history| history.commit).filter(is_safe).max().map(|(_, value)| value)
+    vector.iter().flatten().filter_map(|votes| votes.commit).filter(is_safe).max().map(|(_, value)| *value)
+}
+
+/// Returns, for each of the first 3 `items`, the number of later ones that equal it. `None` equals nothing.
+#[inline(always)]
+fn count_repetitions<T: PartialEq>(items: [Option<T>; REPLICA_COUNT]) -> [usize; REPLICA_COUNT - 1] {
+    std::array::from_fn(|index| match items[index] {
+        Some(_) => items[index + 1..].iter().filter(|later| **later == items[index]).count(),
+        None => 0,
+    })
+}
+
+pub struct Merge {
+    pub value: Value,
+    /// No period or frame is in exactly 2 observations, so `value` is also the merge without any one of them.
+    pub is_stable: bool,
 }
 
 /// Keeps only what 2 observations share, so that a correct replica vouches for every field.
-pub fn merge_observations<'a>(observations: impl Iterator<Item = &'a Value>, previous_period: Period) -> Value {
-    let mut observations: ArrayVec<_, REPLICA_COUNT> = observations.collect();
-    let Some(&period) = filter_repeated(&observations, |value| &value.period).max() else {
-        return Value::create_empty(previous_period + 1);
+#[inline]
+pub fn merge_observations(observations: [Option<&Value>; REPLICA_COUNT], previous_period: Period) -> Merge {
+    // Three equal items are 3 pairs.
+    let is_stable = |counts: [usize; _]| !matches!(counts.iter().sum(), 1 | 2);
+    let periods = observations.map(|value| value.map(|value| value.period));
+    let counts = count_repetitions(periods);
+    let shared_periods = periods.into_iter().zip(counts).filter(|&(_, count)| count > 0);
+    let Some(period) = shared_periods.filter_map(|(period, _)| period).max() else {
+        return Merge { value: Value::create_empty(previous_period + 1), is_stable: true };
     };
-    observations.retain(|value| value.period == period);
-    let frames = std::array::from_fn(|source| {
-        let shared = filter_repeated(&observations, |value| &value.frames[source]);
-        let select_lower = |first, second| if first == second { first } else { std::cmp::min(first, second) };
-        shared.filter(|frame| !frame.is_absent()).reduce(select_lower).copied().unwrap_or(Digest::ABSENT)
-    });
-    Value { period, frames }
+    let observations = observations.map(|value| value.filter(|value| value.period == period));
+    let mut merge = Merge { value: Value::create_empty(period), is_stable: is_stable(counts) };
+    for (source, merged) in merge.value.frames.iter_mut().enumerate() {
+        let frames = observations.map(|value| Some(&value?.frames[source]).filter(|frame| !frame.is_absent()));
+        let counts = count_repetitions(frames);
+        if counts != [0; _] {
+            let shared_frames = frames.into_iter().zip(counts).filter(|&(_, count)| count > 0);
+            let select_lower = |first, second| if first == second { first } else { std::cmp::min(first, second) };
+            *merged = *shared_frames.filter_map(|(frame, _)| frame).reduce(select_lower).expect("a frame is shared");
+            merge.is_stable &= is_stable(counts);
+        }
+    }
+    merge
 }

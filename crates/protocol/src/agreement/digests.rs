@@ -8,7 +8,7 @@ use super::{Agreement, get_loop_index};
 use crate::SlotSet;
 use crate::frame_layout::Row;
 use crate::memory::Column;
-use quorumloop_wire::{Period, ValueDigest, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Period, ValueDigest, ValueView, WEAK_QUORUM_SIZE};
 
 /// True if the local frames give both digests the same value.
 #[inline(always)]
@@ -106,7 +106,8 @@ impl Agreement {
             if *local_digest.get_or_insert_with(|| self.frames.layout.read_row(Row { sources, ..row }).compute_digest())
                 == digest
             {
-                self.store_prepare(sender, slot, 0, &self.frames.compute_local_value(index, period, sources));
+                let value = self.frames.compute_local_value(index, period, sources);
+                self.store_prepare(sender, slot, 0, ValueView::from_value(&value));
             }
         }
     }

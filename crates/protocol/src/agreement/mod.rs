@@ -9,11 +9,13 @@ mod carry;
 mod choice;
 mod digests;
 mod frames;
+mod readings;
 mod recovery;
 mod rules;
 mod statuses;
 mod storage;
 mod tally;
+mod values;
 
 pub use carry::CarryContext;
 
@@ -31,7 +33,8 @@ use std::ops::Range;
 use tally::{DECIDED_BALLOT, OBSERVED_ID, PAIRS, ReplicaSlots, Tally, ValueId, Vote, unite_slots};
 
 /// Three votes per replica, the choice of rule V, the decision, and the value that is being stored. One is the observation.
-const VALUE_COUNT_MAX: usize = 3 * REPLICA_COUNT + 3;
+/// The status of a correct peer names its observation, and those that one faulty peer sends or relays name 3 more.
+const VALUE_COUNT_MAX: usize = 3 * REPLICA_COUNT + 3 + 3;
 /// The name of a slot that is not in use. No message decodes to it.
 const UNUSED_SLOT_ID: SlotId = SlotId { epoch: -1, previous_period: -1 };
 
@@ -52,6 +55,8 @@ pub struct Context {
     pub catching_up_loops: LoopSet,
     /// The loops for which this replica has signed a `RESET`.
     pub reset_loops: LoopSet,
+    /// The loops with slow steps, for which the peers need the readings of every alternative candidate at once.
+    pub speculating_loops: LoopSet,
 }
 
 /// A value of a loop's next slot. This replica's observation is never named by its frames, so that none has to be hashed.
@@ -109,8 +114,13 @@ struct Masks {
     speculated: SlotSet,
     /// The observation is a local value, whose frames have not been copied.
     has_local_frames: SlotSet,
-    /// By recipient.
+    /// By recipient: it has been sent the whole observation, and its readings.
+    sent_observation: ReplicaSlots,
     sent_readings: ReplicaSlots,
+    /// By peer: a choice or the decision has a frame of this replica's observation that is not in the peer's.
+    needs_readings: ReplicaSlots,
+    /// `needs_readings` covers the last choice or the decision.
+    compared_readings: SlotSet,
     /// By sender: its observation has arrived only as a digest, for which this replica has found no value.
     unresolved: ReplicaSlots,
     /// By sender: the part of `unresolved` that the local frames may yet resolve.
@@ -139,7 +149,8 @@ impl Masks {
         ] {
             *mask -= slots;
         }
-        for masks in [&mut self.sent_readings, &mut self.unresolved, &mut self.untried] {
+        let Self { sent_observation, sent_readings, needs_readings, unresolved, untried, .. } = self;
+        for masks in [sent_observation, sent_readings, needs_readings, unresolved, untried] {
             masks.iter_mut().for_each(|mask| *mask -= slots);
         }
     }

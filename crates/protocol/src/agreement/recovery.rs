@@ -1,17 +1,19 @@
 //! Recovery ballots (S, R, V): two rounds that give every correct replica the same vector of statuses.
 
-use super::choice::choose_value;
-use super::statuses::VersionId;
+use super::choice::{Merge, Votes, choose_value, merge_observations};
+use super::statuses::StatusId;
 use super::tally::{
-    OBSERVED_ID, ReplicaSlots, Tally, Vote, get_peer_indexes, group_recipients, select_majority, unite_slots,
+    OBSERVED_ID, ReplicaSlots, Tally, ValueId, Vote, get_peer_indexes, group_recipients, select_majority, unite_slots,
 };
 use super::{Agreement, Context, MessageSink, get_loop_index};
+use crate::quorum::find_matching;
 use crate::{
     BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LATE_BALLOT_LOOP_COUNT, LONG_TIMEOUT_PERIODS,
     SlotSet,
 };
 use quorumloop_wire::{
-    Ballot, Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins,
+    Ballot, Body, ExpansionBuffer, History, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Status, StoredVotes, Time, Value,
+    ValueView, WEAK_QUORUM_SIZE, get_relayed_origins,
 };
 
 impl Agreement {
@@ -47,9 +49,10 @@ impl Agreement {
     #[inline]
     pub fn get_history(&self, slot: usize) -> History {
         let (own, mut history) = (self.replica_index, History::default());
-        // The last status holds every prepare but that of its own ballot. A reference has none.
-        if self.masks.recovering.contains(slot) && self.statuses.get_own_status(slot).find_reference().is_none() {
-            assert!(self.statuses.get_own_status(slot).decode_into(&mut history), "the own status must decode");
+        // The last status holds every prepare but that of its own ballot.
+        if self.masks.recovering.contains(slot) && self.statuses.get_own_id(slot) == StatusId::Own {
+            let status = self.statuses.get_bytes(slot, StatusId::Own);
+            assert!(status.decode_into(&mut history), "the own status must decode");
         }
         if let Some(Vote { ballot, value_id }) = self.prepares.find_vote(own, slot) {
             history.prepared.record_prepare(ballot, self.get_value(slot, value_id));
@@ -121,9 +124,13 @@ impl Agreement {
         });
         let has_rows = self.prepares.present[own] | (self.commits.present[own] - self.commits.matching[own]);
         for slot in started & has_rows {
-            self.statuses.store_own_status(slot, &self.get_history(slot));
+            self.statuses.store_own_history(slot, &self.get_history(slot));
         }
-        self.statuses.store_own_references(started - has_rows, self.commits.present[own]);
+        for slot in started - has_rows {
+            self.statuses.store_own_observation(slot, self.commits.present[own].contains(slot));
+        }
+        self.statuses.use_slots(started);
+        self.statuses.has_status[own] |= started;
         self.masks.recovering |= started;
         self.masks.changed |= started;
         self.masks.committed -= started;
@@ -133,17 +140,37 @@ impl Agreement {
         started
     }
 
-    /// A peer that has observed the same gets a reference as it is stored. A correct replica has one observation per slot.
-    fn send_own_statuses(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
-        let create_body = |slot: usize| Body::Status(self.slots[slot].ballot, self.statuses.get_own_status(slot));
-        for (recipients, slots) in group_recipients(recipients, |peer| slots & self.observations.matching[peer]) {
-            self.send_messages(recipients, slots, send, create_body);
+    /// `is_shared`: the recipient has observed the same as this replica, and so gets a reference in place of that value. A correct
+    /// replica has one observation per slot.
+    #[inline(always)]
+    fn encode_status<'a>(
+        &'a self,
+        slot: usize,
+        id: StatusId,
+        is_shared: bool,
+        buffer: &'a mut ExpansionBuffer,
+    ) -> Status<'a> {
+        match id.find_observation() {
+            Some((OBSERVED_ID, has_commit)) if is_shared => Status::create_reference(has_commit),
+            Some((value_id, has_commit)) => {
+                Status::from_observation(self.get_value(slot, value_id), has_commit, buffer)
+            }
+            None => self.statuses.get_bytes(slot, id),
         }
+    }
+
+    fn send_own_statuses(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
         let buffer = &mut [0; _];
-        for (recipients, slots) in group_recipients(recipients, |peer| slots - self.observations.matching[peer]) {
-            for slot in slots {
-                let status = self.statuses.get_own_status(slot).expand_reference(|| self.get_observation(slot), buffer);
-                send(recipients, &self.create_message(slot, Body::Status(self.slots[slot].ballot, status)));
+        for is_shared in [true, false] {
+            let select_slots = |peer: usize| match is_shared {
+                true => slots & self.observations.matching[peer],
+                false => slots - self.observations.matching[peer],
+            };
+            for (recipients, slots) in group_recipients(recipients, select_slots) {
+                for slot in slots {
+                    let status = self.encode_status(slot, self.statuses.get_own_id(slot), is_shared, buffer);
+                    send(recipients, &self.create_message(slot, Body::Status(self.slots[slot].ballot, status)));
+                }
             }
         }
     }
@@ -165,27 +192,70 @@ impl Agreement {
 
     /// Rule R.
     fn send_relays(&mut self, running: SlotSet, context: &Context, send: &mut impl MessageSink) -> SlotSet {
+        let (own, timed_out) = (self.replica_index, self.get_timed_out_slots(1, context.now));
         let complete = self.get_complete_rounds(&self.statuses.has_status, 1, context);
-        let due = (running & complete) - self.statuses.has_relay[self.replica_index];
-        if !due.is_empty() {
-            self.statuses.has_relay[self.replica_index] |= due;
-            for peer in self.get_peers().iter() {
-                self.statuses.relayed[peer] |= due & self.statuses.has_status[peer];
-            }
-            self.get_peers().iter().for_each(|peer| self.send_own_relays(peer, due, send));
+        let mut sent = (running & complete) - self.statuses.has_relay[own];
+        if !sent.is_empty() {
+            self.statuses.store_own_relays(sent);
+            let stable = (sent - timed_out - self.statuses.has_choice).select_members(|slot| {
+                self.find_stable_choice(slot).map(|id| self.slots[slot].chosen_id = Some(id)).is_some()
+            });
+            self.statuses.is_stable[own] |= stable;
+            self.send_messages(self.get_peers(), stable, send, |slot| Body::Stable(self.slots[slot].ballot));
         }
-        due
+        // A peer that has relayed is not stable. Any other needs the relay only if it has no choice when rule V times out.
+        let (relaying, stable) = (running & self.statuses.has_relay[own], self.statuses.is_stable[own]);
+        for peer in get_peer_indexes(own) {
+            let withheld = stable - timed_out - self.statuses.has_relay[peer];
+            let due = relaying - withheld - self.statuses.sent_relay[peer];
+            if !due.is_empty() {
+                let prepared = (due & stable & self.prepares.present[peer]).select_members(|slot| {
+                    self.prepares.find_vote(peer, slot).is_some_and(|vote| vote.ballot == self.slots[slot].ballot)
+                });
+                self.statuses.sent_relay[peer] |= due;
+                self.send_own_relays(peer, due - prepared, send);
+                sent |= due - prepared;
+            }
+        }
+        sent
+    }
+
+    /// Returns the merge of the statuses that have arrived, if none has a commit and none affects it by itself. That is then the
+    /// merge of the 3 correct replicas' statuses.
+    #[inline(always)]
+    fn find_stable_choice(&mut self, slot: usize) -> Option<ValueId> {
+        let mut value_ids = [None; REPLICA_COUNT];
+        for (origin, value_id) in value_ids.iter_mut().enumerate() {
+            let id = match origin == self.replica_index {
+                true => Some(self.statuses.get_own_id(slot)),
+                false => self.statuses.find_copy(origin, origin, slot),
+            };
+            *value_id = match id {
+                Some(StatusId::Observed(value_id)) => Some(value_id),
+                Some(_) => return None,
+                None => None,
+            };
+        }
+        if let Some(&value_id) = find_matching(&value_ids, WEAK_QUORUM_SIZE) {
+            return find_matching(&value_ids, QUORUM_SIZE).map(|_| value_id);
+        }
+        if value_ids.iter().flatten().count() < QUORUM_SIZE {
+            return None;
+        }
+        let observations = value_ids.map(|id| Some(self.get_value(slot, id?)));
+        let Merge { value, is_stable } = merge_observations(observations, self.ids[slot].previous_period);
+        is_stable.then(|| self.intern_value(slot, ValueView::from_value(&value)))
     }
 
     fn send_own_relays(&self, recipient: usize, slots: SlotSet, send: &mut impl MessageSink) {
         let (origins, [first, second]) = (get_relayed_origins(self.replica_index, recipient), &mut [[0; _]; 2]);
         for slot in slots {
-            let mut statuses = origins.map(|origin| self.statuses.find_relayed_status(origin, slot));
-            if !self.observations.matching[recipient].contains(slot) {
-                let get_observation = || self.get_observation(slot);
-                statuses[0] = statuses[0].map(|status| status.expand_reference(get_observation, first));
-                statuses[1] = statuses[1].map(|status| status.expand_reference(get_observation, second));
-            }
+            let is_shared = self.observations.matching[recipient].contains(slot);
+            let find_copy = |origin| self.statuses.find_copy(self.replica_index, origin, slot);
+            let statuses = [
+                find_copy(origins[0]).map(|id| self.encode_status(slot, id, is_shared, first)),
+                find_copy(origins[1]).map(|id| self.encode_status(slot, id, is_shared, second)),
+            ];
             send(
                 ReplicaSet::from_replica(recipient),
                 &self.create_message(slot, Body::Relay(self.slots[slot].ballot, statuses)),
@@ -195,88 +265,91 @@ impl Agreement {
 
     /// The status of the peer `origin` on which 2 of the other 3 replicas agree.
     #[inline]
-    fn find_agreed_status(&self, origin: usize, slot: usize) -> Option<VersionId> {
+    fn find_agreed_status(&self, origin: usize, slot: usize) -> Option<StatusId> {
         let [first, second, third] =
-            get_peer_indexes(origin).map(|sender| self.statuses.find_version(sender, origin, slot));
+            get_peer_indexes(origin).map(|sender| self.statuses.find_copy(sender, origin, slot));
         first.filter(|_| first == second || first == third).or_else(|| second.filter(|_| second == third))
     }
 
     /// The status that the peer `origin` has sent, unless a relay contradicts it and the other has not arrived or does so
     /// too. A contradiction takes a faulty replica, so the others are correct and their relays will arrive.
-    fn find_undisputed_status(&self, origin: usize, slot: usize) -> Option<VersionId> {
-        let status = self.statuses.find_version(origin, origin, slot)?;
+    fn find_undisputed_status(&self, origin: usize, slot: usize) -> Option<StatusId> {
+        let status = self.statuses.find_copy(origin, origin, slot)?;
         let senders = get_relayed_origins(self.replica_index, origin).into_iter();
         let senders = senders.filter(|&sender| self.statuses.has_relay[sender].contains(slot));
-        let mut copies = senders.map(|sender| self.statuses.find_version(sender, origin, slot)).peekable();
+        let mut copies = senders.map(|sender| self.statuses.find_copy(sender, origin, slot)).peekable();
         (copies.peek().is_none() || copies.any(|copy| copy.is_none_or(|copy| copy == status))).then_some(status)
     }
 
-    /// Chooses the observation in those of `slots` whose vector has 3 references to it. That is the result of [`choose_value`]
-    /// whatever the fourth status is: it shares no other field with them, and they support no other commit.
-    fn choose_observations(&mut self, slots: SlotSet) {
-        let (own, statuses) = (self.replica_index, &self.statuses);
-        let peers @ [first, second, third] = get_peer_indexes(own).map(|origin| {
-            let copies = get_peer_indexes(origin).map(|sender| statuses.select_references(sender, origin));
-            unite_slots(0..2, |form| select_majority(copies.map(|forms| forms[form])))
+    /// Chooses from this replica's status and the one of each peer that `find_status` returns for the peer and the slot.
+    #[inline(always)]
+    fn choose_from_vectors(&mut self, slots: SlotSet, find_status: impl Fn(&Self, usize, usize) -> Option<StatusId>) {
+        let [first, second, third] = get_peer_indexes(self.replica_index);
+        self.store_choices(slots, |this, slot| {
+            let find_status = |origin| find_status(this, origin, slot);
+            let own_id = Some(this.statuses.get_own_id(slot));
+            this.choose_from_vector(slot, [own_id, find_status(first), find_status(second), find_status(third)])
         });
-        let has_own = unite_slots(statuses.select_references(own, own), |slots| slots);
-        let chosen = (slots - statuses.has_choice) & (has_own & select_majority(peers) | first & second & third);
-        chosen.into_iter().for_each(|slot| self.slots[slot].chosen_id = Some(OBSERVED_ID));
-        self.statuses.has_choice |= chosen;
-        self.statuses.unprepared |= chosen;
     }
 
-    /// Chooses from this replica's status and the version of each peer's that `find_version` returns for the peer and the slot.
     #[inline(always)]
-    fn choose_from_vectors(&mut self, slots: SlotSet, find_version: impl Fn(&Self, usize, usize) -> Option<VersionId>) {
-        let slots = slots - self.statuses.has_choice;
-        if slots.is_empty() {
-            return;
+    fn choose_from_vector(&mut self, slot: usize, vector: [Option<StatusId>; REPLICA_COUNT]) -> Option<ValueId> {
+        // If 3 statuses name only one value, that is the result of `choose_value` whatever the fourth is: it shares no other
+        // field with them, and they support no other commit. No frame has to be hashed for that.
+        let observations = vector.map(|id| id?.find_observation());
+        if let Some(&value_id) = find_matching(&observations.map(|named| Some(named?.0)), QUORUM_SIZE) {
+            return Some(value_id);
         }
-        let peers = get_peer_indexes(self.replica_index);
-        for (sender, origin) in peers.into_iter().flat_map(|sender| peers.map(|origin| (sender, origin))) {
-            for slot in slots & unite_slots(self.statuses.select_references(sender, origin), |slots| slots) {
-                let observation = *self.get_observation(slot);
-                self.statuses.expand_reference(sender, origin, slot, &observation);
-            }
+        let (mut histories, mut votes) = ([const { None }; REPLICA_COUNT], [None; REPLICA_COUNT]);
+        for (index, history) in histories.iter_mut().enumerate() {
+            votes[index] = match (observations[index], vector[index]) {
+                (Some((value_id, has_commit)), _) => {
+                    Some(Votes::from_observation(self.get_value(slot, value_id), has_commit))
+                }
+                (None, Some(id)) => {
+                    *history = self.statuses.get_bytes(slot, id).decode_history();
+                    history.as_ref().map(Votes::from_history)
+                }
+                (None, None) => None,
+            };
         }
-        self.store_choices(slots, |this, slot| {
-            let (own_status, buffer) = (this.statuses.get_own_status(slot), &mut [0; _]);
-            let mut vector = [Some(own_status.expand_reference(|| this.get_observation(slot), buffer)); REPLICA_COUNT];
-            for origin in peers {
-                vector[origin] =
-                    find_version(this, origin, slot).and_then(|id| this.statuses.find_status(origin, slot, id));
-            }
-            choose_value(&vector, this.ids[slot].previous_period)
-        });
+        let value = choose_value(&votes, self.ids[slot].previous_period)?;
+        Some(self.intern_value(slot, ValueView::from_value(&value)))
     }
 
     /// Makes the value that `choose` returns, if any, the choice in each of `slots` that has none.
     #[inline(always)]
-    fn store_choices(&mut self, slots: SlotSet, choose: impl Fn(&Self, usize) -> Option<Value>) {
-        let chosen = (slots - self.statuses.has_choice).select_members(|slot| {
-            choose(self, slot).map(|value| self.slots[slot].chosen_id = Some(self.intern_value(slot, &value))).is_some()
-        });
+    fn store_choices(&mut self, slots: SlotSet, choose: impl Fn(&mut Self, usize) -> Option<ValueId>) {
+        let chosen = (slots - self.statuses.has_choice)
+            .select_members(|slot| choose(self, slot).map(|id| self.slots[slot].chosen_id = Some(id)).is_some());
+        self.note_choices(chosen);
+    }
+
+    #[inline(always)]
+    fn note_choices(&mut self, chosen: SlotSet) {
         self.statuses.has_choice |= chosen;
         self.statuses.unprepared |= chosen;
+        self.masks.compared_readings -= chosen;
     }
 
     /// The first half of rule V.
     fn choose_values(&mut self, running: SlotSet, context: &Context) {
+        // Two stable replicas are correct. A faulty one's status is in a vector only as one of them has it, so it has no effect.
+        let is_stable = &self.statuses.is_stable;
+        let confirmed = select_majority(get_peer_indexes(self.replica_index).map(|peer| is_stable[peer]));
+        self.note_choices((running & is_stable[self.replica_index] & confirmed) - self.statuses.has_choice);
+
         let complete = self.get_complete_rounds(&self.statuses.has_relay, 2, context);
         let due = (running & complete & self.statuses.has_relay[self.replica_index]) - self.statuses.has_vector;
         self.statuses.has_vector |= due;
-        if !due.is_empty() {
-            self.choose_observations(due);
-            self.choose_from_vectors(due, Self::find_agreed_status);
-        }
+        self.choose_from_vectors(due, Self::find_agreed_status);
 
         // No other value was committed in ballot 0, and 2 correct observers took part in no ballot in between. This waits
         // for the timeout, because a timely vector may yield another value, which all replicas must then choose.
         let timed_out = running & self.get_timed_out_slots(2, context.now);
-        self.store_choices(timed_out & self.observations.find_quorums(), |this, slot| {
-            let value = this.get_value(slot, this.find_observed_quorum(slot)?);
-            (value.period == this.slots[slot].ballot).then_some(*value)
+        let observed = self.observations.find_quorums(timed_out - self.statuses.has_choice);
+        self.store_choices(observed, |this, slot| {
+            this.find_observed_quorum(slot).filter(|&id| this.get_value_period(slot, id) == this.slots[slot].ballot)
         });
 
         // A vector yields no value only if a correct replica was late. The statuses received directly are just as safe a
@@ -295,7 +368,7 @@ impl Agreement {
                 true => vote.value_id == self.slots[slot].decided_id,
                 false if value_id == OBSERVED_ID => true,
                 false => {
-                    let [value, observation] = [value_id, OBSERVED_ID].map(|id| *self.get_value(slot, id));
+                    let (value, observation) = (*self.get_value(slot, value_id), *self.get_value(slot, OBSERVED_ID));
                     self.frames.keep_prepared_frames(slot, &value, &observation)
                 }
             };

@@ -1,6 +1,6 @@
 //! The order of the rules, and those of ballot 0 (D, K, O, C).
 
-use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, group_recipients, unite_slots};
+use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, unite_slots};
 use super::{Agreement, Context, MessageSink, get_loop_index};
 use crate::{FRAME_PERIODS, LONG_BALLOT_PERIODS, LoopSet, SlotSet, TIMELINE_MOVE_MAX};
 use quorumloop_wire::{
@@ -31,16 +31,12 @@ impl Agreement {
     pub(super) fn count_votes(&mut self) {
         self.resolve_digests();
         self.resolve_pending_commits();
-        self.prepares.compare_votes();
-        self.observations.compare_votes();
         // If the 3 correct replicas differ, one of them is outvoted by 2Δ, and its `CONTESTED` arrives when the ballot is due.
         // A faulty replica alone outvotes none.
         self.masks.contested |= self.get_outvoted_slots();
-        if self.commits.compare_votes() {
-            let (equal, differing) = self.commits.compare_announcements();
-            self.masks.settled |= equal;
-            self.masks.contested |= differing;
-        }
+        let (equal, differing) = self.commits.compare_announcements();
+        self.masks.settled |= equal;
+        self.masks.contested |= differing;
     }
 
     /// The value with 3 `COMMIT`s of one ballot or 2 `DECIDED`s, if `slot` is known to have either.
@@ -58,8 +54,11 @@ impl Agreement {
     /// Rule D, in all loops but `blocked_loops`. Returns the slots that it has decided. The caller must open the next ones.
     pub fn decide_values(&mut self, blocked_loops: LoopSet) -> SlotSet {
         self.count_votes();
-        let committed =
-            ((self.commits.find_quorums() | self.masks.settled) & self.masks.open) - blocked_loops.to_slots();
+        let open = self.masks.open - blocked_loops.to_slots();
+        let committed = self.commits.find_quorums(open) | (self.masks.settled & open);
+        if committed.is_empty() {
+            return committed;
+        }
         let matching = committed & self.commits.find_matching_quorums();
         let decided = (committed - matching).select_members(|slot| {
             let Some(id) = self.find_committed_id(slot) else { return false };
@@ -75,6 +74,7 @@ impl Agreement {
         }) | matching;
         self.masks.decided_observed |= matching;
         self.masks.open -= decided;
+        self.masks.compared_readings -= decided;
         self.masks.decided |= decided;
         decided
     }
@@ -94,7 +94,7 @@ impl Agreement {
         self.announce_contests(send);
         let recovering = self.masks.recovering;
         let voted = voted | self.advance_recovery(context, send);
-        self.send_readings(context.now, self.masks.recovering - recovering, send);
+        self.send_readings(context, self.masks.recovering - recovering, send);
         voted
     }
 
@@ -129,37 +129,6 @@ impl Agreement {
         self.send_messages(peers, decided - observed, send, create_body);
         self.masks.sent_contested = self.masks.contested;
         self.masks.sent_decided |= decided;
-    }
-
-    /// The open slots whose observation is so old that a peer which resumes now refuses its frames.
-    #[inline]
-    fn select_outdated_slots(&self) -> SlotSet {
-        let earlier = (self.masks.open & self.get_observed_slots()) - self.masks.observed_now;
-        earlier.select_members(|slot| self.period - self.get_value_period(slot, OBSERVED_ID) >= FRAME_PERIODS)
-    }
-
-    /// Sends the whole observation and its readings to each peer that has observed something else. In `started`, the first
-    /// `STATUS` has just carried the observation.
-    ///
-    /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
-    /// readings of each slot, it would always decide too late to observe in the next. An outdated observation needs
-    /// them even without a contest, which such a peer would otherwise start. No peer lags before its observation is due, or a
-    /// faulty replica could make the first correct one that decides send all readings to the last.
-    fn send_readings(&mut self, now: Time, started: SlotSet, send: &mut impl MessageSink) {
-        let (contested, outdated) = (self.masks.contested & self.get_observed_slots(), self.select_outdated_slots());
-        let early = self.masks.observed_now.keep_if(now <= self.timing.get_hop_time(self.period, 2));
-        let finished = (self.masks.decided - early) | self.masks.recovering;
-        let shares = group_recipients(self.get_peers(), |peer| {
-            let lacking = contested & (self.get_differing_slots(peer) | (finished - self.get_observing_slots(peer)));
-            (lacking | (outdated - self.get_observing_slots(peer))) - self.masks.sent_readings[peer]
-        });
-        for (recipients, slots) in shares {
-            self.hash_observed_frames(slots);
-            self.send_messages(recipients, slots - started, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
-            let create_readings = |slot| Body::Readings(self.frames.layout.read_row(self.get_observed_row(slot)));
-            self.send_messages(recipients, slots, send, create_readings);
-            recipients.iter().for_each(|peer| self.masks.sent_readings[peer] |= slots);
-        }
     }
 
     #[inline]
@@ -262,11 +231,12 @@ impl Agreement {
         if pending.is_empty() {
             return pending;
         }
-        let prepared = (self.observations.find_quorums() - recovering) | (self.prepares.find_quorums() & recovering);
+        let prepared =
+            self.observations.find_quorums(pending - recovering) | self.prepares.find_quorums(pending & recovering);
         let matching = (pending & self.observations.find_matching_quorums()) - recovering;
         assert!((matching & self.commits.present[self.replica_index]).is_empty(), "a second commit in ballot 0");
         self.commits.store_matching_votes(self.replica_index, matching, 0);
-        let others = ((pending & prepared) - matching).select_members(|slot| {
+        let others = (prepared - matching).select_members(|slot| {
             let ballot = self.slots[slot].ballot;
             let tally = if ballot == 0 { &self.observations } else { &self.prepares };
             let vote = tally.find_repeated_vote(slot, QUORUM_SIZE, 0);

@@ -3,39 +3,56 @@
 //! Ballots follow the clock, so replicas enter the same one without exchanging messages, and whatever belongs to a
 //! ballot is dropped at once when it ends. See `journal/recovery-ballots.md`.
 //!
-//! A status that is a [reference](Status::create_reference) to this replica's observation stays two bits, unless rule V has to
-//! compare it with one that is not. See `journal/references.md`.
+//! In a slot's first recovery ballot, a status has only an observation and perhaps its commit. It is stored as the id of that
+//! value, so all copies of a slot fit in half a cache line and compare as bytes. See `journal/ballot-columns.md`.
 
-use super::tally::ReplicaSlots;
+use super::tally::{OBSERVED_ID, ReplicaSlots, ValueId};
 use crate::memory::Column;
 use crate::{LONG_BALLOT_INTERVAL, LONG_BALLOT_PERIODS, SlotSet, allocate_vector};
 use arrayvec::ArrayVec;
-use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, STATUS_SIZE_MAX, Status, Value, get_relayed_origins};
+use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, STATUS_SIZE_MAX, Status};
+
+/// The 3 peers' statuses, and 2 more versions: a faulty peer can give each other replica another, or relay 2 false ones.
+const VERSION_COUNT_MAX: usize = REPLICA_COUNT + 1;
 
 type StatusBytes = ArrayVec<u8, STATUS_SIZE_MAX>;
 
-/// Numbers the distinct versions of one peer's status in a slot, in the order of their arrival.
-pub type VersionId = u8;
-
-/// The versions of one peer's status: the one that it has sent, and those that the other two have relayed. A third distinct one
-/// agrees with neither of the others, and only a faulty origin has three, so its bytes are never needed.
-#[derive(educe::Educe, Default)]
-#[educe(Clone)]
-struct Versions {
-    /// By sender. The sender of a status that was received directly is its origin.
-    ids: [Option<VersionId>; REPLICA_COUNT],
-    statuses: [StatusBytes; 2],
+/// Names a status within one slot and ballot. Equal statuses have equal ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StatusId {
+    /// Only an observation.
+    Observed(ValueId),
+    /// An observation, and its commit in ballot 0.
+    Committed(ValueId),
+    /// Any other status of a peer, by its index in [`StatusStore::versions`].
+    Version(u8),
+    /// Any other status of this replica.
+    Own,
 }
 
-impl Versions {
-    #[inline]
-    fn intern_status(&mut self, status: Status) -> VersionId {
-        let position = self.statuses.iter().position(|stored| stored.is_empty() || stored[..] == *status.as_bytes());
-        if let Some(stored) = position.map(|id| &mut self.statuses[id]).filter(|stored| stored.is_empty()) {
-            stored.try_extend_from_slice(status.as_bytes()).expect("a status has at most STATUS_SIZE_MAX bytes");
-        }
-        position.unwrap_or(self.statuses.len()) as VersionId
+impl StatusId {
+    #[inline(always)]
+    pub fn from_observation(value_id: ValueId, has_commit: bool) -> Self {
+        if has_commit { Self::Committed(value_id) } else { Self::Observed(value_id) }
     }
+
+    /// The inverse of [`Self::from_observation`].
+    #[inline(always)]
+    pub fn find_observation(self) -> Option<(ValueId, bool)> {
+        match self {
+            Self::Observed(value_id) => Some((value_id, false)),
+            Self::Committed(value_id) => Some((value_id, true)),
+            _ => None,
+        }
+    }
+}
+
+/// What each replica reports as the status of each peer in one slot.
+#[derive(Clone, Copy, Default)]
+struct Copies {
+    /// By origin and sender. The origin reports by its `STATUS`, and every other replica, this one included, by its `RELAY`.
+    ids: [[Option<StatusId>; REPLICA_COUNT]; REPLICA_COUNT],
+    version_count: u8,
 }
 
 /// The masks are about the ballot that is due.
@@ -49,12 +66,10 @@ pub struct StatusStore {
     /// By sender, this replica included.
     pub has_status: ReplicaSlots,
     pub has_relay: ReplicaSlots,
-    /// By sender and origin: the status is a reference, and one with a commit. They are written with every status or relay, and
-    /// never cleared. This replica's own pair is about its last status, of whatever ballot.
-    references: [ReplicaSlots; REPLICA_COUNT],
-    committed: [ReplicaSlots; REPLICA_COUNT],
-    /// By origin: its status was in this replica's relay. One that arrives later is no part of the agreed vector.
-    pub relayed: ReplicaSlots,
+    /// By sender, this replica included: it has sent `STABLE`. This replica's last choice is then the merge of its statuses.
+    pub is_stable: ReplicaSlots,
+    /// By recipient: it has been sent this replica's relay, or needs none.
+    pub sent_relay: ReplicaSlots,
     /// Rule V has been tried on the vector.
     pub has_vector: SlotSet,
     pub has_choice: SlotSet,
@@ -62,13 +77,12 @@ pub struct StatusStore {
     pub unprepared: SlotSet,
     /// A status or a relay has arrived since rule V was last tried.
     pub has_new_status: SlotSet,
-    /// Some mask other than `long` is not empty.
-    is_in_use: bool,
-    /// By origin: its versions are of the ballot that is due.
-    has_versions: ReplicaSlots,
-    /// By the origin's distance from this replica, less 1.
-    versions: [Column<Versions>; REPLICA_COUNT - 1],
-    /// This replica's last status, of whatever ballot, unless it is a reference.
+    /// Their `copies` are of the ballot that is due. Every mask above but `long` is a part of this one.
+    in_use: SlotSet,
+    copies: Column<Copies>,
+    versions: [Column<StatusBytes>; VERSION_COUNT_MAX],
+    /// This replica's last status, of whatever ballot, and its bytes if it is [`StatusId::Own`].
+    own_ids: Column<Option<StatusId>>,
     own_statuses: Column<StatusBytes>,
     scratch: Vec<u8>,
 }
@@ -86,16 +100,16 @@ impl StatusStore {
             long: SlotSet::EMPTY,
             has_status: Default::default(),
             has_relay: Default::default(),
-            references: Default::default(),
-            committed: Default::default(),
-            relayed: Default::default(),
+            is_stable: Default::default(),
+            sent_relay: Default::default(),
             has_vector: SlotSet::EMPTY,
             has_choice: SlotSet::EMPTY,
             unprepared: SlotSet::EMPTY,
             has_new_status: SlotSet::EMPTY,
-            is_in_use: false,
-            has_versions: Default::default(),
+            in_use: SlotSet::EMPTY,
+            copies: Column::new(loop_count),
             versions: std::array::from_fn(|_| Column::new(loop_count)),
+            own_ids: Column::new(loop_count),
             own_statuses: Column::new(loop_count),
             scratch: allocate_vector(STATUS_SIZE_MAX),
         }
@@ -107,7 +121,6 @@ impl StatusStore {
             find_long_ballot(period) == find_long_ballot(std::mem::replace(&mut self.period, period));
         let continued = self.long.keep_if(is_same_long_ballot);
         self.remove_slots(SlotSet::ALL - continued);
-        self.is_in_use &= !continued.is_empty();
         if !is_same_long_ballot {
             slots.into_iter().for_each(|slot| self.open_slot(slot, get_previous_period(slot)));
         }
@@ -120,24 +133,32 @@ impl StatusStore {
 
     pub fn remove_slots(&mut self, slots: SlotSet) {
         self.long -= slots;
-        if self.is_in_use {
-            let by_replica = self
-                .has_status
-                .iter_mut()
-                .chain(&mut self.has_relay)
-                .chain(&mut self.relayed)
-                .chain(&mut self.has_versions);
+        if !self.in_use.is_empty() {
+            let by_replica = [&mut self.has_status, &mut self.has_relay, &mut self.is_stable, &mut self.sent_relay];
             let others = [&mut self.has_vector, &mut self.has_choice, &mut self.unprepared, &mut self.has_new_status];
-            by_replica.chain(others).for_each(|mask| *mask -= slots);
+            by_replica.into_iter().flatten().chain(others).for_each(|mask| *mask -= slots);
+            self.in_use -= slots;
         }
     }
 
     pub fn remove_peer_statuses(&mut self, slots: SlotSet) {
         for peer in (0..REPLICA_COUNT).filter(|&peer| peer != self.replica_index) {
-            for masks in [&mut self.has_status, &mut self.has_relay, &mut self.relayed, &mut self.has_versions] {
-                masks[peer] -= slots;
-            }
+            self.has_status[peer] -= slots;
+            self.has_relay[peer] -= slots;
+            self.is_stable[peer] -= slots;
         }
+        self.clear_copies(slots);
+    }
+
+    fn clear_copies(&mut self, slots: SlotSet) {
+        slots.into_iter().for_each(|slot| self.copies[slot] = Copies::default());
+    }
+
+    /// Call before a status or a relay is stored in `slots`.
+    #[inline]
+    pub fn use_slots(&mut self, slots: SlotSet) {
+        self.clear_copies(slots - self.in_use);
+        self.in_use |= slots;
     }
 
     /// The ballot that is due in the slots of [`Self::long`].
@@ -150,136 +171,98 @@ impl StatusStore {
         if self.long.contains(slot) { self.get_long_ballot() } else { self.period }
     }
 
-    #[inline(always)]
-    fn get_column_index(&self, origin: usize) -> usize {
-        (origin + REPLICA_COUNT - 1 - self.replica_index) % REPLICA_COUNT
+    /// The slots in which `ballot` is due.
+    #[inline]
+    pub fn select_due_slots(&self, ballot: Ballot) -> SlotSet {
+        (SlotSet::ALL - self.long).keep_if(ballot == self.period) | self.long.keep_if(ballot == self.get_long_ballot())
     }
 
     #[inline]
-    fn store_version(&mut self, sender: usize, origin: usize, slot: usize, status: Status) {
-        let versions = &mut self.versions[self.get_column_index(origin)][slot];
-        if !self.has_versions[origin].contains(slot) {
-            self.has_versions[origin].add_member(slot);
-            versions.statuses.iter_mut().for_each(ArrayVec::clear);
+    pub fn store_stable_views(&mut self, sender: usize, slots: SlotSet, ballot: Ballot) {
+        let due = slots & self.select_due_slots(ballot);
+        self.use_slots(due);
+        self.is_stable[sender] |= due;
+    }
+
+    /// Returns the id of a peer's status that is more than an observation, or `None` if two faulty peers have left no room.
+    pub fn intern_version(&mut self, slot: usize, status: Status) -> Option<StatusId> {
+        let version_count = &mut self.copies[slot].version_count;
+        let is_equal = |&index: &u8| self.versions[usize::from(index)][slot][..] == *status.as_bytes();
+        if let Some(index) = (0..*version_count).find(is_equal) {
+            return Some(StatusId::Version(index));
         }
-        versions.ids[sender] = Some(versions.intern_status(status));
+        let stored = &mut self.versions.get_mut(usize::from(*version_count))?[slot];
+        stored.clear();
+        stored.try_extend_from_slice(status.as_bytes()).expect("a status has at most STATUS_SIZE_MAX bytes");
+        *version_count += 1;
+        Some(StatusId::Version(*version_count - 1))
     }
 
     /// Stores what `sender` reports as the status of `origin`.
-    #[inline]
-    fn store_copy(&mut self, sender: usize, origin: usize, slot: usize, status: Option<Status>) {
-        let reference = status.and_then(Status::find_reference);
-        self.references[sender][origin].set_member(slot, reference.is_some());
-        match (status, reference) {
-            (_, Some(has_commit)) => self.committed[sender][origin].set_member(slot, has_commit),
-            (Some(status), None) => self.store_version(sender, origin, slot, status),
-            (None, None) => self.versions[self.get_column_index(origin)][slot].ids[sender] = None,
-        }
-        self.has_new_status.add_member(slot);
-        self.is_in_use = true;
+    #[inline(always)]
+    pub fn store_copy(&mut self, sender: usize, origin: usize, slot: usize, id: Option<StatusId>) {
+        self.copies[slot].ids[origin % REPLICA_COUNT][sender % REPLICA_COUNT] = id;
     }
 
-    /// Keeps the first status of `sender` in the ballot that is due.
-    #[inline]
-    pub fn store_status(&mut self, sender: usize, slot: usize, ballot: Ballot, status: Status) {
-        if ballot == self.get_due_ballot(slot) && !self.has_status[sender].contains(slot) {
-            self.store_copy(sender, sender, slot, Some(status));
-            self.has_status[sender].add_member(slot);
-        }
+    /// Returns what `sender` reports as the status of the peer `origin`. This replica must have sent its own in `slot`.
+    #[inline(always)]
+    pub fn find_copy(&self, sender: usize, origin: usize, slot: usize) -> Option<StatusId> {
+        self.copies[slot].ids[origin % REPLICA_COUNT][sender % REPLICA_COUNT]
     }
 
-    /// Keeps the first relay of `sender` in the ballot that is due.
-    #[inline]
-    pub fn store_relay(&mut self, sender: usize, slot: usize, ballot: Ballot, statuses: [Option<Status>; 2]) {
-        if ballot == self.get_due_ballot(slot) && !self.has_relay[sender].contains(slot) {
-            for (origin, status) in get_relayed_origins(sender, self.replica_index).into_iter().zip(statuses) {
-                self.store_copy(sender, origin, slot, status);
+    /// Makes the statuses that have arrived in `slots` this replica's relay. One that arrives later is no part of the agreed vector.
+    pub fn store_own_relays(&mut self, slots: SlotSet) {
+        self.has_relay[self.replica_index] |= slots;
+        for slot in slots {
+            for (origin, ids) in self.copies[slot].ids.iter_mut().enumerate() {
+                ids[self.replica_index % REPLICA_COUNT] = ids[origin];
             }
-            self.has_relay[sender].add_member(slot);
         }
     }
 
-    /// Replaces the reference that `sender` has sent as the status of `origin` by its bytes. `observation` is this replica's.
-    #[inline]
-    pub fn expand_reference(&mut self, sender: usize, origin: usize, slot: usize, observation: &Value) {
-        let reference = Status::create_reference(self.committed[sender][origin].contains(slot));
-        self.store_version(sender, origin, slot, reference.expand_reference(|| observation, &mut [0; _]));
-        self.references[sender][origin].set_member(slot, false);
+    /// The values that the peers' statuses in `slot` name.
+    pub fn get_value_ids(&self, slot: usize) -> impl Iterator<Item = ValueId> {
+        let ids = self.copies[slot].ids.as_flattened().iter().flatten().filter(move |_| self.in_use.contains(slot));
+        ids.filter_map(|id| Some(id.find_observation()?.0))
     }
 
-    /// Stores references as this replica's statuses for the ballot that is due. Those in `committed` have a commit.
-    pub fn store_own_references(&mut self, slots: SlotSet, committed: SlotSet) {
-        let own = self.replica_index;
-        self.references[own][own] |= slots;
-        self.committed[own][own] = (self.committed[own][own] - slots) | (committed & slots);
-        self.has_status[own] |= slots;
-        self.is_in_use = true;
+    /// Turns the statuses that name `value_id` into those that name [`OBSERVED_ID`].
+    pub fn rename_value(&mut self, slot: usize, value_id: ValueId) {
+        for id in self.copies[slot].ids.as_flattened_mut().iter_mut().flatten() {
+            if let Some((_, has_commit)) = id.find_observation().filter(|&(named_id, _)| named_id == value_id) {
+                *id = StatusId::from_observation(OBSERVED_ID, has_commit);
+            }
+        }
     }
 
-    /// Stores this replica's status for the ballot that is due.
+    /// Stores a status of this replica that has only its observation and, with `has_commit`, its commit in ballot 0.
     #[inline]
-    pub fn store_own_status(&mut self, slot: usize, history: &History) {
+    pub fn store_own_observation(&mut self, slot: usize, has_commit: bool) {
+        self.own_ids[slot] = Some(StatusId::from_observation(OBSERVED_ID, has_commit));
+    }
+
+    /// Stores any other status of this replica.
+    pub fn store_own_history(&mut self, slot: usize, history: &History) {
         self.scratch.clear();
         history.encode(&mut self.scratch);
         self.own_statuses[slot].clear();
         self.own_statuses[slot]
             .try_extend_from_slice(&self.scratch)
             .expect("a status has at most STATUS_SIZE_MAX bytes");
-        self.references[self.replica_index][self.replica_index].set_member(slot, false);
-        self.has_status[self.replica_index].add_member(slot);
-        self.is_in_use = true;
+        self.own_ids[slot] = Some(StatusId::Own);
     }
 
     #[inline(always)]
-    fn find_reference(&self, origin: usize, slot: usize) -> Option<Status<'static>> {
-        let create_reference = || Status::create_reference(self.committed[origin][origin].contains(slot));
-        self.references[origin][origin].contains(slot).then(create_reference)
+    pub fn get_own_id(&self, slot: usize) -> StatusId {
+        self.own_ids[slot].expect("the replica has sent a status in this slot")
     }
 
-    /// The replica must have sent a status in `slot`.
+    /// Returns the bytes of a status that is more than an observation.
     #[inline]
-    pub fn get_own_status(&self, slot: usize) -> Status<'_> {
-        self.find_reference(self.replica_index, slot).unwrap_or_else(|| Status::from_bytes(&self.own_statuses[slot]))
-    }
-
-    /// Returns the status of the peer `origin` in this replica's relay.
-    #[inline(always)]
-    pub fn find_relayed_status(&self, origin: usize, slot: usize) -> Option<Status<'_>> {
-        let find_bytes = || self.find_status(origin, slot, self.find_version(origin, origin, slot)?);
-        self.relayed[origin].contains(slot).then(|| self.find_reference(origin, slot).or_else(find_bytes)).flatten()
-    }
-
-    /// Returns the slots in which `sender` reports on the status of `origin`, and the sender under which that is stored. This
-    /// replica reports what it has relayed.
-    #[inline(always)]
-    fn find_copies(&self, sender: usize, origin: usize) -> (&SlotSet, usize) {
-        match sender {
-            _ if sender == origin => (&self.has_status[origin], origin),
-            _ if sender == self.replica_index => (&self.relayed[origin], origin),
-            _ => (&self.has_relay[sender], sender),
-        }
-    }
-
-    /// Returns the slots in which `sender` reports the status of `origin` as a reference to this replica's observation: without
-    /// a commit, and with one.
-    #[inline]
-    pub fn select_references(&self, sender: usize, origin: usize) -> [SlotSet; 2] {
-        let (present, sender) = self.find_copies(sender, origin);
-        let references = *present & self.references[sender][origin];
-        [references - self.committed[sender][origin], references & self.committed[sender][origin]]
-    }
-
-    /// Returns the version of the status of the peer `origin` that `sender` reports, which must be no reference.
-    #[inline(always)]
-    pub fn find_version(&self, sender: usize, origin: usize, slot: usize) -> Option<VersionId> {
-        let (present, sender) = self.find_copies(sender, origin);
-        present.contains(slot).then(|| self.versions[self.get_column_index(origin)][slot].ids[sender]).flatten()
-    }
-
-    /// Returns `None` for a third version.
-    #[inline(always)]
-    pub fn find_status(&self, origin: usize, slot: usize, id: VersionId) -> Option<Status<'_>> {
-        let bytes = self.versions[self.get_column_index(origin)][slot].statuses.get(usize::from(id))?;
-        Some(Status::from_bytes(bytes))
+    pub fn get_bytes(&self, slot: usize, id: StatusId) -> Status<'_> {
+        Status::from_bytes(match id {
+            StatusId::Version(index) => &self.versions[usize::from(index)][slot],
+            _ => &self.own_statuses[slot],
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! One type of vote of all replicas in all slots. Quorums are a few operations on the masks of pairwise equality.
+//! One type of vote of all replicas in all slots.
 //!
 //! Loops in lockstep vote for what this replica has observed. Such a vote is one bit, so any set of those slots is counted at once.
 //! Only the other votes have a row.
@@ -13,8 +13,6 @@ pub const DECIDED_BALLOT: Ballot = Ballot::MAX;
 /// The id of this replica's observation, in every slot.
 pub const OBSERVED_ID: ValueId = 0;
 pub const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)];
-/// The indexes in [`PAIRS`] of the pairs within each set of 3 replicas.
-const TRIPLES: [[usize; 3]; 4] = [[0, 1, 3], [0, 2, 4], [1, 2, 5], [3, 4, 5]];
 
 /// An index into the distinct values of one slot.
 pub type ValueId = u8;
@@ -44,11 +42,11 @@ pub struct Tally {
     pub matching: ReplicaSlots,
     /// The votes that are a `DECIDED`.
     pub announced: ReplicaSlots,
-    /// The votes that were stored since the last [`Self::compare_votes`], and their senders.
-    uncompared: ReplicaSlots,
-    uncompared_senders: ReplicaSet,
-    /// By pair: both votes are present and match.
-    equal: [SlotSet; PAIRS.len()],
+    /// A vote was stored since `quorums` was updated.
+    uncounted: SlotSet,
+    quorums: SlotSet,
+    /// A `DECIDED` was stored since the last [`Self::compare_announcements`].
+    uncompared: SlotSet,
     votes: Column<[Vote; REPLICA_COUNT]>,
 }
 
@@ -74,6 +72,12 @@ pub fn select_majority([first, second, third]: [SlotSet; 3]) -> SlotSet {
     first & (second | third) | second & third
 }
 
+/// Returns the slots that are in at least 3 of `sets`.
+#[inline(always)]
+fn select_quorums(&[first, second, third, fourth]: &ReplicaSlots) -> SlotSet {
+    first & second & (third | fourth) | third & fourth & (first | second)
+}
+
 /// Partitions the slots that `get_slots` returns for each of `recipients` by who gets them, so that each row is encoded once.
 #[inline(always)]
 pub fn group_recipients(
@@ -97,8 +101,8 @@ pub fn group_recipients(
 
 impl Tally {
     pub fn new(loop_count: usize) -> Self {
-        let (present, matching, announced, uncompared, uncompared_senders, equal) = Default::default();
-        Self { present, matching, announced, uncompared, uncompared_senders, equal, votes: Column::new(loop_count) }
+        let (present, matching, announced, uncounted, quorums, uncompared) = Default::default();
+        Self { present, matching, announced, uncounted, quorums, uncompared, votes: Column::new(loop_count) }
     }
 
     #[inline(always)]
@@ -120,7 +124,6 @@ impl Tally {
         ballot == DECIDED_BALLOT || self.find_vote(sender, slot).is_none_or(|vote| vote.ballot < ballot)
     }
 
-    /// [`Self::compare_votes`] must follow before the next query of equal votes.
     #[inline(always)]
     pub fn store_vote(&mut self, sender: usize, slot: usize, vote: Vote) {
         let is_matching = vote.value_id == OBSERVED_ID && matches!(vote.ballot, 0 | DECIDED_BALLOT);
@@ -128,20 +131,25 @@ impl Tally {
             self.votes[slot][sender] = vote;
         }
         self.matching[sender].set_member(slot, is_matching);
-        self.announced[sender].set_member(slot, vote.ballot == DECIDED_BALLOT);
+        // Only a `DECIDED` replaces a `DECIDED`.
+        if vote.ballot == DECIDED_BALLOT {
+            self.announced[sender].add_member(slot);
+            self.uncompared.add_member(slot);
+        }
         self.present[sender].add_member(slot);
-        self.uncompared[sender].add_member(slot);
-        self.uncompared_senders = self.uncompared_senders.add_replica(sender);
+        self.uncounted.add_member(slot);
     }
 
     /// Stores a vote for [`OBSERVED_ID`] in each of `slots`. `ballot` is 0 or [`DECIDED_BALLOT`].
     #[inline]
     pub fn store_matching_votes(&mut self, sender: usize, slots: SlotSet, ballot: Ballot) {
-        self.announced[sender] = (self.announced[sender] - slots) | slots.keep_if(ballot == DECIDED_BALLOT);
-        for masks in [&mut self.present, &mut self.matching, &mut self.uncompared] {
-            masks[sender] |= slots;
+        if ballot == DECIDED_BALLOT {
+            self.announced[sender] |= slots;
+            self.uncompared |= slots;
         }
-        self.uncompared_senders = self.uncompared_senders.add_replica(sender);
+        for mask in [&mut self.present[sender], &mut self.matching[sender], &mut self.uncounted] {
+            *mask |= slots;
+        }
     }
 
     /// Turns the votes for `value_id` into votes for [`OBSERVED_ID`].
@@ -156,63 +164,63 @@ impl Tally {
     /// The slots in which 3 replicas have a matching vote.
     #[inline]
     pub fn find_matching_quorums(&self) -> SlotSet {
-        let [first, second, third, fourth] = self.matching;
-        first & second & (third | fourth) | third & fourth & (first | second)
+        select_quorums(&self.matching)
     }
 
-    /// Returns false if no vote was stored since the last call.
-    #[inline]
-    pub fn compare_votes(&mut self) -> bool {
-        let senders = std::mem::take(&mut self.uncompared_senders);
-        if !senders.is_empty() {
-            self.compare_votes_of(senders);
-        }
-        !senders.is_empty()
-    }
-
-    fn compare_votes_of(&mut self, senders: ReplicaSet) {
-        for (index, (first, second)) in PAIRS.into_iter().enumerate() {
-            if senders.contains(first) || senders.contains(second) {
-                let changed =
-                    (self.uncompared[first] | self.uncompared[second]) & self.present[first] & self.present[second];
-                let matching = changed & self.matching[first] & self.matching[second];
-                let is_equal = |slot: usize| self.get_vote(first, slot).matches(self.get_vote(second, slot));
-                self.equal[index] =
-                    (self.equal[index] - changed) | matching | (changed - matching).select_members(is_equal);
-            }
-        }
-        senders.iter().for_each(|sender| self.uncompared[sender] = SlotSet::EMPTY);
-    }
-
+    /// `senders` must include all peers.
     pub fn remove_votes(&mut self, senders: ReplicaSet, slots: SlotSet) {
         for masks in [&mut self.present, &mut self.matching, &mut self.announced] {
             senders.iter().for_each(|sender| masks[sender] -= slots);
         }
-        for (equal, (first, second)) in self.equal.iter_mut().zip(PAIRS) {
-            if senders.contains(first) || senders.contains(second) {
-                *equal -= slots;
-            }
+        self.quorums -= slots;
+    }
+
+    /// Returns those of the slots with a new `DECIDED` in which 2 replicas have sent equal ones, and those in which 2 have sent
+    /// different ones.
+    #[inline]
+    pub fn compare_announcements(&mut self) -> (SlotSet, SlotSet) {
+        let (mut equal, mut differing) = (SlotSet::EMPTY, SlotSet::EMPTY);
+        if self.uncompared.is_empty() {
+            return (equal, differing);
         }
+        let slots = std::mem::take(&mut self.uncompared)
+            & unite_slots(PAIRS, |(first, second)| self.announced[first] & self.announced[second]);
+        let has_rows = slots & unite_slots(0..REPLICA_COUNT, |sender| self.announced[sender] - self.matching[sender]);
+        for slot in has_rows {
+            let (mut value_ids, mut is_repeated) = (0_u32, false);
+            for sender in (0..REPLICA_COUNT).filter(|&sender| self.announced[sender].contains(slot)) {
+                let bit = 1 << self.get_vote(sender, slot).value_id;
+                (is_repeated, value_ids) = (is_repeated || value_ids & bit != 0, value_ids | bit);
+            }
+            equal.set_member(slot, is_repeated);
+            differing.set_member(slot, !value_ids.is_power_of_two());
+        }
+        (equal | (slots - has_rows), differing)
+    }
+
+    /// Returns those of `slots` that have 3 equal votes. Only slots with a new vote that has a row are counted one by one.
+    #[inline]
+    pub fn find_quorums(&mut self, slots: SlotSet) -> SlotSet {
+        let uncounted = slots & self.uncounted;
+        if !uncounted.is_empty() {
+            let matching = uncounted & self.find_matching_quorums();
+            let has_rows = unite_slots(0..REPLICA_COUNT, |sender| self.present[sender] - self.matching[sender]);
+            let others = ((uncounted & has_rows & select_quorums(&self.present)) - matching)
+                .select_members(|slot| self.has_quorum(slot));
+            self.quorums = (self.quorums - uncounted) | matching | others;
+            self.uncounted -= uncounted;
+        }
+        slots & self.quorums
     }
 
     #[inline(always)]
-    fn get_differing_pair(&self, pair_index: usize) -> SlotSet {
-        let (first, second) = PAIRS[pair_index];
-        (self.present[first] & self.present[second]) - self.equal[pair_index]
-    }
-
-    /// The slots in which 2 replicas have sent equal `DECIDED`s, and those in which 2 have sent different ones.
-    pub fn compare_announcements(&self) -> (SlotSet, SlotSet) {
-        let get_voters = |pair_index: usize| self.announced[PAIRS[pair_index].0] & self.announced[PAIRS[pair_index].1];
-        (
-            unite_slots(0..PAIRS.len(), |index| self.equal[index] & get_voters(index)),
-            unite_slots(0..PAIRS.len(), |index| self.get_differing_pair(index) & get_voters(index)),
-        )
-    }
-
-    /// The slots with 3 equal votes.
-    pub fn find_quorums(&self) -> SlotSet {
-        unite_slots(TRIPLES, |[first, second, third]| self.equal[first] & self.equal[second] & self.equal[third])
+    fn has_quorum(&self, slot: usize) -> bool {
+        let votes =
+            [self.find_vote(0, slot), self.find_vote(1, slot), self.find_vote(2, slot), self.find_vote(3, slot)];
+        let is_equal = |first: usize, second: usize| votes[first].zip(votes[second]).is_some_and(|(a, b)| a.matches(b));
+        let is_quorum =
+            |first, second, third| is_equal(first, second) && is_equal(first, third) && is_equal(second, third);
+        is_quorum(0, 1, 2) || is_quorum(0, 1, 3) || is_quorum(0, 2, 3) || is_quorum(1, 2, 3)
     }
 
     /// Returns a vote of at least `ballot_min` that `count_min` replicas have cast in `slot`.

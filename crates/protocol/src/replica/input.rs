@@ -51,7 +51,9 @@ impl Replica {
     /// Stores the messages of `group`. Returns the part of its mask that is too early.
     fn store_votes(&mut self, sender: usize, group: &MessageGroup, result: &mut Result<(), Rejection>) -> u64 {
         let GroupHeader { message_type, slot: id, ballot } = group.header;
-        if matches!(message_type, MessageType::Status | MessageType::Relay) && ballot > self.period {
+        if matches!(message_type, MessageType::Status | MessageType::Relay | MessageType::Stable)
+            && ballot > self.period
+        {
             return group.mask;
         }
         let first_index = (group.first_loop_id - self.first_loop_id) as usize;

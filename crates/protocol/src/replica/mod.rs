@@ -310,6 +310,7 @@ impl Replica {
                     | self.loops.keep_if(self.fetch_window.is_queue_visible()),
                 catching_up_loops: self.backlog.catching_up_loops,
                 reset_loops: self.reset_loops,
+                speculating_loops: self.speculating_loops,
             };
             let observed = self.agreement.get_observed_slots();
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));

@@ -23,6 +23,7 @@ mod readings;
 mod references;
 mod rejoin;
 mod shard;
+mod stable_views;
 mod stale_messages;
 mod state_transfer;
 mod statuses;

@@ -56,7 +56,7 @@ fn only_a_peer_that_has_observed_the_same_gets_references() {
     node.observe_slot(1);
     node.receive_message(&[1], 1, Body::Prepare(0, value));
     node.receive_message(&[2], 1, Body::Prepare(0, create_value(BALLOT, b"else")));
-    node.set_time(BALLOT, 3);
+    node.set_time(BALLOT, 4);
     node.receive_message(&[1, 2, 3], 1, Body::Status(BALLOT, PLAIN));
     node.receive_message(&[1, 2, 3], 1, Body::Relay(BALLOT, [Some(PLAIN); 2]));
     node.receive_message(&[1, 2], 1, Body::PrepareShared(BALLOT));

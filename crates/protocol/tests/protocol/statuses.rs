@@ -142,7 +142,8 @@ fn statuses_of_the_largest_size_from_a_liar_delay_no_loop() {
         node.apply_rules();
         // Two groups of late loops take turns.
         assert_eq!(node.get_prepares(), [value; 50], "ballot={ballot}");
-        assert!(node.has_sent(1, |body| body == Body::Relay(ballot, [Some(status), Some(lie)])));
+        let copy = Status::create_reference(false);
+        assert!(node.has_sent(1, |body| body == Body::Relay(ballot, [Some(copy), Some(lie)])));
     }
 }
 

@@ -1,7 +1,7 @@
 //! One correct replica's production [`Agreement`], and the votes that it has cast.
 
 use crate::proposal::{FRAME_SIZE, Proposal, get_readings};
-use quorumloop_protocol::{Agreement, CandidateValue, Context, FrameLayout, LoopSet, Timing};
+use quorumloop_protocol::{Agreement, CandidateValue, Context, FrameLayout, LoopSet, SlotSet, Timing};
 use quorumloop_wire::{Ballot, Body, Message, MessageGroup, Period, ReplicaSet, SlotId, Time};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -83,12 +83,15 @@ impl Participant {
         if TIMING.get_period(now) > TIMING.get_period(self.now) {
             successor.lock_agreement().enter_period(TIMING.get_period(now));
         }
-        envelopes.into_iter().for_each(|envelope| successor.store_message(envelope.sender, &envelope.decode_body()));
+        envelopes.into_iter().for_each(|envelope| successor.store_message(envelope));
         successor
     }
 
-    fn store_message(&mut self, sender: usize, body: &Body) {
-        self.lock_agreement().store_message(sender, SLOT, body).expect("the message fits the layout");
+    fn store_message(&mut self, envelope: &Envelope) {
+        for group in MessageGroup::decode_all(&envelope.bytes) {
+            let result = self.lock_agreement().store_group(envelope.sender, SlotSet::from_iter([SLOT]), &group);
+            result.expect("the message fits the layout");
+        }
     }
 
     /// Applies every rule but D, and returns what the replica sent. The Byzantine replica supplies any readings that a
@@ -98,7 +101,8 @@ impl Participant {
         self.apply_enabled_rules(&mut sent);
         let missing_value = self.lock_agreement().find_missing_value(SLOT, None);
         if let Some(value) = missing_value {
-            self.store_message(BYZANTINE, &Body::Readings(Proposal::from_value(&value).to_input()));
+            let readings = Body::Readings(Proposal::from_value(&value).to_input());
+            self.store_message(&Envelope::new(BYZANTINE, ReplicaSet::from_replica(self.index), readings));
             self.apply_enabled_rules(&mut sent);
         }
         sent
@@ -114,6 +118,7 @@ impl Participant {
             lagging_loops: LoopSet::EMPTY,
             catching_up_loops: LoopSet::EMPTY,
             reset_loops: LoopSet::EMPTY,
+            speculating_loops: LoopSet::ALL,
         };
         loop {
             let voted = agreement.apply_rules(&context, &mut |recipients, message: &Message| {

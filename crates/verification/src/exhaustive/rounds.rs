@@ -151,8 +151,18 @@ impl Rounds {
             let lies = [Vec::new(), false_status];
             let relayers = state.each_ref().map(|participant| {
                 let [first, second] = list_deliveries(participant.index, statuses);
-                let outcomes = combine_choices([&first, &second, &lies])
-                    .map(|batch| advance_participant(participant, TIMING.get_hop_time(ballot, 4), &batch));
+                let outcomes = combine_choices([&first, &second, &lies]).map(|batch| {
+                    // Only a replica that has all statuses before the timeout can be stable.
+                    let hop_count = if batch.iter().any(|delivery| delivery.is_empty()) { 4 } else { 3 };
+                    let (relayer, mut sent) =
+                        advance_participant(participant, TIMING.get_hop_time(ballot, hop_count), &batch);
+                    if !sent.iter().any(|envelope| matches!(envelope.decode_body(), Body::Stable(_))) {
+                        return (relayer, sent);
+                    }
+                    let (relayer, relays) = advance_participant(&relayer, TIMING.get_hop_time(ballot, 4), &[]);
+                    sent.extend(relays);
+                    (relayer, sent)
+                });
                 // Not relaying has the same effect as a relay that is lost, followed by no prepare.
                 Vec::from_iter(outcomes.filter(|(_, relays)| !relays.is_empty()))
             });
@@ -208,7 +218,10 @@ impl VectorRound {
             });
             let pairs =
                 first.into_iter().flat_map(|a| second.map(|b| vec![forge_message(Body::Relay(ballot, [a, b]))]));
-            std::iter::once(Vec::new()).chain(pairs).collect()
+            // Together with the loss of both true relays, this covers every way to choose on `STABLE`s alone.
+            let stable = (0..=BYZANTINE).filter(|&sender| sender != recipient);
+            let stable = stable.map(|sender| Envelope::new(sender, ReplicaSet::ALL, Body::Stable(ballot))).collect();
+            [Vec::new(), stable].into_iter().chain(pairs).collect()
         });
         let (now, outcomes) = (TIMING.get_hop_time(ballot, 5), state.each_ref().map(|replica| vec![replica.clone()]));
         Self { now, false_relays, outcomes, cache: HashMap::new(), combinations: [[1; 3]].into() }

@@ -205,6 +205,7 @@ impl ReplicaFuzzer {
             Body::Contested,
             Body::Status(ballot, status),
             Body::Relay(ballot, copies),
+            Body::Stable(ballot),
             Body::Fetch(Request { missing_value, ..Request::default() }),
             Body::Readings(input),
             Body::Checkpoint(CheckpointPart {

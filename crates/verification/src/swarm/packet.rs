@@ -25,6 +25,7 @@ pub enum Class {
     Decided,
     Contested,
     Status,
+    /// Also `STABLE`.
     Relay,
     /// Also `REPORT`.
     Fetch,
@@ -48,7 +49,7 @@ impl Class {
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => Self::Decided,
             Body::Contested => Self::Contested,
             Body::Status(..) => Self::Status,
-            Body::Relay(..) => Self::Relay,
+            Body::Relay(..) | Body::Stable(_) => Self::Relay,
             Body::Fetch(_) | Body::Report(_) => Self::Fetch,
             Body::Readings(_) => Self::Readings,
             Body::Checkpoint(_) => Self::Certificate,

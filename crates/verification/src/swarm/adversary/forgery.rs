@@ -36,6 +36,8 @@ impl Forger<'_> {
         let observation = self.knowledge.find_votes(self.slot, sender).and_then(|votes| votes.observation);
         let keeps_form = self.random.draw_chance(self.strategy.observed_form_percent);
         let body = match (body, observation) {
+            (Body::Relay(ballot, _), _) if keeps_form => Body::Stable(ballot),
+            (Body::Stable(ballot), _) if self.random.draw_chance(25) => return vec![self.forge_relay(ballot, 0)],
             (Body::Relay(ballot, _), _) => return vec![self.forge_relay(ballot, 0)],
             (Body::Prepare(0, _), Some(proposal)) if self.random.draw_chance(self.strategy.readings_percent) => {
                 return vec![self.create_packet(body), self.create_packet(Body::Readings(proposal.to_input()))];
@@ -87,6 +89,7 @@ impl Forger<'_> {
                 let (ballot, status) = (self.draw_due_ballot(), self.draw_status());
                 return vec![self.create_packet(Body::Status(ballot, Status::from_bytes(&status)))];
             }
+            Class::Relay if self.random.draw_chance(30) => Body::Stable(self.draw_due_ballot()),
             Class::Relay => {
                 let ballot = self.draw_due_ballot();
                 return vec![self.forge_relay(ballot, 35)];
