@@ -2,12 +2,19 @@
 
 use crate::{LoopSet, StepFailure};
 use quorumloop_wire::{
-    Checkpoint, CheckpointId, Input, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, Time, Value,
+    Checkpoint, CheckpointId, Input, LoopId, Message, MessageGroup, Period, REPLICA_COUNT, ReplicaSet, Time, Value,
 };
 
-pub trait Effects {
+pub trait MessageSink {
     /// `recipients` never includes the sender. Consecutive messages usually fit in one group.
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message);
+    /// As [`Self::send_message`] for each message of `group`, which fits in one datagram.
+    fn send_group(&mut self, recipients: ReplicaSet, group: &MessageGroup) {
+        group.get_messages().for_each(|message| self.send_message(recipients, &message));
+    }
+}
+
+pub trait Effects: MessageSink {
     fn report_execution(&mut self, execution: &Execution);
     fn report_event(&mut self, loop_id: LoopId, event: Event);
     /// False keeps the replica from proposing the certified or initial state `base` for a new epoch, because the caller

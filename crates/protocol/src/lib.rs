@@ -37,7 +37,7 @@ pub use agreement::{Agreement, CandidateValue, CarryContext, Context};
 pub use bit_set::{BitSet, LoopSet, SlotSet};
 pub use certificate::OpenedCertificate;
 pub use constants::*;
-pub use effects::{Effects, Event, Evidence, Execution, Milestones, RestartCause};
+pub use effects::{Effects, Event, Evidence, Execution, MessageSink, Milestones, RestartCause};
 pub use frame_layout::FrameLayout;
 pub use memory::{allocate_bytes, allocate_vector};
 pub use rejection::Rejection;

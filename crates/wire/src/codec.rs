@@ -50,11 +50,6 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn read_array<const SIZE: usize>(&mut self) -> Result<[u8; SIZE], DecodeError> {
-        self.borrow_array().copied()
-    }
-
-    #[inline(always)]
-    pub(crate) fn borrow_array<const SIZE: usize>(&mut self) -> Result<&'a [u8; SIZE], DecodeError> {
         Ok(self.read_bytes(SIZE)?.try_into().expect("read_bytes returns SIZE bytes"))
     }
 

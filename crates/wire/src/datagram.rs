@@ -156,7 +156,7 @@ impl DatagramBuffer {
 
     /// As [`Self::push_message`], but returns the message's bytes to overwrite, or `None` if the buffer is full.
     #[inline]
-    pub(crate) fn reserve_message(&mut self, kind: Kind, message_size: usize) -> Option<&mut [u8]> {
+    pub fn reserve_message(&mut self, kind: Kind, message_size: usize) -> Option<&mut [u8]> {
         let fits = |&(last_kind, size): &(Kind, usize)| last_kind == kind && size + message_size <= PAYLOAD_SIZE_MAX;
         if !self.datagrams.last().is_some_and(fits) {
             if self.datagrams.len() * DATAGRAM_SIZE_MAX == self.bytes.len() {

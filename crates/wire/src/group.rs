@@ -37,6 +37,18 @@ impl<'a> MessageGroup<'a> {
         Ok(Self { header, first_loop_id, mask, rows: reader.read_sized_bytes()? })
     }
 
+    /// Writes the [`GROUP_HEADER_SIZE`] bytes before the rows.
+    #[inline]
+    pub fn encode_header(&self) -> [u8; GROUP_HEADER_SIZE] {
+        let (mut bytes, GroupHeader { message_type, slot, ballot }) = ([0; _], self.header);
+        bytes[0] = message_type as u8;
+        bytes[1..5].copy_from_slice(&self.first_loop_id.to_le_bytes());
+        bytes[5..13].copy_from_slice(&self.mask.to_le_bytes());
+        bytes[13..37].copy_from_slice([slot.epoch, slot.previous_period, ballot].map(i64::to_le_bytes).as_flattened());
+        bytes[37..].copy_from_slice(&(self.rows.len() as u16).to_le_bytes());
+        bytes
+    }
+
     /// Returns the groups of a payload. It ends at the first malformed one.
     pub fn decode_all(payload: &'a [u8]) -> impl Iterator<Item = Self> + Clone {
         let mut reader = Reader::new(payload);
@@ -176,13 +188,11 @@ impl GroupWriter {
 
     /// Ends the group at the offset `size`. A row after it stays for the next group.
     fn split_group(&mut self, size: usize, consume: impl FnOnce(&[u8])) {
-        let Some(GroupHeader { message_type, slot, ballot }) = self.header.take() else { return };
+        let Some(header) = self.header.take() else { return };
         let bytes = &mut self.bytes[..size];
-        bytes[0] = message_type as u8;
-        bytes[1..5].copy_from_slice(&self.first_loop_id.to_le_bytes());
-        bytes[5..13].copy_from_slice(&self.mask.to_le_bytes());
-        bytes[13..37].copy_from_slice([slot.epoch, slot.previous_period, ballot].map(i64::to_le_bytes).as_flattened());
-        bytes[37..GROUP_HEADER_SIZE].copy_from_slice(&((size - GROUP_HEADER_SIZE) as u16).to_le_bytes());
+        let (header_bytes, rows) = bytes.split_at_mut(GROUP_HEADER_SIZE);
+        let group = MessageGroup { header, first_loop_id: self.first_loop_id, mask: self.mask, rows };
+        header_bytes.copy_from_slice(&group.encode_header());
         consume(bytes);
         self.bytes.drain(GROUP_HEADER_SIZE..size);
     }

@@ -44,11 +44,11 @@ pub struct ValueDigest {
 }
 
 impl ValueDigest {
-    /// The byte after the period differs from that of every frame's digest.
+    /// The last byte differs from that byte of every frame's digest. With 6 bytes of the period, 176 of readings take 3 blocks.
     #[inline]
-    fn encode_prefix(period: Period, sources: u8) -> [u8; 9] {
+    fn encode_prefix(period: Period, sources: u8) -> [u8; 7] {
         let mut prefix = [0x80 | sources; _];
-        prefix[..8].copy_from_slice(&period.to_le_bytes());
+        prefix[..6].copy_from_slice(&period.to_le_bytes()[..6]);
         prefix
     }
 
@@ -111,36 +111,75 @@ impl Value {
     }
 }
 
-/// A [`Value`] whose digests stay where they are, as in a datagram. Most values that arrive are only compared.
+/// An encoded [`Value`] whose digests stay in the datagram. Most values that arrive are only compared.
 #[derive(Clone, Copy, Debug)]
 pub struct ValueView<'a> {
     pub period: Period,
-    pub frames: [&'a Digest; SOURCE_COUNT_MAX],
+    /// As [`Value::get_sources`].
+    pub sources: u8,
+    /// One for each of `sources`. None is [`Digest::ABSENT`].
+    digests: &'a [Digest],
 }
 
 impl<'a> ValueView<'a> {
+    /// Copies the digests that are present to `buffer`.
     #[inline(always)]
-    pub fn from_value(value: &'a Value) -> Self {
-        Self { period: value.period, frames: value.frames.each_ref() }
+    pub fn from_value(value: &Value, buffer: &'a mut [Digest; SOURCE_COUNT_MAX]) -> Self {
+        let (mut sources, mut count) = (0, 0);
+        for (source, frame) in value.frames.iter().enumerate() {
+            if !frame.is_absent() {
+                (buffer[count], sources, count) = (*frame, sources | 1 << source, count + 1);
+            }
+        }
+        Self { period: value.period, sources, digests: &buffer[..count] }
+    }
+
+    /// Returns each digest with its source.
+    #[inline(always)]
+    fn get_frames(self) -> impl Iterator<Item = (usize, &'a Digest)> {
+        let mut sources = self.sources;
+        self.digests.iter().map(move |digest| {
+            let source = sources.trailing_zeros() as usize;
+            sources &= sources.wrapping_sub(1);
+            (source, digest)
+        })
+    }
+
+    #[inline(always)]
+    pub fn write_value(self, value: &mut Value) {
+        *value = Value::create_empty(self.period);
+        self.get_frames().for_each(|(source, digest)| value.frames[source] = *digest);
     }
 
     #[inline(always)]
     pub fn to_value(self) -> Value {
-        let [first, second, third, fourth, fifth] = self.frames;
-        Value { period: self.period, frames: [*first, *second, *third, *fourth, *fifth] }
+        let mut value = Value::default();
+        self.write_value(&mut value);
+        value
     }
 
+    /// True if this equals `value`, which must have the same `sources`.
     #[inline(always)]
-    pub fn equals(&self, value: &Value) -> bool {
-        (0..SOURCE_COUNT_MAX).all(|source| *self.frames[source] == value.frames[source]) && self.period == value.period
+    pub fn has_frames_of(self, value: &Value) -> bool {
+        self.get_frames().all(|(source, digest)| *digest == value.frames[source]) && self.period == value.period
     }
 
     #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let read_digest =
-            |reader: &mut Reader<'a>| Ok(zerocopy::transmute_ref!(reader.borrow_array::<{ Digest::SIZE }>()?));
-        let (period, frames) = decode_fields(reader, &Digest::ABSENT, read_digest)?;
-        Ok(Self { period, frames })
+        const SOURCE_COUNTS: &[u8; 1 << SOURCE_COUNT_MAX] = &{
+            let (mut counts, mut sources) = ([0; _], 0_usize);
+            while sources < 1 << SOURCE_COUNT_MAX {
+                (counts[sources], sources) = (sources.count_ones() as u8, sources + 1);
+            }
+            counts
+        };
+        let period = reader.read_number("period")?;
+        let sources = reader.read_index("source_mask", 1 << SOURCE_COUNT_MAX)?;
+        let bytes = reader.read_bytes(usize::from(SOURCE_COUNTS[sources]) * Digest::SIZE)?;
+        let digests: &[Digest] = zerocopy::transmute_ref!(bytes.as_chunks::<{ Digest::SIZE }>().0);
+        // Each value has one encoding.
+        DecodeError::check_field(!digests.iter().any(Digest::is_absent), "source_mask", sources)?;
+        Ok(Self { period, sources: sources as u8, digests })
     }
 }
 
@@ -171,8 +210,14 @@ impl<'a> Input<'a> {
 
     #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let (period, frames) = decode_fields(reader, &[][..], read_readings)?;
-        Ok(Self { period, frames })
+        let mut input = Self { period: reader.read_number("period")?, ..Self::default() };
+        let sources = reader.read_index("source_mask", 1 << SOURCE_COUNT_MAX)?;
+        for (source, frame) in input.frames.iter_mut().enumerate() {
+            if sources >> source & 1 == 1 {
+                *frame = read_readings(reader)?;
+            }
+        }
+        Ok(input)
     }
 }
 
@@ -181,24 +226,6 @@ pub(crate) fn read_readings<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], Dec
     let readings = reader.read_sized_bytes()?;
     let is_valid = (1..=FRAME_SIZE_MAX).contains(&readings.len());
     DecodeError::check_field(is_valid, "frame_size", readings.len()).map(|()| readings)
-}
-
-/// Reads the period, a bit mask of the sources that are present, and their frames.
-#[inline(always)]
-fn decode_fields<'a, T: Copy>(
-    reader: &mut Reader<'a>,
-    absent: T,
-    read_frame: impl Fn(&mut Reader<'a>) -> Result<T, DecodeError>,
-) -> Result<(Period, [T; SOURCE_COUNT_MAX]), DecodeError> {
-    let period = reader.read_number("period")?;
-    let mask = reader.read_index("source_mask", 1 << SOURCE_COUNT_MAX)?;
-    let mut frames = [absent; SOURCE_COUNT_MAX];
-    for (source, frame) in frames.iter_mut().enumerate() {
-        if mask >> source & 1 == 1 {
-            *frame = read_frame(reader)?;
-        }
-    }
-    Ok((period, frames))
 }
 
 #[cfg(test)]

@@ -3,9 +3,10 @@
 use super::outbox::Outbox;
 use crate::constants::RECORDED_CHECKPOINT_STRIDE;
 use crate::{BlockWriter, Cluster, Decision, Node, Record, SampleQueues, Shard, StartConditions, hash_state};
-use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet, MessageSink};
 use quorumloop_wire::{
-    Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats, hash_frame, truncate_digest,
+    Certificate, Checkpoint, LoopId, Message, MessageGroup, ReplicaSet, Sample, encode_floats, hash_frame,
+    truncate_digest,
 };
 
 /// At long periods the stride is shorter, so that the seconds before an incident's trigger hold a state.
@@ -87,12 +88,19 @@ fn describe_execution<'a>(execution: &Execution, setpoints: &'a mut Vec<u8>) -> 
     }
 }
 
-impl Effects for VisitEffects<'_> {
+impl MessageSink for VisitEffects<'_> {
     #[inline(always)]
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
         self.outbox.push_message(recipients, message);
     }
 
+    #[inline]
+    fn send_group(&mut self, recipients: ReplicaSet, group: &MessageGroup) {
+        self.outbox.push_group(recipients, group);
+    }
+}
+
+impl Effects for VisitEffects<'_> {
     #[inline]
     fn report_execution(&mut self, execution: &Execution) {
         let loop_index = self.shard.find_loop_index(execution.loop_id).expect("the loop belongs to the visited shard");

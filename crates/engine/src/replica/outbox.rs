@@ -4,7 +4,9 @@ use crate::lane::Lane;
 use crate::link::Sender;
 use crate::{Host, Node};
 use quorumloop_protocol::{Settings, allocate_vector};
-use quorumloop_wire::{DatagramBuffer, GroupWriter, Kind, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{
+    DatagramBuffer, GroupWriter, Kind, Message, MessageGroup, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time,
+};
 
 /// A worker's unsent messages.
 pub struct Outbox {
@@ -65,6 +67,20 @@ impl Outbox {
             self.recipients = recipients;
         }
         self.writer.push_message(message, |group| push_group(&mut self.buffers, self.sender, recipients, group));
+    }
+
+    #[inline]
+    pub fn push_group(&mut self, recipients: ReplicaSet, group: &MessageGroup) {
+        self.is_urgent |= group.get_messages().next().is_some_and(|message| message.body.get_ballot().is_some());
+        self.finish_group();
+        let header = group.encode_header();
+        for peer in recipients.iter() {
+            let buffer = &mut self.buffers[peer - usize::from(peer > self.sender)];
+            if let Some(bytes) = buffer.reserve_message(Kind::Messages, header.len() + group.rows.len()) {
+                bytes[..header.len()].copy_from_slice(&header);
+                bytes[header.len()..].copy_from_slice(group.rows);
+            }
+        }
     }
 
     pub fn send_messages<State>(

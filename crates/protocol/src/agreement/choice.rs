@@ -41,11 +41,15 @@ pub fn choose_value(vector: &[Option<Votes>; REPLICA_COUNT], previous_period: Pe
 
 /// Returns, for each of the first 3 `items`, the number of later ones that equal it. `None` equals nothing.
 #[inline(always)]
-fn count_repetitions<T: PartialEq>(items: [Option<T>; REPLICA_COUNT]) -> [usize; REPLICA_COUNT - 1] {
-    std::array::from_fn(|index| match items[index] {
-        Some(_) => items[index + 1..].iter().filter(|later| **later == items[index]).count(),
-        None => 0,
-    })
+fn count_repetitions<T: PartialEq>(
+    [first, second, third, fourth]: &[Option<T>; REPLICA_COUNT],
+) -> [usize; REPLICA_COUNT - 1] {
+    let count_pair = |left: &Option<T>, right: &Option<T>| usize::from(left.is_some() && left == right);
+    [
+        count_pair(first, second) + count_pair(first, third) + count_pair(first, fourth),
+        count_pair(second, third) + count_pair(second, fourth),
+        count_pair(third, fourth),
+    ]
 }
 
 pub struct Merge {
@@ -60,7 +64,7 @@ pub fn merge_observations(observations: [Option<&Value>; REPLICA_COUNT], previou
     // Three equal items are 3 pairs.
     let is_stable = |counts: [usize; _]| !matches!(counts.iter().sum(), 1 | 2);
     let periods = observations.map(|value| value.map(|value| value.period));
-    let counts = count_repetitions(periods);
+    let counts = count_repetitions(&periods);
     let shared_periods = periods.into_iter().zip(counts).filter(|&(_, count)| count > 0);
     let Some(period) = shared_periods.filter_map(|(period, _)| period).max() else {
         return Merge { value: Value::create_empty(previous_period + 1), is_stable: true };
@@ -68,8 +72,9 @@ pub fn merge_observations(observations: [Option<&Value>; REPLICA_COUNT], previou
     let observations = observations.map(|value| value.filter(|value| value.period == period));
     let mut merge = Merge { value: Value::create_empty(period), is_stable: is_stable(counts) };
     for (source, merged) in merge.value.frames.iter_mut().enumerate() {
-        let frames = observations.map(|value| Some(&value?.frames[source]).filter(|frame| !frame.is_absent()));
-        let counts = count_repetitions(frames);
+        let find_frame = |index: usize| Some(&observations[index]?.frames[source]).filter(|frame| !frame.is_absent());
+        let frames = [find_frame(0), find_frame(1), find_frame(2), find_frame(3)];
+        let counts = count_repetitions(&frames);
         if counts != [0; _] {
             let shared_frames = frames.into_iter().zip(counts).filter(|&(_, count)| count > 0);
             let select_lower = |first, second| if first == second { first } else { std::cmp::min(first, second) };

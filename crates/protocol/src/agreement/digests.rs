@@ -107,7 +107,7 @@ impl Agreement {
                 == digest
             {
                 let value = self.frames.compute_local_value(index, period, sources);
-                self.store_prepare(sender, slot, 0, ValueView::from_value(&value));
+                self.store_prepare(sender, slot, 0, ValueView::from_value(&value, &mut Default::default()));
             }
         }
     }

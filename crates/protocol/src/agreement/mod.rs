@@ -12,6 +12,7 @@ mod frames;
 mod readings;
 mod recovery;
 mod rules;
+mod sending;
 mod statuses;
 mod storage;
 mod tally;
@@ -24,9 +25,7 @@ use crate::frame_layout::Row;
 use crate::memory::Column;
 use crate::{FrameLayout, LoopSet, Milestones, SHARD_SIZE_MAX, SlotSet, Timing};
 use frames::FrameStore;
-use quorumloop_wire::{
-    Ballot, Digest, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, ValueDigest,
-};
+use quorumloop_wire::{Ballot, Digest, LoopId, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, ValueDigest};
 use statuses::StatusStore;
 use std::cell::OnceCell;
 use std::ops::Range;
@@ -37,10 +36,6 @@ use tally::{DECIDED_BALLOT, OBSERVED_ID, PAIRS, ReplicaSlots, Tally, ValueId, Vo
 const VALUE_COUNT_MAX: usize = 3 * REPLICA_COUNT + 3 + 3;
 /// The name of a slot that is not in use. No message decodes to it.
 const UNUSED_SLOT_ID: SlotId = SlotId { epoch: -1, previous_period: -1 };
-
-/// Takes a message and its recipients.
-pub trait MessageSink: FnMut(ReplicaSet, &Message) {}
-impl<T: FnMut(ReplicaSet, &Message)> MessageSink for T {}
 
 /// What the rules read from the rest of the replica.
 #[derive(Clone, Copy)]
@@ -79,6 +74,8 @@ struct Slot {
     committed_at: Time,
     /// The highest id in use. [`OBSERVED_ID`] is reserved.
     last_value_id: ValueId,
+    /// By value id, from 1: the sources whose frames are present.
+    value_sources: [u8; VALUE_COUNT_MAX - 1],
     /// The last choice of rule V, in whatever ballot.
     chosen_id: Option<ValueId>,
     decided_id: ValueId,

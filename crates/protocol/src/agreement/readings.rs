@@ -1,8 +1,8 @@
 //! Which peers get this replica's whole observation, and which its readings.
 
 use super::tally::{ReplicaSlots, get_peer_indexes, group_recipients, unite_slots};
-use super::{Agreement, Context, MessageSink};
-use crate::{BALLOT_START_HOP_COUNT, FRAME_PERIODS, SlotSet};
+use super::{Agreement, Context};
+use crate::{BALLOT_START_HOP_COUNT, FRAME_PERIODS, MessageSink, SlotSet};
 use quorumloop_wire::{Body, SOURCE_COUNT_MAX};
 
 impl Agreement {
@@ -45,7 +45,9 @@ impl Agreement {
         let withheld = pending & self.get_unshared_slots(context);
         self.compare_readings(withheld);
         let needed = &self.masks.needs_readings;
-        let select_due = |peer: usize| lacking[peer] - ((withheld & self.get_observing_slots(peer)) - needed[peer]);
+        let select_due = |peer: usize| {
+            lacking[peer] - ((withheld & (self.get_observing_slots(peer) | self.masks.observed_now)) - needed[peer])
+        };
         for (recipients, slots) in group_recipients(self.get_peers(), select_due) {
             let create_readings = |slot| Body::Readings(self.frames.layout.read_row(self.get_observed_row(slot)));
             self.send_messages(recipients, slots, send, create_readings);
@@ -53,7 +55,7 @@ impl Agreement {
         }
     }
 
-    /// The slots in which a peer that has observed gets only readings that the choice or the decision needs. An observation that
+    /// The slots in which a peer gets only readings that the choice or the decision needs, unless it lags. An observation that
     /// no peer shares is rarely chosen, and its readings arrive in time for rule V if they leave when rule R times out.
     fn get_unshared_slots(&self, context: &Context) -> SlotSet {
         let shared = unite_slots(get_peer_indexes(self.replica_index), |peer| self.observations.matching[peer]);

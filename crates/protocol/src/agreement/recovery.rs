@@ -5,11 +5,11 @@ use super::statuses::StatusId;
 use super::tally::{
     OBSERVED_ID, ReplicaSlots, Tally, ValueId, Vote, get_peer_indexes, group_recipients, select_majority, unite_slots,
 };
-use super::{Agreement, Context, MessageSink, get_loop_index};
+use super::{Agreement, Context, get_loop_index};
 use crate::quorum::find_matching;
 use crate::{
     BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LATE_BALLOT_LOOP_COUNT, LONG_TIMEOUT_PERIODS,
-    SlotSet,
+    MessageSink, SlotSet,
 };
 use quorumloop_wire::{
     Ballot, Body, ExpansionBuffer, History, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Status, StoredVotes, Time, Value,
@@ -169,7 +169,10 @@ impl Agreement {
             for (recipients, slots) in group_recipients(recipients, select_slots) {
                 for slot in slots {
                     let status = self.encode_status(slot, self.statuses.get_own_id(slot), is_shared, buffer);
-                    send(recipients, &self.create_message(slot, Body::Status(self.slots[slot].ballot, status)));
+                    send.send_message(
+                        recipients,
+                        &self.create_message(slot, Body::Status(self.slots[slot].ballot, status)),
+                    );
                 }
             }
         }
@@ -201,7 +204,10 @@ impl Agreement {
                 self.find_stable_choice(slot).map(|id| self.slots[slot].chosen_id = Some(id)).is_some()
             });
             self.statuses.is_stable[own] |= stable;
-            self.send_messages(self.get_peers(), stable, send, |slot| Body::Stable(self.slots[slot].ballot));
+            self.masks.compared_readings -= stable;
+            let (long, long_ballot) = (self.statuses.long, self.statuses.get_long_ballot());
+            self.send_masks(self.get_peers(), stable - long, send, Body::Stable(self.period));
+            self.send_masks(self.get_peers(), stable & long, send, Body::Stable(long_ballot));
         }
         // A peer that has relayed is not stable. Any other needs the relay only if it has no choice when rule V times out.
         let (relaying, stable) = (running & self.statuses.has_relay[own], self.statuses.is_stable[own]);
@@ -244,7 +250,7 @@ impl Agreement {
         }
         let observations = value_ids.map(|id| Some(self.get_value(slot, id?)));
         let Merge { value, is_stable } = merge_observations(observations, self.ids[slot].previous_period);
-        is_stable.then(|| self.intern_value(slot, ValueView::from_value(&value)))
+        is_stable.then(|| self.intern_value(slot, ValueView::from_value(&value, &mut Default::default())))
     }
 
     fn send_own_relays(&self, recipient: usize, slots: SlotSet, send: &mut impl MessageSink) {
@@ -256,7 +262,7 @@ impl Agreement {
                 find_copy(origins[0]).map(|id| self.encode_status(slot, id, is_shared, first)),
                 find_copy(origins[1]).map(|id| self.encode_status(slot, id, is_shared, second)),
             ];
-            send(
+            send.send_message(
                 ReplicaSet::from_replica(recipient),
                 &self.create_message(slot, Body::Relay(self.slots[slot].ballot, statuses)),
             );
@@ -314,7 +320,7 @@ impl Agreement {
             };
         }
         let value = choose_value(&votes, self.ids[slot].previous_period)?;
-        Some(self.intern_value(slot, ValueView::from_value(&value)))
+        Some(self.intern_value(slot, ValueView::from_value(&value, &mut Default::default())))
     }
 
     /// Makes the value that `choose` returns, if any, the choice in each of `slots` that has none.

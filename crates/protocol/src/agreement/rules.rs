@@ -1,32 +1,13 @@
 //! The order of the rules, and those of ballot 0 (D, K, O, C).
 
 use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, unite_slots};
-use super::{Agreement, Context, MessageSink, get_loop_index};
-use crate::{FRAME_PERIODS, LONG_BALLOT_PERIODS, LoopSet, SlotSet, TIMELINE_MOVE_MAX};
+use super::{Agreement, Context, get_loop_index};
+use crate::{FRAME_PERIODS, LONG_BALLOT_PERIODS, LoopSet, MessageSink, SlotSet, TIMELINE_MOVE_MAX};
 use quorumloop_wire::{
-    Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Request, SlotId, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
+    Body, Period, QUORUM_SIZE, ReplicaSet, Request, SlotId, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
 };
 
 impl Agreement {
-    /// Sends one message in each of `slots`.
-    #[inline(always)]
-    pub(crate) fn send_messages<'a>(
-        &self,
-        recipients: ReplicaSet,
-        slots: SlotSet,
-        send: &mut impl MessageSink,
-        create_body: impl Fn(usize) -> Body<'a>,
-    ) {
-        for slot in slots {
-            send(recipients, &self.create_message(slot, create_body(slot)));
-        }
-    }
-
-    #[inline(always)]
-    pub(super) fn create_message<'a>(&self, slot: usize, body: Body<'a>) -> Message<'a> {
-        Message { loop_id: self.first_loop_id + get_loop_index(slot) as LoopId, slot: self.ids[slot], body }
-    }
-
     /// Updates the masks that follow from the stored votes.
     pub(super) fn count_votes(&mut self) {
         self.resolve_digests();
@@ -70,11 +51,14 @@ impl Agreement {
             }
             self.slots[slot].decided_id = if is_decided { id } else { OBSERVED_ID };
             self.masks.decided_observed.set_member(slot, is_decided && id == OBSERVED_ID);
+            if self.slots[slot].chosen_id != Some(id) {
+                self.masks.compared_readings.set_member(slot, false);
+            }
             is_decided
         }) | matching;
         self.masks.decided_observed |= matching;
         self.masks.open -= decided;
-        self.masks.compared_readings -= decided;
+        self.masks.compared_readings -= matching;
         self.masks.decided |= decided;
         decided
     }
@@ -120,11 +104,11 @@ impl Agreement {
     /// Rule K.
     fn announce_contests(&mut self, send: &mut impl MessageSink) {
         let (peers, masks) = (self.get_peers(), &self.masks);
-        self.send_messages(peers, masks.contested - masks.sent_contested, send, |_| Body::Contested);
+        self.send_masks(peers, masks.contested - masks.sent_contested, send, Body::Contested);
         // If a decided step crashes, replicas that have restarted would pass the decision on for ever, and never stall.
         let decided = (masks.contested & masks.decided) - masks.sent_decided - masks.fenced;
         let observed = decided & masks.decided_observed;
-        self.send_messages(peers, observed, send, |_| Body::DecidedObserved);
+        self.send_masks(peers, observed, send, Body::DecidedObserved);
         let create_body = |slot| Body::Decided(*self.get_value(slot, self.slots[slot].decided_id));
         self.send_messages(peers, decided - observed, send, create_body);
         self.masks.sent_contested = self.masks.contested;
@@ -192,7 +176,7 @@ impl Agreement {
         }
         self.observations.store_matching_votes(own, observed, 0);
         self.get_peers().iter().for_each(|peer| self.resolve_equal_digests(peer, observed));
-        self.send_messages(self.get_peers(), observed, send, |slot| Body::Observed(self.digests[own][slot]));
+        self.send_digests(observed, send);
         self.masks.changed |= observed;
         self.masks.decided_observed |= observed & self.masks.decided;
         observed
@@ -254,7 +238,7 @@ impl Agreement {
 
     fn send_own_commits(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
         let observed = slots & self.commits.matching[self.replica_index];
-        self.send_messages(recipients, observed, send, |_| Body::CommitObserved);
+        self.send_masks(recipients, observed, send, Body::CommitObserved);
         self.send_own_votes(&self.commits, recipients, slots - observed, send, Body::CommitShared, Body::Commit);
     }
 
@@ -300,7 +284,7 @@ impl Agreement {
         get_request: impl Fn(usize) -> Request,
     ) {
         let (recipients, own) = (ReplicaSet::from_replica(recipient), self.replica_index);
-        self.send_messages(recipients, slots & self.masks.sent_contested, send, |_| Body::Contested);
+        self.send_masks(recipients, slots & self.masks.sent_contested, send, Body::Contested);
         // Two correct replicas have logged a slot that is decided and settled, and their `DECIDED`s suffice.
         let observed = (slots & self.observations.present[own]) - (self.masks.decided & self.masks.settled);
         let unstored = observed.select_members(|slot| !get_request(slot).stored_votes.observations.contains(own));

@@ -197,7 +197,7 @@ impl Agreement {
             return self.statuses.intern_version(slot, status);
         };
         let value_id = match expected_id.and_then(StatusId::find_observation) {
-            Some((id @ 1.., _)) if observation.equals(self.get_value(slot, id)) => id,
+            Some((id @ 1.., _)) if self.is_stored_value(slot, id, observation) => id,
             _ => self.intern_value(slot, observation),
         };
         Some(StatusId::from_observation(value_id, has_commit))
@@ -209,7 +209,7 @@ impl Agreement {
             None if self.masks.settled.contains(slot) => return Ok(()),
             None => input.compute_value(),
         };
-        self.store_commit(sender, slot, DECIDED_BALLOT, ValueView::from_value(&value));
+        self.store_commit(sender, slot, DECIDED_BALLOT, ValueView::from_value(&value, &mut Default::default()));
         Ok(())
     }
 

@@ -226,11 +226,18 @@ impl Tally {
     /// Returns a vote of at least `ballot_min` that `count_min` replicas have cast in `slot`.
     #[inline(always)]
     pub fn find_repeated_vote(&self, slot: usize, count_min: usize, ballot_min: Ballot) -> Option<Vote> {
-        let find_vote = |sender| self.find_vote(sender, slot).filter(|vote| vote.ballot >= ballot_min);
-        (0..=REPLICA_COUNT - count_min).find_map(|first| {
-            let vote = find_vote(first)?;
-            let others = (first + 1..REPLICA_COUNT).filter_map(find_vote);
-            (1 + others.filter(|&other| vote.matches(other)).count() >= count_min).then_some(vote)
-        })
+        let (mut votes, mut vote_count) = ([Vote::default(); REPLICA_COUNT], 0);
+        for sender in 0..REPLICA_COUNT {
+            if let Some(vote) = self.find_vote(sender, slot).filter(|vote| vote.ballot >= ballot_min) {
+                (votes[vote_count], vote_count) = (vote, vote_count + 1);
+            }
+        }
+        for index in 0..(vote_count + 1).saturating_sub(count_min) {
+            let (vote, others) = (votes[index], &votes[index + 1..vote_count]);
+            if 1 + others.iter().filter(|&&other| vote.matches(other)).count() >= count_min {
+                return Some(vote);
+            }
+        }
+        None
     }
 }

@@ -7,13 +7,27 @@ use quorumloop_wire::{REPLICA_COUNT, ValueView};
 
 impl Agreement {
     #[inline(always)]
-    fn find_value_id(&self, slot: usize, value: &ValueView) -> Option<ValueId> {
+    pub(super) fn is_stored_value(&self, slot: usize, id: ValueId, value: ValueView) -> bool {
+        let sources = match id {
+            OBSERVED_ID => self.digests[self.replica_index][slot].sources,
+            _ => self.slots[slot].value_sources[usize::from(id) - 1],
+        };
+        sources == value.sources && value.has_frames_of(self.get_value(slot, id))
+    }
+
+    #[inline(always)]
+    fn find_value_id(&self, slot: usize, value: ValueView) -> Option<ValueId> {
         // The observation may also be stored under an id that it had before.
-        if self.find_observation_id(slot).is_some() && value.equals(self.get_value(slot, OBSERVED_ID)) {
+        if self.find_observation_id(slot).is_some() && self.is_stored_value(slot, OBSERVED_ID, value) {
             return Some(OBSERVED_ID);
         }
-        let columns = &self.values[..self.slots[slot].last_value_id.into()];
-        columns.iter().position(|values| value.equals(&values[slot])).map(|index| index as ValueId + 1)
+        let state = &self.slots[slot];
+        for (id, (&sources, values)) in (1..=state.last_value_id).zip(state.value_sources.iter().zip(&self.values)) {
+            if sources == value.sources && value.has_frames_of(&values[slot]) {
+                return Some(id);
+            }
+        }
+        None
     }
 
     /// Gives [`OBSERVED_ID`] to whatever names the new observation of `slot` by another id. The caller then stores its vote.
@@ -38,13 +52,14 @@ impl Agreement {
     /// The id stays valid only if a vote, a status, the choice or the decision takes it before the next call.
     #[inline(always)]
     pub(super) fn intern_value(&mut self, slot: usize, value: ValueView) -> ValueId {
-        if let Some(id) = self.find_value_id(slot, &value) {
+        if let Some(id) = self.find_value_id(slot, value) {
             return id;
         }
         let next_id = self.slots[slot].last_value_id + 1;
         let id = if usize::from(next_id) < VALUE_COUNT_MAX { next_id } else { self.free_value_id(slot) };
-        self.slots[slot].last_value_id = id.max(next_id - 1);
-        self.values[usize::from(id) - 1][slot] = value.to_value();
+        let state = &mut self.slots[slot];
+        (state.last_value_id, state.value_sources[usize::from(id) - 1]) = (id.max(next_id - 1), value.sources);
+        value.write_value(&mut self.values[usize::from(id) - 1][slot]);
         id
     }
 
@@ -52,7 +67,7 @@ impl Agreement {
     #[inline(always)]
     pub(super) fn intern_voted_value(&mut self, slot: usize, value: ValueView) -> ValueId {
         match self.slots[slot].chosen_id {
-            Some(id) if value.equals(self.get_value(slot, id)) => id,
+            Some(id) if self.is_stored_value(slot, id, value) => id,
             _ => self.intern_value(slot, value),
         }
     }

@@ -1,6 +1,6 @@
 //! When to ask peers for missing messages, and the replies to their requests.
 
-use super::{Replica, create_sink};
+use super::Replica;
 use crate::agreement::{get_loop_index, get_other_slot};
 use crate::deferred::get_reply_slot_count;
 use crate::requests::{PartialReply, Requests};
@@ -258,7 +258,7 @@ impl Replica {
                 }
             }
         }
-        self.agreement.send_messages(recipient, confirmed_slots, &mut create_sink(effects), |_| Body::DecidedObserved);
+        self.agreement.send_masks(recipient, confirmed_slots, effects, Body::DecidedObserved);
         let mut slots = SlotSet::EMPTY;
         for &(index, first_slot) in &first_slots {
             let (distance, open_slot) =
@@ -270,7 +270,7 @@ impl Replica {
                 distance < 0 && !needs_readings && self.clock.monotonic < self.progress[index].in_flight_until;
             slots.set_member(open_slot, distance < slot_count && !is_crossed);
         }
-        self.agreement.resend_votes(peer, slots, &mut create_sink(effects), |slot| {
+        self.agreement.resend_votes(peer, slots, effects, |slot| {
             let (open_slot, request) = self.requests[peer].requests[get_loop_index(slot)];
             if open_slot == self.agreement.get_slot_id(slot) { request } else { Request::default() }
         });

@@ -29,7 +29,7 @@ use crate::stall::{EpochChange, Recomputation};
 use crate::transfer::Transfers;
 use crate::{Clock, Effects, LoopSet, STALL_PERIODS, Settings, allocate_vector};
 use quorumloop_wire::{
-    Certificate, CheckpointId, Epoch, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
+    Certificate, CheckpointId, Epoch, LoopId, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
 };
 use std::ops::Range;
 
@@ -313,7 +313,7 @@ impl Replica {
                 speculating_loops: self.speculating_loops,
             };
             let observed = self.agreement.get_observed_slots();
-            let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));
+            let voted = self.agreement.apply_rules(&context, effects);
             self.rename_candidates(self.agreement.get_observed_slots() - observed);
             self.postpone_fetches(self.agreement.select_open_loops(voted));
             self.needs_agreement |= !voted.is_empty();
@@ -346,10 +346,4 @@ impl Replica {
         let index = loop_id.wrapping_sub(self.first_loop_id) as usize;
         if index < self.progress.len() { Ok(index) } else { Err(crate::Rejection::OutOfRange) }
     }
-}
-
-#[inline(always)]
-fn create_sink(effects: &mut impl Effects) -> impl FnMut(ReplicaSet, &Message) {
-    #[inline(always)]
-    |recipients, message| effects.send_message(recipients, message)
 }

@@ -1,8 +1,8 @@
 //! One replica whose peers a test plays.
 
 use quorumloop_protocol::{
-    Clock, Effects, Event, Evidence, Execution, ExecutionMode, FrameLayout, OpenedCertificate, Priority, Replica,
-    Settings, StepFailure, StepJob, Timing,
+    Clock, Effects, Event, Evidence, Execution, ExecutionMode, FrameLayout, MessageSink, OpenedCertificate, Priority,
+    Replica, Settings, StepFailure, StepJob, Timing,
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, Digest, GroupWriter, History, Input, LoopId, Message, MessageGroup,
@@ -94,7 +94,7 @@ pub struct Recorder {
     pub stall_alarm_count: usize,
 }
 
-impl Effects for Recorder {
+impl MessageSink for Recorder {
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
@@ -103,7 +103,9 @@ impl Effects for Recorder {
             self.observations.push((message.loop_id, message.slot, digest));
         }
     }
+}
 
+impl Effects for Recorder {
     fn report_execution(&mut self, execution: &Execution) {
         let state = i64::from_le_bytes(execution.state.try_into().unwrap());
         self.executions.push((execution.position.slot, execution.input.period, state));

@@ -161,8 +161,7 @@ fn known_issue_a_liar_on_each_half_of_50_loops_causes_misses() {
 
 /// Nodes accept a shard of this size.
 #[test]
-#[should_panic(expected = "overload")]
-fn known_issue_ballots_in_128_loops_of_one_shard_miss_deadlines() {
+fn ballots_in_128_loops_of_one_shard_miss_no_deadline() {
     let keys = "cost_model = 'measured'; duration_ms = 20; loop_count = 128; shard_size = 128; shard_count = 1";
     Run::simulate(keys, &["kind = 'divergent_sensor'", QUIET_LIAR]).expect_no_miss();
 }

@@ -1,7 +1,7 @@
 //! One correct replica's production [`Agreement`], and the votes that it has cast.
 
 use crate::proposal::{FRAME_SIZE, Proposal, get_readings};
-use quorumloop_protocol::{Agreement, CandidateValue, Context, FrameLayout, LoopSet, SlotSet, Timing};
+use quorumloop_protocol::{Agreement, CandidateValue, Context, FrameLayout, LoopSet, MessageSink, SlotSet, Timing};
 use quorumloop_wire::{Ballot, Body, Message, MessageGroup, Period, ReplicaSet, SlotId, Time};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -44,6 +44,14 @@ pub struct Votes {
     pub commits: Vec<(Ballot, Proposal)>,
     /// The value whose result the replica may have sent to the actuator before any decision.
     pub early_vote: Option<Proposal>,
+}
+
+struct Sink<Consume>(Consume);
+
+impl<Consume: FnMut(ReplicaSet, &Message)> MessageSink for Sink<Consume> {
+    fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
+        self.0(recipients, message);
+    }
 }
 
 pub struct Participant {
@@ -121,26 +129,29 @@ impl Participant {
             speculating_loops: LoopSet::ALL,
         };
         loop {
-            let voted = agreement.apply_rules(&context, &mut |recipients, message: &Message| {
-                match &message.body {
-                    Body::Observed(digest) => {
-                        votes.observation = Proposal::find_by_digest(digest).expect("the replica holds its frames")
+            let voted = agreement.apply_rules(
+                &context,
+                &mut Sink(|recipients, message: &Message| {
+                    match &message.body {
+                        Body::Observed(digest) => {
+                            votes.observation = Proposal::find_by_digest(digest).expect("the replica holds its frames")
+                        }
+                        Body::Prepare(0, value) => {
+                            assert_eq!(votes.observation, Proposal::from_value(value), "a second observation")
+                        }
+                        Body::Prepare(ballot, value) => votes.prepares.push((*ballot, Proposal::from_value(value))),
+                        Body::PrepareShared(ballot) => votes.prepares.push((*ballot, votes.observation)),
+                        Body::Commit(ballot, value) => votes.commits.push((*ballot, Proposal::from_value(value))),
+                        Body::CommitShared(ballot) => votes.commits.push((*ballot, votes.observation)),
+                        Body::CommitObserved => votes.commits.push((0, votes.observation)),
+                        _ => {}
                     }
-                    Body::Prepare(0, value) => {
-                        assert_eq!(votes.observation, Proposal::from_value(value), "a second observation")
-                    }
-                    Body::Prepare(ballot, value) => votes.prepares.push((*ballot, Proposal::from_value(value))),
-                    Body::PrepareShared(ballot) => votes.prepares.push((*ballot, votes.observation)),
-                    Body::Commit(ballot, value) => votes.commits.push((*ballot, Proposal::from_value(value))),
-                    Body::CommitShared(ballot) => votes.commits.push((*ballot, votes.observation)),
-                    Body::CommitObserved => votes.commits.push((0, votes.observation)),
-                    _ => {}
-                }
-                // Peers may get one vote in different forms.
-                votes.prepares.dedup();
-                votes.commits.dedup();
-                sent.push(Envelope::new(index, recipients, message.body));
-            });
+                    // Peers may get one vote in different forms.
+                    votes.prepares.dedup();
+                    votes.commits.dedup();
+                    sent.push(Envelope::new(index, recipients, message.body));
+                }),
+            );
             if voted.is_empty() {
                 return;
             }

@@ -3,8 +3,8 @@
 use super::wire::decode_messages;
 use crate::proposal::{FORGED, FRAME_SIZE, Proposal, SOURCE_COUNT, get_readings};
 use quorumloop_protocol::{
-    Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, LoopSet, OpenedCertificate, Priority, Replica,
-    Settings, StepFailure, StepJob, Timing,
+    Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, LoopSet, MessageSink, OpenedCertificate, Priority,
+    Replica, Settings, StepFailure, StepJob, Timing,
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, CheckpointPart, Digest, EpochProposal, GroupWriter, History, LoopId,
@@ -59,7 +59,7 @@ struct Sink {
     execution_count: usize,
 }
 
-impl Effects for Sink {
+impl MessageSink for Sink {
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
         assert!(!recipients.contains(0) && LOOP_IDS.contains(&message.loop_id));
         self.writer.push_message(message, |_| unreachable!("the last group is finished"));
@@ -79,7 +79,9 @@ impl Effects for Sink {
             }
         });
     }
+}
 
+impl Effects for Sink {
     fn report_execution(&mut self, _: &Execution) {
         self.execution_count += 1;
     }

@@ -5,7 +5,7 @@ use super::packet::{Packet, open_certificate};
 use super::schedule::{FIRST_LOOP_ID, Schedule};
 use super::step::read_state_hash;
 use crate::proposal::Proposal;
-use quorumloop_protocol::{Effects, Event, Execution, RestartCause, StepJob};
+use quorumloop_protocol::{Effects, Event, Execution, MessageSink, RestartCause, StepJob};
 use quorumloop_wire::{Checkpoint, CheckpointId, LoopId, Message, Period, ReplicaSet, SlotId, Time};
 
 #[derive(Clone, Copy, Debug)]
@@ -111,13 +111,15 @@ impl Outbox {
     }
 }
 
-impl Effects for Outbox {
+impl MessageSink for Outbox {
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
         if let Some(index) = self.find_schedule_index(message.loop_id) {
             self.effects.push((index, Effect::Send(recipients, Packet::from_message(self.replica_index, message))));
         }
     }
+}
 
+impl Effects for Outbox {
     fn report_execution(&mut self, execution: &Execution) {
         let index = self.get_schedule_index(execution.loop_id);
         let state = &mut self.loops[index];
