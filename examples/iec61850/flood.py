@@ -1,8 +1,9 @@
 """Floods a test network with truncated, random and simulated frames that have the addresses of `equipment.py`.
 
-Usage: flood.py INTERFACE
+Usage: flood.py INTERFACE...
 """
 
+import itertools
 import random
 import socket
 import sys
@@ -41,12 +42,14 @@ def list_frames(generator: random.Random) -> list[bytes]:
 
 
 def main() -> None:
-    connection, frames = socket.socket(socket.AF_PACKET, socket.SOCK_RAW), list_frames(random.Random(1))
-    connection.bind((sys.argv[1], 0))
+    frames = list_frames(random.Random(1))
+    connections = [socket.socket(socket.AF_PACKET, socket.SOCK_RAW) for _ in sys.argv[1:]]
+    for connection, interface in zip(connections, sys.argv[1:], strict=True):
+        connection.bind((interface, 0))
     while True:
         frame_count, deadline = 0, time.monotonic() + 1
         while time.monotonic() < deadline:
-            for frame in frames:
+            for frame, connection in itertools.product(frames, connections):
                 try:
                     frame_count += connection.send(frame) > 0
                 except OSError:

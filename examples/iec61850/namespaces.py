@@ -139,6 +139,11 @@ class Site:
         wait_until(lambda: "File:" in self.read_log("capture"), lambda: self.read_log("capture"))
         return path
 
+    def start_flood(self) -> None:
+        """Floods the link of each device node."""
+        ports = [f"p-{name}" for name in DEVICE_NAMES]
+        self.start_program("flood", SWITCH, sys.executable, EXAMPLE_DIRECTORY / "flood.py", *ports)
+
     def fetch_status(self) -> Any:
         return json.loads(self.run_command("status", "--json", expected_status=None))
 

@@ -1,11 +1,12 @@
 """Runs a whole site across network namespaces, restarts each node, and counts the misses at the equipment.
 
-Each round restarts the four device nodes while replica3 lies, and then the four replicas: a liar and a restarting
-replica together would be two faults. Odd rounds kill the nodes, and even rounds stop them with SIGTERM.
+Each node is killed once, and stopped once with SIGTERM. The replicas come first, because a liar and a restarting
+replica together would be two faults. Then replica3 lies, while the device nodes restart and are flooded.
 It exits with 1 above 1 miss per million or 2 in a row, and if a decoder rejects a frame.
 """
 
 import argparse
+import itertools
 import os
 import re
 import signal
@@ -31,7 +32,8 @@ WORKER_COUNT = 2
 SPARE_CORE_COUNT = 4
 MISSES_PER_MILLION_MAX, RUN_LENGTH_MAX = 1, 2
 # A restarted sensor node has all readings after the equipment's next retransmission.
-SETTLING_TIME_S = 2.5
+SENSOR_START_TIME_S = 2
+FLOOD_TIME_S = 10
 
 
 def assign_cores(site: Site) -> None:
@@ -56,12 +58,14 @@ def restart_node(site: Site, name: str, signal_number: signal.Signals, is_liar: 
     else:
         site.start_node(name)
     site.wait_for_node(name, is_liar)
-    time.sleep(SETTLING_TIME_S)
+    time.sleep(SENSOR_START_TIME_S if name.startswith("sensor") else 1)
 
 
-def run_round(site: Site, signal_number: signal.Signals) -> None:
-    restart_node(site, LIAR, signal_number, is_liar=True)
-    for name in [*DEVICE_NAMES, *reversed(REPLICA_NAMES)]:
+def restart_nodes(site: Site, signal_numbers: list[signal.Signals]) -> None:
+    for name, signal_number in itertools.product(REPLICA_NAMES, signal_numbers):
+        restart_node(site, name, signal_number)
+    restart_node(site, LIAR, signal.SIGTERM, is_liar=True)
+    for name, signal_number in itertools.product(DEVICE_NAMES, signal_numbers):
         restart_node(site, name, signal_number)
 
 
@@ -78,14 +82,19 @@ def check_decoders(site: Site, capture: Path) -> bool:
     return malformed_count == 0 and decoded_count == len(rows) > 0
 
 
-def run_site(site: Site, period_us: int, round_count: int) -> bool:
+def run_site(site: Site, period_us: int, duration_s: float) -> bool:
     site.create_configuration(f"--period-us={period_us}")
     assign_cores(site)
     site.start_equipment()
     site.start_at_power(POWER_KW)
     capture, first_line = site.start_capture(), len(site.read_log("equipment"))
-    for round_index in range(round_count):
-        run_round(site, [signal.SIGKILL, signal.SIGTERM][round_index % 2])
+    started_at = time.monotonic()
+    restart_nodes(site, [signal.SIGKILL, signal.SIGTERM])
+    site.start_flood()
+    time.sleep(FLOOD_TIME_S)
+    site.stop_program("flood")
+    print("The flood's last second:", *site.read_log("flood").splitlines()[-1:])
+    time.sleep(max(0, started_at + duration_s - time.monotonic()))
     site.stop_program("capture")
     powers_kw = [int(text) for text in re.findall(r"(?m)^(-?\d+) kW", site.read_log("equipment")[first_line:])]
     for name in [*site.processes]:
@@ -108,7 +117,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=TARGET_DIRECTORY / "release/quorumloop")
     parser.add_argument("--period-us", type=int, default=2000)
-    parser.add_argument("--round-count", type=int, default=2, help="each takes about 30 s")
+    parser.add_argument("--duration-s", type=float, default=0, help="runs on beside the liar; 2000 gives 10^6 periods")
     parser.add_argument("--output-directory", type=Path, help="keeps the configuration, the logs and the capture")
     arguments = parser.parse_args()
     for path in [arguments.program, arguments.program.parent / "examples/lying_replica"]:
@@ -117,7 +126,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = (arguments.output_directory or Path(temporary_directory)).resolve()
         with open_site(directory, arguments.program.resolve()) as site:
-            sys.exit(not run_site(site, arguments.period_us, arguments.round_count))
+            sys.exit(not run_site(site, arguments.period_us, arguments.duration_s))
 
 
 if __name__ == "__main__":

@@ -25,7 +25,7 @@ from namespaces import (
     open_site,
     wait_until,
 )
-from run_site import check_decoders, run_round
+from run_site import check_decoders, restart_nodes
 
 POWER_KW = 300
 CONTROL_BLOCK = "site0_actuator0Loop_0/LLN0$GO$Setpoints"
@@ -133,13 +133,15 @@ def test_one_node_of_each_pair_runs_the_site_and_a_replaced_interface_is_used_ag
     start_site(site, has_pairs=True)
     for name in ["sensor0", "actuator0"]:
         site.run_program(name, "ip", "link", "delete", PROCESS_INTERFACE)
-    wait_for_status(site, "cannot use the interface process0")
-    wait_for_status(site, "cannot send GOOSE on process0")
+    wait_for_status(site, "(?<!GOOSE: )cannot use the interface process0")
+    wait_for_status(site, "cannot send GOOSE: cannot use the interface process0")
     site.run_command("dispatch", "--all", "active_power_kw=100", "reactive_power_kvar=-50", "mode=1")
     site.wait_for_power(100, -50)
     for name in ["sensor1", "actuator1"]:
         set_link(site, name, "down")
     wait_until(lambda: site.read_output()[0] == 0, site.describe_state)
+    for name in ["sensor1", "actuator1"]:
+        wait_until(lambda name=name: "process0 has no link" in site.read_log(name), site.describe_state)
     for name in ["sensor0", "actuator0"]:
         site.connect_host(name, PROCESS_INTERFACE)
     site.wait_for_power(100, -50)
@@ -148,7 +150,7 @@ def test_one_node_of_each_pair_runs_the_site_and_a_replaced_interface_is_used_ag
 def test_restarts_beside_a_liar_give_the_equipment_no_false_setpoint(site: Site) -> None:
     start_site(site, has_pairs=True)
     capture = site.start_capture()
-    run_round(site, signal.SIGKILL)
+    restart_nodes(site, [signal.SIGKILL])
     site.wait_for_power(POWER_KW)
     site.stop_program("capture")
     report = site.run_command("check-iec61850", "actuator0", "--capture", capture, expected_status=None)
@@ -160,8 +162,7 @@ def test_restarts_beside_a_liar_give_the_equipment_no_false_setpoint(site: Site)
 
 def test_a_flood_of_malformed_and_simulated_frames_neither_trips_nor_stops_a_node(site: Site) -> None:
     start_site(site)
-    flood = [sys.executable, EXAMPLE_DIRECTORY / "flood.py", PROCESS_INTERFACE]
-    site.start_program("flood", "actuator0", *flood)
+    site.start_flood()
     wait_until(lambda: site.read_log("flood").count("frames") >= 4, lambda: site.read_log("flood"))
     report = site.run_command("check-iec61850", "--interface", PROCESS_INTERFACE, "--duration-s=1", host="sensor0")
     assert "Simulated GOOSE" in report and "Malformed frames: 0" not in report, report

@@ -20,6 +20,7 @@ pub struct OutputPort {
     socket: PacketSocket,
     source: MacAddr,
     is_clock_synchronized: AtomicBool,
+    has_link: AtomicBool,
 }
 
 pub struct BusActuator {
@@ -33,7 +34,7 @@ pub struct BusActuator {
 
 impl OutputPort {
     pub fn new(socket: PacketSocket) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self { source: socket.read_mac_address()?, socket, is_clock_synchronized: false.into() }))
+        Ok(Arc::new(Self { source: socket.read_mac_address()?, socket, is_clock_synchronized: false.into(), has_link: true.into() }))
     }
 
     /// Each loop has its [`BusActuator::error_number`]. The thread runs until the process ends.
@@ -41,13 +42,14 @@ impl OutputPort {
         let report_errors = move || {
             loop {
                 self.is_clock_synchronized.store(read_clock_error_bound().is_ok_and(|bound| bound.is_some()), Relaxed);
-                // A failure shows in the sends.
-                _ = self.socket.bind_interface();
                 std::thread::sleep(REPORT_INTERVAL);
+                let link = self.socket.check_link();
+                self.has_link.store(link.is_ok(), Relaxed);
                 for (error_number, reporter) in &loops {
-                    match error_number.swap(0, Relaxed) {
-                        0 => reporter.report_success(),
-                        number => reporter.report_error(format!(
+                    match (&link, error_number.swap(0, Relaxed)) {
+                        (Err(error), _) => reporter.report_error(format!("cannot send GOOSE: {error:#}")),
+                        (_, 0) => reporter.report_success(),
+                        (_, number) => reporter.report_error(format!(
                             "cannot send GOOSE on {}: {}",
                             self.socket.interface,
                             io::Error::from_raw_os_error(number)
@@ -93,8 +95,8 @@ impl ActuatorDevice for BusActuator {
         self.send_message(period, true, held_setpoints);
     }
 
-    /// GOOSE has no acknowledgement, so this shows only that the interface has taken the frame.
+    /// GOOSE has no acknowledgement, so this shows only that the interface has a link and has taken the frame.
     fn is_output_confirmed(&self) -> bool {
-        self.is_sent
+        self.is_sent && self.port.has_link.load(Relaxed)
     }
 }

@@ -51,6 +51,11 @@ struct NodeCheck<'a> {
     output_indexes: HashMap<(u16, u32, String), usize>,
 }
 
+fn format_value(value: f32, unit: &str) -> String {
+    // Adding 0 removes the sign of a value that rounds to zero.
+    format!("{} {unit}", ((f64::from(value) * 1e4).round() / 1e4) as f32 + 0.0).trim_end().into()
+}
+
 impl<'a> NodeCheck<'a> {
     fn new(configuration: &'a Configuration, node_name: &str) -> Result<Self> {
         let node = configuration.get_node_by_name(node_name)?;
@@ -121,8 +126,8 @@ impl<'a> NodeCheck<'a> {
         writeln!(output, "\nLoop {} from {}", self.format_loop(input.loop_index), publisher.id)?;
         for (mapping, reading) in subscription.list_readings(now) {
             let text =
-                reading.map_or("invalid".into(), |value| format!("{value} {}", channels[mapping.channel_index].unit));
-            writeln!(output, "  {} = {}", mapping.name, text.trim_end())?;
+                reading.map_or("invalid".into(), |value| format_value(value, &channels[mapping.channel_index].unit));
+            writeln!(output, "  {} = {text}", mapping.name)?;
         }
         let others = survey.find_publishers(&publisher.id).into_iter().filter(|heard| heard != publisher);
         Ok(match (subscription.check_readings(now), &input.interruption) {
@@ -164,7 +169,7 @@ impl<'a> NodeCheck<'a> {
         for (setpoint, value) in
             self.configuration.cluster.program.get_description().setpoints.iter().zip(counter.get_outputs())
         {
-            writeln!(output, "  {}", format!("{} = {value} {}", setpoint.name, setpoint.unit).trim_end())?;
+            writeln!(output, "  {} = {}", setpoint.name, format_value(*value, &setpoint.unit))?;
         }
         writeln!(
             output,

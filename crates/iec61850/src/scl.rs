@@ -60,7 +60,7 @@ fn render_device(stream: &SetpointStream, loop_name: &str, objects: &[DataObject
                     @for object in objects {
                         @let (attribute, constraint) = object.get_attribute();
                         @for attribute in [attribute, "q"] {
-                            FCDA ldInst=(stream.device_instance) prefix="" lnClass="GGIO" lnInst="1" doName=(object.name)
+                            FCDA ldInst=(stream.device_instance) lnClass="GGIO" lnInst="1" doName=(object.name)
                                 daName=(attribute) fc=(constraint) {}
                         }
                     }
@@ -68,8 +68,8 @@ fn render_device(stream: &SetpointStream, loop_name: &str, objects: &[DataObject
                 GSEControl name=(CONTROL_BLOCK_NAME) type="GOOSE" datSet=(DATA_SET_NAME) confRev=(stream.conf_rev)
                     appID=(stream.format_control_block()) {}
             }
-            LN lnClass="LPHD" inst="1" prefix="" lnType="quorumloop_LPHD" {}
-            LN lnClass="GGIO" inst="1" prefix="" lnType=(format!("quorumloop_GGIO_{}", stream.conf_rev)) {
+            LN lnClass="LPHD" inst="1" lnType="quorumloop_LPHD" {}
+            LN lnClass="GGIO" inst="1" lnType=(format!("quorumloop_GGIO_{}", stream.conf_rev)) {
                 @for object in objects { DOI name=(object.name) desc=(object.description) {} }
             }
         }

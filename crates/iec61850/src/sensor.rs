@@ -52,12 +52,15 @@ impl Receiver {
     }
 
     fn report_health(&mut self, now: Time, is_starting: bool) {
-        let (interface, binding) = (&self.socket.interface, self.socket.bind_interface());
+        let link = self.socket.check_link();
         for (subscription, reporter) in self.subscriptions.values_mut().flatten() {
+            if link.is_err() {
+                subscription.expire_readings();
+            }
             let (fault, readings) = (subscription.take_fault(), subscription.check_readings(now));
             let publisher = subscription.get_publisher();
-            match (&binding, readings.and(fault)) {
-                (Err(error), _) => reporter.report_error(format!("cannot use the interface {interface}: {error}")),
+            match (&link, readings.and(fault)) {
+                (Err(error), _) => reporter.report_error(error),
                 (_, Ok(())) => reporter.report_success(),
                 (_, Err(_)) if is_starting => {}
                 (_, Err(error)) => {
@@ -83,7 +86,7 @@ impl Receiver {
                     }
                 }
                 Ok(None) => {}
-                // The interface is down. The values expire, which raises the alarm.
+                // The interface is down. The next report says so.
                 Err(_) => std::thread::sleep(REPORT_INTERVAL),
             }
             if clock.monotonic - reported_at >= REPORT_INTERVAL.as_nanos() as Time {

@@ -2,7 +2,7 @@
 
 #![allow(unsafe_code, reason = "no library wraps these calls of packet sockets")]
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use iec61850_rs::MacAddr;
 use iec61850_rs::proto::ethernet::{ETHERTYPE_GOOSE, ETHERTYPE_SV, ETHERTYPE_VLAN};
 use quorumloop_daemon::DeviceSettingsError;
@@ -99,8 +99,7 @@ impl PacketSocket {
         check_status(status as isize).map(|_| address)
     }
 
-    /// Call it again after a failure: an interface that was removed and added has another index.
-    pub fn bind_interface(&self) -> io::Result<()> {
+    fn bind_interface(&self) -> io::Result<()> {
         let (name, mut address) = (CString::new(&*self.interface)?, self.read_address()?);
         // SAFETY: `name` is a C string that outlives the call.
         let index = unsafe { libc::if_nametoindex(name.as_ptr()) } as i32;
@@ -120,6 +119,24 @@ impl PacketSocket {
         } else {
             self.set_option(libc::SOL_PACKET, libc::PACKET_ADD_MEMBERSHIP, &membership)
         }
+    }
+
+    /// Fails while the interface is missing or has no link. It follows an interface that was removed and added again.
+    pub fn check_link(&self) -> Result<()> {
+        let read_flags = || {
+            self.bind_interface()?;
+            // SAFETY: the structure is plain data, for which zero is valid.
+            let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+            let name = request.ifr_name.iter_mut().take(libc::IFNAMSIZ - 1);
+            name.zip(self.interface.bytes()).for_each(|(character, byte)| *character = byte as libc::c_char);
+            // SAFETY: `request` has a terminated name, and outlives the call.
+            check_status(unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::SIOCGIFFLAGS as _, &mut request) } as isize)?;
+            // SAFETY: that request writes this member.
+            io::Result::Ok(i32::from(unsafe { request.ifr_ifru.ifru_flags }))
+        };
+        let flags = read_flags().with_context(|| format!("cannot use the interface {}", self.interface))?;
+        ensure!(flags & libc::IFF_RUNNING != 0, "the interface {} has no link", self.interface);
+        Ok(())
     }
 
     pub fn read_mac_address(&self) -> io::Result<MacAddr> {

@@ -105,6 +105,12 @@ impl Subscription {
         self.readings.publish();
     }
 
+    /// Without a link, a change can have been lost. The second sensor node's readings then count, if there is one.
+    pub fn expire_readings(&mut self) {
+        self.readings.input_buffer_mut().expires_at = Time::MIN;
+        self.readings.publish();
+    }
+
     /// Returns each channel with its reading.
     pub fn list_readings(&self, now: Time) -> impl Iterator<Item = (&ChannelMapping<InputPoint>, Result<f32, Fault>)> {
         let values = self.subscriber.get_values();

@@ -99,6 +99,15 @@ fn a_publisher_expires_and_a_repeated_frame_does_not_renew_it() {
 }
 
 #[test]
+fn a_lost_link_invalidates_the_values_until_the_next_message() {
+    let mut fixture = create_running_inverter();
+    fixture.subscription.expire_readings();
+    assert_eq!(fixture.read_status(), INVALID);
+    fixture.send_state(|message| (message.st_num, message.sq_num) = (1, 1));
+    assert_eq!(fixture.read_status(), NORMAL);
+}
+
+#[test]
 fn each_fault_of_a_message_invalidates_its_channels_and_names_the_cause() {
     let cases: [(Edit<GoosePdu>, _, &str); 10] = [
         (|message| message.conf_rev = 2, INVALID, "confRev is 2, expected 1"),
