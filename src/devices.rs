@@ -1,6 +1,7 @@
 //! The devices that the commands `sensor` and `actuator` drive.
 
 use anyhow::Result;
+use quorumloop_configuration::Configuration;
 use quorumloop_daemon::Daemon;
 
 /// Connects a deployed node to real I/O. Each method opens the hardware, passes one device per loop to
@@ -23,3 +24,9 @@ pub trait Devices {
 pub(crate) struct SimulatedDevices;
 
 impl Devices for SimulatedDevices {}
+
+/// Fails if a sensor or actuator node would refuse the tables of its gateways, and so not start again.
+pub(crate) fn check_gateways(configuration: &Configuration) -> Result<()> {
+    quorumloop_sunspec::list_equipment(configuration)?;
+    quorumloop_iec61850::list_buses(configuration).map(drop)
+}

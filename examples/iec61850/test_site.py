@@ -172,6 +172,26 @@ def test_a_flood_of_malformed_and_simulated_frames_neither_trips_nor_stops_a_nod
     assert "mode 3" not in site.read_log(EQUIPMENT)
 
 
+def test_apply_refuses_an_incomplete_table_and_keeps_each_loop_on_its_equipment(site: Site) -> None:
+    start_site(site)
+    site.replace_text("loop_count = 1", 'loops = ["spare", "0"]')
+    assert "has no entry for the loop spare" in site.run_command("apply", "--allow-restart", expected_status=2)
+    text = site.path.read_text()
+    for line in re.findall(r'(?m)^"0" = .*\n', text):
+        spare_line = line.replace('"0"', "spare").replace('-00"', '-01"').replace("0x1000", "0x1002")
+        site.replace_text(line, line + spare_line)
+    site.run_command("apply", "--allow-restart")
+    site.wait_for_power(POWER_KW)
+    report = site.run_command("check-iec61850", "actuator0", host=EQUIPMENT, expected_status=None)
+    assert re.search(r"site0/spare at its equipment\n  active_power = 0 kW", report), report
+    site.replace_text('loops = ["spare", "0"]', 'loops = ["0"]')
+    site.path.write_text(re.sub(r"(?m)^spare = .*\n", "", site.path.read_text()))
+    site.run_command("apply", "--allow-restart", "--allow-removal")
+    site.wait_for_node("actuator0")
+    site.run_command("dispatch", "--all", "active_power_kw=-100", "reactive_power_kvar=0", "mode=1")
+    site.wait_for_power(-100)
+
+
 def test_the_battery_stays_on_sunspec_in_the_same_loop(site: Site) -> None:
     configure_site(site)
     text = (EXAMPLE_DIRECTORY.parent / "sunspec/inverter.toml").read_text().partition("[site.sunspec.setpoints]")[0]

@@ -126,6 +126,7 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         base_path: arguments.from,
         backup_directory,
         key_path: arguments.key_file,
+        check_gateways: Some(crate::devices::check_gateways),
     };
     let mut output = arguments.output.start_output();
     let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut output)?;

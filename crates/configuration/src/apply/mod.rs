@@ -54,6 +54,8 @@ pub struct ApplyOptions {
     pub backup_directory: Option<PathBuf>,
     /// By default `keys/operator.key` beside the configuration file.
     pub key_path: Option<PathBuf>,
+    /// Validates the tables of the gateways, whose crates depend on this one.
+    pub check_gateways: Option<fn(&Configuration) -> Result<()>>,
 }
 
 /// Returns the plan that the change starts from.
@@ -325,6 +327,7 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
     configuration.check_loops()?;
+    options.check_gateways.map_or(Ok(()), |check_gateways| check_gateways(configuration))?;
     report_plan(base, configuration, table, replica_texts, restore_lines, output)?;
     if !options.supersedes && !is_repetition {
         host_edits::check_host_edits(replica_texts, base, &plan, table)?;
