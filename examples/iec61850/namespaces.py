@@ -137,7 +137,11 @@ class Site:
         options = ["-q", "-P", "-B", "64", "-i", PROCESS_INTERFACE, "-f", "inbound and ether[0:4] = 0x010ccd01"]
         self.start_program("capture", EQUIPMENT, "dumpcap", *options, "-w", path)
         wait_until(lambda: "File:" in self.read_log("capture"), lambda: self.read_log("capture"))
+        self.capture_started_at = time.monotonic()
         return path
+
+    def print_event(self, text: str) -> None:
+        print(f"{time.monotonic() - self.capture_started_at:.1f} s: {text}", flush=True)
 
     def start_flood(self) -> None:
         """Floods the link of each device node."""

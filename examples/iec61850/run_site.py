@@ -7,6 +7,7 @@ It exits with 1 above 1 miss per million or 2 in a row, and if a decoder rejects
 
 import argparse
 import itertools
+import json
 import os
 import re
 import signal
@@ -50,7 +51,7 @@ def assign_cores(site: Site) -> None:
 
 
 def restart_node(site: Site, name: str, signal_number: signal.Signals, is_liar: bool = False) -> None:
-    print(f"{name}: {signal_number.name} and a start{' as a liar' if is_liar else ''}", flush=True)
+    site.print_event(f"{signal_number.name} {name}{', which then lies' if is_liar else ''}")
     site.stop_program(name, signal_number)
     time.sleep(0.5)
     if is_liar:
@@ -88,29 +89,28 @@ def run_site(site: Site, period_us: int, duration_s: float) -> bool:
     site.start_equipment()
     site.start_at_power(POWER_KW)
     capture, first_line = site.start_capture(), len(site.read_log("equipment"))
-    started_at = time.monotonic()
     restart_nodes(site, [signal.SIGKILL, signal.SIGTERM])
+    site.print_event("flood")
     site.start_flood()
     time.sleep(FLOOD_TIME_S)
     site.stop_program("flood")
     print("The flood's last second:", *site.read_log("flood").splitlines()[-1:])
-    time.sleep(max(0, started_at + duration_s - time.monotonic()))
+    time.sleep(max(0, site.capture_started_at + duration_s - time.monotonic()))
     site.stop_program("capture")
     powers_kw = [int(text) for text in re.findall(r"(?m)^(-?\d+) kW", site.read_log("equipment")[first_line:])]
     for name in [*site.processes]:
         site.stop_program(name)
     print(site.read_log("capture").splitlines()[-1])
     are_decoded = check_decoders(site, capture)
-    report = site.run_command("check-iec61850", "actuator0", "--capture", capture, expected_status=None)
-    print(report[report.index("Streams:") :].strip())
+    options = ["--capture", str(capture), "--json"]
+    result = json.loads(site.run_command("check-iec61850", "actuator0", *options, expected_status=None))
+    report, counts = "\n".join(result["notes"]), result["deadlines"]["site0/0"]
+    print(report[report.index("  Periods:") :])
     print(f"The inverter's power, twice a second: {min(powers_kw[1:])} to {max(powers_kw[1:])} kW")
-    period_count, miss_count, run_length = map(
-        int, re.findall(r"Periods: (\d+). Missed: (\d+), at most (\d+)", report)[0]
-    )
-    misses_per_million = 1e6 * miss_count / period_count
+    misses_per_million, run_length = 1e6 * counts["miss_count"] / counts["period_count"], counts["longest_run"]
     print(f"{misses_per_million:.1f} misses per million, and at most {run_length} in a row")
     is_on_target = misses_per_million <= MISSES_PER_MILLION_MAX and run_length <= RUN_LENGTH_MAX
-    return is_on_target and are_decoded and not re.search("two different|cannot show", report)
+    return is_on_target and are_decoded and counts["conflict_count"] == 0 and "cannot show" not in report
 
 
 def main() -> None:

@@ -1,6 +1,7 @@
 """Running nodes in network namespaces, against other implementations. They need root, iproute2 and tshark."""
 
 import cmath
+import json
 import math
 import re
 import signal
@@ -227,9 +228,10 @@ def test_the_measurements_of_another_publisher_match_its_phasors(
     with PcapWriter(capture) as writer:
         for number in range(3 * rate):
             writer.write(render_frame(template, stream, *divmod(number, rate), rate), 1000 + number / rate)
-    report = site.run_command("check-iec61850", "sensor0", "--capture", capture, expected_status=1)
-    report = report.partition("from Meter0MU0101")[2]
-    readings = {name: float(value) for name, value in re.findall(r"(\w+) = (-?[\d.]+)", report)}
+    result = json.loads(
+        site.run_command("check-iec61850", "sensor0", "--capture", capture, "--json", expected_status=1)
+    )
+    readings = {name: value for name, value in result["readings"]["site0/0"].items() if value is not None}
     power_kva = sum(
         cmath.rect(voltage * current / 1000, math.radians(voltage_degrees - current_degrees))
         for (voltage, voltage_degrees), (current, current_degrees) in zip(voltages, currents, strict=True)
@@ -238,7 +240,9 @@ def test_the_measurements_of_another_publisher_match_its_phasors(
     for name, phases in [("phase_voltage", voltages), ("phase_current", currents)]:
         expected |= {f"{name}_{number}": rms for number, (rms, _) in enumerate(phases, 1)}
     assert readings.pop("frequency") == pytest.approx(frequency_hz, abs=0.002)
-    assert readings == pytest.approx(expected, rel=2e-4) and "error" not in report
+    assert readings == pytest.approx(expected, rel=2e-4)
+    # The capture lacks the two GOOSE publishers.
+    assert result["error_count"] == 2
 
 
 def test_a_missing_capability_a_missing_interface_and_other_equipment_are_named(site: Site) -> None:

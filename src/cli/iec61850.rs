@@ -48,8 +48,9 @@ pub fn run_check(arguments: CheckArguments, registry: &Registry) -> Result<ExitC
         Some(path) => FrameSource::Capture(path),
         None => FrameSource::Interface(interface.as_deref(), Duration::from_secs(duration_s.into())),
     };
-    let error_count = check_bus(source, configuration.as_ref().zip(node.as_deref()), &mut output)?;
-    output.print_result("", serde_json::json!({ "error_count": error_count }));
+    let result = check_bus(source, configuration.as_ref().zip(node.as_deref()), &mut output)?;
+    let error_count = result.error_count;
+    output.print_result(format_args!("\nErrors: {error_count}"), serde_json::to_value(result)?);
     Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

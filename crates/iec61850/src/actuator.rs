@@ -34,7 +34,12 @@ pub struct BusActuator {
 
 impl OutputPort {
     pub fn new(socket: PacketSocket) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self { source: socket.read_mac_address()?, socket, is_clock_synchronized: false.into(), has_link: true.into() }))
+        Ok(Arc::new(Self {
+            source: socket.read_mac_address()?,
+            socket,
+            is_clock_synchronized: false.into(),
+            has_link: true.into(),
+        }))
     }
 
     /// Each loop has its [`BusActuator::error_number`]. The thread runs until the process ends.

@@ -1,7 +1,7 @@
 //! `quorumloop check-iec61850`: what is heard on a bus, and what a node or the equipment makes of it. It sends nothing.
 
 use crate::configuration::{SiteBus, find_bus};
-use crate::deadlines::DeadlineCounter;
+use crate::deadlines::{DeadlineCounter, DeadlineCounts};
 use crate::goose::decode_leaves;
 use crate::setpoint_message::{FRAME_SIZE_MAX, decode_setpoints};
 use crate::socket::{PacketSocket, Selection};
@@ -16,6 +16,7 @@ use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_gateway::list_supplied_channels;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::Time;
+use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 use std::path::Path;
@@ -28,6 +29,15 @@ pub enum FrameSource<'a> {
     Interface(Option<&'a str>, Duration),
     /// A pcap file.
     Capture(&'a Path),
+}
+
+#[derive(Default, Serialize)]
+pub struct CheckResult {
+    pub error_count: usize,
+    /// By loop, for a sensor node: each channel's last reading, or `None` if it is invalid.
+    readings: BTreeMap<String, BTreeMap<String, Option<f32>>>,
+    /// By loop, for an actuator node. `None` if no agreed setpoints have arrived.
+    deadlines: BTreeMap<String, Option<DeadlineCounts>>,
 }
 
 struct CheckedInput {
@@ -186,7 +196,9 @@ impl<'a> NodeCheck<'a> {
                 "  The arrival times are {median_us} us from the ticks, so they cannot show late setpoints."
             ),
         }?;
-        errors.extend((counts.miss_count > 0).then(|| format!("{} periods were missed", counts.miss_count)));
+        let runs =
+            Vec::from_iter(counts.first_runs.iter().map(|(time_s, length)| format!("{length} at {time_s:.3} s")));
+        errors.extend((!runs.is_empty()).then(|| format!("periods were missed, first: {}", runs.join(", "))));
         errors.extend(
             (counts.conflict_count > 0)
                 .then(|| format!("{} periods have two different setpoints", counts.conflict_count)),
@@ -225,8 +237,12 @@ fn read_frames(
     }
 }
 
-/// Writes the report, and returns the number of errors. `node` is a configuration and a node's name.
-pub fn check_bus(source: FrameSource, node: Option<(&Configuration, &str)>, output: &mut dyn Write) -> Result<usize> {
+/// Writes the report. `node` is a configuration and a node's name.
+pub fn check_bus(
+    source: FrameSource,
+    node: Option<(&Configuration, &str)>,
+    output: &mut dyn Write,
+) -> Result<CheckResult> {
     let mut check = node.map(|(configuration, name)| NodeCheck::new(configuration, name)).transpose()?;
     let (mut survey, interface) = (Survey::default(), check.as_ref().map(|check| check.interface.clone()));
     let now = read_frames(source, interface.as_deref(), |bytes, arrived_at| {
@@ -235,16 +251,22 @@ pub fn check_bus(source: FrameSource, node: Option<(&Configuration, &str)>, outp
         }
     })?;
     survey.write_streams(output)?;
-    let Some(check) = check else { return Ok(survey.is_empty().into()) };
-    let mut error_count = 0;
+    let mut result = CheckResult::default();
+    let Some(check) = check else { return Ok(CheckResult { error_count: survey.is_empty().into(), ..result }) };
+    for CheckedInput { loop_index, subscription, .. } in &check.inputs {
+        let readings = subscription.list_readings(now).map(|(mapping, reading)| (mapping.name.clone(), reading.ok()));
+        result.readings.entry(check.format_loop(*loop_index)).or_default().extend(readings);
+    }
+    for (loop_index, counter) in check.counters.iter().enumerate() {
+        result.deadlines.insert(check.format_loop(loop_index), counter.count_misses(now));
+    }
     for index in 0..check.inputs.len() + check.counters.len() {
         let errors = match check.inputs.get(index) {
             Some(input) => check.write_input(input, &survey, now, output),
             None => check.write_output(index - check.inputs.len(), &survey, now, output),
         }?;
         errors.iter().try_for_each(|error| writeln!(output, "  error: {error}"))?;
-        error_count += errors.len();
+        result.error_count += errors.len();
     }
-    writeln!(output, "\nErrors: {error_count}")?;
-    Ok(error_count)
+    Ok(result)
 }

@@ -5,18 +5,24 @@ use quorumloop_arbiter::Arbiter;
 use quorumloop_controller::Program;
 use quorumloop_engine::Timing;
 use quorumloop_wire::{Period, Time};
+use serde::Serialize;
 use std::collections::BTreeMap;
 
 /// The periods for which the two nodes' setpoints are compared.
 const HISTORY_LENGTH: usize = 1024;
 
-#[derive(Debug, Default, PartialEq)]
+/// The runs of misses whose times are reported.
+const LISTED_RUN_COUNT: usize = 10;
+
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct DeadlineCounts {
     /// From the first period with setpoints to the end of the capture.
     pub period_count: i64,
     /// The periods without setpoints before their deadline.
     pub miss_count: i64,
     pub longest_run: i64,
+    /// The first runs of misses: the seconds since the first period, and the length.
+    pub first_runs: Vec<(f64, i64)>,
     /// The misses whose setpoints arrived after the deadline.
     pub late_count: i64,
     /// The times that a miss message or the watchdog replaced agreed setpoints with the safe ones.
@@ -103,12 +109,17 @@ impl DeadlineCounter {
         let last_arrival = self.timing.get_tick(last_applied) + last_latency;
         let last_period = last_applied + ((listened_until - last_arrival) / self.timing.period_ns - 2).max(0);
         let deadline = if self.has_common_clock() { self.timing.period_ns } else { Time::MAX };
-        let mut counts = DeadlineCounts { period_count: last_period - first_period + 1, ..self.counts };
+        let mut counts = DeadlineCounts { period_count: last_period - first_period + 1, ..self.counts.clone() };
         let met_periods =
             self.applications.iter().filter(|&&(_, latency)| latency < deadline).map(|&(period, _)| period);
         let mut previous_period = first_period - 1;
         for period in met_periods.chain([last_period + 1]) {
             let run_length = period - std::mem::replace(&mut previous_period, period) - 1;
+            if run_length > 0 && counts.first_runs.len() < LISTED_RUN_COUNT {
+                counts
+                    .first_runs
+                    .push((self.timing.get_tick(period - run_length - first_period) as f64 / 1e9, run_length));
+            }
             (counts.miss_count, counts.longest_run) =
                 (counts.miss_count + run_length, counts.longest_run.max(run_length));
         }

@@ -23,7 +23,7 @@ mod template;
 #[cfg(test)]
 mod tests;
 
-pub use check::{FrameSource, check_bus};
+pub use check::{CheckResult, FrameSource, check_bus};
 pub use configuration::{list_buses, parse_interface};
 pub use gateway::Gateway;
 pub use scl::format_scl;

@@ -130,7 +130,8 @@ impl PacketSocket {
             let name = request.ifr_name.iter_mut().take(libc::IFNAMSIZ - 1);
             name.zip(self.interface.bytes()).for_each(|(character, byte)| *character = byte as libc::c_char);
             // SAFETY: `request` has a terminated name, and outlives the call.
-            check_status(unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::SIOCGIFFLAGS as _, &mut request) } as isize)?;
+            let status = unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::SIOCGIFFLAGS as _, &mut request) };
+            check_status(status as isize)?;
             // SAFETY: that request writes this member.
             io::Result::Ok(i32::from(unsafe { request.ifr_ifru.ifru_flags }))
         };

@@ -58,8 +58,9 @@ fn check_capture(messages: impl IntoIterator<Item = Message>) -> String {
     }
     drop(writer);
     let mut output = Vec::new();
-    check_bus(FrameSource::Capture(file.path()), Some((&configuration, "actuator0")), &mut output).unwrap();
-    String::from_utf8(output).unwrap()
+    let result =
+        check_bus(FrameSource::Capture(file.path()), Some((&configuration, "actuator0")), &mut output).unwrap();
+    format!("{}Errors: {}", String::from_utf8(output).unwrap(), result.error_count)
 }
 
 fn list_messages(node_index: usize, periods: impl IntoIterator<Item = Period>) -> impl Iterator<Item = Message> {
@@ -81,7 +82,15 @@ fn a_period_is_missed_only_if_neither_node_meets_its_deadline() {
     );
     let late = [(1, 12, 2000, RUNNING)];
     let report = check_capture(first().chain(list_messages(1, (0..12).chain(15..17))).chain(late));
-    assert_report(&report, &["Missed: 6, at most 3 in a row; 1 of them were late", "safe values: 1.", "Errors: 1"]);
+    assert_report(
+        &report,
+        &[
+            "Missed: 6, at most 3 in a row; 1 of them were late",
+            "safe values: 1.",
+            "first: 3 at 0.024 s, 3 at 0.034 s",
+            "Errors: 1",
+        ],
+    );
 }
 
 #[test]
