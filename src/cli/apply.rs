@@ -4,7 +4,7 @@ use super::deployment::ConfigurationArguments;
 use super::output::OutputArguments;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions, apply_file};
+use quorumloop_configuration::apply::{ApplyOptions, ApplyOutcome, RevisionOptions, apply_file};
 use quorumloop_configuration::create_node_key;
 use quorumloop_configuration::keys::format_public_key;
 use quorumloop_controller::{Registry, Retention};
@@ -129,7 +129,8 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         check_gateways: Some(crate::devices::check_gateways),
     };
     let mut output = arguments.output.start_output();
-    let is_complete = apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
-    output.print_result("", serde_json::json!({ "is_complete": is_complete, "is_dry_run": options.is_dry_run }));
+    let outcome @ ApplyOutcome { is_complete, .. } =
+        apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
+    output.print_result("", serde_json::to_value(outcome)?);
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -54,7 +54,7 @@ impl OperatorArguments {
         if let Some(running) = configuration.find_running_configuration(registry) {
             _ = writeln!(
                 stderr(),
-                "Using generation {}, which the nodes run until they restart.",
+                "Using generation {}, which the nodes run until the change is finished.",
                 running.plan.generation
             );
             configuration = running;

@@ -70,9 +70,13 @@ impl StatusArguments {
     }
 
     /// Returns the text, and whether the exit status is 0.
-    fn query_deployment(&self, configuration: &Configuration) -> Result<(String, bool)> {
+    fn query_deployment(&self, file: &Configuration, registry: &Registry) -> Result<(String, bool)> {
+        // A replica that stops returns with the file, so only `--safe-to-stop` judges the nodes by that.
+        let running = self.safe_to_stop.is_none().then(|| file.find_running_configuration(registry)).flatten();
+        let configuration = running.as_ref().unwrap_or(file);
         let node = self.safe_to_stop.as_ref().map(|name| configuration.get_node_by_name(name)).transpose()?;
         let (loops, mut status) = (self.selection.select_loops(configuration)?, fetch_status(configuration));
+        status.expect_generation(file.plan.generation);
         status.loops.retain(|status| loops.is_empty() || loops.contains(&status.id));
         let node = node.and_then(|node| status.nodes.iter().find(|other| other.name == node.name));
         let text = match node.filter(|_| !self.json).map(|node| (&node.name, &node.stop_hazard)) {
@@ -103,7 +107,9 @@ pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<Ex
         let deadline = *deadline.get_or_insert(Instant::now() + Duration::from_secs(arguments.wait_s.into()));
         let (text, is_success) = match (&arguments.fleet, &configuration) {
             (Some(directory), _) => arguments.query_fleet(directory, registry)?,
-            (None, configuration) => arguments.query_deployment(configuration.as_ref().expect("it has been read"))?,
+            (None, configuration) => {
+                arguments.query_deployment(configuration.as_ref().expect("it has been read"), registry)?
+            }
         };
         if arguments.watch {
             if writeln!(stdout(), "{prefix}{text}").is_err() {

@@ -76,7 +76,7 @@ fn the_removal_of_the_first_loop_gives_its_command_to_no_other() {
     assert_eq!(["site0/0", "site0/1"].map(|name| site.scrape_power_kw(name)), [None, Some(0.0)]);
     site.stop_all_nodes(Signal::TERM);
     let report = site.run_command("check data", 0);
-    assert_eq!(report.matches("violations 0").count(), 2, "{report}");
+    assert!(report.contains("removed 1") && report.contains("violations 0") && !report.contains("Part 2"), "{report}");
     site.run_command("replay data --loop site0/2", 0);
 }
 
@@ -143,6 +143,11 @@ fn a_trip_between_apply_and_the_restart_outlasts_a_controller_that_keeps_nothing
     assert!(site.run_command("apply", 2).contains("the stored state cannot be converted"));
     site.run_command("apply --defer --keep nothing", 0);
     assert!(site.run_command("trip --loop site0/0", 0).contains("Using generation 0"));
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    assert_eq!(
+        site.fetch_node_status("replica0")["warnings"][0],
+        "it runs generation 0, expected 1: run `quorumloop apply`"
+    );
     site.restart_hosts();
     assert_eq!(site.fetch_loop_commands(["site0/1"]), [None]);
     let refusal = site.run_command("dispatch --loop 0 active_power_kw=5 reactive_power_kvar=0 mode=1", 1);

@@ -3,8 +3,10 @@
 use crate::changes::HOST_FILE;
 use crate::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
+use serde_json::Value;
 use std::fs;
 use std::net::UdpSocket;
+use std::process::Command;
 
 impl Site {
     fn count_starts(&self, name: &str) -> usize {
@@ -104,6 +106,8 @@ fn a_new_period_restarts_the_nodes_only_with_consent_and_once_all_have_it() {
     for expected in ["must restart, because the timing changes", "also trips each loop", "needs --allow-restart"] {
         assert!(plan.contains(expected), "{plan}");
     }
+    let plan: Value = serde_json::from_str(&site.run_command("apply --dry-run --json", 0)).unwrap();
+    assert_eq!((&plan["generation"], plan["restarting_nodes"].as_array().unwrap().len()), (&1.into(), 6));
     assert!(site.run_command("apply", 2).contains("pass --allow-restart"));
     site.stop_node("replica3", Signal::KILL);
     assert!(site.run_command("apply --allow-restart", 1).contains("No node restarts until all have it"));
@@ -151,4 +155,17 @@ fn an_actuator_node_that_misses_a_removal_gets_no_setpoint_for_that_loop() {
     site.reload_nodes();
     site.wait_for_log("actuator0", "runs generation 1");
     assert_eq!(site.scrape_power_kw("site0/1"), None);
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_closes_the_port_of_a_stopped_shard() {
+    let site = Site::install_hosts(1);
+    site.apply_live("loop_count = 1", "loop_count = 2", "");
+    // Opening a pipe without a reader never returns.
+    let path = site.get_path("data/replica0/checkpoints.new");
+    wait_until("the pipe exists", || Command::new("mkfifo").arg(&path).status().unwrap().success());
+    site.wait_for_log("replica0", "cannot save checkpoints");
+    site.apply_live("loop_count = 2", "loop_count = 1", "--allow-removal");
+    site.apply_live("loop_count = 1", "loops = ['0', 'a']", "");
+    site.command_loop("site0/a", 100, 1);
 }

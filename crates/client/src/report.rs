@@ -45,6 +45,8 @@ pub struct NodeReport {
     pub settings: SharedSettings,
     /// What the node runs with, as the configuration file states it.
     pub node_settings: NodeSettings,
+    /// Of the configuration that the node runs. Earlier releases do not report it.
+    pub generation: Option<u32>,
     /// A sensor or actuator node runs the controller's simulated plant.
     pub is_simulated: bool,
     pub shards: BTreeMap<ShardId, ShardReport>,

@@ -13,6 +13,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 /// Two readings further apart than this were interrupted, and say nothing about the offset between the clocks.
 const CLOCK_PAIR_TOLERANCE: Time = 2_000;
@@ -52,7 +53,7 @@ struct Resources {
     node: Node,
     network: Network,
     rings: RecordRings,
-    store: CheckpointStore,
+    store: Arc<CheckpointStore>,
     sleepers: Arc<[CachePadded<Sleeper>]>,
     /// The calls of [`Host::wake_workers`], which end [`SystemHost::spin_if_spare`].
     wake_count: Arc<CachePadded<AtomicU32>>,
@@ -100,7 +101,7 @@ impl SystemHost {
             Ok(Sleeper { is_sleeping: false.into(), wake_event }.into())
         };
         let sleepers = (0..node.worker_count).map(create_sleeper).collect::<io::Result<_>>()?;
-        let store = CheckpointStore::new(list_replicated_loops(node), get_certificate_size_max(node));
+        let store = CheckpointStore::new(list_replicated_loops(node), get_certificate_size_max(node)).into();
         let (step_runners, wake_count) = (create_step_runners(node)?, Arc::default());
         let (node, deferred_allocation) = (node.clone(), None.into());
         Ok(Self::from_resources(Resources {
@@ -139,7 +140,7 @@ impl SystemHost {
             node: node.clone(),
             network,
             rings: rings.create_successor(node, &Vec::from_iter(node.get_shards().map(find_lane)))?,
-            store: store.create_successor(list_replicated_loops(node), get_certificate_size_max(node)),
+            store: store.create_successor(list_replicated_loops(node), get_certificate_size_max(node)).into(),
             sleepers: sleepers.clone(),
             wake_count: wake_count.clone(),
             // Step processes keep the tables that they have computed.
@@ -152,9 +153,17 @@ impl SystemHost {
         }))
     }
 
-    /// True if both are of the same generation of one node.
-    pub fn has_same_resources(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.resources, &other.resources)
+    /// Returns what the thread that saves needs. It may wait long for the disk, so it must not keep the sockets.
+    pub(crate) fn create_saving_source(&self) -> (Node, Arc<CheckpointStore>) {
+        (self.resources.node.clone(), self.resources.store.clone())
+    }
+
+    /// Drops this host once no other thread has a clone, which closes the sockets of stopped shards. Waits `timeout` at most.
+    pub fn release_resources(self, timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        while Arc::strong_count(&self.resources) > 1 && Instant::now() < deadline {
+            std::thread::sleep(timeout / 1000);
+        }
     }
 
     pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {

@@ -184,7 +184,8 @@ impl Runtime {
         mut write: impl FnMut(WriteRequest) -> io::Result<()> + Send + 'static,
         report: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<()> {
-        let (host, current_host, is_stopping) = (self.host.get_host(), self.host.clone(), self.is_stopping.clone());
+        let (source, current_host, is_stopping) =
+            (self.host.get_host().create_saving_source(), self.host.clone(), self.is_stopping.clone());
         let ((requests, pending_requests), (result_sender, results)) = (channel(), channel());
         self.spawn_thread("disk".into(), move || {
             pending_requests.iter().for_each(|request| _ = result_sender.send(write(request)))
@@ -194,7 +195,7 @@ impl Runtime {
         let (disk, (last_write_sender, last_write)) = (DiskThread { requests, results }, channel());
         self.last_write = Some(last_write);
         self.spawn_thread("storage".into(), move || {
-            _ = last_write_sender.send(save_certificates((host, &current_host), data, &disk, &is_stopping, report));
+            _ = last_write_sender.send(save_certificates((source, &current_host), data, &disk, &is_stopping, report));
         })
     }
 

@@ -1,11 +1,12 @@
 //! The loop of the thread that writes a node's certificates and their periods.
 
 use crate::durable_files::create_write_timeout;
-use crate::{CheckpointFile, CurrentHost, SAVE_INTERVAL, SavedPeriods, SystemHost, read_system_clock};
+use crate::{CheckpointFile, CheckpointStore, CurrentHost, SAVE_INTERVAL, SavedPeriods, read_system_clock};
 use quorumloop_engine::{CertificateOpener, Node, Shard};
 use quorumloop_wire::{Certificate, Checkpoint, LoopId, Period, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -99,8 +100,8 @@ impl HandoverTracker {
     }
 
     /// Call it after collecting the certificates, so that `file` names the keys of each. Returns true after a change.
-    fn apply_updates(&mut self, host: &SystemHost, file: &mut CheckpointFile) -> bool {
-        let (node, mut updates) = (host.get_node(), host.get_store().lock_updates());
+    fn apply_updates(&mut self, node: &Node, store: &CheckpointStore, file: &mut CheckpointFile) -> bool {
+        let mut updates = store.lock_updates();
         let has_changes = !updates.signing_keys.is_empty() || updates.initial_starts.is_some();
         for signing_keys in updates.signing_keys.drain(..) {
             file.former_keys = &(&file.former_keys | &file.signing_keys) - &signing_keys;
@@ -153,33 +154,34 @@ pub(crate) struct SavedData {
 
 /// Writes periodically, when a worker requests it, and once more after `is_stopping` is set. Returns the result of that.
 pub(crate) fn save_certificates(
-    (mut host, current_host): (SystemHost, &CurrentHost),
+    (mut source, current_host): ((Node, Arc<CheckpointStore>), &CurrentHost),
     SavedData { mut file, needs_write, mut timelines }: SavedData,
     disk: &DiskThread,
     is_stopping: &AtomicBool,
     mut report: impl FnMut(Option<io::Error>),
 ) -> io::Result<()> {
-    let (mut handover, mut new_generation) = (HandoverTracker::new(host.get_node(), &file), None);
+    let (mut handover, mut new_generation) = (HandoverTracker::new(&source.0, &file), None);
     let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, needs_write, false);
     let started_at = Instant::now();
     let [mut due_at, mut periods_due_at, mut collected_at] = [started_at; _];
     let mut saved_periods = SavedPeriods::default();
     while !is_last {
         if !is_stopping.load(Relaxed) {
-            host.get_store().wait_for_request(SAVE_INTERVAL.saturating_sub(collected_at.elapsed()));
+            source.1.wait_for_request(SAVE_INTERVAL.saturating_sub(collected_at.elapsed()));
         }
         (is_last, collected_at) = (is_stopping.load(Relaxed), Instant::now());
-        let former_host = std::mem::replace(&mut host, current_host.get_host());
-        let (node, store) = (host.get_node(), host.get_store());
-        if !host.has_same_resources(&former_host) {
-            handover.follow_successor(former_host.get_node(), node, &mut file);
+        let (former_node, former_store) =
+            std::mem::replace(&mut source, current_host.get_host().create_saving_source());
+        let (node, store) = &source;
+        if !Arc::ptr_eq(store, &former_store) {
+            handover.follow_successor(&former_node, node, &mut file);
             timelines.retain_loops(&node.cluster);
             new_generation = Some(file.generation);
         }
-        drop(former_host);
+        drop((former_node, former_store));
         let collection = store.collect_certificates(&mut file);
         timelines.update_timelines(node, read_system_clock().monotonic);
-        let has_new_header = handover.apply_updates(&host, &mut file) || new_generation.is_some();
+        let has_new_header = handover.apply_updates(node, store, &mut file) || new_generation.is_some();
         has_unsaved_changes |= collection.has_changes || has_new_header;
         let is_urgent = has_alarm || is_last || collection.is_requested || has_new_header;
         let mut request = WriteRequest { periods: None, checkpoints: None, new_generation: new_generation.take() };

@@ -115,7 +115,9 @@ impl Devices for StandardStreams {
         daemon.run_named_sensor(|name| Ok(Box::new(InputSensor(receivers.remove(&name.index).context("no queue")?))))
     }
 
-    fn run_actuator(&self, daemon: Daemon) -> Result<()> {
+    fn run_actuator(&self, mut daemon: Daemon) -> Result<()> {
+        // Unlike the sensor node, it can create a device for any loop at any time.
+        daemon.allow_loop_changes();
         let setpoint_count = daemon.configuration.cluster.settings.setpoint_count;
         let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
         std::thread::spawn(move || print_outputs(receiver, setpoint_count));

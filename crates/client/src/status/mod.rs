@@ -67,6 +67,8 @@ pub struct NodeStatus {
     pub voting_loop_count: Option<usize>,
     /// The node's own claim.
     pub version: Option<String>,
+    /// Of the configuration that it runs.
+    pub generation: Option<u32>,
     /// A sensor or actuator node runs the controller's simulated plant.
     pub is_simulated: bool,
     pub warnings: Vec<String>,
@@ -145,6 +147,17 @@ impl FleetStatus {
         status.add_loops(configuration, &reports);
         status
     }
+
+    /// Warns of each node that does not run `generation` yet.
+    pub fn expect_generation(&mut self, generation: u32) {
+        for node in &mut self.nodes {
+            if let Some(running) = node.generation.filter(|&running| running < generation) {
+                node.warnings
+                    .insert(0, format!("it runs generation {running}, expected {generation}: run `quorumloop apply`"));
+                self.is_healthy = false;
+            }
+        }
+    }
 }
 
 /// The replicas report a trip only once its state is certified, so the actuator nodes are the first to know of it.
@@ -205,8 +218,9 @@ impl NodeStatus {
             kind: node.kind,
             address: node.address.to_string(),
             state: if response.is_ok() { State::Running } else { State::Unreachable },
-            loop_count: configuration.cluster.count_loops_of(node.id),
+            loop_count: configuration.cluster.get_shards_of(node.id).map(|it| it.count_active_loops(&it.loops)).sum(),
             voting_loop_count: None,
+            generation: response.as_ref().ok().and_then(|report| report.generation),
             version: response.as_ref().ok().map(|report| report.version.clone()),
             is_simulated: node.kind != NodeKind::Replica && response.as_ref().is_ok_and(|report| report.is_simulated),
             warnings,

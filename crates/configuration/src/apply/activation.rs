@@ -59,7 +59,8 @@ impl<'a> Activation<'a> {
         Ok(Self { configuration, operator_key, transitions, outdated_names })
     }
 
-    fn list_restarts(&self) -> impl Iterator<Item = (&'a NodeView<'a>, &str)> {
+    /// Each with the cause.
+    pub fn list_restarts(&self) -> impl Iterator<Item = (&'a NodeView<'a>, &str)> {
         self.transitions.iter().filter_map(|(view, transition)| match transition {
             Transition::Restart(cause) => Some((*view, &**cause)),
             _ => None,

@@ -32,6 +32,7 @@ use quorumloop_controller::Registry;
 use quorumloop_engine::LoopName;
 use quorumloop_node::{describe_conversion_failure, replace_contents};
 use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
+use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -56,6 +57,16 @@ pub struct ApplyOptions {
     pub key_path: Option<PathBuf>,
     /// Validates the tables of the gateways, whose crates depend on this one.
     pub check_gateways: Option<fn(&Configuration) -> Result<()>>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ApplyOutcome {
+    pub generation: u32,
+    pub is_dry_run: bool,
+    /// False if a node has yet to get or to run the change. Another call then goes on.
+    pub is_complete: bool,
+    /// The running nodes that take the change only through a restart.
+    pub restarting_nodes: Vec<String>,
 }
 
 /// Returns the plan that the change starts from.
@@ -279,8 +290,13 @@ fn find_former_table(replica_texts: &[String], options: &ApplyOptions) -> Option
 }
 
 /// Applies the configuration file `path`, and describes each step to `output`. It changes nothing before all checks have
-/// passed. Returns false if a node has yet to get the change; another call then sends it again.
-pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, output: &mut dyn Write) -> Result<bool> {
+/// passed.
+pub fn apply_file(
+    path: &Path,
+    options: &ApplyOptions,
+    registry: &Registry,
+    output: &mut dyn Write,
+) -> Result<ApplyOutcome> {
     let text = read_text(path)?;
     let parse_file = || {
         let table = RootTable::parse_text(&text)?;
@@ -364,6 +380,12 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
         survey.views.iter().chain(&former_survey.views).partition(|view| plan.node_ids.contains_key(&view.node.name));
     let activation = Activation::check_nodes(configuration, &[&views[..], &removed_views].concat(), operator_key)?;
     activation.report_cost(output)?;
+    let create_outcome = |is_complete| ApplyOutcome {
+        generation: plan.generation,
+        is_dry_run: options.is_dry_run,
+        is_complete,
+        restarting_nodes: activation.list_restarts().map(|(view, _)| view.node.name.clone()).collect(),
+    };
     let restarting_names =
         activation.find_restarting_names().filter(|_| !options.allows_restart && !options.defers_activation);
     if options.is_dry_run {
@@ -372,7 +394,7 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
         let notes =
             flags.iter().filter(|(is_needed, _)| *is_needed).map(|(_, flag)| format!(" The change needs {flag}."));
         writeln!(output, "This was a dry run, and nothing has changed.{}", String::from_iter(notes))?;
-        return Ok(true);
+        return Ok(create_outcome(true));
     }
     if let Some(names) = restarting_names {
         bail!("the change restarts {names}: pass --allow-restart");
@@ -400,15 +422,16 @@ pub fn apply_file(path: &Path, options: &ApplyOptions, registry: &Registry, outp
     };
     if !views.iter().any(|view| view.is_running) {
         writeln!(output, "Copy {} to every host, and start the nodes.", path.display())?;
-        return Ok(true);
+        return Ok(create_outcome(true));
     }
     failures.iter().try_for_each(|line| writeln!(output, "{line}"))?;
     let is_everywhere = report_distribution(configuration, base, &views, &results, output)?;
     if options.defers_activation {
         writeln!(output, "It takes effect when they restart, or with an `apply` without --defer.")?;
-        return Ok(is_everywhere);
+        return Ok(create_outcome(is_everywhere));
     }
     let lacks_file =
         |view: &NodeView| views.iter().zip(&results).any(|(it, result)| it.node == view.node && result.is_err());
-    Ok(activation.activate_file(file, |view| !lacks_file(view), is_everywhere, output)? && failures.is_empty())
+    let is_complete = activation.activate_file(file, |view| !lacks_file(view), is_everywhere, output)?;
+    Ok(create_outcome(is_complete && failures.is_empty()))
 }

@@ -133,7 +133,7 @@ impl Deployment {
         let (text, mut output) = (self.read_text(), Vec::new());
         let result = apply_file(&self.configuration.path, options, &create_registry(), &mut output);
         assert!(result.is_ok() && !options.is_dry_run || self.read_text() == text);
-        assert!(result.map_err(|error| format!("{error:#}"))?);
+        assert!(result.map_err(|error| format!("{error:#}"))?.is_complete);
         self.write_text(&self.read_text());
         Ok(String::from_utf8(output).unwrap())
     }

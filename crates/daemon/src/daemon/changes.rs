@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 
 /// In addition to 2 periods, in which the workers release the devices of masked loops.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
+/// For the threads that answer requests, which hold a host for milliseconds.
+const HOST_RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct ChangeRequest {
     pub file: AppliedFile,
@@ -129,6 +131,7 @@ impl RunningNode<'_> {
         self.responder.take().into_iter().for_each(|responder| responder.stop_thread());
         self.publish_configuration(&new);
         self.telemetry.suspend_generation();
+        let former_host = self.runtime.get_current_host().get_host();
         let result = self.prepare_successor(&new).map(|(host, workers)| {
             self.reloader.adopt_keys(&old, &new, &host, || ());
             self.runtime.replace_workers(&host, workers);
@@ -143,6 +146,10 @@ impl RunningNode<'_> {
         self.publish_configuration(&current);
         let settings = SettingsFile::parse_text(&current.text)?.list_settings(current.get_node(node_id));
         self.telemetry.replace_host(&host, &current, settings);
+        if result.is_ok() {
+            // The responder or the next change may need the port of a shard that has stopped.
+            former_host.release_resources(HOST_RELEASE_TIMEOUT);
+        }
         let address = get_probe_address(&current, current.get_node(node_id), self.peers.get_address(node_id).ip());
         let responder = start_responder(address, self.peers.create_host_filter());
         self.responder = responder.inspect_err(|error| tracing::warn!("{error:#}")).ok();

@@ -348,6 +348,7 @@ impl Observer {
                 .collect::<BTreeSet<_>>()
                 .into_iter()
                 .collect(),
+            generation: Some(self.node.cluster.generation),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
             alarms: conditions::add_condition_alarms(&self.node, alarms).list_alarms(),
             condition_masks: self.node.command_mailbox.read_condition_masks().collect(),
