@@ -162,7 +162,7 @@ impl ControlLaw {
     }
 
     /// Advances the time and the commands in `state`, with the command among `frames`.
-    #[inline]
+    #[inline(always)]
     fn select_command(&self, context: &StepContext, frames: &[&[u8]], state: &mut [u8]) -> Selection {
         let StepContext { period, period_ns, is_state_lost, .. } = *context;
         let parts = &mut state[self.time_offset..self.state_size - BINDING_SIZE];
@@ -207,7 +207,7 @@ impl ControlLaw {
     }
 
     /// Merges `frames` into `state`, passes the controller's part and its input to `call`, and notes a failure.
-    #[inline]
+    #[inline(always)]
     fn advance_state(
         &self,
         context: &StepContext,
@@ -220,9 +220,9 @@ impl ControlLaw {
         let StepContext { loop_id, period, period_ns, is_state_lost, .. } = *context;
         let elapsed_periods = context.get_elapsed_periods();
         let (mut held, controller_state, failed_steps) = self.split_state(state);
-        held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
+        let added_age = if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) };
         let profile = self.profiles.get_profile(loop_id);
-        profile.merge_plan.merge_frames(frames, &mut held);
+        profile.merge_plan.merge_frames(frames, added_age, &mut held);
         if period.saturating_sub(selection.epoch) < FEEDBACK_AGE_MAX {
             self.dated_channels.iter().for_each(|&index| held.ages[index].set(AGE_UNKNOWN));
         }
@@ -261,6 +261,7 @@ impl ControlLaw {
         canonicalize_setpoints(held)
     }
 
+    #[inline(always)]
     pub fn split_state<'a>(
         &self,
         state: &'a mut [u8],

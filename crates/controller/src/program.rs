@@ -264,8 +264,8 @@ impl Program {
                 CommandState { is_tripped: true, has_had_command: true, trip_count: 1, ..Default::default() };
             commands.encode(&mut state[self.law.get_command_range()]);
         }
-        let (mut held, controller_state, _) = self.law.split_state(state);
-        held.increase_ages(AGE_UNKNOWN);
+        let (held, controller_state, _) = self.law.split_state(state);
+        held.ages.fill(AGE_UNKNOWN.into());
         match self.initial_state {
             InitialState::Deployment => self.law.controller.write_initial_state(loop_id, controller_state),
             InitialState::Demonstration => self.law.controller.write_demonstration_state(loop_id, controller_state),
