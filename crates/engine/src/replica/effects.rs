@@ -21,6 +21,8 @@ pub struct VisitEffects<'a> {
     samples: &'a SampleQueues,
     /// Loops that have executed a slot whose setpoints must be signed.
     pub outputs: LoopSet,
+    /// The other copy of the shard records this visit.
+    pub is_replay: bool,
 }
 
 impl<'a> VisitEffects<'a> {
@@ -33,6 +35,7 @@ impl<'a> VisitEffects<'a> {
             start_conditions: &node.start_conditions,
             samples: &node.samples,
             outputs: LoopSet::EMPTY,
+            is_replay: false,
         }
     }
 
@@ -103,8 +106,10 @@ impl MessageSink for VisitEffects<'_> {
 impl Effects for VisitEffects<'_> {
     #[inline]
     fn report_execution(&mut self, execution: &Execution) {
-        let loop_index = self.shard.find_loop_index(execution.loop_id).expect("the loop belongs to the visited shard");
-        self.outputs.set_member(loop_index, execution.is_output);
+        self.outputs.set_member((execution.loop_id - self.shard.loops.start) as usize, execution.is_output);
+        if self.is_replay {
+            return;
+        }
         self.block.push_record(&Record::Decision(describe_execution(execution, &mut self.outbox.scratch)));
         let (timing, period) = (self.cluster.settings.timing, execution.input.period);
         if self.samples.is_due(period, timing) {

@@ -49,6 +49,8 @@ pub struct Visit {
     /// A worker has stalled with work from this lane.
     pub is_repeat: bool,
     pub is_stopping: bool,
+    /// It was read from the log.
+    is_replay: bool,
     pub suspended_loops: SuspendedLoops,
     /// With `is_repeat`, the candidate ids of the suspended steps that no stalled worker holds.
     pub resumable_ids: Vec<u64>,
@@ -78,6 +80,7 @@ impl Visit {
             wall: Clock { now: 0, monotonic: 0 },
             is_repeat: false,
             is_stopping: false,
+            is_replay: false,
             suspended_loops: Default::default(),
             resumable_ids: Vec::new(),
             command_frames: Vec::with_capacity(shard_size * (32 + settings.frame_layout.get_total_size())),
@@ -125,6 +128,7 @@ impl Visit {
     }
 
     pub fn read_entry(&mut self, inbox: &mut Inbox, reader: &mut EntryReader) {
+        self.is_replay = true;
         let [now, monotonic, purpose] = reader.read_words();
         (self.wall, self.purpose) =
             (Clock { now: now as Time, monotonic: monotonic as Time }, Purpose::ALL[purpose as usize]);
@@ -158,6 +162,7 @@ impl Visit {
         }
         outbox.sender = state.replica_index;
         let effects = &mut VisitEffects::new(outbox, block, &lane.shard, node);
+        effects.is_replay = self.is_replay;
         state.set_clock(clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams((lane, inbox), clock, effects, choices, host);
