@@ -50,6 +50,16 @@ impl<'a> Sample<'a> {
             values: read_readings(reader)?,
         })
     }
+
+    /// Decodes the next sample if it is well-formed and has the same loop and period. Otherwise `reader` stays as it is.
+    #[inline(always)]
+    pub fn decode_sibling(&self, reader: &mut Reader<'a>) -> Option<Self> {
+        let (loop_id, period, mut rest) = (self.loop_id, self.period, *reader);
+        (rest.read_u32().ok()? == loop_id && rest.read_array().ok()? == period.to_le_bytes()).then_some(())?;
+        let (source, values) = (rest.read_index("source", SOURCE_COUNT_MAX).ok()?, read_readings(&mut rest).ok()?);
+        *reader = rest;
+        Some(Self { loop_id, period, source, values })
+    }
 }
 
 #[inline]

@@ -2,7 +2,7 @@
 //! has those digests supplies them. A frame is hashed only once a vote asks for it, which none does in a loop in lockstep.
 
 use crate::frame_layout::{Row, SourceSet};
-use crate::{FrameLayout, LoopSet, SHARD_SIZE_MAX, STORED_FRAME_PERIODS, allocate_bytes};
+use crate::{FrameLayout, LoopSet, Rejection, SHARD_SIZE_MAX, STORED_FRAME_PERIODS, allocate_bytes};
 use quorumloop_wire::{Digest, Input, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Value};
 use std::cell::Cell;
 use std::ops::Range;
@@ -50,6 +50,31 @@ pub struct FrameStore {
     disputed_loops: LoopSet,
 }
 
+/// Takes the frames that the sources have sent for one loop and period.
+pub struct LocalRow<'a> {
+    layout: &'a FrameLayout,
+    index: usize,
+    sources: &'a mut SourceSet,
+    bytes: &'a mut [u8],
+    complete_loops: &'a mut LoopSet,
+}
+
+impl LocalRow<'_> {
+    /// Only the first frame of a source counts.
+    #[inline(always)]
+    pub fn store_frame(&mut self, source: usize, readings: &[u8]) -> Result<(), Rejection> {
+        self.layout.check_frame(source, readings)?;
+        if *self.sources >> source & 1 == 0 && !readings.is_empty() {
+            *self.sources |= 1 << source;
+            self.bytes[self.layout.get_range(source)].copy_from_slice(readings);
+        }
+        if self.layout.get_sensors() & !*self.sources == 0 {
+            self.complete_loops.add_member(self.index);
+        }
+        Ok(())
+    }
+}
+
 fn get_local_column(period: Period) -> usize {
     period as usize % STORED_FRAME_PERIODS
 }
@@ -94,24 +119,21 @@ impl FrameStore {
         Row { period, sources, bytes: &self.bytes[row_index * size..][..size] }
     }
 
-    /// `period` must be recent or the next one, and `readings` must fit the layout.
+    /// `period` must be recent or the next one.
     #[inline(always)]
-    pub fn store_local_frame(&mut self, index: usize, period: Period, source: usize, readings: &[u8]) {
-        let (column, row_index) = (get_local_column(period), self.get_row_index(get_local_column(period), index));
-        let (range, header) = (self.get_byte_range(row_index, source), &mut self.headers[row_index]);
+    pub fn open_local_row(&mut self, index: usize, period: Period) -> LocalRow<'_> {
+        let (column, size) = (get_local_column(period), self.layout.get_total_size());
+        let row_index = self.get_row_index(column, index);
+        let (header, (complete_period, complete_loops)) =
+            (&mut self.headers[row_index], &mut self.complete_loops[column]);
         if header.period != period {
             *header = RowHeader::new(period, 0);
         }
-        if header.sources >> source & 1 == 0 && !readings.is_empty() {
-            header.sources |= 1 << source;
-            self.bytes[range].copy_from_slice(readings);
+        if *complete_period != period {
+            (*complete_period, *complete_loops) = (period, LoopSet::EMPTY);
         }
-        if self.layout.get_sensors() & !header.sources == 0 {
-            if self.complete_loops[column].0 != period {
-                self.complete_loops[column] = (period, LoopSet::EMPTY);
-            }
-            self.complete_loops[column].1.add_member(index);
-        }
+        let (sources, bytes) = (&mut header.sources, &mut self.bytes[row_index * size..][..size]);
+        LocalRow { layout: &self.layout, index, sources, bytes, complete_loops }
     }
 
     /// Returns the loops that have a frame of every sensor in `period`.

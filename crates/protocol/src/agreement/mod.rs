@@ -19,6 +19,7 @@ mod tally;
 mod values;
 
 pub use carry::CarryContext;
+pub use frames::LocalRow;
 
 use crate::effects::ShardEvidence;
 use crate::frame_layout::Row;

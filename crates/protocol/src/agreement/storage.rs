@@ -1,5 +1,6 @@
 //! Stores frames and votes, within a fixed size whatever a peer sends. It applies no rule.
 
+use super::frames::LocalRow;
 use super::statuses::StatusId;
 use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ValueId, Vote};
 use super::{Agreement, get_loop_index};
@@ -52,22 +53,14 @@ impl RowSlots {
 }
 
 impl Agreement {
-    /// Stores the first frame of each source and period for loop `index`.
+    /// Returns the row for the frames of loop `index` in `period`.
     #[inline(always)]
-    pub fn store_frame(
-        &mut self,
-        index: usize,
-        period: Period,
-        source: usize,
-        readings: &[u8],
-    ) -> Result<(), Rejection> {
-        self.frames.layout.check_frame(source, readings)?;
+    pub fn open_local_row(&mut self, index: usize, period: Period) -> Result<LocalRow<'_>, Rejection> {
         if period <= self.period - FRAME_PERIODS || period > self.period + 1 || index >= self.loop_count {
             return Err(Rejection::OutOfRange);
         }
-        self.frames.store_local_frame(index, period, source, readings);
         self.has_new_frames = true;
-        Ok(())
+        Ok(self.frames.open_local_row(index, period))
     }
 
     /// Stores those messages of a peer's `group` that are about `slots`, which must be of its loops. Its ballot must be at most

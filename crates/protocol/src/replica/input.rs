@@ -1,14 +1,20 @@
 //! Validates and stores frames and messages. It applies no rule.
 
 use super::Replica;
+use crate::agreement::LocalRow;
 use crate::{LoopSet, Rejection};
 use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Period, Sample, SlotId, Time};
 
 impl Replica {
+    /// Returns the row for the frames of a loop in `period`.
     #[inline(always)]
-    pub fn store_frame(&mut self, frame: &Sample) -> Result<(), Rejection> {
+    pub fn open_local_row(&mut self, loop_id: LoopId, period: Period) -> Result<LocalRow<'_>, Rejection> {
         self.needs_agreement = true;
-        self.agreement.store_frame(self.find_index(frame.loop_id)?, frame.period, frame.source, frame.values)
+        self.agreement.open_local_row(loop_id.wrapping_sub(self.first_loop_id) as usize, period)
+    }
+
+    pub fn store_frame(&mut self, frame: &Sample) -> Result<(), Rejection> {
+        self.open_local_row(frame.loop_id, frame.period)?.store_frame(frame.source, frame.values)
     }
 
     /// True if the loop's local value of `period` has a frame of `source`.

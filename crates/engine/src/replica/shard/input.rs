@@ -10,7 +10,7 @@ use crate::replica::steps::StepBatch;
 use crate::visit_log::Choices;
 use crate::{DropReason, Host, Record, Role, Work};
 use quorumloop_protocol::Clock;
-use quorumloop_wire::{Kind, LoopId, MessageGroup, MessageType, Reader, Sample, Time};
+use quorumloop_wire::{Kind, LoopId, MessageGroup, MessageType, Reader, SOURCE_COUNT_MAX, Sample, Time};
 
 impl ReplicaShard {
     /// Takes what the worker computed without the lock.
@@ -70,11 +70,9 @@ impl ReplicaShard {
                     (Kind::Messages, Role::Replica(peer)) => {
                         read_payload(lane, link, payload, |reader| self.store_group(peer, reader, host))
                     }
-                    (Kind::Frames, Role::Sensor) => read_payload(lane, link, payload, |reader| {
-                        let frame = Sample::decode(reader)?;
-                        let result = self.store_frame(lane, link, frame, is_shifted, clock, effects);
-                        Ok((1, result))
-                    }),
+                    (Kind::Frames, Role::Sensor) => {
+                        self.store_frames((lane, link), payload, is_shifted, clock, effects)
+                    }
                     _ => read_payload(lane, link, payload, |_| Err(DropReason::Malformed)),
                 };
                 host.note_work(Work::Messages(message_count));
@@ -93,29 +91,57 @@ impl ReplicaShard {
         }
     }
 
-    #[inline(always)]
-    fn store_frame(
+    /// Returns the number of frames. A sensor node sends those of a loop together, so they share the checks of their row.
+    #[inline(never)]
+    fn store_frames(
         &mut self,
-        lane: &Lane<()>,
-        link: &Link,
-        mut frame: Sample,
+        (lane, link): (&Lane<()>, &Link),
+        payload: &[u8],
         is_shifted: bool,
         clock: Clock,
         effects: &mut VisitEffects,
-    ) -> Result<(), DropReason> {
-        if !link.may_send_frame(&lane.shard, &frame) {
-            return Err(DropReason::Malformed);
-        }
-        let shift = if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };
-        frame.period += shift;
-        let device = (link.device_index, &lane.shard.devices[link.device_index]);
-        if let Some(selected) = self.frame_selector.select_frame(device, link.peer, frame, clock) {
-            self.replica.store_frame(&selected)?;
-        }
-        if shift != 0 {
-            effects.record_shifted_frame(self.replica_index, frame);
-        }
-        Ok(())
+    ) -> usize {
+        let device = &lane.shard.devices[link.device_index];
+        let is_supplied: [_; SOURCE_COUNT_MAX] = std::array::from_fn(|source| device.is_supplier(source, link.peer));
+        read_payload(
+            lane,
+            link,
+            payload,
+            #[inline(always)]
+            |reader| {
+                let mut frame = Sample::decode(reader)?;
+                if !device.loops.contains(&frame.loop_id) {
+                    return Ok((1, Err(DropReason::Malformed)));
+                }
+                let period = frame.period + if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };
+                let mut row = match self.replica.open_local_row(frame.loop_id, period) {
+                    Ok(row) => row,
+                    Err(rejection) => return Ok((1, Err(rejection.into()))),
+                };
+                let mut frame_count = 0;
+                loop {
+                    frame_count += 1;
+                    let shifted = Sample { period, ..frame };
+                    if !is_supplied[frame.source] {
+                        return Ok((frame_count, Err(DropReason::Malformed)));
+                    }
+                    let selected =
+                        self.frame_selector.select_frame((link.device_index, device), link.peer, shifted, clock);
+                    if let Some(Err(rejection)) =
+                        selected.map(|selected| row.store_frame(frame.source, selected.values))
+                    {
+                        return Ok((frame_count, Err(rejection.into())));
+                    }
+                    if period != frame.period {
+                        effects.record_shifted_frame(self.replica_index, shifted);
+                    }
+                    match frame.decode_sibling(reader) {
+                        Some(sibling) => frame = sibling,
+                        None => return Ok((frame_count, Ok(()))),
+                    }
+                }
+            },
+        )
     }
 
     #[inline]
@@ -130,7 +156,7 @@ impl ReplicaShard {
     }
 }
 
-/// The work of storing a frame or a group, in messages with a row, and the reason if something was dropped.
+/// The work of storing the frames of a row or a group, in messages with a row, and the reason if something was dropped.
 type Stored = (usize, Result<(), DropReason>);
 
 /// Calls `store_next` until `payload` is used up or that fails, and counts the drops. Returns the work.
