@@ -1,12 +1,12 @@
 //! Signatures on checkpoints, and the newest certified one.
 
+use crate::certified_state::CertifiedState;
 use crate::quorum::find_matching;
 use crate::vouchers::Vouchers;
-use crate::{Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing, allocate_bytes, allocate_vector};
+use crate::{Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing, allocate_bytes};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
-    WEAK_QUORUM_SIZE,
+    Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time, WEAK_QUORUM_SIZE,
 };
 
 /// Each replica's newest signature of one kind. The proofs lie apart, because most rules read none.
@@ -39,10 +39,9 @@ pub struct Checkpoints {
     /// Before the first certificate: the initial state, in epoch 0.
     pub certified: Checkpoint,
     pub signers: ReplicaSet,
-    certified_state: Box<[u8]>,
-    /// The evidence for `certified`; empty before the first certificate.
-    certificate: Vec<u8>,
-    /// `certificate` changed since the caller last stored it.
+    /// With the evidence for `certified`, unless there are no `signers`.
+    certified_state: CertifiedState,
+    /// The certificate has changed since the caller last stored it.
     pub is_unsaved: bool,
     /// Two replicas signed a state that differs from the snapshot, or two snapshots in a row were disputed.
     pub has_diverged: bool,
@@ -64,14 +63,12 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     pub fn new(timing: Timing, loop_id: LoopId, initial_state: &[u8], period: Period) -> Self {
-        let (id, size_max) = (CheckpointId::default(), Certificate::get_size_max(initial_state.len()));
-        let state = allocate_bytes(initial_state.len());
+        let (id, state) = (CheckpointId::default(), allocate_bytes(initial_state.len()));
         let mut checkpoints = Self {
             timing,
             certified: Checkpoint { loop_id, ..Checkpoint::default() },
             signers: ReplicaSet::EMPTY,
-            certified_state: initial_state.into(),
-            certificate: allocate_vector(size_max),
+            certified_state: CertifiedState::new(initial_state),
             is_unsaved: false,
             has_diverged: false,
             was_disputed: false,
@@ -93,14 +90,13 @@ impl Checkpoints {
         let state_digest = Digest::compute(&[&self.initial_state]);
         self.certified = Checkpoint { loop_id: self.certified.loop_id, state_digest, ..Checkpoint::default() };
         self.signers = ReplicaSet::EMPTY;
-        self.certificate.clear();
-        self.certified_state.copy_from_slice(&self.initial_state);
+        self.certified_state.set_state(&self.initial_state);
     }
 
     /// Keeps only the certified checkpoint, and that only if memory corruption has not reached it.
     pub fn clear(&mut self, period: Period) {
         let is_intact = self.vouchers.get_own_checkpoints().contains(&self.certified)
-            && Digest::compute(&[&self.certified_state]) == self.certified.state_digest;
+            && Digest::compute(&[self.certified_state.get_state()]) == self.certified.state_digest;
         (self.vouchers, self.restart_period) = (Vouchers::new(self.timing.period_ns), period);
         if is_intact {
             self.vouchers.store_own_checkpoint(self.certified, self.certified)
@@ -112,7 +108,12 @@ impl Checkpoints {
     }
 
     pub fn find_certificate(&self) -> Option<&[u8]> {
-        (!self.signers.is_empty()).then_some(&self.certificate)
+        (!self.signers.is_empty()).then(|| self.certified_state.get_certificate())
+    }
+
+    /// True if the certificate is of the snapshot, and one more signature would be added to it.
+    pub fn lacks_spare_signature(&self) -> bool {
+        self.certified.id == self.snapshot.id && !self.certified.is_reset() && self.signers.len() == WEAK_QUORUM_SIZE
     }
 
     /// Returns the replicas that have signed another state for the certified slot.
@@ -128,7 +129,7 @@ impl Checkpoints {
     }
 
     pub fn get_certified_state(&self) -> &[u8] {
-        &self.certified_state
+        self.certified_state.get_state()
     }
 
     /// The later of the snapshot and the certified checkpoint.
@@ -296,15 +297,14 @@ impl Checkpoints {
         }
         if checkpoint.state_digest != self.certified.state_digest {
             match checkpoint.is_reset() {
-                false => self.certified_state.copy_from_slice(&self.snapshot.state),
+                false => self.certified_state.set_state(&self.snapshot.state),
                 true if checkpoint.state_digest != self.reset_digest => return,
-                true => self.certified_state.copy_from_slice(&self.reset_state),
+                true => self.certified_state.set_state(&self.reset_state),
             }
         }
         let proofs =
             std::array::from_fn(|signer| if signers.contains(signer) { &signatures.proofs[signer][..] } else { &[] });
-        self.certificate.clear();
-        Certificate::encode(&checkpoint, proofs, &self.certified_state, &mut self.certificate);
+        self.certified_state.write_certificate(&checkpoint, proofs);
         self.set_certified(checkpoint, signers);
     }
 
@@ -325,9 +325,7 @@ impl Checkpoints {
     pub fn adopt_certificate(&mut self, certificate: OpenedCertificate, is_from_disk: bool) {
         self.compare_snapshot(certificate.checkpoint);
         if certificate.checkpoint.id > self.certified.id {
-            self.certificate.clear();
-            self.certificate.extend_from_slice(certificate.bytes);
-            self.certified_state.copy_from_slice(certificate.state);
+            self.certified_state.adopt_certificate(certificate.bytes, certificate.state);
             self.set_certified(certificate.checkpoint, certificate.signers);
             self.is_unsaved |= is_from_disk;
         }

@@ -5,6 +5,7 @@ mod agreement;
 mod backlog;
 mod bit_set;
 mod certificate;
+mod certified_state;
 mod checkpoint_schedule;
 mod checkpoints;
 mod constants;

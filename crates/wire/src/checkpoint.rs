@@ -1,6 +1,5 @@
 //! Checkpoints and the certificates that make them safe to adopt from a single peer or from a disk.
 
-use crate::codec::write_sized_bytes;
 use crate::{
     DecodeError, Digest, Epoch, LoopId, PROOF_SIZE_MAX, Period, Proof, QUORUM_SIZE, REPLICA_COUNT, Reader, ReplicaSet,
     SlotIndex, WEAK_QUORUM_SIZE,
@@ -47,13 +46,19 @@ impl Checkpoint {
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {
-        output.push(Self::TYPE);
-        output.extend(self.loop_id.to_le_bytes());
-        self.id.encode(output);
-        output.extend(self.period.to_le_bytes());
-        output.extend_from_slice(&self.state_digest.0);
+        output.extend_from_slice(&self.to_bytes());
     }
 
+    #[inline]
+    pub fn to_bytes(&self) -> [u8; Self::ENCODED_SIZE] {
+        let mut bytes = [Self::TYPE; _];
+        bytes[1..5].copy_from_slice(&self.loop_id.to_le_bytes());
+        bytes[5..29].copy_from_slice([self.id.epoch, self.id.slot, self.period].map(i64::to_le_bytes).as_flattened());
+        bytes[29..].copy_from_slice(&self.state_digest.0);
+        bytes
+    }
+
+    #[inline]
     pub fn parse(statement: &[u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(statement);
         let statement_type = reader.read_u8()?;
@@ -80,15 +85,34 @@ pub struct Certificate<'a> {
 }
 
 impl<'a> Certificate<'a> {
-    pub fn get_size_max(state_size: usize) -> usize {
+    pub const fn get_size_max(state_size: usize) -> usize {
         Checkpoint::ENCODED_SIZE + REPLICA_COUNT * (2 + PROOF_SIZE_MAX) + state_size
     }
 
     /// `proofs` holds each replica's encoded [`Proof`], or nothing.
     pub fn encode(checkpoint: &Checkpoint, proofs: [&[u8]; REPLICA_COUNT], state: &[u8], output: &mut Vec<u8>) {
-        checkpoint.encode(output);
-        proofs.iter().for_each(|proof| write_sized_bytes(proof, output));
+        let start = output.len();
+        output.resize(start + Self::get_head_size(proofs), 0);
+        Self::write_head(checkpoint, proofs, &mut output[start..]);
         output.extend_from_slice(state);
+    }
+
+    /// The *head* of an encoded certificate is all but its state.
+    #[inline]
+    pub fn get_head_size(proofs: [&[u8]; REPLICA_COUNT]) -> usize {
+        proofs.iter().fold(Checkpoint::ENCODED_SIZE, |size, proof| size + size_of::<u16>() + proof.len())
+    }
+
+    /// `head` must have [`Self::get_head_size`] bytes.
+    #[inline]
+    pub fn write_head(checkpoint: &Checkpoint, proofs: [&[u8]; REPLICA_COUNT], mut head: &mut [u8]) {
+        let mut write_bytes =
+            |bytes: &[u8]| head.split_off_mut(..bytes.len()).expect("head has its size").copy_from_slice(bytes);
+        write_bytes(&checkpoint.to_bytes());
+        for proof in proofs {
+            write_bytes(&(proof.len() as u16).to_le_bytes());
+            write_bytes(proof);
+        }
     }
 
     /// Reads only the checkpoint with which an encoded certificate starts.

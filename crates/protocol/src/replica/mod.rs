@@ -158,6 +158,8 @@ pub struct Replica {
     voting_loops: LoopSet,
     unsigned_loops: LoopSet,
     unsaved_loops: LoopSet,
+    /// See [`Self::save_certificates`].
+    incomplete_loops: LoopSet,
     /// For encoding a `REPORT`.
     buffer: Vec<u8>,
 }
@@ -243,6 +245,7 @@ impl Replica {
             voting_loops: LoopSet::EMPTY,
             unsigned_loops: LoopSet::EMPTY,
             unsaved_loops: LoopSet::EMPTY,
+            incomplete_loops: LoopSet::EMPTY,
             buffer: allocate_vector(PAYLOAD_SIZE_MAX),
         };
         (0..loop_count).for_each(|index| replica.forget_volatile_state(index));

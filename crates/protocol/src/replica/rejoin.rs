@@ -41,6 +41,7 @@ impl Replica {
             return Err(Rejection::OutOfRange);
         }
         self.recoveries[index].checkpoints.store_signature(signer, checkpoint, proof, self.clock)?;
+        self.incomplete_loops.set_member(index, self.recoveries[index].checkpoints.lacks_spare_signature());
         self.note_checkpoint_change(index);
         Ok(())
     }
@@ -123,13 +124,14 @@ impl Replica {
         self.transfers[peer].take_certificate()
     }
 
-    /// Offers each newly certified checkpoint to `save` with its loop's index, and again later if that returns false.
+    /// Offers each newly certified checkpoint to `save` with its loop's index, and again later if that returns false. A
+    /// certificate that lacks its spare signature waits for that until the next tick, so that it is usually saved once.
     #[inline]
     pub fn save_certificates(&mut self, mut save: impl FnMut(usize, &[u8]) -> bool) {
-        self.unsaved_loops = self.unsaved_loops.select_members(|index| {
+        self.unsaved_loops -= (self.unsaved_loops - self.incomplete_loops).select_members(|index| {
             let checkpoints = &mut self.recoveries[index].checkpoints;
             checkpoints.is_unsaved &= checkpoints.find_certificate().is_some_and(|bytes| !save(index, bytes));
-            checkpoints.is_unsaved
+            !checkpoints.is_unsaved
         });
     }
 

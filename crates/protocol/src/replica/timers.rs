@@ -50,6 +50,7 @@ impl Replica {
             let (head, vouchers) = (self.log.heads[index], &self.recoveries[index].checkpoints.vouchers);
             head.position.slot == 0 || head.period < vouchers.get_last_reset_period()
         });
+        self.incomplete_loops = LoopSet::EMPTY;
         self.backlog.enter_period(self.unexecuted_loops);
         self.fetch_window.enter_period(period != last_period + 1);
 

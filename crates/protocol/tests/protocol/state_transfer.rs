@@ -121,14 +121,31 @@ fn a_checkpoint_needs_two_distinct_signers() {
     node.run_slots(1..=16);
     node.replica.save_certificates(|_, _| true);
     let mut certified = Vec::new();
-    for signer in [3, 3, 0] {
+    for (period, signer) in (EPOCH + 17..).zip([3, 3, 0]) {
         node.replica.store_signature(signer, create_checkpoint(16), &PROOF).unwrap();
+        node.set_time(period, 0);
         node.replica.save_certificates(|_, _| {
             certified.push(signer);
             true
         });
     }
     assert_eq!(certified, [0]);
+}
+
+#[test]
+fn a_certificate_is_saved_once_if_its_third_signature_arrives_within_the_period() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=16);
+    node.replica.save_certificates(|_, _| true);
+    let mut last_signers = Vec::new();
+    for signer in 0..4 {
+        node.replica.store_signature(signer, create_checkpoint(16), &PROOF).unwrap();
+        node.replica.save_certificates(|_, _| {
+            last_signers.push(signer);
+            true
+        });
+    }
+    assert_eq!(last_signers, [2]);
 }
 
 /// Otherwise a peer could wait forever for slots that have left the log.
