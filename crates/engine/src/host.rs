@@ -84,7 +84,8 @@ pub trait Host {
     /// `datagrams` start [`DATAGRAM_SIZE_MAX`](quorumloop_wire::DATAGRAM_SIZE_MAX) bytes apart. They may be lost.
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]);
 
-    /// True while a datagram of [`Self::send_datagrams`] for this link waits in a queue of this host.
+    /// True while a datagram of [`Self::send_datagrams`] for this link waits in a queue of this host. `shard` may be one that
+    /// only a predecessor or successor of the caller's node has, because they share their reply pacers.
     fn has_unsent_datagrams(&mut self, _shard: ShardId, _peer: NodeId) -> bool {
         false
     }

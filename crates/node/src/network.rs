@@ -61,7 +61,7 @@ struct Lane {
 #[derive(Default)]
 pub struct Network {
     lanes: Vec<Arc<Lane>>,
-    /// By shard id.
+    /// By shard id, with `usize::MAX` for the shards of other nodes.
     lane_indexes: Vec<usize>,
     send_error_count: Arc<AtomicU64>,
 }
@@ -167,7 +167,7 @@ impl Network {
 
     /// As [`Self::open`], but shares the sockets of the shards that the successor `node` continues.
     pub(crate) fn open_successor(&self, node: &Node, addresses: &[SocketAddr]) -> Result<Self, NetworkError> {
-        let lane_indexes = vec![0; node.cluster.get_shard_id_end()];
+        let lane_indexes = vec![usize::MAX; node.cluster.get_shard_id_end()];
         let mut network = Self { lanes: Vec::new(), lane_indexes, send_error_count: self.send_error_count.clone() };
         for shard in node.get_shards() {
             network.lane_indexes[usize::from(shard.id)] = network.lanes.len();
@@ -287,9 +287,10 @@ impl Network {
         Some(reception)
     }
 
-    /// True while a datagram that was sent on the link has not left the network card.
+    /// True while a datagram that was sent on the link has not left the network card. False if only another generation has `shard`.
     pub fn has_unsent_datagrams(&self, shard: ShardId, peer: NodeId) -> bool {
-        udp::read_send_queue_size(self.get_link(shard, peer).socket.as_fd()).is_ok_and(|size| size > 0)
+        self.lane_indexes.get(usize::from(shard)).is_some_and(|&index| index < self.lanes.len())
+            && udp::read_send_queue_size(self.get_link(shard, peer).socket.as_fd()).is_ok_and(|size| size > 0)
     }
 
     #[inline]

@@ -228,6 +228,14 @@ fn a_link_without_an_address_receives_nothing() {
     assert_eq!(receive_sizes(), [4]);
 }
 
+/// During a change, a worker asks for the link of the last reply, which a worker of another generation may have sent.
+#[test]
+fn a_shard_of_another_generation_has_no_unsent_datagrams() {
+    let addresses = [7300, 7301, 7302, 7303, 7304, 7305].map(get_loopback_address);
+    let _guard = SOCKET_LOCK.write();
+    assert!(!Network::open(&create_node(SENDER), &addresses).unwrap().has_unsent_datagrams(1, HEALTHY_PEER));
+}
+
 struct ClosureWorker<F>(F);
 
 impl<F: FnMut(&mut dyn Host) -> Poll + Send> Worker for ClosureWorker<F> {
