@@ -154,6 +154,13 @@ fn a_revocation_on_running_nodes_removes_only_that_keys_pending_commands_and_sch
     let dispatch = site.format_distant_dispatch("alice");
     assert!(site.run_command(&dispatch, 2).contains("is not the key of operator"));
     assert!(site.run_command(&format!("{dispatch} --config former.toml"), 1).contains("revoked or unknown"));
+
+    // A loop that is added while the nodes run takes the keys, and a schedule that its replicas already have.
+    site.edit_configuration("loop_count = 2", "loop_count = 3");
+    site.run_command("apply", 0);
+    site.wait_for_recovery();
+    site.run_command("schedule load plan.csv --loop 2 --key-file keys/bob.key", 0);
+    assert!(site.run_command("audit", 0).contains("site site0: 3 loops (0, 1, 2)"));
 }
 
 #[test]

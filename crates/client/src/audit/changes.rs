@@ -12,10 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 const GENERATION: &str = "generation";
 /// A description names at most this many items.
 const ITEM_COUNT_MAX: usize = 20;
+/// A longer list of loop names is shown as its hash.
+const NAMES_LENGTH_MAX: usize = 80;
 
 /// What the audit log follows of a configuration, by the name of each item.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ConfigurationSummary(BTreeMap<String, String>);
+
+fn format_hash(bytes: &[u8]) -> String {
+    format!("hash {:08x}", hash_state(bytes) as u32)
+}
 
 fn format_key(key: &PublicKey) -> String {
     hex::encode(&key.signing[..6])
@@ -43,12 +49,16 @@ impl ConfigurationSummary {
                 .insert(format!("node {}", node.name), format!("{} at {}", format_key(&node.public_key), node.address));
         }
         for site in &configuration.sites {
-            let hashes = site.loops.iter().flat_map(|&loop_id| program.get_profile(loop_id).parameter_set.get_hash());
-            let parameters = hash_state(&Vec::from_iter(hashes)) as u32;
-            items.insert(
-                format!("site {}", site.name),
-                format!("{} loops with parameters {parameters:08x}", site.loops.len()),
-            );
+            let names = Vec::from_iter(site.loops.iter().map(|&loop_id| cluster.get_loop_name(loop_id).name)).join(", ");
+            let names = if names.len() <= NAMES_LENGTH_MAX { names } else { format_hash(names.as_bytes()) };
+            items.insert(format!("site {}", site.name), format!("{} loops ({names})", site.loops.len()));
+            let hashes = site.loops.iter().map(|&loop_id| program.get_profile(loop_id).parameter_set.get_hash());
+            let hashes = Vec::from_iter(BTreeSet::from_iter(hashes).into_iter().flatten());
+            items.insert(format!("parameters of {}", site.name), format_hash(&hashes));
+        }
+        for shard in &cluster.shards {
+            let names = Vec::from_iter(shard.replicas.iter().map(|&node_id| &*configuration.get_node(node_id).name));
+            items.insert(format!("shard {}", shard.id), names.join(", "));
         }
         Self(items)
     }
