@@ -14,9 +14,11 @@ pub mod report;
 mod running_configuration;
 #[warn(missing_docs)]
 pub mod schedule;
+mod service_context;
 pub mod status;
 #[warn(missing_docs)]
 pub mod times;
 
-pub use replica_services::{ServiceContext, start_replica_services};
+pub use replica_services::start_replica_services;
 pub use running_configuration::read_running_configuration;
+pub use service_context::ServiceContext;

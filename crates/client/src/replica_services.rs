@@ -1,32 +1,9 @@
 //! Starts what a replica node serves to operators: commands, artifacts and the audit log.
 
+use crate::ServiceContext;
 use crate::audit::AuditRecorder;
-use anyhow::{Context, Result};
-use parking_lot::{Mutex, MutexGuard};
-use quorumloop_alarm::AlarmKind;
-use quorumloop_configuration::Configuration;
+use anyhow::Result;
 use quorumloop_configuration::management::Handlers;
-use quorumloop_engine::Node;
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
-
-const DISK_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Takes a `lock` that is held during file I/O. A disk that hangs so keeps only one of the few connections, which a trip needs.
-pub(crate) fn wait_for_disk<T>(lock: &Mutex<T>) -> Result<MutexGuard<'_, T>> {
-    lock.try_lock_for(DISK_TIMEOUT).with_context(|| format!("its disk has been busy for {DISK_TIMEOUT:?}"))
-}
-
-/// What the services need of their node. They keep no result of its functions, so they follow every change.
-#[derive(Clone)]
-pub struct ServiceContext {
-    pub data_directory: PathBuf,
-    pub read_node: Arc<dyn Fn() -> Node + Send + Sync>,
-    /// Before it gives other operator keys, the node's `command_mailbox` must get them.
-    pub read_configuration: Arc<dyn Fn() -> Arc<Configuration> + Send + Sync>,
-    pub set_alarm: Arc<dyn Fn(AlarmKind, Option<String>) + Send + Sync>,
-}
 
 /// Call it before the node's workers start. The threads that it starts run until the process exits.
 pub fn start_replica_services(handlers: &mut Handlers, context: &ServiceContext) -> Result<()> {

@@ -1,7 +1,5 @@
 //! The operator keys, and what each may do.
 
-use crate::NodeConfiguration;
-use crate::configuration::RootTable;
 use crate::keys::{OPERATOR_NAME, deserialize_public_key};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::commands::SignerId;
@@ -92,8 +90,8 @@ impl Operator {
         Ok(())
     }
 
-    /// Replaces the names of sites by their ids.
-    fn resolve_sites(mut self, table: &RootTable) -> Result<Self> {
+    /// Replaces the names of sites by their ids. Each of `sites` is a name and an id.
+    fn resolve_sites(mut self, sites: &[[&str; 2]]) -> Result<Self> {
         let is_name_letter = |letter: char| letter.is_ascii_alphanumeric() || "-_.@".contains(letter);
         ensure!(
             self.name.starts_with(|letter: char| letter.is_ascii_alphanumeric())
@@ -104,9 +102,8 @@ impl Operator {
         ensure!(!self.actions.is_empty(), "actions is empty; remove the table to revoke the key");
         ensure!(self.sites.as_ref().is_none_or(|sites| !sites.is_empty()), "sites is empty; omit it for all sites");
         for name in self.sites.iter_mut().flatten() {
-            let site = table.site.iter().find(|site| site.name == *name || site.id.as_ref() == Some(name));
-            let site = site.with_context(|| format!("sites has {name:?}, which is no site of this file"))?;
-            name.clone_from(site.id.as_ref().unwrap_or(&site.name));
+            let site = sites.iter().find(|site| site.contains(&name.as_str()));
+            *name = site.with_context(|| format!("sites has {name:?}, which is no site of this file"))?[1].into();
         }
         Ok(self)
     }
@@ -117,25 +114,31 @@ impl Operator {
 pub struct Operators(Vec<Operator>);
 
 impl Operators {
-    pub(crate) fn new(table: &RootTable, nodes: &[NodeConfiguration]) -> Result<Self> {
-        let count = table.operator.len();
+    /// Each of `sites` is a name and an id, and each of `nodes` a name and a key.
+    pub(crate) fn new(
+        main_key: PublicKey,
+        tables: &[Operator],
+        sites: &[[&str; 2]],
+        nodes: &[(&String, PublicKey)],
+    ) -> Result<Self> {
+        let count = tables.len();
         ensure!(
             count <= OPERATOR_COUNT_MAX,
             "there are {count} [[operator]] tables, expected at most {OPERATOR_COUNT_MAX}"
         );
-        let (name, public_key) = (OPERATOR_NAME.into(), table.operator_public_key);
+        let (name, public_key) = (OPERATOR_NAME.into(), main_key);
         let mut operators = Self(vec![Operator { name, public_key, sites: None, actions: Permission::ALL.into() }]);
-        for operator in &table.operator {
+        for operator in tables {
             let result =
-                operator.clone().resolve_sites(table).and_then(|operator| operators.add_operator(operator, nodes));
+                operator.clone().resolve_sites(sites).and_then(|operator| operators.add_operator(operator, nodes));
             result.with_context(|| format!("[[operator]] {:?}", operator.name))?;
         }
         Ok(operators)
     }
 
-    fn add_operator(&mut self, operator: Operator, nodes: &[NodeConfiguration]) -> Result<()> {
+    fn add_operator(&mut self, operator: Operator, nodes: &[(&String, PublicKey)]) -> Result<()> {
         let others = self.0.iter().map(|other| (&other.name, other.get_signer_id() == operator.get_signer_id()));
-        let nodes = nodes.iter().map(|node| (&node.name, node.public_key.signing == operator.public_key.signing));
+        let nodes = nodes.iter().map(|&(name, key)| (name, key.signing == operator.public_key.signing));
         for (name, has_same_key) in others.chain(nodes) {
             ensure!(*name != operator.name, "a node or another key has this name");
             ensure!(!has_same_key, "its public_key starts like that of {name}; create a new key");

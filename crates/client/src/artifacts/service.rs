@@ -4,7 +4,7 @@ use super::maintenance::start_maintenance;
 use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UploadRequest};
 use super::{ARTIFACT_SIZE_MAX, ArtifactStore};
 use crate::ServiceContext;
-use crate::replica_services::wait_for_disk;
+use crate::service_context::wait_for_disk;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::management::Handlers;

@@ -2,7 +2,7 @@
 
 use super::ARTIFACT_SIZE_MAX;
 use crate::ServiceContext;
-use crate::replica_services::wait_for_disk;
+use crate::service_context::wait_for_disk;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::operators::Permission;

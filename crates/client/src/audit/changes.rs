@@ -49,7 +49,8 @@ impl ConfigurationSummary {
                 .insert(format!("node {}", node.name), format!("{} at {}", format_key(&node.public_key), node.address));
         }
         for site in &configuration.sites {
-            let names = Vec::from_iter(site.loops.iter().map(|&loop_id| cluster.get_loop_name(loop_id).name)).join(", ");
+            let names =
+                Vec::from_iter(site.loops.iter().map(|&loop_id| cluster.get_loop_name(loop_id).name)).join(", ");
             let names = if names.len() <= NAMES_LENGTH_MAX { names } else { format_hash(names.as_bytes()) };
             items.insert(format!("site {}", site.name), format!("{} loops ({names})", site.loops.len()));
             let hashes = site.loops.iter().map(|&loop_id| program.get_profile(loop_id).parameter_set.get_hash());

@@ -1,7 +1,7 @@
 //! The files of a replica's audit log: `NUMBER.jsonl`, each with one record per line.
 
 use super::record::{AuditRequest, Position, Record};
-use crate::replica_services::wait_for_disk;
+use crate::service_context::wait_for_disk;
 use parking_lot::Mutex;
 use quorumloop_configuration::management::Handlers;
 use quorumloop_node::{create_directory_durably, sync_parent_directory};

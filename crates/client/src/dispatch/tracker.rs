@@ -70,7 +70,8 @@ impl ReplicaView {
                 "answered, but too few agree with it, or its peers have not confirmed its time".into()
             }
             _ if self.polled_at.is_some() => {
-                "has no certified state of the loop, or its peers have not confirmed its time, or the loop was removed".into()
+                "has no certified state of the loop, or its peers have not confirmed its time, or the loop was removed"
+                    .into()
             }
             _ => "did not answer".into(),
         };

@@ -21,7 +21,7 @@ use crate::operators::Operators;
 use anyhow::{Context, Result, bail, ensure};
 pub(crate) use file::DEFAULT_DATA_DIRECTORY;
 pub use file::NodeKind;
-pub(crate) use file::RootTable;
+use file::RootTable;
 pub use flight_recorder::{FlightRecorderSettings, TripCondition};
 pub(crate) use loading::load_registration;
 pub use nodes::NodeConfiguration;
@@ -250,7 +250,10 @@ impl Configuration {
             .with_step_timeout(step_timeout)
             .with_ride_through(ride_through.transpose()?);
         nodes::check_ports(&nodes, &cluster)?;
-        let operators = Operators::new(&table, &nodes)?;
+        let site_names =
+            Vec::from_iter(table.site.iter().map(|site| [&*site.name, site.id.as_ref().unwrap_or(&site.name)]));
+        let node_keys = Vec::from_iter(nodes.iter().map(|node| (&node.name, node.public_key)));
+        let operators = Operators::new(table.operator_public_key, &table.operator, &site_names, &node_keys)?;
         Ok(Self {
             path: path.into(),
             data_directory: table.get_data_directory(path),

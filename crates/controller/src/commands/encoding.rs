@@ -8,9 +8,10 @@
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::frame::{decode_values, decode_window, encode_value_pair};
+use super::frame::decode_window;
 use super::schedule::find_row_index;
 use super::state::SCHEDULE_ENTRY_COUNT;
+use super::values::{decode_values, encode_value_pair};
 use super::{
     Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, RowDemand,
     ScheduleState, StepTime, Target,

@@ -12,20 +12,13 @@ use zerocopy::little_endian::{F32, I64, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
 
 use super::RowWindow;
-use crate::channel_merge::clear_zero_sign;
+use super::values::{CommandValues, NO_SIGNER, SignerId, decode_values, encode_value_pair};
 use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, TimeOffer};
 
-/// One value per declared field.
-pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
 /// The bytes of an encoded [`Command`].
 pub type CommandFrame = ArrayVec<u8, { get_frame_size(COMMAND_FIELD_COUNT_MAX) }>;
-/// Identifies an operator key. [`NO_SIGNER`] is none.
-pub type SignerId = u32;
 /// More keys than a state can name. Unused elements are [`NO_SIGNER`].
 pub type SignerIds = [SignerId; BODY_SIZE / size_of::<SignerId>()];
-
-/// The signer of a command that no key has signed, so that no revocation affects it.
-pub const NO_SIGNER: SignerId = 0;
 
 /// A change to one loop's commands. It takes effect at most once, in a step of one of `periods`.
 #[derive(Clone, Debug, PartialEq)]
@@ -199,26 +192,11 @@ pub const fn get_frame_size(field_count: usize) -> usize {
     size_of::<Header>() + 2 * field_count * size_of::<F32>()
 }
 
-/// Overwrites each half of `bytes` with one of `pair`. Missing values are 0.
-pub(super) fn encode_value_pair(pair: [Option<&CommandValues>; 2], bytes: &mut [u8]) {
-    let (first, second) = bytes.split_at_mut(bytes.len() / 2);
-    for (half, values) in [first, second].into_iter().zip(pair) {
-        let values = values.into_iter().flatten().chain(std::iter::repeat(&0.0));
-        half.as_chunks_mut().0.iter_mut().zip(values).for_each(|(to, &from)| *to = clear_zero_sign(from).to_le_bytes());
-    }
-}
-
 /// `numbers` is the result of [`encode_value_pair`]. The times show which rows exist.
 pub(super) fn decode_window(times: [I64; 3], numbers: &[u8]) -> RowWindow {
     let (times, (current, next)) = (times.map(I64::get), numbers.split_at(numbers.len() / 2));
     let decode_row = |start, bytes| (![0, i64::MAX].contains(&start)).then(|| decode_values(bytes));
     RowWindow { times, values: [decode_row(times[0], current), decode_row(times[1], next)] }
-}
-
-/// Reads little-endian `f32`.
-#[inline]
-pub(super) fn decode_values(bytes: &[u8]) -> CommandValues {
-    bytes.as_chunks().0.iter().map(|&value| f32::from_le_bytes(value)).collect()
 }
 
 impl Command {

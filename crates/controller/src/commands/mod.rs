@@ -7,13 +7,11 @@ mod rules;
 mod schedule;
 mod state;
 mod validation;
+mod values;
 
 pub use encoding::get_state_size;
 pub(crate) use encoding::{Selection, advance_commands, find_row_demand};
-pub use frame::{
-    Action, Base, Command, CommandFrame, CommandValues, NO_SIGNER, SequenceRule, Setting, SignerId, SignerIds, Target,
-    get_frame_size,
-};
+pub use frame::{Action, Base, Command, CommandFrame, SequenceRule, Setting, SignerIds, Target, get_frame_size};
 pub use rules::{Refusal, StepTime};
 pub use schedule::{
     ROW_COUNT_MAX, ROW_INTERVAL_MIN, Row, RowDemand, RowWindow, SCHEDULE_MAGIC, Schedule, ScheduleError, ScheduleState,
@@ -21,6 +19,7 @@ pub use schedule::{
 pub use state::{CommandState, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, Verdict};
 pub use validation::CommandError;
 pub(crate) use validation::validate_values;
+pub use values::{CommandValues, NO_SIGNER, SignerId};
 
 /// The index of the command's frame in a step's input, after those of the sensors.
 pub const COMMAND_SOURCE: usize = crate::SOURCE_COUNT_MAX;

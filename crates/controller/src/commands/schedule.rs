@@ -7,8 +7,7 @@
 //! row      = i64 UTC in nanoseconds + one f32 per field, all little-endian
 //! ```
 
-use super::frame::decode_values;
-use super::{CommandValues, SignerId};
+use super::values::{CommandValues, SignerId, decode_values};
 use crate::channel_merge::clear_zero_sign;
 use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, UTC_MAX, UtcInterval};
 
