@@ -108,6 +108,7 @@ describes the code at the time of writing, and later entries replace some of the
 
 - [checker](checker.md): the checker streams, and judges deadlines only once the evidence has arrived.
 - [record-runs](record-runs.md): records share a header per run, and name frames by a fast hash.
+- [changes-in-the-checker](changes-in-the-checker.md): one cluster holds all generations, and a node without a shard counts as stopped.
 - [checker-throughput](checker-throughput.md): checking 2,000 loops while they run.
 - [tool-scaling](tool-scaling.md): how the offline commands scale.
 - [verdict](verdict.md): the verdict names every miss, and the checker's allowances are listed.

@@ -63,6 +63,8 @@ mod parameters;
 mod procedures;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
+#[path = "deployment/recorded_changes.rs"]
+mod recorded_changes;
 #[path = "deployment/reloads.rs"]
 mod reloads;
 #[cfg(target_arch = "x86_64")]
@@ -217,19 +219,40 @@ impl Site {
         command
     }
 
+    /// Returns the standard output, and that followed by the standard error.
     #[track_caller]
-    fn run_command(&self, arguments: &str, expected_status: i32) -> String {
+    fn run_to_end(&self, arguments: &str, expected_status: i32) -> (String, String) {
         let output = run_with_timeout(&mut self.create_command(arguments));
-        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        let text = format!("{stdout}{stderr}");
         // A loaded host makes `check` inconclusive. These tests assert safety and recovery, and no deadline.
         let is_inconclusive =
-            expected_status == 0 && arguments.starts_with("check ") && text.contains("Inconclusive: ");
+            expected_status == 0 && arguments.starts_with("check ") && stdout.contains("Inconclusive: ");
         assert_eq!(
             output.status.code(),
             Some(if is_inconclusive { 3 } else { expected_status }),
             "{arguments}: {text}"
         );
-        text
+        (stdout.into_owned(), text)
+    }
+
+    /// Returns both output streams, for a search of messages. Notices on standard error come and go, so parse none of it.
+    #[track_caller]
+    fn run_command(&self, arguments: &str, expected_status: i32) -> String {
+        self.run_to_end(arguments, expected_status).1
+    }
+
+    #[track_caller]
+    fn read_json_output(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_to_end(arguments, 0).0).unwrap()
+    }
+
+    /// Returns the lines of `export ARGUMENTS` whose type is `line_type`. Every line must be valid JSON.
+    #[track_caller]
+    fn export_lines_of_type(&self, arguments: &str, line_type: &str) -> Vec<Value> {
+        let output = self.run_to_end(&format!("export {arguments}"), 0).0;
+        let lines = output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        lines.filter(|line| line["type"] == line_type).collect()
     }
 
     fn start_node(&mut self, name: &'static str) {
@@ -350,8 +373,7 @@ fn a_site_survives_a_rolling_restart_and_a_host_replacement() {
 
     Vec::from_iter(site.processes.keys().copied()).into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
     assert!(site.run_command("check data", 0).contains("violations 0"));
-    let export = site.run_command("export data --loops 1", 0);
-    let lines = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let lines = site.export_lines_of_type("data --loops 1", "applied").into_iter();
     let votes = lines.filter_map(|mut line| line["votes"].take().as_array().cloned()).flatten();
     let keys: std::collections::BTreeSet<_> =
         votes.map(|vote| vote["public_key"].as_str().unwrap().to_owned()).collect();

@@ -41,13 +41,15 @@ pub enum DefaultParts {
 /// Returns the loop of the recording in `directory` that `text` names, by its number or as `SITE/NAME`.
 pub fn find_loop(text: &str, directory: &Path, registry: &Registry) -> Result<LoopId> {
     let setup = Setup::read_from(directory, registry)?;
-    let sites = setup.cluster.get_sites();
-    let find_name = || {
-        let (site_id, name) = text.rsplit_once('/')?;
-        sites.find_loop(LoopName::new(site_id, name))
-    };
+    let named_loops = text
+        .rsplit_once('/')
+        .map_or(Vec::new(), |(site_id, name)| setup.list_named_loops(LoopName::new(site_id, name)));
+    ensure!(
+        named_loops.len() < 2,
+        "the loops {named_loops:?} have had the name {text} in this recording: pass one number"
+    );
     let example = setup.cluster.get_loop_name(setup.cluster.shards[0].loops.start);
-    let loop_id = text.parse().ok().or_else(find_name);
+    let loop_id = text.parse().ok().or(named_loops.first().copied());
     loop_id.with_context(|| format!("--loop is {text:?}, expected a recorded loop's number or name, such as {example}"))
 }
 

@@ -2,7 +2,7 @@
 
 use quorumloop_analysis::manifest::{Deployment, NodeKeys};
 use quorumloop_configuration::{Configuration, NodeConfiguration};
-use quorumloop_engine::{Cluster, Shard};
+use quorumloop_engine::{Cluster, Shard, Sites};
 use quorumloop_scenario::Revision;
 use quorumloop_wire::{NodeId, PublicKey};
 use std::collections::BTreeMap;
@@ -18,8 +18,11 @@ pub struct Generations {
 }
 
 fn is_live_change(former: &Configuration, next: &Configuration) -> bool {
-    let mut nodes = former.nodes.iter().filter(|node| next.find_node(node.id).is_some());
-    nodes.all(|node| former.cluster.find_restart_cause(&next.cluster, node.id).is_none())
+    let mut nodes = former.nodes.iter().filter(|node| next.find_node(node.id).is_some()).peekable();
+    let [former_restore, next_restore] = [former, next].map(|it| it.cluster.get_bound_sites().get_restore_id());
+    former_restore == next_restore
+        && nodes.peek().is_some()
+        && nodes.all(|node| former.cluster.find_restart_cause(&next.cluster, node.id).is_none())
 }
 
 fn compare_clusters(former: &Cluster, next: &Cluster) -> Revision {
@@ -93,9 +96,10 @@ impl Generations {
         let names =
             shards.values().flat_map(|(cluster, shard)| shard.loops.clone().map(|id| (id, cluster.get_bound_name(id))));
         let nodes = (0..=self.nodes.keys().copied().max().unwrap_or(0)).map(|node_id| self.nodes.get(&node_id));
+        let restore_id = clusters.first().map_or(0, |cluster| cluster.get_bound_sites().get_restore_id());
         let deployment = Deployment {
             node_names: nodes.clone().map(|node| node.map_or_else(String::new, |node| node.name.clone())).collect(),
-            sites: Some(names.collect()),
+            sites: Some(Sites::from_iter(names).with_restore_id(restore_id)),
             shards: shards.values().map(|&(_, shard)| Shard::clone(shard)).collect(),
             revisions: clusters.windows(2).map(|pair| compare_clusters(pair[0], pair[1])).collect(),
             parameters,

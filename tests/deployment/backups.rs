@@ -34,7 +34,7 @@ impl Site {
         site.start_nodes();
         site.run_command("dispatch --loop 0 power=100", 0);
         site.run_command("dispatch --loop 1 power=200", 0);
-        let summary: Value = serde_json::from_str(&site.run_command("backup backup --json", 0)).unwrap();
+        let summary: Value = site.read_json_output("backup backup --json");
         assert_eq!(summary["files"], json!(["quorumloop.toml", "libmaximum.so", "states.json"]));
         site
     }

@@ -49,9 +49,7 @@ impl Site {
 
     /// Returns the applications of loop 0 in the actuator node's recording.
     fn read_applications(&self) -> Vec<Value> {
-        let text = self.run_command("export data/actuator0 --loops 0", 0);
-        let lines = text.lines().filter(|line| line.contains(r#""type":"applied""#));
-        lines.map(|line| serde_json::from_str(line).unwrap()).collect()
+        self.export_lines_of_type("data/actuator0 --loops 0", "applied")
     }
 
     /// Waits for the first application in an epoch after `period`, and returns its mode.
@@ -82,7 +80,7 @@ fn a_confirmed_command_survives_the_loss_of_all_replicas_and_of_one_disk() {
     wait_until("the command is saved", || site.fetch_commands()[0]["is_saved"] == true);
     site.wait_for_recovery();
     let status = site.fetch_status_text();
-    assert!(status.contains("loops 0 to 2  active_power_kw=300 reactive_power_kvar=0 mode=1"), "{status}");
+    assert_eq!(status.matches("active_power_kw=300 reactive_power_kvar=0 mode=run").count(), 3, "{status}");
 }
 
 #[test]

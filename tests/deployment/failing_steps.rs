@@ -16,11 +16,7 @@ fn create_site() -> Site {
 
 /// Returns the lines that `export` prints for the loop and that have the key `type` with the value `line_type`.
 fn export_lines(site: &Site, loop_id: u32, line_type: &str) -> Vec<Value> {
-    let text = site.run_command(&format!("export data --loops {loop_id} --controller-library original.so"), 0);
-    text.lines()
-        .filter_map(|line| serde_json::from_str::<Value>(line).ok())
-        .filter(|line| line["type"] == line_type)
-        .collect()
+    site.export_lines_of_type(&format!("data --loops {loop_id} --controller-library original.so"), line_type)
 }
 
 #[test]

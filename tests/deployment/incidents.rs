@@ -75,7 +75,7 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
 
     let explanation = site.wait_for_output(
         &format!("replay data --loop 1 --time {time}"),
-        &[" nodes; saved at", "missed its deadline", "cause     fault_limit", "sent ac=", "0 differ"],
+        &[" nodes; saved at", "missed its deadline", "cause     fault_limit", "sent ac=", ", 0 differ"],
     );
     let node_count = 5 + usize::from(!site.read_incidents("replica1").is_empty());
     assert!((5..=node_count).any(|count| explanation.contains(&format!("{count} nodes; saved at"))), "{explanation}");

@@ -73,6 +73,7 @@ fn loops_are_added_removed_and_renamed_without_a_restart() {
     site.stop_all_nodes(Signal::TERM);
     let report = site.run_command("check data", 0);
     assert!(report.contains("violations 0"), "{report}");
+    assert!(site.run_command("replay data --loop site0/b", 2).contains("the loops [1, 4] have had the name site0/b"));
 }
 
 #[test]

@@ -26,12 +26,7 @@ fn start_site(loop_count: usize) -> Site {
 }
 
 fn list_applications(site: &Site, loop_id: u32) -> Vec<Value> {
-    let export = site.run_command(&format!("export data/actuator0 --loops {loop_id} {LIBRARY_OPTION}"), 0);
-    export
-        .lines()
-        .filter_map(|line| serde_json::from_str::<Value>(line).ok())
-        .filter(|line| line["type"] == "applied")
-        .collect()
+    site.export_lines_of_type(&format!("data/actuator0 --loops {loop_id} {LIBRARY_OPTION}"), "applied")
 }
 
 fn stop_and_check(mut site: Site) {

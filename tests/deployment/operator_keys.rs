@@ -13,7 +13,7 @@ const HOUR: i64 = 3_600_000_000_000;
 impl Site {
     /// Returns the key, the first word of the action, the loops and the result of each entry.
     fn list_audit_entries(&self) -> Vec<String> {
-        let log: Value = serde_json::from_str(&self.run_command("audit --json", 0)).unwrap();
+        let log: Value = self.read_json_output("audit --json");
         let format_entry = |entry: &Value| {
             let [key, action, result] = ["key", "action", "result"].map(|name| entry[name].as_str().unwrap_or("-"));
             let reporter = entry["only_reporter"].as_str().map_or(String::new(), |name| format!(" by {name}"));
@@ -149,7 +149,7 @@ fn a_revocation_on_running_nodes_removes_only_that_keys_pending_commands_and_sch
         "operator change [] applied",
     ]);
     assert!(site.run_command("audit", 0).contains("change the configuration: generation: 1; removed key alice"));
-    let status: Value = serde_json::from_str(&site.run_command("schedule show --json", 0)).unwrap();
+    let status: Value = site.read_json_output("schedule show --json");
     assert_eq!([0, 1].map(|index| status["loops"][index]["state"].clone()), [json!("none"), json!("in_force")]);
     let dispatch = site.format_distant_dispatch("alice");
     assert!(site.run_command(&dispatch, 2).contains("is not the key of operator"));

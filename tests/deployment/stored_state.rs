@@ -76,10 +76,7 @@ impl Site {
 
     /// Returns the setpoints that the last part of the recording ends with, by loop.
     fn read_last_setpoints(&self, options: &str) -> BTreeMap<u64, Vec<f64>> {
-        let export = self.run_command(&format!("export data{options}"), 0);
-        let lines = export.lines().filter(|line| line.contains(r#""type":"applied""#));
-        let lines = lines.map(|line| serde_json::from_str::<Value>(line).unwrap());
-        lines
+        (self.export_lines_of_type(&format!("data{options}"), "applied").iter())
             .map(|line| (line["loop"].as_u64().unwrap(), serde_json::from_value(line["setpoints"].clone()).unwrap()))
             .collect()
     }

@@ -137,12 +137,11 @@ fn a_timed_command_expires_in_an_outage_on_a_shifted_timeline() {
     // Without the outage the timeline would resume after 2 s, and the new epoch would start 2 s later.
     let [epoch, _] = site.read_applied_periods()[0];
     assert!((300..HOUR_PERIODS / 10).contains(&(epoch - last_period)), "epoch {epoch} follows period {last_period}");
-    let export = site.run_command("export data/actuator0", 0);
-    // Standard error names the other parts, such as the periods before the correction of its clock.
-    let lines = export.lines().filter(|line| line.starts_with('{'));
-    let lines = lines.map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
-    let applications = Vec::from_iter(lines.filter(|line| line["type"] == "applied"));
-    assert!(!applications.is_empty() && applications.iter().all(|line| line["setpoints"][0] == 0.0), "{export}");
+    let applications = site.export_lines_of_type("data/actuator0", "applied");
+    assert!(
+        !applications.is_empty() && applications.iter().all(|line| line["setpoints"][0] == 0.0),
+        "{applications:?}"
+    );
 }
 
 #[test]

@@ -76,7 +76,7 @@ fn a_trip_is_reported_and_outlasts_a_crash_of_all_nodes_before_any_has_saved_it(
     let files = site.read_checkpoint_files();
     site.impose_reading(BATTERY_ALARMS, 1.0);
     let status = site.wait_for_status("controller fault on loop 0: tripped: battery alarm");
-    assert!(status.contains("Degraded") && status.contains("mode=1"), "{status}");
+    assert!(status.contains("Degraded") && status.contains("mode=run"), "{status}");
     let sample = r#"site="site0",condition="tripped",cause="battery alarm",severity="critical"} 1"#;
     wait_until("the metric", || site.scrape_metrics(1).contains(sample));
     site.impose_reading(BATTERY_ALARMS, 0.0);

@@ -65,7 +65,7 @@ fn an_actuator_node_that_starts_with_a_wrong_clock_saves_only_true_periods() {
         let segment = segments.iter().find(|segment| read_time_marker(segment).is_none()).unwrap();
         let file = IncidentFile::read_from(segment).unwrap().unwrap();
         assert!(file.interval_s.start >= started_at_s, "{file:?}");
-        assert!(site.run_command("replay data --loop 0", 0).contains("0 differ"));
+        assert!(site.run_command("replay data --loop 0", 0).contains(", 0 differ"));
     }
 }
 
@@ -133,7 +133,7 @@ fn misses_on_an_unconfirmed_clock_are_no_evidence_about_the_periods_that_they_na
     let early_part = text.split("Part ").find(|part| part.contains("a clock that the replicas did not confirm"));
     assert!(early_part.is_some_and(|part| part.contains("Deadlines missed")), "{text}");
     let text = site.run_command("replay data --loop 0", 0);
-    assert!(text.contains("0 differ") && !text.contains("did not confirm"), "{text}");
+    assert!(text.contains(", 0 differ") && !text.contains("did not confirm"), "{text}");
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn read_process_state(pid: u32) -> Option<(String, u32)> {
     Some((fields.next().filter(|&state| state != "Z")?.into(), fields.next()?.parse().ok()?))
 }
 
-fn find_children(parent: u32) -> Vec<u32> {
+pub fn find_children(parent: u32) -> Vec<u32> {
     let pids = std::fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
     pids.filter(|&pid| read_process_state(pid).is_some_and(|state| state.1 == parent)).collect()
 }

@@ -343,11 +343,11 @@ impl fmt::Display for Violation {
     }
 }
 
-/// The measured times for which the host did not run an idle worker.
+/// The measured times for which the host did not run a worker or a core.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostStalls {
     pub longest_us: i64,
-    /// Of the node and the shard with the highest sum.
+    /// Of the core, or of the node and the shard, with the highest sum.
     pub total_us: i64,
 }
 

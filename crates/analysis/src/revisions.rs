@@ -3,9 +3,10 @@
 
 use crate::manifest::{FILE_NAME, Setup};
 use anyhow::{Result, ensure};
-use quorumloop_engine::{Cluster, Shard, place_devices};
+use quorumloop_engine::{Cluster, LoopName, Shard, place_devices};
 use quorumloop_scenario::{Revision, Scenario};
 use quorumloop_wire::{LoopId, NodeId, ShardId};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Appends the shards of the loops that the scenario's changes add. Each continues the round robin over `replica_nodes`.
@@ -40,6 +41,16 @@ impl Setup {
             .get_revisions()
             .find(|revision| revision.added_loops.iter().any(|loop_id| shard.loops.contains(loop_id)))?;
         Some(revision.generation)
+    }
+
+    /// Returns the loops that have `name` in any generation, in ascending order.
+    pub fn list_named_loops(&self, name: LoopName) -> Vec<LoopId> {
+        let renames = self.get_revisions().flat_map(|revision| &revision.renamed_loops);
+        let renamed =
+            renames.filter(|&(&id, new)| new == name.name && self.cluster.get_loop_name(id).site_id == name.site_id);
+        let first_named = self.cluster.get_sites().get_names().filter(|&(_, first)| first == name);
+        let loop_ids = first_named.map(|(id, _)| id).chain(renamed.map(|(&id, _)| id));
+        BTreeSet::from_iter(loop_ids).into_iter().collect()
     }
 
     /// Returns the cluster that the nodes of `generation` run. A shard stops with the removal of its last loop.

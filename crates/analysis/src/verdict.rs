@@ -52,7 +52,7 @@ impl Verdict {
             (
                 missed_count > 0 && report.host_stalls.total_us > 0,
                 format!(
-                    "The host stalled: it kept one node from running for at least {:.1} ms in all, and a node for up to {:.1} ms at once",
+                    "The host stalled: it took at least {:.1} ms from one node or core, and up to {:.1} ms at once",
                     report.host_stalls.total_us as f64 / 1e3,
                     report.host_stalls.longest_us as f64 / 1e3
                 ),

@@ -76,7 +76,7 @@ pub fn measure_case(
         if let Machine::Cores(count) = case.machine {
             restrict_thread(&cores[cores.len() - count..])?;
         }
-        let mut plan = Plan { reports_scheduling: false, ..Plan::new(scenario) };
+        let mut plan = Plan { reports_scheduling: false, monitors_cores: false, ..Plan::new(scenario) };
         plan.has_namespaces = case.machine == Machine::Namespaces;
         plan.is_real_time &= !matches!(case.machine, Machine::Cores(_));
         measure_scenario(scenario, plan, registry, directory, is_interrupted)

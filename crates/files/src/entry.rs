@@ -15,6 +15,8 @@ pub enum Entry<'a> {
     Lost { node: NodeId, shard: ShardId, block_count: u64 },
     /// All workers of the node run this generation of the descriptors at the true time `at`. A change lies between two of these.
     Generation { node: NodeId, generation: u32, at: Time },
+    /// A core of the machine that all nodes share has run nothing of them for at least `duration`, until the true time `at`.
+    HostStall { core: u16, duration: Time, at: Time },
     /// The last entry of a complete recording.
     End(Usage),
 }
@@ -62,6 +64,9 @@ pub fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
         Entry::Generation { node, generation, at } => {
             append_parts(&[&[6], &node.to_le_bytes(), &generation.to_le_bytes(), &at.to_le_bytes()])
         }
+        Entry::HostStall { core, duration, at } => {
+            append_parts(&[&[7], &core.to_le_bytes(), &duration.to_le_bytes(), &at.to_le_bytes()])
+        }
         Entry::End(Usage { cpu_core_count, memory_mib_max, memory_growth_mib_max }) => append_parts(&[
             &[5],
             [cpu_core_count, memory_mib_max, memory_growth_mib_max].map(f64::to_le_bytes).as_flattened(),
@@ -94,6 +99,11 @@ pub(crate) fn decode_entry<'a>(reader: &mut Reader<'a>) -> Result<Entry<'a>, Dec
         6 => Entry::Generation {
             node: reader.read_u16()?,
             generation: reader.read_u32()?,
+            at: reader.read_number("at")?,
+        },
+        7 => Entry::HostStall {
+            core: reader.read_u16()?,
+            duration: reader.read_number("duration")?,
             at: reader.read_number("at")?,
         },
         value => return Err(DecodeError::InvalidField { name: "entry_type", value: value.into() }),

@@ -11,6 +11,7 @@ mod process;
 mod reservation;
 mod resources;
 mod scoped_thread;
+mod stall_monitor;
 mod workload;
 
 pub use child::{CHILD_COMMAND, run_child};
@@ -78,6 +79,7 @@ pub fn run_scenario(
     program.check_loops(0..scenario.loop_count as u32)?;
     raise_descriptor_limit();
     let process_plans = hosting::plan_processes(scenario, &plan);
+    let allowed_cores = list_allowed_cores()?;
     let reservation = reservation::CoreReservation::reserve_cores(&process_plans, plan.shares_cores);
     let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
     let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
@@ -126,7 +128,12 @@ pub fn run_scenario(
     let processes = process_plans.into_iter().enumerate().map(create_process).collect::<Result<_>>()?;
 
     let (is_ready, (entries, received_entries)) = (AtomicBool::new(false), channel());
+    let is_finished = &AtomicBool::new(false);
     std::thread::scope(|scope| {
+        for &core in allowed_cores.iter().filter(|_| plan.monitors_cores) {
+            let entries = entries.clone();
+            scope.spawn(move || stall_monitor::monitor_core(core, scenario.timing, clock_offset, entries, is_finished));
+        }
         let checking = scope.spawn(|| {
             let check = || check_records(&setup, &rings, monitor, received_entries, &is_ready, show_status);
             let result = lower_priority().map_err(Into::into).and_then(|()| check());
@@ -145,6 +152,7 @@ pub fn run_scenario(
             memory,
         };
         let result = supervisor.run_timeline(&rings, &meters, &is_ready);
+        is_finished.store(true, Relaxed);
         let report = checking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         let (resources, report) = (result?, report?);
         resources.memory.write_to(output_directory)?;

@@ -39,6 +39,8 @@ pub struct Plan {
     pub is_real_time: bool,
     /// Each node has a network namespace of its own, which needs root.
     pub has_namespaces: bool,
+    /// A thread on each core measures the host's stalls, which workers can do themselves only with busy polling.
+    pub monitors_cores: bool,
     /// Print the scheduling policy in effect to standard error.
     pub reports_scheduling: bool,
 }
@@ -152,6 +154,7 @@ impl Plan {
             shares_cores,
             is_real_time: (polling == Polling::Sleep || shares_cores) && is_light && !has_slow_steps,
             has_namespaces: false,
+            monitors_cores: polling != Polling::Busy,
             reports_scheduling: true,
         }
     }

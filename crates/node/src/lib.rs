@@ -14,6 +14,7 @@ mod saved_periods;
 mod saving;
 mod simulated_devices;
 mod startup;
+mod stolen_time;
 mod storage;
 mod stored_state;
 #[allow(unsafe_code)]

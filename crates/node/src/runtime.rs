@@ -4,6 +4,7 @@ use crate::duty_limit::DutyLimit;
 use crate::host::create_sleep;
 use crate::replacement::Replacement;
 use crate::saving::{DiskThread, SavedData, WriteRequest, save_certificates};
+use crate::stolen_time::{StolenTimeMeter, read_thread_cpu_time};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
 use crate::warm_up::WarmUp;
 use crate::{CurrentHost, SystemHost};
@@ -282,9 +283,16 @@ fn run_workers(
     let sleeping_hosts = hosts.to_vec();
     let mut sleep = create_sleep(&sleeping_hosts);
     let mut initialization_at = Time::MIN;
+    // A step process runs in its worker's place.
+    let never_waits = hosts[0].has_own_core && !hosts[0].get_node().cluster.program.is_isolated();
+    let mut stolen_time = never_waits
+        .then(|| StolenTimeMeter::new(hosts[0].read_clock().monotonic, read_thread_cpu_time(), timing.delay_bound_ns));
     loop {
         let (mut wake_at, mut is_busy, mut has_worked) = (Time::MAX, false, false);
         let polled_at = hosts[0].read_clock().monotonic;
+        if let Some(meter) = &mut stolen_time {
+            hosts[0].stall_duration = hosts[0].stall_duration.max(meter.measure_stall(polled_at, read_thread_cpu_time));
+        }
         for (worker, host) in workers.iter_mut().zip(&mut *hosts) {
             host.polled_lanes.fill(false);
             let polls = (0..TURN_POLL_COUNT).map(|_| worker.poll(host));

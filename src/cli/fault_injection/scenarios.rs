@@ -103,6 +103,10 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
     let result = run_scenario(&scenario, registry, plan, &directory, &is_interrupted, move |status| {
         display.show_status(status)
     })?;
+    let stolen_percent = 100.0 * result.resources.stolen_ratio;
+    if result.report.missed_count > 0 && stolen_percent >= 0.05 {
+        eprintln!("The hypervisor took {stolen_percent:.1}% of this machine's processor time during the run.");
+    }
     Ok(print_report(&result.report, Some(&directory)))
 }
 

@@ -1,6 +1,7 @@
 //! Validates the ids and times of entries, and tracks what concerns the whole run.
 
 use crate::manifest::{Driver, Manifest, Setup};
+use crate::report::HostStalls;
 use anyhow::{Context, Result, ensure};
 use quorumloop_engine::{Block, Clock};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
@@ -57,6 +58,7 @@ pub struct Coverage {
     pub usage: Option<Usage>,
     pub lost_block_count: u64,
     pub disk_alarm_nodes: BTreeSet<NodeId>,
+    pub core_stalls: BTreeMap<u16, HostStalls>,
     /// The newest that each node has had.
     generations: BTreeMap<NodeId, u32>,
     /// By generation: when it first reached each node that had recorded an earlier one.
@@ -74,6 +76,7 @@ impl Coverage {
             usage: None,
             lost_block_count: 0,
             disk_alarm_nodes: BTreeSet::new(),
+            core_stalls: BTreeMap::new(),
             generations: BTreeMap::new(),
             arrival_times: BTreeMap::new(),
         })
@@ -109,6 +112,14 @@ impl Coverage {
                         self.arrival_times.entry(number).or_default().insert(node, at);
                     }
                     *newest = generation;
+                }
+            }
+            Entry::HostStall { core, duration, at } => {
+                ensure!(at < TIME_LIMIT && duration <= at, "a host stall of {duration} ns until {at} is out of range");
+                if self.scheduled_periods.contains(&self.setup.scenario.timing.get_period(at - duration)) {
+                    let stalls = self.core_stalls.entry(core).or_default();
+                    stalls.longest_us = stalls.longest_us.max(duration / 1000);
+                    stalls.total_us = stalls.total_us.saturating_add(duration / 1000);
                 }
             }
             Entry::End(usage) => self.usage = Some(usage),

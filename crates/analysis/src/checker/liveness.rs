@@ -53,6 +53,8 @@ pub struct Liveness {
     sensor_down_until: Period,
     /// The last period in which an interruption is attributed to a new generation.
     changed_until: Period,
+    /// The last period whose delays a stall of a shared core can explain.
+    stalled_until: Period,
 }
 
 /// The loads under which a step that starts in `period`, from time 0, takes longer than a period. Its record may never come.
@@ -92,6 +94,7 @@ impl Liveness {
             are_actuators_down: [false; _],
             sensor_down_until: 0,
             changed_until: Period::MIN,
+            stalled_until: Period::MIN,
         }
     }
 
@@ -176,6 +179,9 @@ impl Liveness {
         if facts.has_new_generation {
             self.changed_until = period + RECOVERY_PERIODS_MAX;
         }
+        if facts.stalled_replicas == ReplicaSet::ALL {
+            self.stalled_until = period + ASYNCHRONY_PERIODS;
+        }
         let mut missed_count = 0;
         let mut evidence = facts.timing_evidence.unite_evidence(facts.device_evidence[self.device_index]);
         let overlong_loads = select_overlong_loads(&setup.scenario, period - self.first_period);
@@ -222,6 +228,7 @@ impl Liveness {
                 condition,
                 outputs: select(&facts.outputs),
                 restarts: select(&facts.restarts),
+                stalled_replicas: facts.stalled_replicas,
                 has_stall_alarm: facts.stall_alarms.contains(shard_index),
                 is_missed: !facts.applied.contains(shard_index),
                 is_disturbed: self.loops[index].has_inconsistent_sources
@@ -281,7 +288,7 @@ impl Liveness {
             let has_unknown_origin = |miss: Miss| {
                 matches!(miss.cause, MissCause::NodeStall | MissCause::Dropped | MissCause::LateHop)
                     && setup.manifest.driver == Driver::Run
-                    && period > self.loops[index].excused_until
+                    && period > self.loops[index].excused_until.max(self.stalled_until)
             };
             context.statistics.inconclusive_count += u64::from(miss.is_some_and(has_unknown_origin));
             context.statistics.probe.note_verdict(loop_id, period, miss);
@@ -311,12 +318,14 @@ impl Liveness {
         let latch = facts.latched.contains(shard_index).then_some(MissCause::Latched);
         let cause = latch.or(step_failure).or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
         let state = &mut self.loops[index];
+        let overload = state.overload.filter(|&(at, _)| cause.is_none() && period <= at + ASYNCHRONY_PERIODS);
+        // The work that piles up during a stall is not the nodes' fault.
+        let cause = cause.or(overload.filter(|_| period <= self.stalled_until).map(|_| MissCause::NodeStall));
         state.consecutive_miss_count += 1;
         if !facts.is_signalled(shard_index) && cause != Some(MissCause::ActuatorDown) {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
-        let overload = state.overload.filter(|&(at, _)| cause.is_none() && period <= at + ASYNCHRONY_PERIODS);
         match cause {
             Some(MissCause::UnverifiableCommit) if is_long_stall && !state.recovery.has_recent_alarm(period) => {
                 context.report_absence(Check::StallAlarm, period, format_args!("the loop is stalled without an alarm"))

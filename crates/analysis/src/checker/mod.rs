@@ -74,6 +74,7 @@ impl Checker {
             }
             Entry::Process { node, change, at } => self.shard.follow_process(node, change, at, statistics),
             Entry::Generation { node, generation, at } => self.shard.note_generation(node, generation, at, statistics),
+            Entry::HostStall { duration, at, .. } => self.shard.note_core_stall(at - duration..=at),
             Entry::Lost { .. } => self.shard.note_lost_blocks(),
             Entry::End(_) => {}
         }

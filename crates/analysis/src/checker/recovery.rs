@@ -21,6 +21,8 @@ pub struct LoopPeriod {
     pub condition: Condition,
     pub outputs: ReplicaSet,
     pub restarts: ReplicaSet,
+    /// Those that the host may have kept from running.
+    pub stalled_replicas: ReplicaSet,
     pub has_stall_alarm: bool,
     pub is_missed: bool,
     /// The replicas may have received different frames or commands, or a correct node was late in this period.
@@ -155,9 +157,10 @@ impl Recovery {
         }
         context.statistics.rejoin_periods_max = context.statistics.rejoin_periods_max.max(period - timer.started_at);
         context.statistics.slow_rejoin_count += u64::from(period - timer.started_at == REJOIN_PERIODS_MAX + 1);
-        // The replica's own delays count, the start of its process among them.
+        // The replica's own delays count, the start of its process among them, unless the host has stalled it.
         let excluded = ReplicaSet::from_replica(replica);
-        timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(excluded).is_none());
+        let is_stalled = facts.stalled_replicas.contains(replica);
+        timer.undisturbed_count += i64::from(!is_stalled && facts.timing_evidence.find_cause(excluded).is_none());
         if facts.outputs.contains(replica) {
             (self.rejoins[replica], self.fenced) = (None, self.fenced.remove_replica(replica));
         }

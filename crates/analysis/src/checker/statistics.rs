@@ -239,6 +239,7 @@ impl Statistics {
         let (loop_count, period_count) = (setup.scenario.loop_count, periods.end - periods.start);
         let loop_period_count =
             loop_count as u64 * period_count as u64 + self.reused_period_count - self.uncounted_count;
+        coverage.core_stalls.values().for_each(|&stalls| self.host_stalls.add_stalls(stalls));
         let changes = self.list_changes(setup, coverage);
         let missed_count = self.miss_causes.values().sum();
         self.violations.iter_mut().for_each(|violation| violation.period -= periods.start);

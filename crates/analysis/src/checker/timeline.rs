@@ -51,6 +51,8 @@ pub struct PeriodFacts {
     pub late_hops: LateHops,
     /// The delays that certainly came from outside the nodes: measured stalls of the host, and starts of processes.
     pub external_delays: TimingEvidence,
+    /// The replicas that a measured stall of the host may have affected: all of them, and the other nodes, after that of a shared core.
+    pub stalled_replicas: ReplicaSet,
     /// By replica: the delays in which it was involved. A stalled replica is involved in all that its stall causes.
     pub delay_counts: [u8; REPLICA_COUNT],
     /// By loop: the earliest stage in which a replica that finished late spent the most time, and that replica.
@@ -79,6 +81,7 @@ impl Default for PeriodFacts {
             timing_evidence: TimingEvidence::default(),
             late_hops: LateHops::default(),
             external_delays: TimingEvidence::default(),
+            stalled_replicas: ReplicaSet::EMPTY,
             delay_counts: [0; _],
             late_stages: [None; _],
         }

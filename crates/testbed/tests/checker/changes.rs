@@ -64,6 +64,17 @@ fn a_setpoint_for_a_removed_loop_is_a_violation() {
 }
 
 #[test]
+fn a_setpoint_that_only_a_late_actuator_node_allows_for_a_removed_loop_is_a_violation() {
+    let format_change =
+        |keys| format!("change = [{{ at_ms = 41, {keys}, delays_ms = {{ actuators = 100, replica0 = 100 }} }}]");
+    let removal = format_change("remove_loops = [1]");
+    simulate_changes(100, &[], &removal);
+    let trace = simulate_changes(100, &[], &format_change("rename = { 1 = 'west' }"));
+    let trace = trace.edit_manifest(|manifest| manifest.scenario = format_changes(100, &[], &removal));
+    trace.expect_violations(&[Check::RemovedLoop]);
+}
+
+#[test]
 fn a_miss_of_an_untouched_loop_is_a_violation() {
     let trace = simulate_changes(100, &[], "change = [{ at_ms = 40, add_loop_count = 1, remove_loops = [1] }]");
     let trace = trace.remove_records(|origin, record| origin.period == 21 && matches!(record, Record::Applied { .. }));

@@ -286,7 +286,7 @@ fn only_a_recent_measured_stall_of_the_host_excuses_a_late_hop() {
         assert!(report.inconclusive_count == 1 && report.to_string().contains("Inconclusive: 1 of"), "{report}");
     }
     let report = plant_stall(&trace, MISSED_PERIOD).expect_clean();
-    assert!(report.inconclusive_count == 0 && report.to_string().contains("at least 1.5 ms in all"), "{report}");
+    assert!(report.inconclusive_count == 0 && report.to_string().contains("took at least 1.5 ms"), "{report}");
 
     // The work that piles up during a stall is no violation, but a later overload is.
     let busy = plant_evidence(&trace, MISSED_PERIOD, |_| Record::Busy { duration: 300_000 });
@@ -405,4 +405,25 @@ fn a_step_that_timed_out_before_time_0_explains_the_first_misses() {
     let trace =
         trace.replace_entries(entries).edit_manifest(|manifest| manifest.scenario = format_scenario(300, 1, &[]));
     assert_eq!(Vec::from_iter(trace.expect_clean().miss_causes), [(MissCause::StepFailed, 150)]);
+}
+
+#[test]
+fn a_stall_of_a_shared_core_excuses_only_a_recent_recorded_delay() {
+    let missed = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
+    let plant_stall = |trace: &Trace, period| {
+        let (mut entries, at) = (trace.get_entries(), (trace.first_period + period) * PERIOD_NS + 1_600_000);
+        entries.insert(entries.len() - 1, Entry::HostStall { core: 3, duration: 1_500_000, at });
+        trace.replace_entries(entries)
+    };
+    plant_stall(&missed, MISSED_PERIOD).expect_violations(&[Check::UnexplainedMiss]);
+
+    let late = plant_late_hop(&missed, MISSED_PERIOD, 1, 500_000);
+    assert_eq!(plant_stall(&late, MISSED_PERIOD - 30).expect_clean().inconclusive_count, 1);
+    let report = plant_stall(&late, MISSED_PERIOD).expect_clean();
+    assert_eq!((report.inconclusive_count, report.host_stalls.total_us), (0, 1500));
+    assert!(report.to_string().contains("The host stalled: it took at least 1.5 ms"), "{report}");
+
+    let busy = plant_evidence(&late, MISSED_PERIOD, |_| Record::Busy { duration: 400_000 });
+    plant_stall(&busy, MISSED_PERIOD - 30).expect_violations(&[Check::Overload]);
+    assert_eq!(get_causes(&plant_stall(&busy, MISSED_PERIOD).expect_clean()), [MissCause::NodeStall]);
 }

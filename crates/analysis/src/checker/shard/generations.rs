@@ -136,7 +136,10 @@ impl ShardChecker {
     ) {
         let tick = self.timing.get_tick(period - visit.period_shift);
         for (&index, Removal { times, .. }) in &self.generations.removals {
-            if loops.contains(index) && times[visit.role] <= tick {
+            // A replica can sign for the next period if its timeline is slightly ahead.
+            let silent_count =
+                times[..REPLICA_COUNT].iter().filter(|&&time| time <= tick - self.timing.period_ns).count();
+            if loops.contains(index) && (times[visit.role] <= tick || silent_count >= QUORUM_SIZE) {
                 let context = &mut self.reporter.open_context(self.shard.loops.start + index as LoopId, statistics);
                 let detail = format_args!("applied a setpoint although the loop has been removed");
                 context.report_violation(Check::RemovedLoop, period, detail);

@@ -16,7 +16,7 @@ use quorumloop_engine::{Block, DropReason, REFUSAL_STARTUP_PERIODS, Role, WITNES
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_protocol::{CLOCK_REQUEST_PERIODS, LoopSet};
 use quorumloop_scenario::FaultKind;
-use quorumloop_wire::{NodeId, Period, REPLICA_COUNT, Time};
+use quorumloop_wire::{NodeId, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::ops::RangeInclusive;
 
 /// A process that records nothing for this long, and never again, has hung. A shorter silence may be a stall.
@@ -342,6 +342,9 @@ impl ShardChecker {
         let duration = duration.clamp(0, HANG_TIME);
         let first_period = self.timing.get_period(self.nodes[visit.role].last_block_at - duration);
         self.mark_external_delay(visit.role, first_period..=visit.period);
+        self.timeline.update_periods(first_period..=visit.period, |facts| {
+            facts.stalled_replicas = facts.stalled_replicas.add_replicas(select_replicas([visit.role]))
+        });
         if self.reporter.periods.contains(&visit.period) {
             let stalled_time = &mut self.nodes[visit.role].stalled_time;
             *stalled_time += duration;
@@ -349,6 +352,14 @@ impl ShardChecker {
                 .host_stalls
                 .add_stalls(HostStalls { longest_us: duration / 1000, total_us: *stalled_time / 1000 });
         }
+    }
+
+    /// It is not known which nodes ran on that core, so the stall is no delay by itself. It only excuses those that nodes record.
+    pub fn note_core_stall(&mut self, times: RangeInclusive<Time>) {
+        // The stall may have begun at any time since the previous wake-up.
+        let first_period = self.timing.get_period(times.start() - self.timing.period_ns / 2);
+        let periods = first_period..=self.timing.get_period(*times.end());
+        self.timeline.update_periods(periods, |facts| facts.stalled_replicas = ReplicaSet::ALL);
     }
 
     /// The work may have ended with the node's previous block.
