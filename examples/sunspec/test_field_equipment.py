@@ -111,7 +111,9 @@ def only_arm_undoes_a_local_disconnection(loop: Loop) -> None:
         loop.deployment.run_command("arm", f"--loop=site0/{loop.loop_id}")
     assert loop.count_connect_writes() == 1
     entries = json.loads(loop.deployment.run_command("audit", "--json"))["entries"]
-    armings = [entry for entry in entries if entry["action"] == "on actuator0: arm" and entry["loops"] == [loop.loop_id]]
+    armings = [
+        entry for entry in entries if entry["action"] == "on actuator0: arm" and entry["loops"] == [loop.loop_id]
+    ]
     assert (armings[-1]["key"], armings[-1]["result"]) == ("operator", "applied")
 
 
