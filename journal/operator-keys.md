@@ -26,4 +26,7 @@ The replicas check permissions, and the client does not. A refused attempt is th
 A confirmed command was offered by a correct replica, so some correct log has it. The reader therefore shows an entry of one replica too, but marks it. Keeping the operator's
 signature would prove such an entry, but takes 230 bytes per loop instead of about 400 per request, and proves no result.
 
+My first version logged every request with a valid signature, and let the last record win. A faulty replica has every signed request, so it could replay an old one to its peers:
+on real nodes, that turned `in effect` into `unknown` in all logs, and enough copies would have evicted the history. A request is now logged once, and only within its periods.
+
 All loops of one request now share a command id, so that the log has one entry for them. An id only ever had to differ within a loop.

@@ -22,7 +22,7 @@ impl Site {
         log["entries"].as_array().unwrap().iter().map(format_entry).collect()
     }
 
-    /// An entry can gain its result after the command has returned.
+    /// A revocation takes effect after `apply` has returned.
     #[track_caller]
     fn wait_for_audit_entries(&self, expected: &[&str]) {
         wait_until(&format!("the entries {expected:?}"), || print_entries(self.list_audit_entries()) == expected);
@@ -171,4 +171,42 @@ fn a_loop_that_the_senders_file_names_otherwise_keeps_no_trip_from_the_others() 
     site.edit_configuration("'b'", "'former'");
     let output = site.run_command("trip --all", 1);
     assert!(output.contains("took effect on loops 0, 2") && output.contains("does not verify for site0/b"), "{output}");
+}
+
+#[test]
+fn a_replayed_request_changes_nothing_in_the_log() {
+    let mut site = Site::new(1);
+    site.run_command("key add bob --actions trip", 0);
+    site.start_nodes();
+    let (sender, submissions) = std::sync::mpsc::channel();
+    site.start_proxies(move |request| {
+        if request.is_submission() {
+            _ = sender.send(request.clone());
+        }
+        request.forward_to_replica()
+    });
+    site.run_command("reset --all --config proxied.toml", 0);
+    site.run_command("reset --all --config proxied.toml --key-file keys/bob.key", 1);
+    let requests = Vec::from_iter(submissions.try_iter());
+    let replay_requests = || requests.iter().for_each(|request| _ = request.fetch_answers());
+    (0..3).for_each(|_| replay_requests());
+    // These evict the first command's receipt, and outlast its periods.
+    (0..9).for_each(|_| _ = site.run_command("dispatch --all --cancel-pending", 0));
+    replay_requests();
+    site.run_command("trip --all", 0);
+    let expected = ["operator reset [0] in_effect", "bob reset [0] refused"].into_iter();
+    let expected = expected.chain(["operator cancel-pending [0] in_effect"; 9]).chain(["operator trip [0] in_effect"]);
+    site.wait_for_audit_entries(&Vec::from_iter(expected));
+    let log = fs::read_to_string(site.get_path("data/replica0/audit/00000001.jsonl")).unwrap();
+    let first_line_count = log.lines().position(|line| line.contains("cancel-pending")).unwrap();
+    assert!(
+        log.lines()
+            .skip(first_line_count)
+            .all(|line| !line.contains(r#""result":"received""#) || !line.contains("reset")),
+        "{log}"
+    );
+    assert!(
+        log.matches(r#""key":"bob""#).count() < requests.iter().filter(|request| request.replica == 0).count(),
+        "{log}"
+    );
 }

@@ -14,7 +14,7 @@ pub struct DeviceLog(parking_lot::Mutex<LogFiles>);
 impl DeviceLog {
     /// Makes the node answer requests for the log.
     pub fn new(handlers: &mut Handlers, data_directory: &Path) -> Self {
-        Self(LogFiles::serve_directory(handlers, data_directory).into())
+        Self(LogFiles::serve_directory(handlers, data_directory, || ()).into())
     }
 
     /// Records the result of the command `id` on each loop. `key` is the name of the key that has signed it.

@@ -24,12 +24,20 @@ pub(super) struct LogFiles {
 }
 
 impl LogFiles {
-    /// Returns the log in `data_directory`, and makes the node answer requests for it.
-    pub fn serve_directory(handlers: &mut Handlers, data_directory: &Path) -> Self {
+    /// Returns the log in `data_directory`, and makes the node answer requests for it. `flush_log` precedes a reader's first.
+    pub fn serve_directory(
+        handlers: &mut Handlers,
+        data_directory: &Path,
+        flush_log: impl Fn() + Send + Sync + 'static,
+    ) -> Self {
         let files = Self { directory: data_directory.join("audit") };
         let served_files = Mutex::new(files.clone());
         handlers.add_handler(move |AuditRequest { times, position }| {
-            Ok(wait_for_disk(&served_files)?.read_records(&times, position)?)
+            let files = wait_for_disk(&served_files)?;
+            if position == Position::default() {
+                flush_log();
+            }
+            Ok(files.read_records(&times, position)?)
         });
         files
     }

@@ -140,7 +140,14 @@ fn merge_records(records: &[(&str, &Record)], loop_id_end: LoopId) -> Vec<AuditE
             true => record.loops.is_empty(),
             false => record.loops.iter().any(|range| range.contains(&loops.start)),
         };
-        let last_records = BTreeMap::from_iter(records.iter().copied().filter(|(_, record)| is_covering(record)));
+        let mut last_records = BTreeMap::<_, &Record>::new();
+        for &(name, record) in records.iter().filter(|(_, record)| is_covering(record)) {
+            // A late copy of an earlier attempt cannot undo what a step has done.
+            last_records
+                .entry(name)
+                .and_modify(|last| *last = if last.result.is_final() { last } else { record })
+                .or_insert(record);
+        }
         let shared_action = find_shared_value(last_records.values().map(|record| &record.action));
         let shared_result = find_shared_value(last_records.values().map(|record| &record.result));
         let create_entry = |record: &Record, result: &AuditResult, only_reporter: Option<&str>| {
@@ -171,7 +178,7 @@ mod tests {
     }
 
     fn create_log(time: Time) -> Vec<Record> {
-        let results = [(0..4, AuditResult::Received), (0..3, IN_EFFECT), (3..4, AuditResult::Lapsed)];
+        let results = [(0..4, AuditResult::Received), (0..3, IN_EFFECT), (2..4, AuditResult::Lapsed)];
         results.map(|(loops, result)| create_record(1, time, loops, result)).into()
     }
 

@@ -40,7 +40,14 @@ pub enum AuditResult {
     Applied,
 }
 
-/// A later record with the same `id` replaces the result for its `loops`.
+impl AuditResult {
+    /// True if the loop has accepted the command, and nothing more can become of it.
+    pub(super) fn is_final(&self) -> bool {
+        matches!(self, Self::Expired | Self::Cancelled | Self::InEffect { .. })
+    }
+}
+
+/// A later record with the same `id` replaces the result for its `loops`, unless that is final.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
     /// By the replica's clock, when it received the command.

@@ -6,6 +6,7 @@ use super::files::LogFiles;
 use super::record::{Record, create_ranges};
 use crate::ServiceContext;
 use anyhow::Result;
+use parking_lot::Mutex;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::Handlers;
@@ -13,13 +14,18 @@ use quorumloop_controller::commands::{Command, Effect, Verdict};
 use quorumloop_node::{create_directory_durably, read_system_clock, write_atomically};
 use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
-use std::time::Duration;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, sync_channel};
+use std::time::{Duration, Instant};
 
 /// Between two readings of the states. They keep the results of 8 commands, which take at least 8 periods.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A reader waits this long for the newest results.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+/// A request that is repeated within this is logged once. No command is valid for longer.
+const REPETITION_WINDOW: Duration = Duration::from_secs(600);
 /// The requests that wait while the disk blocks, and the records that wait while it fails.
 const QUEUE_LENGTH_MAX: usize = 10_000;
 /// The last files, in which a starting replica looks for commands without a result.
@@ -46,30 +52,59 @@ struct OpenCommand {
     is_pending: bool,
 }
 
+enum Message {
+    /// With their time of arrival, and the name of their key.
+    Commands(Time, Arc<str>, Vec<ReceivedCommand>),
+    /// The thread drops it once the log has every result that the states show.
+    Flush(Sender<()>),
+}
+
 /// Passes commands to the thread.
-pub(crate) struct AuditRecorder(SyncSender<(Time, Arc<str>, Vec<ReceivedCommand>)>);
+pub(crate) struct AuditRecorder {
+    sender: SyncSender<Message>,
+    /// By the hash of a request's commands and answers: when it was logged.
+    recent_requests: Mutex<BTreeMap<u64, Instant>>,
+}
 
 impl AuditRecorder {
     /// Starts the thread, and makes the node answer requests for the log.
     pub fn start_service(handlers: &mut Handlers, context: &ServiceContext) -> Result<Self> {
-        let (files, (sender, requests)) =
-            (LogFiles::serve_directory(handlers, &context.data_directory), sync_channel(QUEUE_LENGTH_MAX));
+        let (sender, messages) = sync_channel(QUEUE_LENGTH_MAX);
+        let flush_sender = sender.clone();
+        let flush_log = move || {
+            let (sender, completion) = channel();
+            _ = flush_sender.try_send(Message::Flush(sender));
+            _ = completion.recv_timeout(FLUSH_TIMEOUT);
+        };
         let writer = Writer {
             context: context.clone(),
-            files,
+            files: LogFiles::serve_directory(handlers, &context.data_directory, flush_log),
             open_commands: BTreeMap::new(),
             unwritten_records: Vec::new(),
             configuration: None,
             summary: None,
             is_summary_saved: true,
         };
-        std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&requests))?;
-        Ok(Self(sender))
+        std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&messages))?;
+        Ok(Self { sender, recent_requests: Mutex::default() })
+    }
+
+    /// True unless the same commands have recently got the same answers.
+    fn is_new_request(&self, commands: &[ReceivedCommand]) -> bool {
+        let (mut hasher, mut recent_requests) = (DefaultHasher::new(), self.recent_requests.lock());
+        for ReceivedCommand { loop_id, command, refusal, .. } in commands {
+            (loop_id, command.id, &command.periods, refusal.is_some()).hash(&mut hasher);
+        }
+        recent_requests.retain(|_, logged_at| logged_at.elapsed() < REPETITION_WINDOW);
+        recent_requests.insert(hasher.finish(), Instant::now()).is_none()
     }
 
     /// `key` is the name of the key that has signed `commands`.
     pub fn record_commands(&self, key: &str, commands: Vec<ReceivedCommand>) {
-        if !commands.is_empty() && self.0.try_send((read_system_clock().now, key.into(), commands)).is_err() {
+        if !commands.is_empty()
+            && self.is_new_request(&commands)
+            && self.sender.try_send(Message::Commands(read_system_clock().now, key.into(), commands)).is_err()
+        {
             tracing::error!("the audit log omits a command of the key {key}, because its disk does not respond");
         }
     }
@@ -89,16 +124,20 @@ struct Writer {
 type Results = BTreeMap<(Subject, AuditResult), Vec<LoopId>>;
 
 impl Writer {
-    fn write_log(mut self, requests: &Receiver<(Time, Arc<str>, Vec<ReceivedCommand>)>) {
+    fn write_log(mut self, messages: &Receiver<Message>) {
         self.read_previous_run();
         let mut alarm_cause = None;
         loop {
-            match requests.recv_timeout(POLL_INTERVAL) {
-                Ok(request) => {
-                    [request].into_iter().chain(requests.try_iter()).for_each(|request| self.add_commands(request))
+            let mut flushes = Vec::new();
+            let first_message = messages.recv_timeout(POLL_INTERVAL);
+            if matches!(first_message, Err(RecvTimeoutError::Disconnected)) {
+                return;
+            }
+            for message in first_message.into_iter().chain(messages.try_iter()) {
+                match message {
+                    Message::Commands(time, key, commands) => self.add_commands(time, key, commands),
+                    Message::Flush(sender) => flushes.push(sender),
                 }
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
             }
             self.add_results();
             self.add_configuration_change();
@@ -133,7 +172,7 @@ impl Writer {
         }
     }
 
-    fn add_commands(&mut self, (time, key, commands): (Time, Arc<str>, Vec<ReceivedCommand>)) {
+    fn add_commands(&mut self, time: Time, key: Arc<str>, commands: Vec<ReceivedCommand>) {
         let mut results = Results::new();
         for ReceivedCommand { loop_id, command, action, refusal } in commands {
             let (id, subject) = (command.id, (time, command.id, key.clone(), action));

@@ -17,9 +17,9 @@ use quorumloop_configuration::operators::Operator;
 use quorumloop_configuration::{Configuration, RunningController};
 use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::{Action, Command, count_valid_periods, get_frame_size};
-use quorumloop_engine::{Node, Shard};
+use quorumloop_engine::{Node, Shard, Timing};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, Time};
+use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -86,6 +86,11 @@ fn create_refusal(reason: &anyhow::Error, is_invalid: bool) -> Refusal {
     Refusal { reason: format!("{reason:#}"), is_invalid, latching_flags: None }
 }
 
+/// A signed command must not be usable long after its sender has given up.
+fn is_premature(command: &Command, period: Period, timing: Timing) -> bool {
+    *command.periods.start() > period + timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000 + to_time(REQUEST_TIMEOUT))
+}
+
 /// Returns the key that has signed `request`.
 fn verify_signature<'a>(configuration: &'a Configuration, request: &SubmitRequest) -> Result<&'a Operator> {
     let SubmitRequest { commands, signature } = request;
@@ -122,13 +127,17 @@ impl Service {
                 }
                 Err(Refusal { reason, .. }) => tracing::debug!("refused a command for loop {loop_id}: {reason}"),
             }
-            let refusal = result.as_ref().err().map(|refusal| refusal.reason.clone());
-            received.push(ReceivedCommand {
-                loop_id,
-                action: describe_action(cluster, &command).into(),
-                command,
-                refusal,
-            });
+            // Anyone who has seen a request can send it again. It is logged only while it could take effect.
+            let period = cluster.settings.timing.get_period(read_loop_time(node, loop_id));
+            if period <= *command.periods.end() && !is_premature(&command, period, cluster.settings.timing) {
+                let refusal = result.as_ref().err().map(|refusal| refusal.reason.clone());
+                received.push(ReceivedCommand {
+                    loop_id,
+                    action: describe_action(cluster, &command).into(),
+                    command,
+                    refusal,
+                });
+            }
             result.err()
         };
         let refusals = request.commands.iter().map(submit_command).collect();
@@ -183,11 +192,8 @@ impl Intake<'_> {
         let period = timing.get_period(read_loop_time(self.node, loop_id));
         let offer_command = || {
             let (start_period, lead_time_max) = (get_start_period(command), LEAD_DAY_COUNT_MAX * 86_400_000_000_000);
-            // A signed command must not be usable long after its sender has given up.
-            let first_period_max =
-                period + timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000 + to_time(REQUEST_TIMEOUT));
             ensure!(
-                *command.periods.start() <= first_period_max
+                !is_premature(command, period, timing)
                     && start_period.saturating_sub(period)
                         <= timing.get_period(lead_time_max + to_time(REQUEST_TIMEOUT)),
                 "the activation is period {start_period}, which is too far ahead of period {period}"
@@ -238,8 +244,8 @@ impl Intake<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quorumloop_engine::{Clock, Cluster, ExecutionMode, SensorDevice, Timing, create_sensor_workers, place_loops};
-    use quorumloop_wire::{Period, SecretKey};
+    use quorumloop_engine::{Clock, Cluster, ExecutionMode, SensorDevice, create_sensor_workers, place_loops};
+    use quorumloop_wire::SecretKey;
 
     struct SilentSensor;
 

@@ -143,3 +143,26 @@ fn columns_are_found_by_name_and_each_defect_is_named() {
         assert!(actual.starts_with(expected), "{actual}");
     }
 }
+
+#[test]
+fn a_mutated_file_is_read_or_refused_without_a_panic() {
+    let text =
+        format!("{HEADER}\n31.10.2027 02:30:15+02:00;1.500,5;-2;run\n10/31/27 2:35 PM;0;0;1\n2027-11-01T24:00;0;0;0\n");
+    let tokens =
+        ["", "é", "年", ":", ".", ",", ";", "\"", "\n", " ", "T", "-", "+", "99999", "00", "[", "/", "\u{a0}", "am"];
+    let (controller, mut generator, mut accepted_count) = (create_controller(), fastrand::Rng::with_seed(1), 0);
+    let options = FileOptions { time_zone: parse_time_zone("Europe/Berlin").ok(), ..FileOptions::default() };
+    for _ in 0..20_000 {
+        let lines = text.lines().enumerate().filter(|&(index, _)| index == 0 || generator.bool());
+        let mut bytes = Vec::from_iter(lines.map(|(_, line)| line)).join("\n").into_bytes();
+        for _ in 0..generator.usize(1..4) {
+            let index = generator.usize(HEADER.len().min(bytes.len())..=bytes.len());
+            bytes.splice(
+                index..bytes.len().min(index + generator.usize(..3)),
+                generator.choice(tokens).unwrap().bytes(),
+            );
+        }
+        accepted_count += usize::from(ScheduleFile::parse_bytes(&bytes, &controller, &options).is_ok());
+    }
+    assert!((200..10_000).contains(&accepted_count), "accepted_count is {accepted_count}");
+}
