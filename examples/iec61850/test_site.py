@@ -245,6 +245,22 @@ def test_the_measurements_of_another_publisher_match_its_phasors(
     assert result["error_count"] == 2
 
 
+def test_each_of_many_loops_reads_its_own_stream_of_a_real_time_publisher(site: Site) -> None:
+    loop_count = 10
+    site.create_configuration("--period-us=20000", "--controller=droop", f"--loop-count={loop_count}", has_pairs=False)
+    for name in site.node_names:
+        site.add_node_setting(name, 'polling = "sleep"')
+        site.start_node(name)
+    for index in range(loop_count):
+        addresses = [PROCESS_INTERFACE, f"02:00:00:01:00:{index:02x}", "01:0c:cd:04:00:01", f"Meter{index}MU0101"]
+        options = ["--appid=0x4000", "--conf-rev=1", "--smp-synch=2", "--layout=4I4U", "--freq=60", "--asdus=8"]
+        peaks = [f"--v-peak={400 * math.sqrt(2)}", f"--i-peak={100 * index * math.sqrt(2)}"]
+        publisher = Path(sys.executable).with_name("open61850-sv")
+        site.start_program(f"meter{index}", EQUIPMENT, publisher, *addresses, *options, *peaks)
+    for index in range(loop_count):
+        wait_for_status(site, rf"site0/{index} +\w+ +{120 * index}(\.0*)? kW")
+
+
 def test_a_missing_capability_a_missing_interface_and_other_equipment_are_named(site: Site) -> None:
     configure_site(site)
     for name in ["sensor0", "actuator0"]:

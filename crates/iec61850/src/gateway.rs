@@ -7,11 +7,17 @@ use crate::setpoint_message::SetpointStream;
 use crate::socket::{PacketSocket, Selection};
 use crate::subscription::{Inlet, Subscription};
 use anyhow::{Context, Result, anyhow};
+use iec61850_rs::proto::ethernet::ETHERTYPE_SV;
 use quorumloop_configuration::NodeKind;
 use quorumloop_daemon::{Daemon, DeviceSettingsError};
 use quorumloop_engine::{LoopName, SensorDevice};
 use quorumloop_gateway::list_supplied_channels;
 use std::collections::{BTreeMap, HashMap};
+
+/// Per thread. A stream takes about 3% of a core.
+const SAMPLE_STREAM_COUNT_MAX: usize = 8;
+/// Per thread. The filter of its socket must fit in `net.core.optmem_max`.
+const GOOSE_STREAM_COUNT_MAX: usize = 128;
 
 /// The devices of one node, by loop name. Their sockets are open, and their threads run.
 #[derive(Default)]
@@ -67,17 +73,12 @@ impl Gateway {
                 subscriptions.entry(input.get_ethertype()).or_default().push((subscription, reporter));
             }
         }
-        for (ethertype, subscriptions) in subscriptions {
-            let sources =
-                Vec::from_iter(subscriptions.iter().map(|(subscription, _)| subscription.get_publisher().source));
-            let mut receiver = Receiver::new(PacketSocket::open(
-                bus.get_interface(&daemon.node),
-                Selection::Sources(ethertype, &sources),
-            )?);
-            subscriptions
-                .into_iter()
-                .for_each(|(subscription, reporter)| receiver.add_subscription(subscription, reporter));
-            receiver.start_thread()?;
+        for (ethertype, mut remaining) in subscriptions {
+            let count_max = if ethertype == ETHERTYPE_SV { SAMPLE_STREAM_COUNT_MAX } else { GOOSE_STREAM_COUNT_MAX };
+            while !remaining.is_empty() {
+                let subscriptions = remaining.split_off(remaining.len().saturating_sub(count_max));
+                Receiver::open(bus.get_interface(&daemon.node), ethertype, subscriptions)?.start_thread()?;
+            }
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! The device of a sensor node, and the threads that receive its frames.
 //!
-//! Workers never read a socket or decode a frame, so no traffic can delay them. GOOSE and Sampled Values have a socket and
-//! a thread each, so that a flood of one does not overflow the queue of the other.
+//! Workers never read a socket or decode a frame, so no traffic can delay them. GOOSE and Sampled Values have separate
+//! sockets and threads, so that a flood of one does not overflow the queue of the other.
 
 use crate::setpoint_message::FRAME_SIZE_MAX;
-use crate::socket::PacketSocket;
+use crate::socket::{PacketSocket, Selection};
 use crate::subscriber::MILLISECOND;
 use crate::subscription::{Inlet, StreamKey, Subscription, get_stream_key};
 use anyhow::{Context, Result};
@@ -43,12 +43,15 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(socket: PacketSocket) -> Self {
-        Self { socket, subscriptions: BTreeMap::new() }
-    }
-
-    pub fn add_subscription(&mut self, subscription: Subscription, reporter: DeviceReporter) {
-        self.subscriptions.entry(subscription.get_key()).or_default().push((subscription, reporter));
+    /// All `subscriptions` have `ethertype`.
+    pub fn open(interface: &str, ethertype: u16, subscriptions: Vec<(Subscription, DeviceReporter)>) -> Result<Self> {
+        let sources = Vec::from_iter(subscriptions.iter().map(|(subscription, _)| subscription.get_publisher().source));
+        let socket = PacketSocket::open(interface, Selection::Sources(ethertype, &sources))?;
+        let mut receiver = Self { socket, subscriptions: BTreeMap::new() };
+        for (subscription, reporter) in subscriptions {
+            receiver.subscriptions.entry(subscription.get_key()).or_default().push((subscription, reporter));
+        }
+        Ok(receiver)
     }
 
     fn report_health(&mut self, now: Time, is_starting: bool) {

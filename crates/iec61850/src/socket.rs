@@ -16,8 +16,6 @@ use std::time::Duration;
 
 /// The kernel lowers it to `net.core.rmem_max` or `wmem_max`.
 const BUFFER_SIZE: usize = 4 << 20;
-/// A longer filter can exceed `net.core.optmem_max`.
-const FILTER_VALUE_COUNT_MAX: usize = 512;
 const ETHERTYPE_OFFSET: u32 = 12;
 /// Of the last 4 bytes of the source address.
 const SOURCE_OFFSET: u32 = 8;
@@ -43,9 +41,6 @@ fn check_status(status: isize) -> io::Result<usize> {
 /// Returns a program that accepts a frame if it has one of `values` at `offset`.
 fn create_filter(size: u32, offset: u32, values: &BTreeSet<u32>) -> Vec<SockFilter> {
     let create_return = |length| SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, length);
-    if values.len() > FILTER_VALUE_COUNT_MAX {
-        return vec![create_return(u32::MAX)];
-    }
     let comparisons = values.iter().flat_map(|&value| {
         [SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K) as u16, 0, 1, value), create_return(u32::MAX)]
     });
