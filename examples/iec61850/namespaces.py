@@ -164,7 +164,8 @@ class Site:
         return tuple(map(int, lines[-1])) if lines else (0, 0, 0)
 
     def describe_state(self) -> str:
-        return f"{self.read_log(EQUIPMENT)[-500:]}\n{self.run_command('status', expected_status=None)}"
+        output = self.read_log(EQUIPMENT)[-500:] if EQUIPMENT in self.processes else ""
+        return output + self.run_command("status", expected_status=None)
 
     def wait_for_power(self, power_kw: float, reactive_power_kvar: float = 0) -> None:
         def is_reached() -> bool:

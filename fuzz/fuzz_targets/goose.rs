@@ -1,3 +1,5 @@
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = quorumloop_iec61850::fuzzing::fuzz_goose(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    quorumloop_iec61850::fuzzing::fuzz_goose(input);
+});

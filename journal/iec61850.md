@@ -1,0 +1,52 @@
+# IEC 61850: GOOSE out, GOOSE and Sampled Values in
+
+## The problem
+
+The only standard interface polled every 40 ms, so no real device could use a period of 2 ms, and misses were counted only at the actuator node.
+
+## The library
+
+`iec61850-rs` has codecs that neither allocate nor do I/O. Only they are used.
+
+- **Its 9-2LE quality is wrong.** `PhsMeas1::decode` takes the validity from the highest bits of the word. Wireshark, libiec61850 and open61850 have it in the
+  lowest, so an invalid or test sample would have read as good. The gateway reads the word itself, and requires every bit but `derived` to be 0.
+- Its subscribers and publishers schedule retransmissions and follow a simulation mode, and the gateway needs neither. A message per period is its own retransmission.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who sends the setpoints | The worker, with one non-blocking call: about 20 us per loop through a veth pair and a bridge | A sending thread would add a wake-up and a second thread that can stall before the deadline |
+| Who receives | Threads at normal priority, with a kernel filter on the source address | A worker that drains the socket would let a flood cost deadlines |
+| The period | Two `INT32` | `INT64` exists only in counters, and much equipment cannot map it |
+| What pins a stream | Source address, APPID, id and `confRev`, under the loop's name | Lists in the loops' order move equipment when a loop is inserted. Learning the first publisher would be inference |
+| `confRev` of the output | A hash of the setpoints' names and units | A number in the configuration stays the same when the controller changes |
+| Simulated frames | Ignored, as edition 2 prescribes | Invalidating at once would let a test set beside the real device stop the site |
+| The sample rate | Declared, and proven by a wrap of `smpCnt`, which takes up to 1 s | Without the proof, 60 Hz at 4,800 samples reads as a perfect 50 Hz at 4,000. Arrival times are too noisy to tell them apart in two cycles |
+| SunSpec setpoints beside GOOSE | Refused | That gateway would open the contactor without waiting for the power, which it no longer writes |
+
+A first design let the first sensor node withhold its frames while a stream was lost, so that the second would take over. The replicas
+prefer the frame with fewer invalid readings, which does that without losing the alarms of other streams. But GOOSE values stay valid for seconds
+behind a cut cable, so the node also watches its interface's link.
+
+## The estimator
+
+It keeps no state but the samples, so two sensor nodes agree, and nothing wrong outlasts a window. It iterates to the frequency at which two successive cycles have
+the same positive-sequence phase, and then takes means over exactly one cycle, with linear interpolation at its ends.
+
+| Largest error in 400 random signals of 40 to 70 Hz, with harmonics, unbalance and an offset | Measured | Stated |
+|---|---|---|
+| RMS | 0.012% | 0.02% |
+| Frequency | 0.5 mHz | 2 mHz |
+| Power, of the apparent power | 0.006% | 0.05% |
+
+The expected values come from closed formulas for the phasors. A third cycle could have detected some phase jumps, but not one in its middle, and each lost sample
+would have cost 60 of the inverter's 100 ms.
+
+On a loaded host, the receiving thread took 5% of a core for one stream with one sample per frame, 30% for ten, and 10% for ten with 8 samples per frame.
+The system calls dominate. One thread was therefore limited to about 30 streams, and now each 8 have their own.
+
+## Checks by other implementations
+
+The SCL file passes the schema 2007B4 (checked once with libxml2), `iec61850-rs` and open61850. The library's validator found that `MinTime` must be below `MaxTime`,
+which is now 2 periods: the longest time from setpoints to the next miss. No vendor's engineering tool and no real device has been tried.
