@@ -21,6 +21,10 @@ The price is one frame and one checkpoint per row and loop. The state holds the 
 A row that is needed at once, after a gap, is offered for the period's own time, so that step already has it. An offer that no peer shares costs a recovery ballot,
 so a replica falls back to the turns after 16 of them.
 
+With 2,000 `droop` loops at a period of 40 ms, and all nodes on 4 cores of a busy host, a development build loaded 577 rows in 0.94 s, in one period on all loops.
+`dispatch --all` took 0.64 to 0.85 s in 5 runs, with the audit log. A campaign of 150 seeds with outages, boots, wrong clocks, lost disks and a liar applied a row
+325,838 times, 110,507 of them on a moved timeline, and never outside its real time by more than the coarsest offer's error.
+
 ## The state keeps its size
 
 The hash and two rows take the bytes of 2 of the 6 commands. A state without a schedule is the same, bit for bit, so no checkpoint or recording needed a

@@ -1,5 +1,6 @@
 //! Named operator keys and the audit log, on real processes.
 
+use super::dispatch_proxy::ProxiedRequest;
 use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_client::times::format_timestamp;
 use quorumloop_node::read_system_clock;
@@ -8,6 +9,7 @@ use serde_json::{Value, json};
 use std::fs;
 
 const RUN: &str = "active_power_kw=100 reactive_power_kvar=0 mode=run";
+const PLAN: &str = "time,active_power_kw,reactive_power_kvar,mode\n2020-01-01T00:00Z,1,0,run\n";
 const HOUR: i64 = 3_600_000_000_000;
 
 impl Site {
@@ -67,8 +69,7 @@ fn a_named_key_is_limited_to_its_sites_and_actions_and_each_command_is_in_the_lo
         let output = site.run_command(&format!("{arguments} --loop 2 --key-file keys/alice.key"), 1);
         assert!(output.contains("the key alice may not"), "{output}");
     }
-    fs::write(site.get_path("plan.csv"), "time,active_power_kw,reactive_power_kvar,mode\n2020-01-01T00:00Z,1,0,run\n")
-        .unwrap();
+    fs::write(site.get_path("plan.csv"), PLAN).unwrap();
     assert!(
         site.run_command("schedule load plan.csv --loop 2 --key-file keys/bob.key", 1).contains("may not schedule")
     );
@@ -124,8 +125,7 @@ fn a_revocation_on_running_nodes_removes_only_that_keys_pending_commands_and_sch
         .for_each(|name| _ = site.run_command(&format!("key add {name} --actions dispatch,schedule"), 0));
     assert!(site.run_command(&site.format_distant_dispatch("alice"), 1).contains("revoked or unknown"));
     site.reload_keys();
-    fs::write(site.get_path("plan.csv"), "time,active_power_kw,reactive_power_kvar,mode\n2020-01-01T00:00Z,1,0,run\n")
-        .unwrap();
+    fs::write(site.get_path("plan.csv"), PLAN).unwrap();
     for (name, loop_id) in [("alice", 0), ("bob", 1)] {
         site.run_command(&site.format_distant_dispatch(name), 0);
         site.run_command(&format!("schedule load plan.csv --loop {loop_id} --key-file keys/{name}.key"), 0);
@@ -209,4 +209,26 @@ fn a_replayed_request_changes_nothing_in_the_log() {
         log.matches(r#""key":"bob""#).count() < requests.iter().filter(|request| request.replica == 0).count(),
         "{log}"
     );
+}
+
+#[test]
+fn an_upload_is_valid_only_for_its_replica_and_its_bytes() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let (sender, uploads) = std::sync::mpsc::channel();
+    site.start_proxies(move |request| {
+        if request.replica == 0 && String::from_utf8_lossy(&request.bytes).contains("upload_artifact") {
+            _ = sender.send(request.clone());
+        }
+        request.forward_to_replica()
+    });
+    fs::write(site.get_path("plan.csv"), PLAN).unwrap();
+    site.run_command("schedule load plan.csv --all --config proxied.toml", 0);
+    let upload = uploads.recv().unwrap();
+    assert_eq!(upload.fetch_answers(), true);
+    let bytes = String::from_utf8_lossy(&upload.bytes).replace("0000803f", "00000040").into_bytes();
+    for request in [ProxiedRequest { replica: 1, ..upload.clone() }, ProxiedRequest { bytes, ..upload }] {
+        let response = request.forward_to_replica().unwrap();
+        assert!(String::from_utf8_lossy(&response).contains("the signature does not verify"));
+    }
 }

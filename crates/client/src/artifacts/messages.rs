@@ -3,7 +3,7 @@
 use quorumloop_configuration::management::Request;
 use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::SignerId;
-use quorumloop_wire::ClusterId;
+use quorumloop_wire::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop artifact 1";
@@ -30,8 +30,9 @@ impl Request for UploadRequest {
 }
 
 impl UploadRequest {
-    pub fn get_signed_bytes(&self, cluster_id: &ClusterId) -> Vec<u8> {
-        let numbers = [self.size, self.offset].map(|number| (number as u64).to_le_bytes());
+    /// They name the `recipient`, so that a faulty replica cannot disturb a peer's upload with the chunks that it has got.
+    pub fn get_signed_bytes(&self, cluster_id: &ClusterId, recipient: NodeId) -> Vec<u8> {
+        let numbers = [recipient.into(), self.size, self.offset].map(|number| (number as u64).to_le_bytes());
         [SIGNATURE_CONTEXT, cluster_id, &self.hash.0, numbers.as_flattened(), &self.bytes].concat()
     }
 }

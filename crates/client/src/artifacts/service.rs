@@ -59,7 +59,7 @@ pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -
     let (upload_store, context, uploads) = (store.clone(), context.clone(), Mutex::<Uploads>::default());
     handlers.add_handler(move |request: UploadRequest| {
         let (configuration, hash) = ((context.read_configuration)(), request.hash);
-        let signed_bytes = request.get_signed_bytes(&configuration.cluster.id);
+        let signed_bytes = request.get_signed_bytes(&configuration.cluster.id, (context.read_node)().get_id());
         let operator = (configuration.operators.find_operator(request.signer))
             .filter(|operator| operator.has_signed(&signed_bytes, &request.signature))
             .context("the signature does not verify: this replica does not accept the key, or cluster_id differs")?;

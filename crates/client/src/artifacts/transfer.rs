@@ -67,7 +67,7 @@ pub fn upload_artifact(configuration: &Configuration, key: &SecretKey, node_id: 
     let (hash, size) = (ArtifactHash::compute(bytes), bytes.len());
     for (offset, chunk) in (0..).step_by(UPLOAD_CHUNK_SIZE).zip(bytes.chunks(UPLOAD_CHUNK_SIZE)) {
         let mut request = UploadRequest { hash, size, offset, bytes: chunk.into(), signer, signature: Vec::new() };
-        request.signature = keyring.sign_bytes(&request.get_signed_bytes(&cluster_id)).into();
+        request.signature = keyring.sign_bytes(&request.get_signed_bytes(&cluster_id, node_id)).into();
         if repeat_request_while_busy(configuration, node, &request, UPLOAD_TIMEOUT, UPLOAD_TIMEOUT)? {
             return Ok(());
         }
