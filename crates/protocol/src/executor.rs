@@ -83,6 +83,8 @@ pub struct Executor {
     last_candidate_id: u64,
     /// By [`LoopExecution::waiting_priority`].
     waiting_loops: [LoopSet; 4],
+    /// Among them are all that have another candidate than the observation.
+    pub disputed_loops: LoopSet,
 }
 
 impl Executor {
@@ -119,6 +121,7 @@ impl Executor {
             candidate_limit: settings.candidate_limit,
             last_candidate_id: 0,
             waiting_loops: Default::default(),
+            disputed_loops: LoopSet::EMPTY,
         }
     }
 
@@ -206,6 +209,7 @@ impl Executor {
         let value_index = if rank == 0 { index as u16 } else { row - 2 * loop_count as u16 };
         if let CandidateValue::Other(value) = value {
             self.values[usize::from(value_index)] = *value;
+            self.disputed_loops.add_member(index);
         }
         let (id, is_observation) = (self.last_candidate_id, matches!(value, CandidateValue::Observation));
         self.candidates[rank * loop_count + index] =
@@ -254,6 +258,7 @@ impl Executor {
         if let Some(candidate_index) = self.find_candidate(index, is_observation) {
             self.candidates[candidate_index].is_observation = true;
         }
+        self.disputed_loops.set_member(index, self.find_candidate(index, |it| !it.is_observation).is_some());
     }
 
     /// Drops the candidates that have not started, before they are selected again.

@@ -291,27 +291,32 @@ impl Agreement {
         self.masks.settled -= slots & self.masks.open;
     }
 
-    /// Opens a cleared `slot`. Skipping a period contests it, because peers that decided earlier may not skip.
+    /// Opens cleared `slots`, at most one of each loop. Skipping a period contests them, because peers that decided earlier may
+    /// not skip. `get_fence` returns the fence of a loop.
     #[inline]
-    pub fn open_slot(&mut self, slot: usize, id: SlotId, earliest_period: Period, fence: Period) {
-        assert!(
-            self.ids[slot] == UNUSED_SLOT_ID && !self.masks.open.contains(get_other_slot(slot)),
-            "slot={slot} is in use"
-        );
+    pub fn open_slots(
+        &mut self,
+        slots: SlotSet,
+        id: SlotId,
+        earliest_period: Period,
+        get_fence: impl Fn(usize) -> Period,
+    ) {
+        assert!((self.masks.open & slots.to_loops().to_slots()).is_empty(), "a loop has an open slot");
         let earliest_period = earliest_period.max(id.previous_period + 1);
-        (self.ids[slot], self.slots[slot]) = (id, Slot { earliest_period, ..Slot::default() });
+        self.masks.fenced |= slots.select_members(|slot| {
+            assert!(self.ids[slot] == UNUSED_SLOT_ID, "slot={slot} is in use");
+            (self.ids[slot], self.slots[slot]) = (id, Slot { earliest_period, ..Slot::default() });
+            id.previous_period < get_fence(get_loop_index(slot))
+        });
         let (newest_id, range) = &self.ranges[0];
         if id != *newest_id && (id.previous_period > newest_id.previous_period || range.is_empty()) {
             self.ranges = [(id, SlotSet::EMPTY), self.ranges[0]];
         }
-        if id == self.ranges[0].0 {
-            self.ranges[0].1.add_member(slot);
-        }
-        self.masks.open.add_member(slot);
-        self.masks.fenced.set_member(slot, id.previous_period < fence);
-        self.masks.eligible.set_member(slot, earliest_period <= self.period);
-        self.masks.contested.set_member(slot, earliest_period > id.previous_period + 1);
-        self.statuses.open_slot(slot, id.previous_period);
+        self.ranges[0].1 |= slots.keep_if(id == self.ranges[0].0);
+        self.masks.open |= slots;
+        self.masks.eligible |= slots.keep_if(earliest_period <= self.period);
+        self.masks.contested |= slots.keep_if(earliest_period > id.previous_period + 1);
+        self.statuses.open_slots(slots, id.previous_period);
     }
 
     /// The loop casts no vote in a slot whose previous period is below `fence`.
@@ -435,10 +440,12 @@ impl Agreement {
         (self.masks.open & self.commits.present[self.replica_index]).to_loops()
     }
 
-    /// True if a recovery ballot has decided another value in `slot` than this replica observed.
+    /// Returns the loops in whose `decided` slots this replica has run a recovery ballot, and those of them that have decided another
+    /// value than it observed.
     #[inline]
-    pub fn was_observation_discarded(&self, slot: usize) -> bool {
-        self.masks.recovering.contains(slot) && !self.masks.decided_observed.contains(slot)
+    pub fn select_recovered_loops(&self, decided: SlotSet) -> [LoopSet; 2] {
+        let recovered = decided & self.masks.recovering;
+        [recovered, recovered - self.masks.decided_observed].map(SlotSet::to_loops)
     }
 
     #[inline]

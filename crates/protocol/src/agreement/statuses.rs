@@ -122,13 +122,17 @@ impl StatusStore {
         let continued = self.long.keep_if(is_same_long_ballot);
         self.remove_slots(SlotSet::ALL - continued);
         if !is_same_long_ballot {
-            slots.into_iter().for_each(|slot| self.open_slot(slot, get_previous_period(slot)));
+            self.long = (self.long - slots) | slots.select_members(|slot| self.is_long(get_previous_period(slot)));
         }
     }
 
     #[inline]
-    pub fn open_slot(&mut self, slot: usize, previous_period: Period) {
-        self.long.set_member(slot, find_long_ballot(self.period) >= Some(previous_period + LONG_BALLOT_INTERVAL));
+    pub fn open_slots(&mut self, slots: SlotSet, previous_period: Period) {
+        self.long |= slots.keep_if(self.is_long(previous_period));
+    }
+
+    fn is_long(&self, previous_period: Period) -> bool {
+        find_long_ballot(self.period) >= Some(previous_period + LONG_BALLOT_INTERVAL)
     }
 
     pub fn remove_slots(&mut self, slots: SlotSet) {

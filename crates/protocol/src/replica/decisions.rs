@@ -3,7 +3,8 @@
 use super::Replica;
 use crate::agreement::{CandidateValue, get_loop_index, get_other_slot};
 use crate::{ALARM_PERIODS, LOG_LENGTH, LoopSet, SlotSet};
-use quorumloop_wire::{Period, SlotIndex};
+use quorumloop_wire::{Period, SlotId, SlotIndex};
+use std::ops::RangeInclusive;
 
 impl Replica {
     /// The loops that have at least `slot_count` decided slots to execute.
@@ -25,17 +26,14 @@ impl Replica {
             self.agreement.collect_evidence(retired, &mut self.evidence);
             decided.into_iter().for_each(|slot| self.log_decision(slot));
             self.agreement.clear_slots(retired);
-            let (mut first_period, mut last_period) = (Period::MAX, Period::MIN);
-            for slot in decided {
-                let period = self.open_next_slot(slot);
-                (first_period, last_period) = (first_period.min(period), last_period.max(period));
-            }
+            let [recovered_loops, mispredicted_loops] = self.agreement.select_recovered_loops(decided);
+            self.recovered_loops = (self.recovered_loops - loops) | recovered_loops;
+            self.mispredicted_loops = (self.mispredicted_loops - loops) | mispredicted_loops;
+            let periods = self.open_next_slots(decided);
             self.unexecuted_loops |= loops;
             self.executable_loops |= loops;
             self.early_voted_loops -= loops;
-            self.replay_deferred_messages(loops, |header| {
-                (first_period..=last_period).contains(&header.slot.previous_period)
-            });
+            self.replay_deferred_messages(loops, |header| periods.contains(&header.slot.previous_period));
         }
     }
 
@@ -57,34 +55,52 @@ impl Replica {
         if !self.unexecuted_loops.contains(index) {
             self.executor.store_decision(index, &value);
         }
-        self.recovered_loops.set_member(index, milestones.needed_recovery);
-        self.mispredicted_loops.set_member(index, self.agreement.was_observation_discarded(slot));
     }
 
-    /// Returns the period that `slot` has decided.
-    #[inline]
-    fn open_next_slot(&mut self, slot: usize) -> Period {
-        let (index, timing, now) = (get_loop_index(slot), self.settings.timing, self.clock.now);
-        let (head, progress) = (self.log.heads[index], &mut self.progress[index]);
-        let was_timely = std::mem::replace(&mut progress.was_timely, timing.is_proposal_timely(head.period, now));
-        let mut earliest_period = 0;
-        if self.agreement.is_contested(slot) {
-            earliest_period = progress.late_join_budget.note_decision(timing, head.period, now, was_timely);
-            self.late_loops.set_member(index, progress.late_join_budget.used_count > 0);
+    /// Opens the slots after `decided`, those of consecutive loops with equal names together. Returns a range with the decided periods.
+    fn open_next_slots(&mut self, decided: SlotSet) -> RangeInclusive<Period> {
+        let (timing, now, mut first_period, mut last_period) =
+            (self.settings.timing, self.clock.now, Period::MAX, Period::MIN);
+        let (mut run, mut run_key) = (SlotSet::EMPTY, None);
+        for slot in decided {
+            let (index, mut earliest_period) = (get_loop_index(slot), 0);
+            let id = self.log.heads[index].get_open_slot_id();
+            if self.agreement.is_contested(slot) {
+                let budget = &mut self.progress[index].late_join_budget;
+                let period = budget.note_decision(timing, id.previous_period, now, self.timely_loops.contains(index));
+                earliest_period = if period > id.previous_period + 1 { period } else { 0 };
+                self.late_loops.set_member(index, budget.used_count > 0);
+            }
+            if run_key != Some((id, earliest_period)) {
+                run_key.replace((id, earliest_period)).inspect(|&key| self.open_slots(std::mem::take(&mut run), key));
+                (first_period, last_period) =
+                    (first_period.min(id.previous_period), last_period.max(id.previous_period));
+            }
+            run.add_member(get_other_slot(slot));
         }
-        self.agreement.open_slot(get_other_slot(slot), head.get_open_slot_id(), earliest_period, progress.fence);
-        self.undecided_loops.set_member(index, head.period < self.period);
-        self.restart_fetch_timer(index, now <= timing.get_hop_time(head.period, 4));
-        self.note_progress(index, self.period - head.period);
-        head.period
+        run_key.inspect(|&key| self.open_slots(run, key));
+        first_period..=last_period
+    }
+
+    /// Call when the loops of `slots` have decided the period before `id`.
+    fn open_slots(&mut self, slots: SlotSet, (id, earliest_period): (SlotId, Period)) {
+        let (loops, period, timing, now) = (slots.to_loops(), id.previous_period, self.settings.timing, self.clock.now);
+        self.agreement.open_slots(slots, id, earliest_period, |index| self.progress[index].fence);
+        self.timely_loops = (self.timely_loops - loops) | loops.keep_if(timing.is_proposal_timely(period, now));
+        self.undecided_loops = (self.undecided_loops - loops) | loops.keep_if(period < self.period);
+        self.restart_fetch_timers(loops, now <= timing.get_hop_time(period, 4));
+        self.note_progress(loops, self.period - period);
     }
 
     /// Notes a decision for the period `age` periods ago. A stall counts from that period. Otherwise a faulty replica could
     /// suppress the alarm and the new epoch, by letting a slot for an old period be decided now and then.
     #[inline]
-    pub(super) fn note_progress(&mut self, index: usize, age: Period) {
+    pub(super) fn note_progress(&mut self, loops: LoopSet, age: Period) {
         let decided_at = self.get_running_time() - age.clamp(0, ALARM_PERIODS) * self.settings.timing.period_ns;
-        let progress = &mut self.progress[index];
-        (progress.opened_at, progress.stalled_since) = (self.clock.monotonic, progress.stalled_since.max(decided_at));
+        for index in loops {
+            let progress = &mut self.progress[index];
+            (progress.opened_at, progress.stalled_since) =
+                (self.clock.monotonic, progress.stalled_since.max(decided_at));
+        }
     }
 }

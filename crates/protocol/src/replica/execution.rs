@@ -268,7 +268,7 @@ impl Replica {
     /// Call with the slots in which the replica has just observed.
     #[inline]
     pub(super) fn rename_candidates(&mut self, slots: SlotSet) {
-        for index in self.agreement.select_open_loops(slots) - self.unexecuted_loops {
+        for index in (self.agreement.select_open_loops(slots) & self.executor.disputed_loops) - self.unexecuted_loops {
             self.executor
                 .rename_candidate(index, || self.agreement.get_observation(self.agreement.get_open_slot(index)));
         }

@@ -42,20 +42,22 @@ impl Replica {
         }
     }
 
-    /// Call when a slot opens. Only a timely decision shows that the network has recovered, and ends the backoff. After a
+    /// Call when slots have opened. Only a timely decision shows that the network has recovered, and ends the backoff. After a
     /// late one, more messages are probably on their way.
     #[inline]
-    pub(super) fn restart_fetch_timer(&mut self, index: usize, is_timely: bool) {
-        let (fetch_at, progress) = (self.get_postponed_fetch_time(), &mut self.progress[index]);
-        (progress.fetch_at, progress.fetch_interval) = match is_timely {
-            true => (Time::MIN, 2 * self.settings.timing.delay_bound_ns),
-            false => (fetch_at, progress.fetch_interval),
-        };
-        let is_answered = self.fetch_window.admitted_loops.contains(index) && !self.needs_certificate(index);
-        if is_answered {
-            self.fetch_window.release_loops(LoopSet::from_iter([index]));
+    pub(super) fn restart_fetch_timers(&mut self, loops: LoopSet, is_timely: bool) {
+        let fetch_at = self.get_postponed_fetch_time();
+        for index in loops {
+            let progress = &mut self.progress[index];
+            (progress.fetch_at, progress.fetch_interval) = match is_timely {
+                true => (Time::MIN, 2 * self.settings.timing.delay_bound_ns),
+                false => (fetch_at, progress.fetch_interval),
+            };
         }
-        if is_answered || self.log.heads[index].period < self.period {
+        let answered =
+            (loops & self.fetch_window.admitted_loops).select_members(|index| !self.needs_certificate(index));
+        answered.into_iter().for_each(|index| self.fetch_window.release_loops(LoopSet::from_iter([index])));
+        if !(answered | (loops & self.undecided_loops)).is_empty() {
             self.fetch_check_at = Time::MIN;
         }
     }

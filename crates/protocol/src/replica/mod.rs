@@ -50,8 +50,6 @@ struct Progress {
     /// The monotonic time until which the last vote in the open slot may still be on its way.
     in_flight_until: Time,
     late_join_budget: LateJoinBudget,
-    /// The last slot was decided at least Δ before its deadline.
-    was_timely: bool,
 }
 
 /// What a loop needs for checkpoints, restarts and new epochs, and not in a usual period.
@@ -135,6 +133,8 @@ pub struct Replica {
     /// They have a decided slot that is not executed, and a reason to check whether its step has finished.
     unexecuted_loops: LoopSet,
     executable_loops: LoopSet,
+    /// Their last slot was decided at least Δ before its deadline.
+    timely_loops: LoopSet,
     /// Their late join budget is not full.
     late_loops: LoopSet,
     /// See [`Self::set_speculation`].
@@ -232,6 +232,7 @@ impl Replica {
             undecided_loops: LoopSet::EMPTY,
             unexecuted_loops: LoopSet::EMPTY,
             executable_loops: LoopSet::EMPTY,
+            timely_loops: LoopSet::EMPTY,
             late_loops: LoopSet::EMPTY,
             speculating_loops: LoopSet::ALL,
             optimistic_loops: LoopSet::EMPTY,
@@ -250,6 +251,11 @@ impl Replica {
         };
         (0..loop_count).for_each(|index| replica.forget_volatile_state(index));
         replica
+    }
+
+    #[inline]
+    pub fn get_loops(&self) -> LoopSet {
+        self.loops
     }
 
     /// The last decided slot of a loop, and its period.

@@ -3,7 +3,7 @@
 use super::{Progress, Replica};
 use crate::fence::Fence;
 use crate::transfer::Transfers;
-use crate::{Clock, Effects, Event, LoopSet, OpenedCertificate, Rejection, RestartCause};
+use crate::{Clock, Effects, Event, LoopSet, OpenedCertificate, Rejection, RestartCause, SlotSet};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Certificate, Checkpoint, CheckpointId, Digest, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE,
 };
@@ -165,12 +165,12 @@ impl Replica {
             }
             // The signers of a `RESET` keep trying until a slot is decided, because one of them may have signed a later one.
             if recovery.checkpoints.vouchers.get_last_reset_period() <= head.period {
-                self.note_progress(index, self.period - period);
+                self.note_progress(LoopSet::from_iter([index]), self.period - period);
             }
             self.starting_loops |= LoopSet::from_iter([index]).keep_if(id.slot == 0);
             self.tag_replaced_slots(index, period);
             self.move_head(index, id, period);
-            self.restart_fetch_timer(index, id.epoch > head.position.epoch);
+            self.restart_fetch_timers(LoopSet::from_iter([index]), id.epoch > head.position.epoch);
             self.replay_deferred_messages(LoopSet::from_iter([index]), |header| header.slot.previous_period == period);
         }
         self.start_next_decision(index);
@@ -183,8 +183,10 @@ impl Replica {
         self.agreement.clear_slots(LoopSet::from_iter([index]).to_slots());
         self.update_fence(index);
         let progress = &mut self.progress[index];
-        self.agreement.open_slot(index, self.log.heads[index].get_open_slot_id(), 0, progress.fence);
-        (progress.opened_at, progress.was_timely, self.needs_agreement) = (self.clock.monotonic, false, true);
+        let id = self.log.heads[index].get_open_slot_id();
+        self.agreement.open_slots(SlotSet::from_iter([index]), id, 0, |_| progress.fence);
+        (progress.opened_at, self.needs_agreement) = (self.clock.monotonic, true);
+        self.timely_loops.set_member(index, false);
         self.undecided_loops.set_member(index, period < self.period);
         self.early_voted_loops.set_member(index, false);
     }
@@ -206,8 +208,8 @@ impl Replica {
             Progress { highest_period: self.period, stalled_since: Time::MIN, ..Progress::default() };
         self.move_head(index, CheckpointId::default(), 0);
         self.start_next_decision(index);
-        self.restart_fetch_timer(index, true);
-        self.note_progress(index, 0);
+        self.restart_fetch_timers(LoopSet::from_iter([index]), true);
+        self.note_progress(LoopSet::from_iter([index]), 0);
         self.note_checkpoint_change(index);
         self.voting_loops.set_member(index, false);
     }

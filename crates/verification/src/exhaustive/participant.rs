@@ -72,7 +72,7 @@ impl Participant {
     /// Returns a replica that has observed `input`.
     pub fn new(index: usize, input: Proposal) -> Self {
         let mut agreement = Agreement::new(TIMING, FrameLayout::new(&[FRAME_SIZE], 1), index, 0..1, input.period);
-        agreement.open_slot(SLOT, SLOT_ID, 0, 0);
+        agreement.open_slots([SLOT].into_iter().collect(), SLOT_ID, 0, |_| 0);
         let mut row = agreement.open_local_row(0, input.period).expect("the period is recent");
         row.store_frame(0, get_readings(input.variants[0])).expect("the frame fits the layout");
         let now = TIMING.get_hop_time(input.period, 1);

@@ -15,13 +15,16 @@ impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.
     #[inline]
     pub(super) fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> LoopSet {
+        let loops = if is_slow { self.replica.get_loops() - self.get_quick_loops() } else { self.get_quick_loops() };
+        if loops.is_empty() {
+            return LoopSet::EMPTY;
+        }
         let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops;
         let speculating = speculating - self.started_loops.0.keep_if(priority_min == Priority::Likely);
         // The steps for a new epoch are no speculation: no decision would ever follow. Idle time suffices for quick recomputations.
         let recomputing =
             self.replica.get_recomputing_loops().keep_if(is_slow || priority_min == Priority::Alternative);
-        let loops = (speculating | self.replica.get_waiting_loops(Priority::Carried) | recomputing) - self.held_loops;
-        if is_slow { loops - self.get_quick_loops() } else { loops & self.get_quick_loops() }
+        (loops & (speculating | self.replica.get_waiting_loops(Priority::Carried) | recomputing)) - self.held_loops
     }
 
     pub(super) fn has_waiting_step(&self, is_slow: bool, priority_min: Priority) -> bool {
