@@ -21,7 +21,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const IDLE_INTERVAL: Duration = Duration::from_millis(4);
+/// A thread waits for its next poll, within these limits. A fleet has thousands of them.
+const IDLE_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// Above the error with which the replicas' answers give their time.
 const TIMELINE_TOLERANCE: Time = 100_000_000;
@@ -143,6 +144,10 @@ impl Session {
             open_indexes.iter().for_each(|&index| progress.trackers[index].update_result(now));
             let reading =
                 Vec::from_iter(open_indexes.iter().copied().filter(|&index| progress.trackers[index].is_reading()));
+            // An attempt that has failed is followed by polls.
+            if !reading.is_empty() {
+                self.has_attempt.notify_all();
+            }
             let times = self.read_signing_times(&progress.clocks, &reading, now);
             let find_time = |&index: &usize| Some((index, times.get(&self.get_shard(index).id)?));
             let has_base = |&(index, _): &(usize, _)| progress.trackers[index].find_base(now).is_some();
@@ -210,7 +215,9 @@ impl Session {
             if deliveries.is_empty() {
                 return;
             } else if submissions.is_empty() && polls.is_empty() {
-                self.has_attempt.wait_for(&mut progress, IDLE_INTERVAL);
+                let poll_times = deliveries.iter().filter_map(|&(index, replica)| progress.trackers[index].find_poll_time(replica, now));
+                let interval = poll_times.min().map_or(Duration::MAX, |time| time - now);
+                self.has_attempt.wait_for(&mut progress, interval.clamp(IDLE_INTERVALS[0], IDLE_INTERVALS[1]));
                 continue;
             }
             drop(progress);

@@ -153,13 +153,18 @@ impl Tracker {
     }
 
     pub fn needs_poll(&self, replica: usize, now: Instant) -> bool {
+        self.find_poll_time(replica, now).is_some_and(|time| time <= now)
+    }
+
+    /// Returns when `replica` is to be asked for its state, unless that is no longer needed.
+    pub fn find_poll_time(&self, replica: usize, now: Instant) -> Option<Instant> {
         let (view, due_at) =
             (&self.views[replica], self.attempt.as_ref().map_or([self.reading_since; 2], |attempt| attempt.due_at));
         let distance = due_at.iter().map(|&instant| instant.max(now) - instant.min(now)).min().unwrap_or_default();
         let interval =
             (distance.max(to_duration(self.timing.period_ns)) / 4).clamp(POLL_INTERVALS[0], POLL_INTERVALS[1]);
         let is_saved = view.saved_effect.is_some() && view.verdict == view.saved_effect.map(Verdict::Accepted);
-        self.result.is_none() && !is_saved && now >= due_at[0] && view.polled_at.is_none_or(|at| now >= at + interval)
+        (self.result.is_none() && !is_saved).then(|| view.polled_at.map_or(due_at[0], |at| due_at[0].max(at + interval)))
     }
 
     pub fn store_answer(&mut self, replica: usize, refusal: Option<Refusal>) {
