@@ -6,7 +6,6 @@ use super::progress_bar::create_progress_bar;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_timestamp, parse_time_zone};
-use quorumloop_configuration::management::repeat_request_while_busy;
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::{Column, Registry};
 use quorumloop_history::{Export, ExportSummary, ExportedLoop, OutputColumn, OutputFormat, Rate, SamplesRequest};
@@ -15,9 +14,7 @@ use quorumloop_wire::{LoopId, REPLICA_COUNT, Time};
 use std::io::{ErrorKind, Write, stderr, stdout};
 use std::ops::Range;
 use std::process::ExitCode;
-use std::time::Duration;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Newer samples may not have reached the history of every replica, and would show as a gap.
 const SETTLING_DURATION: Time = 1_000_000_000;
 const PROGRESS_STEP_COUNT: u64 = 1000;
@@ -168,15 +165,7 @@ pub fn export_telemetry(arguments: TelemetryArguments, registry: &Registry) -> R
         format: if arguments.json { OutputFormat::JsonLines } else { OutputFormat::Csv },
         period_ns: configuration.cluster.settings.timing.period_ns,
     };
-    let send_request = |node_id, request: &SamplesRequest| {
-        repeat_request_while_busy(
-            configuration,
-            configuration.get_node(node_id),
-            request,
-            REQUEST_TIMEOUT,
-            REQUEST_TIMEOUT,
-        )
-    };
+    let send_request = |node_id, request: &SamplesRequest| request.send_to(configuration, node_id);
     let progress_bar = create_progress_bar(PROGRESS_STEP_COUNT, "{percent}%, {eta} left");
     if std::io::IsTerminal::is_terminal(&stdout()) {
         progress_bar.finish_and_clear();

@@ -3,20 +3,23 @@
 use crate::segment::{Batch, HOUR_SLOT_COUNT, Layout, SegmentName, SegmentReader, Tier};
 use crate::series::{STAMP_WIDTH, Series, Stamp};
 use anyhow::{Result, ensure};
-use quorumloop_configuration::TelemetrySettings;
-use quorumloop_configuration::management::Request;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use quorumloop_configuration::management::{Request, repeat_request_while_busy};
+use quorumloop_configuration::{Configuration, TelemetrySettings};
 use quorumloop_engine::is_sample_period;
-use quorumloop_wire::{ClusterId, LoopId};
+use quorumloop_wire::{ClusterId, LoopId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 /// Keeps a response below the size limit of the management channel, even if it does not compress.
 const WORD_COUNT_MAX: usize = 400_000;
 /// Bounds the series that a request makes a replica read.
 const LOOP_SLOT_COUNT_MAX: usize = 1024;
 pub const COLUMN_COUNT_MAX: usize = 512;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Needs no key, like the report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +39,22 @@ impl Request for SamplesRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EncodedSeries(#[serde(with = "hex")] pub Vec<u8>);
+#[serde(try_from = "String", into = "String")]
+pub struct EncodedSeries(pub Vec<u8>);
+
+impl From<EncodedSeries> for String {
+    fn from(series: EncodedSeries) -> Self {
+        BASE64_STANDARD.encode(series.0)
+    }
+}
+
+impl TryFrom<String> for EncodedSeries {
+    type Error = base64::DecodeError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        BASE64_STANDARD.decode(text).map(Self)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SamplesResponse {
@@ -47,6 +65,10 @@ pub struct SamplesResponse {
 }
 
 impl SamplesRequest {
+    pub fn send_to(&self, configuration: &Configuration, node_id: NodeId) -> Result<SamplesResponse> {
+        repeat_request_while_busy(configuration, configuration.get_node(node_id), self, REQUEST_TIMEOUT, REQUEST_TIMEOUT)
+    }
+
     /// The rows of one loop in one slot.
     pub fn get_slot_row_count_max(rate_hz: u32) -> usize {
         10 * rate_hz as usize

@@ -3,8 +3,9 @@
 use anyhow::{Result, bail};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::init::{DeploymentParameters, create_deployment};
+use quorumloop_configuration::keys::{get_key_path, read_secret_key};
 use quorumloop_controller::Registry;
-use quorumloop_engine::{SampleHeader, is_sample_period};
+use quorumloop_engine::{Node, SampleBuffer, SampleHeader, is_sample_period};
 use quorumloop_history::*;
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::ops::Range;
@@ -368,6 +369,47 @@ fn a_full_disk_costs_old_files_and_the_newest_minute_waits_in_memory() {
     site.limits = UNLIMITED;
     site.run_replicas(0..2, 3710..3711).unwrap();
     assert_eq!(site.export_rows(1, 3710..3711), ["09:01:50.000Z,a/0,0.0,ok"]);
+}
+
+#[test]
+fn the_memory_of_a_replica_without_a_disk_does_not_grow_with_the_time_or_with_removed_loops() {
+    let format = Format::new(&Site::new(1).configuration);
+    let measure_peak = |duration_s: i64| {
+        let run_replica = || {
+            let mut collector = Collector::default();
+            let periods = START / PERIOD_NS..(START + duration_s * SECOND) / PERIOD_NS;
+            for period in periods.filter(|&period| is_sample_period(period, PERIOD_NS, 60)) {
+                let (has_all_columns, loop_id) = (is_sample_period(period, PERIOD_NS, 1), (period / 5000) as LoopId);
+                let values = vec![1.0; format.plan.get_columns(has_all_columns).len()];
+                let header = SampleHeader { loop_id, period, utc_offset: None, has_all_columns };
+                collector.add_sample(&format, header, &values, period * PERIOD_NS);
+                collector.close_batches(period * PERIOD_NS);
+            }
+        };
+        allocation_counter::measure(run_replica).bytes_max
+    };
+    assert_eq!(measure_peak(200), measure_peak(20_000));
+}
+
+#[test]
+fn a_worker_fills_every_queue_without_allocating_and_then_counts_its_samples_as_lost() {
+    let site = Site::new(1);
+    let (cluster, replica) = (&site.configuration.cluster, site.configuration.get_node_by_name("replica0").unwrap());
+    let key = read_secret_key(&get_key_path(&site.configuration.get_directory(), &replica.name)).unwrap();
+    let (queues, timing) = (Node::new(cluster.clone(), replica.id, &key, 2, 0).unwrap().samples, cluster.settings.timing);
+    let (plan, mut spare, mut state) = (Format::new(&site.configuration).plan, SampleBuffer::default(), vec![0; cluster.settings.state_size]);
+    cluster.program.write_initial_state(0, &mut state);
+    assert!(!queues.is_due(0, timing));
+    queues.take_samples(&mut spare, (&plan, 1, 4.0), |_| ());
+    let allocations = allocation_counter::measure(|| {
+        for period in (0..5000).filter(|&period| queues.is_due(period, timing)) {
+            queues.record_sample((&cluster.program, timing), (0, 0, period), &state, &[0.0; 4]);
+        }
+    });
+    let mut sample_count = 0;
+    queues.take_samples(&mut spare, (&plan, 1, 4.0), |buffer| sample_count += buffer.list_samples().count() as u64);
+    assert_eq!((allocations.count_total, sample_count + queues.count_lost_samples()), (0, 600));
+    assert!((240..250).contains(&sample_count), "{sample_count}");
 }
 
 #[test]
