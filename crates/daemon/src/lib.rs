@@ -9,6 +9,7 @@ pub mod log;
 pub mod metrics;
 pub mod observer;
 pub mod preflight;
+mod serial_thread;
 
 pub use daemon::{
     Daemon, DaemonOptions, DeviceHealth, DeviceReporter, DeviceSettingsError, StartCancelled, TransientError,

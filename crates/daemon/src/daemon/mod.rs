@@ -389,7 +389,7 @@ impl Daemon {
                 ..observer.create_report_with_samples()
             })
         });
-        telemetry.add_handlers(&mut handlers);
+        telemetry.add_handlers(&mut handlers)?;
         let (execute_change, change_requests) = changes::create_channel();
         let current_configuration = self.reloader.current_configuration.clone();
         self.reloader.store.clone().add_handlers(

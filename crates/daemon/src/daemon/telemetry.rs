@@ -3,6 +3,7 @@
 use super::alarms::RaisedAlarm;
 use super::backlog::{Backlog, QUEUE_CAPACITY};
 use crate::observer::{Observer, add_samples};
+use crate::serial_thread::serialize_calls;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::report::{NodeReport, SharedSettings};
 use quorumloop_configuration::management::Handlers;
@@ -341,11 +342,12 @@ impl Telemetry {
         Ok(telemetry)
     }
 
-    pub fn add_handlers(&self, handlers: &mut Handlers) {
+    pub fn add_handlers(&self, handlers: &mut Handlers) -> io::Result<()> {
         self.notices.add_handlers(handlers);
         if let Some(history) = self.observer.history.clone() {
-            handlers.add_handler(move |request| history.answer_request(&request));
+            handlers.add_handler(serialize_calls("export", move |request| history.answer_request(&request))?);
         }
+        Ok(())
     }
 
     /// Saves the recording around an alarm. It does not block.

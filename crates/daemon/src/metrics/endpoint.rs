@@ -1,5 +1,6 @@
 //! Serves the metrics over HTTP. The shared TCP server limits each client's connections, and `hyper` handles each one.
 
+use crate::serial_thread::serialize_calls;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Method, Request, Response, StatusCode, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -14,10 +15,11 @@ pub fn serve_metrics(
     listener: TcpListener,
     format_body: impl Fn() -> String + Send + Sync + 'static,
 ) -> io::Result<()> {
+    let format_body = serialize_calls("exposition", move |()| format_body())?;
     start_server("metrics", listener, move |connection| {
         let answer_request = |request: Request<_>| {
             let (status, body) = match (request.method(), request.uri().path()) {
-                (&Method::GET, "/metrics") => (StatusCode::OK, format_body()),
+                (&Method::GET, "/metrics") => (StatusCode::OK, format_body(())),
                 _ => (StatusCode::NOT_FOUND, "Use /metrics\n".into()),
             };
             std::future::ready(
