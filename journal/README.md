@@ -97,6 +97,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [loop-identity](loop-identity.md): stored state is bound to a loop, a controller and a period.
 - [descriptors](descriptors.md): ids are stable, and the operator signs each change instead of nodes inferring it.
 - [flight-recorder](flight-recorder.md): nodes keep their records in memory, and save only incidents.
+- [telemetry](telemetry.md): where samples come from, what 30 days cost, a replica's memory, incidents of one site, and fleets.
 - [incident-retention](incident-retention.md): incidents are limited by bytes, and the more severe one stays.
 - [missing-evidence](missing-evidence.md): a missing record or vote is reported as missing, not as an event.
 - [replica-memory](replica-memory.md): why a replica's memory grew with the commands.

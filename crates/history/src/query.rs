@@ -66,7 +66,13 @@ pub struct SamplesResponse {
 
 impl SamplesRequest {
     pub fn send_to(&self, configuration: &Configuration, node_id: NodeId) -> Result<SamplesResponse> {
-        repeat_request_while_busy(configuration, configuration.get_node(node_id), self, REQUEST_TIMEOUT, REQUEST_TIMEOUT)
+        repeat_request_while_busy(
+            configuration,
+            configuration.get_node(node_id),
+            self,
+            REQUEST_TIMEOUT,
+            REQUEST_TIMEOUT,
+        )
     }
 
     /// The rows of one loop in one slot.

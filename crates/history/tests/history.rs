@@ -396,8 +396,10 @@ fn a_worker_fills_every_queue_without_allocating_and_then_counts_its_samples_as_
     let site = Site::new(1);
     let (cluster, replica) = (&site.configuration.cluster, site.configuration.get_node_by_name("replica0").unwrap());
     let key = read_secret_key(&get_key_path(&site.configuration.get_directory(), &replica.name)).unwrap();
-    let (queues, timing) = (Node::new(cluster.clone(), replica.id, &key, 2, 0).unwrap().samples, cluster.settings.timing);
-    let (plan, mut spare, mut state) = (Format::new(&site.configuration).plan, SampleBuffer::default(), vec![0; cluster.settings.state_size]);
+    let (queues, timing) =
+        (Node::new(cluster.clone(), replica.id, &key, 2, 0).unwrap().samples, cluster.settings.timing);
+    let (plan, mut spare, mut state) =
+        (Format::new(&site.configuration).plan, SampleBuffer::default(), vec![0; cluster.settings.state_size]);
     cluster.program.write_initial_state(0, &mut state);
     assert!(!queues.is_due(0, timing));
     queues.take_samples(&mut spare, (&plan, 1, 4.0), |_| ());

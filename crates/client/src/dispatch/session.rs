@@ -215,7 +215,9 @@ impl Session {
             if deliveries.is_empty() {
                 return;
             } else if submissions.is_empty() && polls.is_empty() {
-                let poll_times = deliveries.iter().filter_map(|&(index, replica)| progress.trackers[index].find_poll_time(replica, now));
+                let poll_times = deliveries
+                    .iter()
+                    .filter_map(|&(index, replica)| progress.trackers[index].find_poll_time(replica, now));
                 let interval = poll_times.min().map_or(Duration::MAX, |time| time - now);
                 self.has_attempt.wait_for(&mut progress, interval.clamp(IDLE_INTERVALS[0], IDLE_INTERVALS[1]));
                 continue;

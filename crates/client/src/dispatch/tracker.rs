@@ -164,7 +164,8 @@ impl Tracker {
         let interval =
             (distance.max(to_duration(self.timing.period_ns)) / 4).clamp(POLL_INTERVALS[0], POLL_INTERVALS[1]);
         let is_saved = view.saved_effect.is_some() && view.verdict == view.saved_effect.map(Verdict::Accepted);
-        (self.result.is_none() && !is_saved).then(|| view.polled_at.map_or(due_at[0], |at| due_at[0].max(at + interval)))
+        (self.result.is_none() && !is_saved)
+            .then(|| view.polled_at.map_or(due_at[0], |at| due_at[0].max(at + interval)))
     }
 
     pub fn store_answer(&mut self, replica: usize, refusal: Option<Refusal>) {

@@ -28,7 +28,8 @@ fn the_report_of_100_000_loops_with_timed_commands_and_samples_is_fetched_and_su
     let columns = vec![ColumnReport { name: "power".into(), unit: "kW".into(), is_additive: true }];
     let sample = LoopSample { period, state: "running".into(), values: vec![Some(2.0)], reconnection_s: None };
     let samples = (0..).take(LOOP_COUNT).map(|loop_id| (loop_id, vec![sample.clone(); 3])).collect();
-    let (report, mut handlers) = (NodeReport { commands, columns, samples, ..NodeReport::default() }, Handlers::default());
+    let (report, mut handlers) =
+        (NodeReport { commands, columns, samples, ..NodeReport::default() }, Handlers::default());
     handlers.add_handler(move |ReportRequest| Ok(report.clone()));
     let keyring = Keyring::new(configuration.cluster.id, node.id, &secret_key, []).unwrap();
     handlers.start_serving(listener, keyring.into()).unwrap();
@@ -38,5 +39,8 @@ fn the_report_of_100_000_loops_with_timed_commands_and_samples_is_fetched_and_su
     let reports = Vec::from_iter((0..6).map(|id| Ok(if id < 4 { report.clone() } else { NodeReport::default() })));
     let text = FleetStatus::new(&configuration, &reports).to_string();
     let row = text.lines().find(|line| line.starts_with("100000 loops: ")).unwrap();
-    assert!(row.contains(" 200000 kW ") && row.contains("active_power_kw=1000 ") && text.lines().count() < 25, "{text}");
+    assert!(
+        row.contains(" 200000 kW ") && row.contains("active_power_kw=1000 ") && text.lines().count() < 25,
+        "{text}"
+    );
 }
