@@ -25,6 +25,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [loop-time](loop-time.md): UTC is part of a loop's state, and the timeline only orders periods.
 - [stated-limits](stated-limits.md): why each assumption of the promises remains one.
 - [several-devices](several-devices.md): sites with their own keys can share a shard.
+- [device-pairs](device-pairs.md): two sensor nodes and two active actuator nodes, between which the equipment arbitrates.
 - [device-nodes](device-nodes.md): sensors get a delay, and the actuator skips votes that it does not need.
 - [device-throughput](device-throughput.md): what sensor and actuator nodes cost at thousands of loops.
 - [cost-of-declared-rules](cost-of-declared-rules.md): the work and the memory that the rules for time, trips and commands add.
