@@ -129,3 +129,17 @@ fn extreme_numbers_in_records_cause_no_panic_and_no_large_allocation() {
     }
     assert!(refusal_count > 10, "{refusal_count}");
 }
+
+#[test]
+fn a_shard_takes_no_memory_for_the_periods_in_which_it_does_not_exist() {
+    let directory = tempfile::tempdir().unwrap();
+    let format_change =
+        |index| format!("{{ at_ms = {}, add_loop_count = 1, remove_loops = [{index}] }},", 8000 + index);
+    let changes = String::from_iter((0..100).map(format_change));
+    let scenario = format!("controller = 'droop'\nloop_count = 1\nduration_ms = 8400\nchange = [{changes}]");
+    fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    for command in ["simulate scenario.toml --output-directory .", "check . --memory-limit-mib 512"] {
+        let text = crate::fixture::run_binary(directory.path(), command, 0);
+        assert!(text.contains("changes    100; "), "{text}");
+    }
+}

@@ -105,6 +105,7 @@ impl Coverage {
             }
             Entry::Generation { node, generation, at } => {
                 self.note_time(at)?;
+                ensure!(usize::from(node) < self.setup.manifest.nodes.len(), "node {node} is not in the manifest");
                 let newest = self.generations.entry(node).or_insert(generation);
                 let is_reached = |number: &u32| (*newest < *number) && *number <= generation;
                 if *newest < generation {

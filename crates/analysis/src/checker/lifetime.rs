@@ -2,7 +2,7 @@
 
 use super::recovery::RECOVERY_PERIODS_MAX;
 use super::statistics::Statistics;
-use quorumloop_wire::{LoopId, Period};
+use quorumloop_wire::Period;
 use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,8 +20,8 @@ pub struct Lifetime {
     pub periods: Range<Period>,
     /// The generation that added the loop, until its first application.
     starting_generation: Option<u32>,
-    /// The checked periods that count as neither applied, missed nor unrecorded.
-    pub uncounted_period_count: u64,
+    /// The period of that application.
+    started_period: Option<Period>,
 }
 
 impl Lifetime {
@@ -29,7 +29,7 @@ impl Lifetime {
     pub fn new(adding_generation: Option<u32>, is_masked: bool) -> Self {
         let start = if adding_generation.is_some() { Period::MAX } else { Period::MIN };
         let end = if is_masked { Period::MIN } else { Period::MAX };
-        Self { periods: start..end, starting_generation: adding_generation, uncounted_period_count: 0 }
+        Self { periods: start..end, starting_generation: adding_generation, started_period: None }
     }
 
     /// Returns the phase in `period`. Call it once for each period, in order.
@@ -39,7 +39,7 @@ impl Lifetime {
             _ if !self.periods.contains(&period) => Phase::Absent,
             Some(generation) if is_applied => {
                 statistics.note_start(generation, period);
-                self.starting_generation = None;
+                (self.starting_generation, self.started_period) = (None, Some(period));
                 Phase::Running
             }
             Some(_) => Phase::Starting,
@@ -47,23 +47,17 @@ impl Lifetime {
         }
     }
 
-    /// A start that takes longer than a recovery may counts as missed from then on, whatever its cause.
-    pub fn is_start_overdue(&self, period: Period) -> bool {
-        period >= self.periods.start.saturating_add(RECOVERY_PERIODS_MAX)
+    /// Returns those of `periods` that count as applied, missed or unrecorded. A start that takes longer than a recovery may
+    /// counts as missed from then on, whatever its cause.
+    #[inline]
+    pub fn select_counted_periods(&self, periods: &Range<Period>) -> Range<Period> {
+        let overdue_period = self.periods.start.saturating_add(RECOVERY_PERIODS_MAX);
+        let start = overdue_period.min(self.started_period.unwrap_or(Period::MAX)).clamp(periods.start, periods.end);
+        start..self.periods.end.clamp(start, periods.end)
     }
 
-    pub fn leave_out_period(&mut self, loop_id: LoopId, period: Period, statistics: &mut Statistics) {
-        self.uncounted_period_count += 1;
-        if statistics.probe.loop_id == Some(loop_id) {
-            statistics.probe.uncounted_period = Some(period);
-        }
-    }
-
-    /// Returns those of `periods`, which are not checked, that count as unrecorded.
-    pub fn skip_periods(&mut self, periods: &Range<Period>) -> Range<Period> {
-        let start = self.periods.start.clamp(periods.start, periods.end);
-        let end = self.periods.end.clamp(start, periods.end);
-        self.uncounted_period_count += (periods.end - periods.start - (end - start)) as u64;
-        start..end
+    pub fn count_uncounted_periods(&self, periods: &Range<Period>) -> u64 {
+        let counted = self.select_counted_periods(periods);
+        (periods.end - periods.start - (counted.end - counted.start)) as u64
     }
 }

@@ -197,7 +197,7 @@ impl Liveness {
             let lifetime = &mut lifetimes[shard_index];
             let phase = lifetime.follow_application(period, facts.applied.contains(shard_index), context.statistics);
             if period >= lifetime.periods.end {
-                lifetime.leave_out_period(loop_id, period, context.statistics);
+                context.statistics.probe.note_uncounted_period(loop_id, period);
                 continue;
             }
             let select = |sets| select_loop(sets, shard_index);
@@ -250,12 +250,11 @@ impl Liveness {
             if external_delays.find_cause(suspects).is_some() {
                 state.excused_until = period + ASYNCHRONY_PERIODS;
             }
-            let is_overdue = phase == Phase::Starting && lifetime.is_start_overdue(period);
-            if phase == Phase::Absent || phase == Phase::Starting && !is_overdue {
+            if lifetime.select_counted_periods(&(period..period + 1)).is_empty() {
                 if phase == Phase::Starting && !facts.is_signalled(shard_index) && !self.is_down[ACTUATOR_ROLE] {
                     context.report_absence(Check::MissSignal, period, format_args!("not signalled during the start"));
                 }
-                lifetime.leave_out_period(loop_id, period, context.statistics);
+                context.statistics.probe.note_uncounted_period(loop_id, period);
                 continue;
             }
             if period <= self.changed_until && state.recovery.is_undisturbed(&loop_period) {

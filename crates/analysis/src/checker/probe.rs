@@ -62,6 +62,12 @@ impl Probe {
         }
     }
 
+    pub(super) fn note_uncounted_period(&mut self, loop_id: LoopId, period: Period) {
+        if self.loop_id == Some(loop_id) {
+            self.uncounted_period = Some(period);
+        }
+    }
+
     #[inline]
     pub(super) fn note_verdict(&mut self, loop_id: LoopId, period: Period, miss: Option<Miss>) {
         if self.loop_id == Some(loop_id) {

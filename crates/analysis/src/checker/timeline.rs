@@ -143,6 +143,16 @@ impl Timeline {
         }
     }
 
+    /// Drops the open periods that are not within `periods`, and their memory.
+    pub fn limit_periods(&mut self, periods: Range<Period>) {
+        let Range { start: former_start, end: former_end } = self.open_periods;
+        let start = periods.start.clamp(former_start, former_end.max(former_start));
+        self.open_periods = start..periods.end.min(former_end).max(start);
+        self.facts.drain(..self.facts.len().min((start - former_start) as usize));
+        self.facts.truncate((self.open_periods.end - start) as usize);
+        self.facts.shrink_to_fit();
+    }
+
     /// Removes the oldest period, if it is before `end_period`.
     #[inline]
     pub fn take_period(&mut self, end_period: Period) -> Option<(Period, PeriodFacts)> {

@@ -84,6 +84,14 @@ fn a_node_that_loses_its_generation_serves_its_former_shards_and_gets_the_others
 }
 
 #[test]
+fn a_loop_gets_no_setpoint_from_an_actuator_node_that_alone_has_its_removal() {
+    let delays = "replica0 = 200, replica1 = 200, replica2 = 200, replica3 = 200, sensors = 200";
+    let change = format!("change = [{{ at_ms = 41, remove_loops = [1], delays_ms = {{ {delays} }} }}]");
+    let run = Run::simulate(&format!("loop_count = 2; shard_count = 1; duration_ms = 100; {change}"), &NO_FAULTS);
+    assert_eq!(list_applications(&run.expect_no_miss(), 1).last().unwrap().0, 20);
+}
+
+#[test]
 fn an_invalid_change_is_refused_with_its_table_and_its_cause() {
     for (tables, expected) in [
         ("{ remove_loops = [2] }", "number 1: remove_loops lists loop 2, which does not exist"),

@@ -4,6 +4,7 @@
 use super::{ShardChecker, Visit};
 use crate::checker::roles::{ACTUATOR_ROLE, RoleIndex, find_role, split_role};
 use crate::checker::statistics::Statistics;
+use crate::checker::timing_evidence::ASYNCHRONY_PERIODS;
 use crate::manifest::Setup;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
@@ -62,6 +63,20 @@ impl ShardChecker {
         }
     }
 
+    /// Checks no period in which the shard does not exist, or time and memory would grow with the square of the changes.
+    /// A node gets it in `period` at the earliest.
+    pub(super) fn skip_absent_periods(&mut self, period: Period) {
+        let Generations { adding_generation, nodes, removals } = &self.generations;
+        if adding_generation.is_some() && !nodes.iter().any(|node| node.has_had_shard) {
+            self.timeline.limit_periods(period - ASYNCHRONY_PERIODS..Period::MAX);
+        } else if removals.len() == self.lifetimes.len() {
+            let end = self.lifetimes.iter().map(|lifetime| lifetime.periods.end).max().unwrap_or(Period::MAX);
+            if end < self.timeline.open_periods.end || self.timeline.open_periods.is_empty() {
+                self.timeline.limit_periods(Period::MIN..end);
+            }
+        }
+    }
+
     /// Passes on a change of a process, unless that process lacks the shard.
     pub fn follow_process(&mut self, node: NodeId, change: ProcessChange, at: Time, statistics: &mut Statistics) {
         let Some(role) = find_role(&self.shard, node) else { return };
@@ -108,10 +123,11 @@ impl ShardChecker {
     /// The node has the shard at `at`. A block can show that before the node's entry does.
     #[inline]
     pub(super) fn admit_node(&mut self, node: NodeId, role: RoleIndex, at: Time, statistics: &mut Statistics) {
-        let state = &mut self.generations.nodes[role];
-        if state.has_had_shard && !state.lacks_shard {
+        if self.generations.nodes[role].has_had_shard && !self.generations.nodes[role].lacks_shard {
             return;
         }
+        self.skip_absent_periods(self.timing.get_period(at));
+        let state = &mut self.generations.nodes[role];
         let is_first = !std::mem::replace(&mut state.has_had_shard, true);
         if std::mem::take(&mut state.lacks_shard) {
             state.lacked_shard_until = if is_first { at } else { state.lacked_shard_until };

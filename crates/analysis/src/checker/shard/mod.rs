@@ -352,14 +352,15 @@ impl ShardChecker {
 
     /// Checks or skips all periods before `end_period`. None after `last_entry_period` has an entry.
     fn close_periods(&mut self, last_entry_period: Period, end_period: Period, statistics: &mut Statistics) {
+        self.skip_absent_periods(end_period + LAG_PERIODS);
         let gap_start = last_entry_period.max(self.reporter.periods.start);
         self.check_periods(end_period.min(gap_start + CHECKED_GAP_PERIODS_MAX), statistics);
         let open_periods = &mut self.timeline.open_periods;
         let skipped_periods = open_periods.start..open_periods.end.min(end_period);
         if !skipped_periods.is_empty() {
             open_periods.start = skipped_periods.end;
-            for lifetime in &mut self.lifetimes {
-                statistics.count_unrecorded_periods(lifetime.skip_periods(&skipped_periods), 1);
+            for lifetime in &self.lifetimes {
+                statistics.count_unrecorded_periods(lifetime.select_counted_periods(&skipped_periods), 1);
             }
         }
     }
@@ -413,10 +414,11 @@ impl ShardChecker {
             state.history.finish_checks(context);
             state.feedback.iter_mut().for_each(|feedback| feedback.finish_checks(context));
         }
+        let periods = coverage.get_checked_periods();
         for (state, lifetime) in self.loops.iter().zip(&self.lifetimes) {
-            statistics.uncounted_count += lifetime.uncounted_period_count;
-            statistics.healthy_uncounted_count +=
-                lifetime.uncounted_period_count * u64::from(state.history.has_healthy_sensors);
+            let uncounted_count = lifetime.count_uncounted_periods(&periods);
+            statistics.uncounted_count += uncounted_count;
+            statistics.healthy_uncounted_count += uncounted_count * u64::from(state.history.has_healthy_sensors);
         }
         self.reporter.findings.finish_checks(statistics);
     }
