@@ -71,7 +71,8 @@ After the fix for stalled replicas, the interference runs were repeated for 25 s
 |---|---|---|---|---|
 | | 2,748, 794, 1,122 | 595, 148, 1,993 | 746, 1,710, 786 | 799, 14,986, 1,010 |
 
-The run with 148 ppm reported 4 violations. The script then kept only their number, and no later run has repeated them.
+The run with 148 ppm reported 4 violations. The script then kept only their number, and no later run has repeated them. A stall during a worker's poll then still looked like its own overload,
+which is the likely cause.
 
 ## Tests
 

@@ -12,12 +12,17 @@ use std::fs;
 const DEVICE_NAMES: [&str; 4] = ["actuator0", "actuator1", "sensor0", "sensor1"];
 
 impl Site {
-    fn start_with_pairs() -> Self {
-        let mut site = Self::create_empty();
+    fn create_with_pairs() -> Self {
+        let site = Self::create_empty();
         let hosts = "--replicas N.1,N.2,N.3,N.4 --site N.5+N.7,N.6+N.8".replace('N', &site.subnet);
         site.run_command(&format!("init {hosts} --period-us 20000 --delay-bound-us 2500"), 0);
         site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
         site.record_continuously();
+        site
+    }
+
+    fn start_with_pairs() -> Self {
+        let mut site = Self::create_with_pairs();
         DEVICE_NAMES.iter().for_each(|name| site.start_real_node(name));
         site.start_replicas();
         site.wait_for_recovery();
@@ -51,10 +56,14 @@ impl Site {
         periods[periods.len() - 1] + 1 - periods[0] - periods.len() as i64
     }
 
-    fn fetch_missed_count(&self) -> i64 {
+    fn fetch_site_status(&self) -> Value {
         let status: Value =
             serde_json::from_slice(&self.create_command("status --json").output().unwrap().stdout).unwrap();
-        status["sites"][0]["missed_count"].as_i64().unwrap()
+        status["sites"][0].clone()
+    }
+
+    fn fetch_missed_count(&self) -> i64 {
+        self.fetch_site_status()["missed_count"].as_i64().unwrap()
     }
 }
 
@@ -122,6 +131,21 @@ fn a_trip_that_only_a_dead_actuator_node_has_applied_outlasts_old_replica_disks(
     site.start_replicas();
     let setpoints = site.wait_for_applications();
     assert!(setpoints.iter().all(|setpoints| setpoints.starts_with("0 0 4")), "{setpoints:?}");
+}
+
+#[test]
+fn a_pair_follows_a_change_of_the_loops_while_it_runs() {
+    let mut site = Site::create_with_pairs();
+    site.edit_configuration("loop_count = 1", "loops = ['0', '1']");
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));
+    site.start_nodes();
+    site.edit_configuration("['0', '1']", "['0', '2']");
+    site.run_command("apply --allow-removal", 0);
+    site.run_command("status --safe-to-stop actuator0 --wait-s 60", 0);
+    site.stop_node("actuator0", Signal::TERM);
+    wait_until("actuator1 controls both loops", || site.fetch_site_status()["controlled_loop_count"] == 2);
+    site.stop_all_nodes(Signal::TERM);
+    assert!(site.run_command("check data", 0).contains("violations 0"));
 }
 
 #[test]

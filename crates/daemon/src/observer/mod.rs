@@ -185,7 +185,9 @@ impl Observer {
 
     /// Counts each period between the previous process of this actuator node and this one as a miss of every loop.
     pub(crate) fn count_downtime(&mut self, downtime: Time, monotonic: Time) {
-        self.pair_misses.down_since = (downtime > 0).then_some(monotonic - downtime);
+        for state in self.shards.values().filter(|state| state.has_partner() && downtime > 0) {
+            state.shard.loops.clone().for_each(|loop_id| self.pair_misses.note_downtime(loop_id, monotonic - downtime));
+        }
         let unpaired_shards = self.shards.values().filter(|state| !state.has_partner());
         let loop_count: usize = unpaired_shards.filter_map(ShardState::count_actuated_loops).sum();
         let timing = self.node.cluster.settings.timing;

@@ -29,6 +29,8 @@ struct OpenMisses {
 #[derive(Default)]
 struct LoopState {
     misses: LoopMisses,
+    /// The monotonic time since which the node has been down. `None` at its first start, and for a loop that was added later.
+    down_since: Option<Time>,
     has_applied: bool,
     open_misses: VecDeque<OpenMisses>,
 }
@@ -39,8 +41,6 @@ pub type EquipmentMisses = (LoopId, u64, Time);
 pub struct PairMisses {
     period_ns: Time,
     loops: BTreeMap<LoopId, LoopState>,
-    /// The monotonic time since which the node has been down. `None` at its first start.
-    pub down_since: Option<Time>,
     /// The monotonic time since which the node has heard a replica.
     connected_since: Option<Time>,
 }
@@ -63,7 +63,11 @@ impl LoopState {
 
 impl PairMisses {
     pub fn new(period_ns: Time) -> Self {
-        Self { period_ns, loops: BTreeMap::new(), down_since: None, connected_since: None }
+        Self { period_ns, loops: BTreeMap::new(), connected_since: None }
+    }
+
+    pub fn note_downtime(&mut self, loop_id: LoopId, down_since: Time) {
+        self.loops.entry(loop_id).or_default().down_since = Some(down_since);
     }
 
     /// Before its first application a process may not know the period numbers, so that one stands for the earlier misses.
@@ -76,7 +80,7 @@ impl PairMisses {
     pub fn note_application(&mut self, loop_id: LoopId, period: Period, monotonic: Time) {
         let state = self.loops.entry(loop_id).or_default();
         if !std::mem::replace(&mut state.has_applied, true) {
-            match self.down_since {
+            match state.down_since {
                 Some(time) => state.push_misses(period - (monotonic - time) / self.period_ns..period, monotonic),
                 None => state.misses.missed_periods.push_back(0..period),
             }
@@ -142,7 +146,8 @@ mod tests {
 
     /// Has an outcome for each of `periods`, at the monotonic time of its tick.
     fn create_node(down_since: Option<Period>, periods: Range<Period>, missed_periods: Range<Period>) -> PairMisses {
-        let mut node = PairMisses { down_since: down_since.map(|it| it * PERIOD_NS), ..PairMisses::new(PERIOD_NS) };
+        let mut node = PairMisses::new(PERIOD_NS);
+        down_since.into_iter().for_each(|period| node.note_downtime(7, period * PERIOD_NS));
         for period in periods {
             match missed_periods.contains(&period) {
                 true => node.note_misses(7, period..period + 1, period * PERIOD_NS),
@@ -177,6 +182,14 @@ mod tests {
         let (mut restarted, mut partner) = (create_node(Some(20), 80..100, 0..0), create_node(None, 10..100, 75..90));
         assert_eq!(count_misses(&mut restarted, Some(&partner), true, 100), 5);
         assert_eq!(count_misses(&mut partner, Some(&restarted), true, 100), 5);
+    }
+
+    #[test]
+    fn an_earlier_downtime_is_no_miss_of_a_loop_that_is_added_later() {
+        let mut nodes = [(); 2].map(|()| create_node(Some(20), 80..100, 0..0));
+        nodes.iter_mut().for_each(|node| node.note_application(8, 99, 99 * PERIOD_NS));
+        let [mut node, partner] = nodes;
+        assert_eq!(count_misses(&mut node, Some(&partner), true, 100), 60);
     }
 
     #[test]
