@@ -131,11 +131,14 @@ pub fn run_replica(arguments: NodeArguments, registry: &Registry) -> Result<Exit
 }
 
 /// Runs the gateways that the configuration gives the node, or without any the program's own devices.
-fn run_devices(daemon: Daemon, run_own_devices: impl FnOnce(Daemon) -> Result<()>) -> Result<()> {
+fn run_devices(mut daemon: Daemon, run_own_devices: impl FnOnce(Daemon) -> Result<()>) -> Result<()> {
     let modbus = sunspec::Gateway::find_for_node(&daemon).map_err(DeviceSettingsError)?;
     match (modbus, iec61850::Gateway::open_for_node(&daemon)?) {
         (Some(modbus), Some(mut bus)) => modbus.run_node(daemon, |name, sensor| bus.take_sensor(name, Some(sensor))),
-        (Some(modbus), None) => modbus.run_node(daemon, |_, sensor| sensor),
+        (Some(modbus), None) => {
+            sunspec::Gateway::allow_loop_changes(&mut daemon);
+            modbus.run_node(daemon, |_, sensor| sensor)
+        }
         (None, Some(bus)) => bus.run_node(daemon),
         (None, None) => run_own_devices(daemon),
     }

@@ -1,6 +1,7 @@
 //! Passes the engine's setpoints to each [`Writer`](crate::writer::Writer), and tells the engine whether they arrive.
 
 use crate::function::Function;
+use crate::scheduler::CycleGuard;
 use quorumloop_controller::{SETPOINT_COUNT_MAX, UNLIMITED_RANGE};
 use quorumloop_engine::ActuatorDevice;
 use quorumloop_wire::Period;
@@ -49,6 +50,7 @@ pub struct GatewayActuator {
     pub writable_ranges: Arc<[WritableRange]>,
     /// The latest setpoints within their limits; empty if none was beyond.
     clamped_setpoints: Vec<f32>,
+    pub cycle_guard: CycleGuard,
 }
 
 impl GatewayActuator {
@@ -62,7 +64,7 @@ impl GatewayActuator {
         let writable_ranges = functions.iter().map(|_| WritableRange::default()).collect();
         let clamped_setpoints = Vec::with_capacity(SETPOINT_COUNT_MAX);
         (
-            Self { setpoints, feedback_deadline, has_applied: false, functions, writable_ranges, clamped_setpoints },
+            Self { setpoints, feedback_deadline, has_applied: false, functions, writable_ranges, clamped_setpoints, cycle_guard: CycleGuard::default() },
             output,
         )
     }

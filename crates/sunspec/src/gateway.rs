@@ -7,12 +7,13 @@ use crate::loop_state::LoopState;
 use crate::poller::Poller;
 use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
 use crate::reversal_file::ReversalFile;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{CycleGuard, Scheduler};
+use crate::loop_changes::{TABLE_KEY, add_loop_handler, list_added_loops};
 use crate::sensor::GatewaySensor;
 use crate::writer::Writer;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use quorumloop_configuration::NodeKind;
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_daemon::Daemon;
 use quorumloop_engine::{LoopName, SensorDevice};
 use quorumloop_gateway::list_supplied_channels;
@@ -20,8 +21,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+const NO_TABLES: &str = "no table [[site.sunspec]] has its channels or setpoints";
+
 /// The SunSpec equipment of one node.
 pub struct Gateway {
+    /// Of the configuration.
+    generation: u32,
     groups: Vec<Arc<EquipmentGroup>>,
     file: EquipmentFile,
     /// By a loop's name: its index in the site.
@@ -34,7 +39,16 @@ pub struct Gateway {
 impl Gateway {
     /// Returns `None` if the configuration maps none of the node's channels or setpoints.
     pub fn find_for_node(daemon: &Daemon) -> Result<Option<Self>> {
-        let (configuration, node_id) = (&daemon.configuration, daemon.node.id);
+        let Some(gateway) = Self::find_in_configuration(&daemon.configuration, &daemon.node)? else { return Ok(None) };
+        // A loop that is not commissioned only raises an alarm, so that it does not stop the others.
+        if !gateway.loop_indexes.values().any(|&index| gateway.find_records(index).is_ok()) {
+            gateway.find_records(0)?;
+        }
+        Ok(Some(gateway))
+    }
+
+    fn find_in_configuration(configuration: &Configuration, node: &NodeConfiguration) -> Result<Option<Self>> {
+        let node_id = node.id;
         let description = configuration.cluster.program.get_description();
         let mut age_limits = vec![None; description.channels.len()];
         for index in configuration.sites.iter().flat_map(|site| list_supplied_channels(configuration, site, node_id)) {
@@ -47,15 +61,15 @@ impl Gateway {
                 || group.site.actuator == node_id && has_setpoints
         };
         let mut groups = list_equipment(configuration)?;
-        if daemon.node.kind == NodeKind::Actuator && groups.iter().any(is_used) {
+        if node.kind == NodeKind::Actuator && groups.iter().any(is_used) {
             groups.retain(|group| group.site.actuator == node_id);
         } else {
             groups.retain(is_used);
         }
         let groups: Vec<_> = groups.into_iter().map(Arc::new).collect();
-        let name = &daemon.node.name;
+        let name = &node.name;
         ensure!(
-            groups.is_empty() || daemon.node.device.is_none(),
+            groups.is_empty() || node.device.is_none(),
             "{name} has both a table `device` and [[site.sunspec]]"
         );
         let Some(site) = groups.first().map(|group| &group.site) else { return Ok(None) };
@@ -67,12 +81,29 @@ impl Gateway {
             file.path.display()
         );
         let period = Duration::from_nanos(configuration.cluster.settings.timing.period_ns as u64);
-        let gateway = Self { groups, file, loop_indexes, period, age_limits: age_limits.into() };
-        // A loop that is not commissioned only raises an alarm, so that it does not stop the others.
-        if !gateway.loop_indexes.values().any(|&index| gateway.find_records(index).is_ok()) {
-            gateway.find_records(0)?;
+        let generation = configuration.plan.generation;
+        Ok(Some(Self { generation, groups, file, loop_indexes, period, age_limits: age_limits.into() }))
+    }
+
+    /// Reads the tables and `equipment.toml` again if `configuration` is of another generation.
+    fn follow_generation(&mut self, configuration: &Configuration, node: &NodeConfiguration) -> Result<()> {
+        if self.generation != configuration.plan.generation {
+            *self = Self::find_in_configuration(configuration, node)?.context(NO_TABLES)?;
         }
-        Ok(Some(gateway))
+        Ok(())
+    }
+
+    /// Lets `quorumloop apply` add and remove loops while the node runs.
+    pub fn allow_loop_changes(daemon: &mut Daemon) {
+        let node = daemon.node.clone();
+        daemon.follow_site_table(TABLE_KEY, move |running, next| {
+            let added_indexes = list_added_loops(running, next, &node)?;
+            if !added_indexes.is_empty() {
+                let gateway = Self::find_in_configuration(next, &node)?.context(NO_TABLES)?;
+                added_indexes.into_iter().try_for_each(|index| gateway.find_records(index).map(drop))?;
+            }
+            Ok(())
+        });
     }
 
     /// Returns one for each of `groups`.
@@ -97,50 +128,57 @@ impl Gateway {
     }
 
     fn run_sensor(
-        &self,
+        mut self,
         daemon: Daemon,
         scheduler: &Scheduler,
         mut extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>,
     ) -> Result<()> {
-        let health = daemon.device_health.clone();
+        let (health, node) = (daemon.device_health.clone(), daemon.node.clone());
+        let read_configuration = daemon.create_configuration_reader();
         daemon.run_named_sensor(|name| {
+            self.follow_generation(&read_configuration(), &node)?;
             let (mut sensor, loop_index) = (GatewaySensor::new(self.period), self.loop_indexes[name.name]);
             let records =
                 self.find_records(loop_index).inspect_err(|error| health.create_reporter(name).report_error(error));
             for (group, record) in self.groups.iter().zip(records.unwrap_or_default()) {
                 let poller = Poller::new(&mut sensor, group, &self.age_limits);
-                scheduler.start_cycles(name, Connection::new(group, loop_index, record), poller);
+                scheduler.start_cycles(name, &sensor.cycle_guard, Connection::new(group, loop_index, record), poller);
             }
             Ok(extend_sensor(name, Box::new(sensor)))
         })
     }
 
-    fn start_writers(&self, name: LoopName, state: LoopState, scheduler: &Scheduler) -> Result<Arc<Mutex<LoopState>>> {
+    fn start_writers(&self, name: LoopName, state: LoopState, scheduler: &Scheduler, guard: &CycleGuard) -> Result<Arc<Mutex<LoopState>>> {
         let (loop_index, state) = (self.loop_indexes[name.name], Arc::new(Mutex::new(state)));
         let records = self.find_records(loop_index)?;
         for (index, writer) in Writer::create_writers(&self.groups, &records, &state)? {
-            scheduler.start_cycles(name, Connection::new(&self.groups[index], loop_index, records[index]), writer);
+            scheduler.start_cycles(name, guard, Connection::new(&self.groups[index], loop_index, records[index]), writer);
         }
         Ok(state)
     }
 
-    fn run_actuator(&self, mut daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
-        let (cluster, health, states) =
-            (daemon.configuration.cluster.clone(), daemon.device_health.clone(), LoopStates::default());
+    fn run_actuator(mut self, mut daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
+        let (health, states) = (daemon.device_health.clone(), LoopStates::default());
         let read_configuration = Mutex::new(daemon.create_configuration_reader());
         let node = (daemon.node.public_key, &*daemon.get_data_directory().to_owned());
         add_handlers(&mut daemon.handlers, node, move || read_configuration.lock()(), states.clone())?;
         let reversals = ReversalFile::read_from_directory(daemon.get_data_directory());
         let keys = self.loop_indexes.values().map(|&index| format_loop_name(&self.groups[0], index));
         let _saving_thread = reversals.clone().start_saving(states.clone(), keys.collect())?;
+        let (node, read_configuration) = (daemon.node.clone(), daemon.create_configuration_reader());
+        add_loop_handler(&mut daemon);
         let result = daemon.run_named_actuator(|name| {
+            let configuration = read_configuration();
+            self.follow_generation(&configuration, &node)?;
             let shown_name = format!("{}/{}", self.groups[0].site.name, name.name);
             let key = format_loop_name(&self.groups[0], self.loop_indexes[name.name]);
-            let (mut state, actuator) = LoopState::new(shown_name, &self.groups, &cluster.program, self.period);
-            state.reversal = reversals.find_reversal(&key);
+            let (mut state, actuator) = LoopState::new(shown_name, &self.groups, &configuration.cluster.program, self.period);
+            // A removed loop keeps its entry.
+            let former_state = states.lock().get(&key).cloned().and_then(Result::ok);
+            state.reversal = former_state.map_or_else(|| reversals.find_reversal(&key), |it| it.lock().reversal.clone());
             if self.groups.iter().any(|group| !group.setpoints.is_empty()) {
                 let state = self
-                    .start_writers(name, state, scheduler)
+                    .start_writers(name, state, scheduler, &actuator.cycle_guard)
                     .inspect_err(|error| health.create_reporter(name).report_error(error));
                 states.lock().insert(key, state.map_err(|error| error.to_string()));
             }

@@ -13,6 +13,7 @@ mod function;
 mod function_writer;
 mod gateway;
 mod heartbeat;
+mod loop_changes;
 mod loop_state;
 mod points;
 mod poller;

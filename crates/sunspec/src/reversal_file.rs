@@ -4,7 +4,7 @@
 use crate::arm::LoopStates;
 use anyhow::Result;
 use quorumloop_node::write_atomically;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -59,9 +59,10 @@ impl ReversalFile {
     }
 
     /// Writes the file if a loop's reversal has changed. A loop that has no state in this process keeps its entry.
-    fn save_changes(&mut self, states: &LoopStates, keys: &[String]) -> Result<()> {
+    fn save_changes(&mut self, states: &LoopStates, keys: &BTreeSet<String>) -> Result<()> {
         let mut reversals = self.saved.clone().unwrap_or_default();
-        for key in keys {
+        let added_keys = Vec::from_iter(states.lock().keys().filter(|key| !keys.contains(*key)).cloned());
+        for key in keys.iter().chain(&added_keys) {
             let state = states.lock().get(key).cloned().and_then(Result::ok);
             match state.map_or_else(|| self.find_reversal(key), |state| state.lock().reversal.clone()) {
                 Some(reversal) => reversals.insert(key.clone(), reversal),
@@ -75,8 +76,8 @@ impl ReversalFile {
         Ok(())
     }
 
-    /// `keys` are those of all the node's loops. The thread keeps a slow disk from delaying a trip.
-    pub fn start_saving(mut self, states: LoopStates, keys: Vec<String>) -> Result<SavingThread> {
+    /// `keys` are those of all the node's loops at its start. The thread keeps a slow disk from delaying a trip.
+    pub fn start_saving(mut self, states: LoopStates, keys: BTreeSet<String>) -> Result<SavingThread> {
         let ((stop_sender, stop_receiver), (exit_sender, exit_receiver)) = (channel(), channel());
         std::thread::Builder::new().name("reversals".into()).spawn(move || {
             let (mut has_failed, mut is_last) = (false, false);

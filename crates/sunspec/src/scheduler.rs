@@ -77,6 +77,16 @@ pub async fn repeat_cycles(
     }
 }
 
+/// A loop's device holds it. Dropping it finishes the loop's cycles.
+#[derive(Default)]
+pub struct CycleGuard(watch::Sender<()>);
+
+impl Drop for CycleGuard {
+    fn drop(&mut self) {
+        self.0.send_replace(());
+    }
+}
+
 /// The thread that runs all cycles of a node.
 pub struct Scheduler {
     runtime: Runtime,
@@ -91,13 +101,20 @@ impl Scheduler {
         Ok(Self { runtime, health: daemon.device_health.clone(), stop_sender: watch::Sender::new(()) })
     }
 
-    pub fn start_cycles(&self, name: LoopName, connection: Connection, cycle: impl Cycle) {
+    pub fn start_cycles(&self, name: LoopName, guard: &CycleGuard, connection: Connection, cycle: impl Cycle) {
         let reporter = self.health.create_reporter(name);
         let report_result = move |result: Result<()>| match result {
             Ok(()) => reporter.report_success(),
             Err(error) => reporter.report_error(error),
         };
-        self.runtime.spawn(repeat_cycles(cycle, connection, self.stop_sender.subscribe(), report_result));
+        let (loop_stop_sender, mut node_stop_receiver) = (guard.0.clone(), self.stop_sender.subscribe());
+        let cycles = repeat_cycles(cycle, connection, loop_stop_sender.subscribe(), report_result);
+        let forward_stop = async move {
+            _ = node_stop_receiver.changed().await;
+            loop_stop_sender.send_replace(());
+            std::future::pending().await
+        };
+        self.runtime.spawn(select_first(cycles, forward_stop));
     }
 
     /// Waits for [`Cycle::finish_cycles`]. `request_timeout` is the longest of any table.

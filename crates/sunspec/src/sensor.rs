@@ -4,6 +4,7 @@
 //! their age, so it sees the time since the last poll. Repeats make it underestimate that age, so they also end after a
 //! quarter of the channel's age limit.
 
+use crate::scheduler::CycleGuard;
 use quorumloop_engine::SensorDevice;
 use quorumloop_gateway::{EventReceiver, EventSender, REPEAT_COUNT_MAX, create_event_queue};
 use std::time::Duration;
@@ -47,11 +48,12 @@ pub struct GatewaySensor {
     period: Duration,
     /// One per channel.
     inlets: Vec<Inlet>,
+    pub cycle_guard: CycleGuard,
 }
 
 impl GatewaySensor {
     pub fn new(period: Duration) -> Self {
-        Self { period, inlets: Vec::new() }
+        Self { period, inlets: Vec::new(), cycle_guard: CycleGuard::default() }
     }
 
     /// Only a discrete channel has a `typical_reading`.

@@ -71,7 +71,9 @@ impl NodeSettings {
             Value::Table(table) => {
                 return table.iter().for_each(|(key, value)| self.insert_value(&format!("{name}.{key}"), value));
             }
-            Value::Array(values) if values.is_empty() => return,
+            Value::Array(values) if values.iter().all(Value::is_table) => {
+                return (1..).zip(values).for_each(|(number, it)| self.insert_value(&format!("{name}.{number}"), it));
+            }
             Value::String(text) => text.clone(),
             Value::Float(number) => number.to_string(),
             _ => value.to_string(),
@@ -257,7 +259,7 @@ impl SettingsFile {
     }
 
     /// Returns the tables of equipment of the site that has `node`.
-    fn find_equipment_tables(&self, node: &NodeConfiguration) -> Option<Table> {
+    pub fn find_equipment_tables(&self, node: &NodeConfiguration) -> Option<Table> {
         let mut sites = self.root.get("site")?.as_array()?.iter().filter_map(Value::as_table).cloned();
         sites.find_map(|mut site| {
             let has_node = list_node_tables(&mut site).iter().any(|table| get_name(table) == node.name);
@@ -266,19 +268,19 @@ impl SettingsFile {
         })
     }
 
-    /// Names a setting outside the descriptors in which `revision` differs, and which `node` reads only at its start.
-    pub fn find_restart_setting(&self, revision: &Self, node: &NodeConfiguration) -> Result<Option<String>> {
+    /// Names a setting outside the descriptors in which `revision` differs, and which `node` reads only at its start. It
+    /// skips the site's table `followed_key`.
+    pub fn find_restart_setting(&self, revision: &Self, node: &NodeConfiguration, followed_key: Option<&str>) -> Result<Option<String>> {
         let [tables, revised_tables] =
             [self, revision].map(|file| file.find_equipment_tables(node).unwrap_or_default());
-        if let Some(key) =
-            tables.keys().chain(revised_tables.keys()).find(|&key| tables.get(key) != revised_tables.get(key))
-        {
+        let mut keys = tables.keys().chain(revised_tables.keys()).filter(|&key| followed_key != Some(key));
+        if let Some(key) = keys.find(|&key| tables.get(key) != revised_tables.get(key)) {
             return Ok(Some(format!("its site's table `{key}`")));
         }
         let merged = Self::parse_text(&self.merge_reloadable_settings(revision, node)?)?;
         let (running, configured) = (merged.list_settings(node), revision.list_settings(node));
         let names = running.list_differences(&configured).into_iter().map(|difference| difference.name);
-        Ok(names.into_iter().find(|name| !PLANNED_SETTINGS.contains(name)).map(String::from))
+        Ok(names.into_iter().find(|&name| !PLANNED_SETTINGS.contains(&name) && followed_key != Some(name)).map(String::from))
     }
 
     /// Returns the text of this version, with those settings of `revision` that `node` can apply while it runs.

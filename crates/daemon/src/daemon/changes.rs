@@ -97,14 +97,16 @@ impl RunningNode<'_> {
             let loops = configuration.cluster.get_shards_of(node.id).flat_map(Shard::get_active_loops);
             Vec::from_iter(loops.map(|loop_id| (loop_id, configuration.get_loop_name(loop_id).to_string())))
         };
+        let (followed_table, revision) = (self.followed_table.as_ref(), SettingsFile::parse_text(&new.text)?);
         let setting =
-            SettingsFile::parse_text(&old.text)?.find_restart_setting(&SettingsFile::parse_text(&new.text)?, node)?;
+            SettingsFile::parse_text(&old.text)?.find_restart_setting(&revision, node, followed_table.map(|it| it.key))?;
         let causes = [
             (node_id != node.id).then(|| "it has been removed and added again".into()),
             old.cluster.find_restart_cause(&new.cluster, node.id),
             setting.map(|name| format!("{name} changes")),
             (node.kind != NodeKind::Replica && !self.allows_loop_changes && list_names(old) != list_names(&new))
                 .then(|| "its loops change, and its program opens devices only at the start".into()),
+            followed_table.and_then(|table| (table.check_change)(old, &new).err()).map(|error| format!("{error:#}")),
         ];
         Ok(causes.into_iter().flatten().next().map_or_else(|| Change::Live(new.into()), Change::Restart))
     }

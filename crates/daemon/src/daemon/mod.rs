@@ -105,6 +105,7 @@ pub struct Daemon {
     created_at: Time,
     is_simulated: bool,
     allows_loop_changes: bool,
+    followed_table: Option<running_node::FollowedTable>,
     is_restart_requested: Arc<AtomicBool>,
     responder: Responder,
     applied_periods: Option<(AppliedPeriods, Node)>,
@@ -191,6 +192,7 @@ impl Daemon {
             created_at,
             is_simulated: false,
             allows_loop_changes: false,
+            followed_table: None,
             is_restart_requested: Arc::default(),
             responder,
             applied_periods: None,
@@ -220,6 +222,17 @@ impl Daemon {
     /// actuator node after a last miss signal with the safe setpoints.
     pub fn allow_loop_changes(&mut self) {
         self.allows_loop_changes = true;
+    }
+
+    /// As [`Self::allow_loop_changes`], for a gateway whose table `key` in the site's table has entries for each loop.
+    /// `check_change` gets the running configuration and the next one. Its error says why the node must restart.
+    pub fn follow_site_table(
+        &mut self,
+        key: &'static str,
+        check_change: impl Fn(&Configuration, &Configuration) -> Result<()> + Send + 'static,
+    ) {
+        self.allow_loop_changes();
+        self.followed_table = Some(running_node::FollowedTable { key, check_change: Box::new(check_change) });
     }
 
     /// Returns a function that tells whether a `run_` method has returned because `quorumloop apply` restarts the node. The
@@ -421,6 +434,7 @@ impl Daemon {
             responder: Some(self.responder),
             device_kind,
             allows_loop_changes: self.allows_loop_changes,
+            followed_table: self.followed_table,
             started_at: Instant::now(),
             exit: None,
         };

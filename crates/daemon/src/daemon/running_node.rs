@@ -5,6 +5,8 @@ use super::reload::Reloader;
 use super::roles::Role;
 use super::telemetry::Telemetry;
 use crate::preflight::probe::Responder;
+use anyhow::Result;
+use quorumloop_configuration::Configuration;
 use quorumloop_engine::DeviceKind;
 use quorumloop_node::Runtime;
 use std::time::Instant;
@@ -15,6 +17,14 @@ pub enum Exit {
     Restart,
     Stop,
 }
+
+/// See [`Daemon::follow_site_table`](super::Daemon::follow_site_table).
+pub struct FollowedTable {
+    pub key: &'static str,
+    pub check_change: Box<ChangeCheck>,
+}
+
+type ChangeCheck = dyn Fn(&Configuration, &Configuration) -> Result<()> + Send;
 
 /// The workers are dropped first.
 pub struct RunningNode<'a> {
@@ -29,6 +39,7 @@ pub struct RunningNode<'a> {
     pub device_kind: DeviceKind,
     /// See [`Daemon::allow_loop_changes`](super::Daemon::allow_loop_changes).
     pub allows_loop_changes: bool,
+    pub followed_table: Option<FollowedTable>,
     /// Of the node, or of its newest shard.
     pub started_at: Instant,
     pub exit: Option<Exit>,

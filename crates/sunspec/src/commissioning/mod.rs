@@ -9,6 +9,7 @@ pub mod proof;
 
 use crate::commissioning::check::CheckedLoop;
 use crate::commissioning::proof::{ProofOptions, TEST_SHARE, prove_loop};
+use crate::loop_changes::lacks_loops;
 use crate::records::{EquipmentFile, EquipmentRecord};
 use anyhow::{Result, ensure};
 use quorumloop_configuration::Configuration;
@@ -25,14 +26,14 @@ use tokio::task::JoinSet;
 const CONCURRENT_LOOP_COUNT: usize = 16;
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Fails if the actuator node of one of `loops` runs, since it writes the same points. Its port shows that, whichever
-/// version it has.
+/// Fails if the actuator node of one of `loops` runs, since it writes the same points, unless it says that it has
+/// neither those loops nor their equipment. Its port shows that it runs, whichever version it has.
 pub fn check_stopped_actuators(configuration: &Configuration, loops: &BTreeSet<LoopId>) -> Result<()> {
     for site in configuration.sites.iter().filter(|site| site.loops.iter().any(|loop_id| loops.contains(loop_id))) {
         let node = configuration.get_node(site.actuator);
         let address = node.address.resolve_host_within(NODE_TIMEOUT);
         let is_running = address.is_ok_and(|address| TcpStream::connect_timeout(&address, NODE_TIMEOUT).is_ok());
-        ensure!(!is_running, "{} is running: command standby and stop it before commissioning", node.name);
+        ensure!(!is_running || lacks_loops(configuration, site, loops, NODE_TIMEOUT)?, "{} is running: command standby and stop it before commissioning", node.name);
     }
     Ok(())
 }
