@@ -113,10 +113,11 @@ impl NodeArguments {
             }
             result => result?,
         };
-        let is_restart_requested = daemon.create_restart_reader();
+        let (is_restart_requested, program) = (daemon.create_restart_reader(), daemon.configuration.cluster.program.clone());
         let result = run(daemon);
         if is_restart_requested() {
             result.err().into_iter().for_each(|error| tracing::error!("{error:#}"));
+            program.stop_zygote();
             flush_log();
             let error = Command::new(&program_path).args(std::env::args_os().skip(1)).exec();
             bail!(TransientError(anyhow!("cannot execute {}: {error}", program_path.display())));

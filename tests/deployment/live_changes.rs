@@ -14,7 +14,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn apply_live(&self, old: &str, new: &str, options: &str) -> String {
+    pub(crate) fn apply_live(&self, old: &str, new: &str, options: &str) -> String {
         self.edit_configuration(old, new);
         let output = self.run_command(format!("apply {options}").trim_end(), 0);
         assert!(output.contains("No node restarts") && output.contains("They run generation"), "{output}");
@@ -169,4 +169,51 @@ fn a_replica_whose_disk_hangs_closes_the_port_of_a_stopped_shard() {
     site.apply_live("loop_count = 2", "loop_count = 1", "--allow-removal");
     site.apply_live("loop_count = 1", "loops = ['0', 'a']", "");
     site.command_loop("site0/a", 100, 1);
+}
+
+#[test]
+fn a_site_with_two_actuator_nodes_follows_a_change_that_one_of_them_gets_late() {
+    let mut site = Site::create_empty();
+    let hosts = "--replicas N.1,N.2,N.3,N.4 --site N.5+N.7,N.6+N.8".replace('N', &site.subnet);
+    site.run_command(&format!("init {hosts} --period-us 20000 --delay-bound-us 2500 --loop-count 2"), 0);
+    site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+    site.record_continuously();
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path(HOST_FILE)).unwrap();
+    site.start_hosts(&["sensor1", "actuator1"]);
+    site.start_hosts(&NODE_NAMES);
+    site.wait_for_recovery();
+
+    site.stop_node("actuator0", Signal::TERM);
+    site.edit_configuration("loop_count = 2", "loops = ['1', 'a']");
+    assert!(site.run_command("apply --allow-removal", 1).contains("actuator0 lacks it"));
+    site.start_hosts(&["actuator0"]);
+    assert!(site.run_command("apply", 0).contains("No node restarts"));
+    site.command_loop("site0/1,site0/a", 700, 1);
+    site.run_command("status --safe-to-stop actuator1 --wait-s 60", 0);
+    site.stop_node("actuator1", Signal::TERM);
+    ["site0/1", "site0/a"].into_iter().for_each(|name| site.wait_for_loop_power(name, 700.0));
+    site.stop_node("sensor1", Signal::TERM);
+    site.stop_all_nodes(Signal::TERM);
+    assert!(site.run_command("check data", 0).contains("violations 0"));
+}
+
+#[test]
+fn a_c_controller_gets_a_loop_in_its_running_processes_unless_it_has_new_parameters() {
+    let site = Site::new(1);
+    site.compile_library("pressure", include_str!("../../examples/c/pressure.c"));
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
+    let mut site = site.start_installed_hosts();
+    site.apply_live("loop_count = 1", "loops = ['a']", "--allow-removal");
+    site.run_command("dispatch --loop site0/a target_bar=4", 0);
+
+    site.edit_configuration("loops = ['a']", "loops = ['a', 'b']\nloop_parameters.b.speed_max = 0.5");
+    assert!(site.run_command("apply", 2).contains("which a native controller's processes get only at the start"));
+    site.run_command("apply --allow-restart", 0);
+    site.run_command("dispatch --loop site0/b target_bar=3", 0);
+    // The process that has forked the steps before the restart must not remain as a zombie.
+    let process_id = site.processes["replica0"].id();
+    let child_ids = fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/children")).unwrap();
+    assert_eq!(child_ids.split_whitespace().count(), 1, "{child_ids}");
+    site.stop_all_nodes(Signal::TERM);
+    assert!(site.run_command("check data --controller-library libpressure.so", 0).contains("violations 0"));
 }

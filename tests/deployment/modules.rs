@@ -110,3 +110,13 @@ fn a_module_that_traps_in_the_initial_state_of_a_later_loop_is_refused() {
         assert!(output.contains("the loop with id 2 has no initial state: the controller trapped"), "{output}");
     }
 }
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn a_loop_that_apply_adds_runs_in_the_module_of_the_running_nodes() {
+    let site = start_site(1);
+    site.apply_live("loop_count = 1", "loop_count = 2", "");
+    site.run_command("dispatch --loop 1 selector=0 trip=1", 0);
+    wait_until("the trip is applied", || list_applications(&site, 1).iter().any(|line| line["setpoints"][1] == 1.0));
+    stop_and_check(site);
+}

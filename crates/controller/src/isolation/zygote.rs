@@ -67,6 +67,10 @@ impl ProcessFactory {
         Ok(())
     }
 
+    pub fn stop_zygote(&self) {
+        *lock_mutex(&self.zygote) = None;
+    }
+
     /// Asks for a step process with these descriptors, without waiting for it. Replaces a zygote that was killed.
     pub fn request_process(&self, socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
         let mut zygote = lock_mutex(&self.zygote);

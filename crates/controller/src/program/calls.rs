@@ -38,6 +38,11 @@ impl Program {
         if self.is_isolated() { self.isolation.factory.start_zygote() } else { Ok(()) }
     }
 
+    /// Call it before an `exec`, after which nothing would wait for that child process.
+    pub fn stop_zygote(&self) {
+        self.isolation.factory.stop_zygote();
+    }
+
     /// Executes `steps` as a replica does, but returns only when each has finished or has used `timeout` nanoseconds of
     /// processor time. Until a step has hung, the timeout is at least 2 s, which lets one compute a table on first use.
     pub fn finish_steps(&self, timeout: i64, steps: &mut [Step]) {
