@@ -113,7 +113,8 @@ impl NodeArguments {
             }
             result => result?,
         };
-        let (is_restart_requested, program) = (daemon.create_restart_reader(), daemon.configuration.cluster.program.clone());
+        let (is_restart_requested, program) =
+            (daemon.create_restart_reader(), daemon.configuration.cluster.program.clone());
         let result = run(daemon);
         if is_restart_requested() {
             result.err().into_iter().for_each(|error| tracing::error!("{error:#}"));

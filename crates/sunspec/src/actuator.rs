@@ -64,7 +64,15 @@ impl GatewayActuator {
         let writable_ranges = functions.iter().map(|_| WritableRange::default()).collect();
         let clamped_setpoints = Vec::with_capacity(SETPOINT_COUNT_MAX);
         (
-            Self { setpoints, feedback_deadline, has_applied: false, functions, writable_ranges, clamped_setpoints, cycle_guard: CycleGuard::default() },
+            Self {
+                setpoints,
+                feedback_deadline,
+                has_applied: false,
+                functions,
+                writable_ranges,
+                clamped_setpoints,
+                cycle_guard: CycleGuard::default(),
+            },
             output,
         )
     }

@@ -3,12 +3,12 @@
 use crate::arm::{LoopStates, add_handlers};
 use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
 use crate::connection::Connection;
+use crate::loop_changes::{TABLE_KEY, add_loop_handler, list_added_loops};
 use crate::loop_state::LoopState;
 use crate::poller::Poller;
 use crate::records::{COMMISSION_COMMAND, EquipmentFile, EquipmentRecord, format_loop_name};
 use crate::reversal_file::ReversalFile;
 use crate::scheduler::{CycleGuard, Scheduler};
-use crate::loop_changes::{TABLE_KEY, add_loop_handler, list_added_loops};
 use crate::sensor::GatewaySensor;
 use crate::writer::Writer;
 use anyhow::{Context, Result, ensure};
@@ -68,10 +68,7 @@ impl Gateway {
         }
         let groups: Vec<_> = groups.into_iter().map(Arc::new).collect();
         let name = &node.name;
-        ensure!(
-            groups.is_empty() || node.device.is_none(),
-            "{name} has both a table `device` and [[site.sunspec]]"
-        );
+        ensure!(groups.is_empty() || node.device.is_none(), "{name} has both a table `device` and [[site.sunspec]]");
         let Some(site) = groups.first().map(|group| &group.site) else { return Ok(None) };
         let (file, loop_indexes) =
             (EquipmentFile::read_file(configuration)?, HashMap::from_iter(site.loop_names.iter().cloned().zip(0..)));
@@ -148,11 +145,22 @@ impl Gateway {
         })
     }
 
-    fn start_writers(&self, name: LoopName, state: LoopState, scheduler: &Scheduler, guard: &CycleGuard) -> Result<Arc<Mutex<LoopState>>> {
+    fn start_writers(
+        &self,
+        name: LoopName,
+        state: LoopState,
+        scheduler: &Scheduler,
+        guard: &CycleGuard,
+    ) -> Result<Arc<Mutex<LoopState>>> {
         let (loop_index, state) = (self.loop_indexes[name.name], Arc::new(Mutex::new(state)));
         let records = self.find_records(loop_index)?;
         for (index, writer) in Writer::create_writers(&self.groups, &records, &state)? {
-            scheduler.start_cycles(name, guard, Connection::new(&self.groups[index], loop_index, records[index]), writer);
+            scheduler.start_cycles(
+                name,
+                guard,
+                Connection::new(&self.groups[index], loop_index, records[index]),
+                writer,
+            );
         }
         Ok(state)
     }
@@ -172,10 +180,12 @@ impl Gateway {
             self.follow_generation(&configuration, &node)?;
             let shown_name = format!("{}/{}", self.groups[0].site.name, name.name);
             let key = format_loop_name(&self.groups[0], self.loop_indexes[name.name]);
-            let (mut state, actuator) = LoopState::new(shown_name, &self.groups, &configuration.cluster.program, self.period);
+            let (mut state, actuator) =
+                LoopState::new(shown_name, &self.groups, &configuration.cluster.program, self.period);
             // A removed loop keeps its entry.
             let former_state = states.lock().get(&key).cloned().and_then(Result::ok);
-            state.reversal = former_state.map_or_else(|| reversals.find_reversal(&key), |it| it.lock().reversal.clone());
+            state.reversal =
+                former_state.map_or_else(|| reversals.find_reversal(&key), |it| it.lock().reversal.clone());
             if self.groups.iter().any(|group| !group.setpoints.is_empty()) {
                 let state = self
                     .start_writers(name, state, scheduler, &actuator.cycle_guard)

@@ -92,7 +92,12 @@ pub fn add_loop_handler(daemon: &mut Daemon) {
 }
 
 /// True if the actuator node of `site` answers within `timeout` that it has neither one of `loops` nor their equipment.
-pub fn lacks_loops(configuration: &Configuration, site: &Site, loops: &BTreeSet<LoopId>, timeout: Duration) -> Result<bool> {
+pub fn lacks_loops(
+    configuration: &Configuration,
+    site: &Site,
+    loops: &BTreeSet<LoopId>,
+    timeout: Duration,
+) -> Result<bool> {
     let mut selected = list_loops(configuration, site.actuator)?;
     selected.retain(|loop_id, _| loops.contains(loop_id));
     let response = send_request(configuration, configuration.get_node(site.actuator), &LoopsRequest, timeout);

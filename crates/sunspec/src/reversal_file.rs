@@ -113,7 +113,7 @@ mod tests {
         let (mut state, _) = LoopState::new(String::new(), &[], &program, Duration::from_millis(2));
         state.reversal = reversal.map(String::from);
         states.lock().insert("a".into(), Ok(Arc::new(Mutex::new(state))));
-        drop(ReversalFile::read_from_directory(data_directory).start_saving(states, vec!["a".into(), "b".into()]));
+        drop(ReversalFile::read_from_directory(data_directory).start_saving(states, ["a".into(), "b".into()].into()));
         ["a", "b"].map(|key| ReversalFile::read_from_directory(data_directory).find_reversal(key))
     }
 

@@ -270,7 +270,12 @@ impl SettingsFile {
 
     /// Names a setting outside the descriptors in which `revision` differs, and which `node` reads only at its start. It
     /// skips the site's table `followed_key`.
-    pub fn find_restart_setting(&self, revision: &Self, node: &NodeConfiguration, followed_key: Option<&str>) -> Result<Option<String>> {
+    pub fn find_restart_setting(
+        &self,
+        revision: &Self,
+        node: &NodeConfiguration,
+        followed_key: Option<&str>,
+    ) -> Result<Option<String>> {
         let [tables, revised_tables] =
             [self, revision].map(|file| file.find_equipment_tables(node).unwrap_or_default());
         let mut keys = tables.keys().chain(revised_tables.keys()).filter(|&key| followed_key != Some(key));
@@ -280,7 +285,10 @@ impl SettingsFile {
         let merged = Self::parse_text(&self.merge_reloadable_settings(revision, node)?)?;
         let (running, configured) = (merged.list_settings(node), revision.list_settings(node));
         let names = running.list_differences(&configured).into_iter().map(|difference| difference.name);
-        Ok(names.into_iter().find(|&name| !PLANNED_SETTINGS.contains(&name) && followed_key != Some(name)).map(String::from))
+        Ok(names
+            .into_iter()
+            .find(|&name| !PLANNED_SETTINGS.contains(&name) && followed_key != Some(name))
+            .map(String::from))
     }
 
     /// Returns the text of this version, with those settings of `revision` that `node` can apply while it runs.

@@ -98,8 +98,11 @@ impl RunningNode<'_> {
             Vec::from_iter(loops.map(|loop_id| (loop_id, configuration.get_loop_name(loop_id).to_string())))
         };
         let (followed_table, revision) = (self.followed_table.as_ref(), SettingsFile::parse_text(&new.text)?);
-        let setting =
-            SettingsFile::parse_text(&old.text)?.find_restart_setting(&revision, node, followed_table.map(|it| it.key))?;
+        let setting = SettingsFile::parse_text(&old.text)?.find_restart_setting(
+            &revision,
+            node,
+            followed_table.map(|it| it.key),
+        )?;
         let causes = [
             (node_id != node.id).then(|| "it has been removed and added again".into()),
             old.cluster.find_restart_cause(&new.cluster, node.id),

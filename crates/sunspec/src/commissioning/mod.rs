@@ -33,7 +33,11 @@ pub fn check_stopped_actuators(configuration: &Configuration, loops: &BTreeSet<L
         let node = configuration.get_node(site.actuator);
         let address = node.address.resolve_host_within(NODE_TIMEOUT);
         let is_running = address.is_ok_and(|address| TcpStream::connect_timeout(&address, NODE_TIMEOUT).is_ok());
-        ensure!(!is_running || lacks_loops(configuration, site, loops, NODE_TIMEOUT)?, "{} is running: command standby and stop it before commissioning", node.name);
+        ensure!(
+            !is_running || lacks_loops(configuration, site, loops, NODE_TIMEOUT)?,
+            "{} is running: command standby and stop it before commissioning",
+            node.name
+        );
     }
     Ok(())
 }
