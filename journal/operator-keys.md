@@ -29,4 +29,7 @@ signature would prove such an entry, but takes 230 bytes per loop instead of abo
 My first version logged every request with a valid signature, and let the last record win. A faulty replica has every signed request, so it could replay an old one to its peers:
 on real nodes, that turned `in effect` into `unknown` in all logs, and enough copies would have evicted the history. A request is now logged once, and only within its periods.
 
+A run of 10 minutes emptied three replicas' disks one after another, each within the fault limit. Of 151 entries, 65 were then left on one replica, and a fourth replacement
+would have lost them. A replica now copies what 2 peers report, which is true if at most one lies.
+
 All loops of one request now share a command id, so that the log has one entry for them. An id only ever had to differ within a loop.

@@ -232,3 +232,23 @@ fn an_upload_is_valid_only_for_its_replica_and_its_bytes() {
         assert!(String::from_utf8_lossy(&response).contains("the signature does not verify"));
     }
 }
+
+#[test]
+fn the_log_outlasts_an_empty_disk_on_every_replica_in_turn() {
+    let mut site = Site::new(2);
+    site.start_nodes();
+    site.run_command("trip --loop 1", 0);
+    site.run_command(&site.format_distant_dispatch("operator"), 0);
+    for name in &NODE_NAMES[2..] {
+        site.stop_node(name, Signal::KILL);
+        fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap();
+        site.start_node(name);
+        site.wait_for_recovery();
+        let path = site.get_path(&format!("data/{name}/audit/00000001.jsonl"));
+        wait_until("the copy", || fs::read_to_string(&path).is_ok_and(|log| log.contains("pending")));
+    }
+    site.run_command("dispatch --loop 0 --cancel-pending", 0);
+    let expected =
+        ["operator trip [1] in_effect", "operator dispatch [0] cancelled", "operator cancel-pending [0] in_effect"];
+    assert_eq!(site.list_audit_entries(), expected);
+}

@@ -18,7 +18,7 @@ const READING_TIMEOUT: Duration = Duration::from_secs(60);
 const RECORD_COUNT_MAX: usize = 1_000_000;
 const THREAD_COUNT: usize = 64;
 /// Replicas are asked for this much more on both sides, because each has its own time of one command.
-const TIME_MARGIN: Time = 60_000_000_000;
+pub(super) const TIME_MARGIN: Time = 60_000_000_000;
 
 /// One command or change, for the loops on which it had the same result.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +35,8 @@ pub struct AuditEntry {
     pub result: AuditResult,
     /// The name of the only replica that reports it, which may be faulty. `None` if at least 2 do.
     pub only_reporter: Option<String>,
+    /// [`Record::id`].
+    pub(super) id: u64,
 }
 
 /// The result of [`read_audit_log`].
@@ -64,12 +66,20 @@ fn read_records(configuration: &Configuration, node: &NodeConfiguration, times: 
 
 /// Returns the commands and changes that the replicas received within `times`.
 pub fn read_audit_log(configuration: &Configuration, times: Range<Time>) -> AuditLog {
-    let nodes = Vec::from_iter(configuration.nodes.iter().filter(|node| node.kind != NodeKind::Sensor));
+    read_logs(
+        configuration,
+        &Vec::from_iter(configuration.nodes.iter().filter(|node| node.kind != NodeKind::Sensor)),
+        times,
+    )
+}
+
+/// As [`read_audit_log`], from only `nodes`.
+pub(super) fn read_logs(configuration: &Configuration, nodes: &[&NodeConfiguration], times: Range<Time>) -> AuditLog {
     let wider_times = times.start.saturating_sub(TIME_MARGIN)..times.end.saturating_add(TIME_MARGIN);
-    let results = map_in_parallel(&nodes, THREAD_COUNT, |node| read_records(configuration, node, &wider_times));
+    let results = map_in_parallel(nodes, THREAD_COUNT, |node| read_records(configuration, node, &wider_times));
     let (mut logs, mut failures, mut entries) = (Vec::new(), BTreeMap::new(), Vec::new());
     let loop_id_end = configuration.plan.next_ids.r#loop;
-    for (node, result) in nodes.into_iter().zip(results) {
+    for (node, result) in nodes.iter().zip(results) {
         match (result, node.kind) {
             (Ok(records), NodeKind::Replica) => logs.push((&*node.name, records)),
             // Only the node knows what it did with its equipment. The entry names it, so it cannot pass for the replicas'.
@@ -153,7 +163,7 @@ fn merge_records(records: &[(&str, &Record)], loop_id_end: LoopId) -> Vec<AuditE
         let create_entry = |record: &Record, result: &AuditResult, only_reporter: Option<&str>| {
             let (key, action, only_reporter) =
                 (record.key.clone(), record.action.clone(), only_reporter.map(String::from));
-            AuditEntry { time, key, action, loops: Vec::new(), result: result.clone(), only_reporter }
+            AuditEntry { time, key, action, loops: Vec::new(), result: result.clone(), only_reporter, id: record.id }
         };
         let new_entries = match last_records.values().find(|record| Some(&record.action) == shared_action) {
             Some(record) => vec![create_entry(record, shared_result.unwrap_or(&AuditResult::Unknown), None)],

@@ -8,6 +8,7 @@ mod device_log;
 mod files;
 mod merging;
 mod record;
+mod repair;
 mod service;
 
 pub use device_log::DeviceLog;

@@ -4,6 +4,7 @@ use super::AuditResult;
 use super::changes::ConfigurationSummary;
 use super::files::LogFiles;
 use super::record::{Record, create_ranges};
+use super::repair::start_repair;
 use crate::ServiceContext;
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -47,7 +48,7 @@ type Subject = (Time, u64, Arc<str>, Arc<str>);
 /// A command whose result is not final.
 struct OpenCommand {
     subject: Subject,
-    /// `None` after a restart.
+    /// `None` if this process has not received it.
     command: Option<Command>,
     is_pending: bool,
 }
@@ -55,6 +56,8 @@ struct OpenCommand {
 enum Message {
     /// With their time of arrival, and the name of their key.
     Commands(Time, Arc<str>, Vec<ReceivedCommand>),
+    /// From the peers' logs.
+    Records(Vec<Record>),
     /// The thread drops it once the log has every result that the states show.
     Flush(Sender<()>),
 }
@@ -85,6 +88,14 @@ impl AuditRecorder {
             summary: None,
             is_summary_saved: true,
         };
+        let repair_sender = sender.clone();
+        start_repair(context.clone(), writer.files.clone(), move |records| {
+            for chunk in records.chunks(QUEUE_LENGTH_MAX / 2) {
+                let (sender, completion) = channel();
+                _ = [Message::Records(chunk.into()), Message::Flush(sender)].map(|message| repair_sender.send(message));
+                _ = completion.recv();
+            }
+        })?;
         std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&messages))?;
         Ok(Self { sender, recent_requests: Mutex::default() })
     }
@@ -136,6 +147,10 @@ impl Writer {
             for message in first_message.into_iter().chain(messages.try_iter()) {
                 match message {
                     Message::Commands(time, key, commands) => self.add_commands(time, key, commands),
+                    Message::Records(records) => {
+                        records.iter().for_each(|record| self.follow_record(record.clone()));
+                        self.unwritten_records.extend(records);
+                    }
                     Message::Flush(sender) => flushes.push(sender),
                 }
             }
@@ -156,19 +171,22 @@ impl Writer {
         while let Some(Ok((records, position))) =
             next_position.map(|position| self.files.read_records(&(0..Time::MAX), position))
         {
-            for Record { time, id, key, action, loops, result } in records {
-                let (subject, is_pending) = ((time, id, key.into(), action.into()), result == AuditResult::Pending);
-                for loop_id in loops.into_iter().flatten() {
-                    match is_pending || result == AuditResult::Received {
-                        true => self.open_commands.insert(
-                            (loop_id, id),
-                            OpenCommand { subject: Subject::clone(&subject), command: None, is_pending },
-                        ),
-                        false => self.open_commands.remove(&(loop_id, id)),
-                    };
-                }
-            }
+            records.into_iter().for_each(|record| self.follow_record(record));
             next_position = position;
+        }
+    }
+
+    /// Awaits the result of a command that this process has not received, unless the record has it.
+    fn follow_record(&mut self, Record { time, id, key, action, loops, result }: Record) {
+        let (subject, is_pending) = ((time, id, key.into(), action.into()), result == AuditResult::Pending);
+        for loop_id in loops.into_iter().flatten() {
+            match is_pending || result == AuditResult::Received {
+                true => self.open_commands.insert(
+                    (loop_id, id),
+                    OpenCommand { subject: Subject::clone(&subject), command: None, is_pending },
+                ),
+                false => self.open_commands.remove(&(loop_id, id)),
+            };
         }
     }
 
