@@ -1,6 +1,9 @@
+use crate::deployment::Deployment;
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_configuration::Configuration;
+use quorumloop_configuration::apply::ApplyOptions;
 use quorumloop_configuration::init::create_deployment;
+use quorumloop_configuration::keys::{draw_secret_key, format_public_key};
 
 fn initialize_pairs() -> (tempfile::TempDir, Configuration) {
     let mut parameters = create_blueprint(4, 2, 3);
@@ -75,4 +78,23 @@ fn what_a_pair_cannot_do_is_refused_with_the_reason() {
     parameters.sites[0][1] = "a.invalid+b.invalid+c.invalid".into();
     let result = create_deployment(&directory.path().join("other"), &parameters, &create_registry());
     assert!(format!("{:#}", result.err().unwrap()).contains("a site has 1 or 2 actuator nodes"));
+}
+
+#[test]
+fn a_new_site_that_takes_over_only_the_second_actuator_node_starts_in_a_trip() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    let options = &ApplyOptions { allows_removal: true, ..Default::default() };
+    let address = deployment.configuration.get_node(1).address.host.clone();
+    let key = format_public_key(&draw_secret_key().unwrap().derive_public_key());
+    let second = format!("name = 'second'\naddress = '{address}:9000'\npublic_key = '{key}'");
+    deployment.edit_configuration("[site.actuator]", &format!("[[site.actuator]]\n{second}\n[[site.actuator]]"));
+    deployment.apply_file(options).unwrap();
+    // `actuator0` is now the second node, and only it keeps its id.
+    deployment.edit_configuration("name = 'second'", "name = 'third'");
+    deployment.edit_configuration("name = \"site0\"", "name = 'other'");
+    deployment.apply_file(options).unwrap();
+    let cluster = &deployment.configuration.cluster;
+    let state = &mut vec![0; cluster.settings.state_size];
+    cluster.program.write_initial_state(cluster.get_loops().next().unwrap(), state);
+    assert!(cluster.program.get_command_state(state).is_tripped);
 }
