@@ -46,14 +46,17 @@ root crate. Both changed together. The client fetches all 4 copies. Fetching one
 
 ## A replica's memory
 
-A soak had shown growth in steps, without a bound. It is no leak. Each TCP connection has a new thread, which takes any of
+A soak had shown growth in steps, without a bound. The likely cause is no leak. Each TCP connection has a new thread, which takes any of
 glibc's arenas, and locked pages are never returned. So every arena in time keeps the peak of the largest request. With 200 loops, 2 scrapes, 2 `status` and a
 `dispatch` every 4 s, exports and restarts of a peer:
 
-| Requests run on | RSS at 1.5 / 11 / 26 minutes |
-|---|---|
-| Each connection's thread | 189 / 192 / 249 MB |
-| **One lasting thread each for the metrics and the history** | 175 / 175 MB, and not run longer |
+| Requests run on | Exports from | RSS after 1.5, 11.5 and 26 minutes | Growth in 9 minutes of exports |
+|---|---|---|---|
+| Each connection's thread | Minute 10 | 189, 209 and 249 MB | 58 MB |
+| **One lasting thread each for the metrics and the history** | The start | 182 and 192 MB; it ran for only 11.5 minutes | 10 MB, after the first 1.5 |
+
+These are single runs with different schedules, and prove no bound over days. The explanation rests on the steps of 9 to 14 MB, which match the sizes of
+the process's anonymous mappings. Reports and commands still run on their connections' threads. A test bounds the history's own memory in virtual time.
 
 `malloc_trim` cannot release locked pages, and fewer arenas would slow the parallel start ([startup](startup.md)); neither was tried.
 
