@@ -91,6 +91,11 @@ pub(crate) struct Protection {
     _padding: [u8; 3],
 }
 
+/// Early in an epoch, an operator's trip opens the breaker without calling the step, which then first sees it open.
+fn get_opening_cause(input: &Input) -> Cause {
+    if input.is_operator_tripped { Cause::OPERATOR } else { Cause::OPEN_SWITCH }
+}
+
 impl Protection {
     pub fn new() -> Self {
         Self::new_zeroed()
@@ -236,7 +241,7 @@ impl Protection {
             }
         }
         match (self.phase, readings.is_connected()) {
-            (Phase::SYNCHRONIZING, Some(false)) => self.start_trip(Cause::OPEN_SWITCH, false),
+            (Phase::SYNCHRONIZING, Some(false)) => self.start_trip(get_opening_cause(input), false),
             (Phase::SYNCHRONIZING, _) if readings.are_recent => self.phase = Phase::IN_SERVICE,
             _ => {}
         }
@@ -271,7 +276,7 @@ impl Protection {
         (is_stopped.then_some(Cause::EMERGENCY_STOP))
             .or(settings.find_battery_alarm(input))
             .or(expired_limit)
-            .or(has_opened.then_some(Cause::OPEN_SWITCH))
+            .or(has_opened.then(|| get_opening_cause(input)))
     }
 
     fn select_mode(&self, settings: &LoopSettings, readings: &Readings, requested_mode: Mode) -> (Mode, Permission) {

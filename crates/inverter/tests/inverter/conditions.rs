@@ -1,5 +1,6 @@
 //! What the controller reports to the operator.
 
+use quorumloop_controller::commands::{Action, COMMAND_SOURCE, Command, NO_SIGNER};
 use quorumloop_inverter::Settings;
 use quorumloop_inverter::site::{Mode, channel, switch};
 
@@ -82,5 +83,29 @@ fn a_reconnection_delay_that_missing_readings_or_steps_have_restarted_is_reporte
         assert!(conditions.contains("reconnection delayed: readings or steps were missing"), "{conditions}");
         run_seconds(&mut site, 1.0, |_| {});
         assert_eq!((get_mode(&site), describe_conditions(&site)), (Mode::Run, String::new()));
+    }
+}
+
+#[test]
+fn the_trip_of_an_operator_in_the_first_periods_of_an_epoch_is_no_fault() {
+    for (trip_period, is_synchronized) in (1..40).flat_map(|period| [(period, false), (period, true)]) {
+        let mut site = create_deployed_loop("inverter");
+        // The loop stays unsynchronized until every used channel has had a reading.
+        run_periods(&mut site, trip_period, |readings| {
+            readings[channel::STATE_OF_CHARGE] = if is_synchronized { 50.0 } else { f32::NAN }
+        });
+        let periods = site.context.period..=site.context.period;
+        let trip = Command { id: 1, signer: NO_SIGNER, base: None, periods, action: Action::Trip }.encode(3);
+        for _ in 0..200 {
+            site.sample_plant();
+            let (mut frames, mut setpoints) = (site.encode_frames(), site.applied.clone());
+            frames.resize(COMMAND_SOURCE, Vec::new());
+            let frames = Vec::from_iter(frames.iter().map(Vec::as_slice).chain([&trip[..]]));
+            site.program.execute_step(&site.context, &frames, &mut site.state, &mut setpoints).unwrap();
+            site.context.previous_period = site.context.period;
+            site.apply_setpoints(setpoints);
+            site.finish_period();
+        }
+        assert_eq!((get_mode(&site), describe_conditions(&site)), (Mode::Trip, String::new()), "{trip_period}");
     }
 }
