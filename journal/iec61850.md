@@ -50,3 +50,24 @@ The system calls dominate. One thread was therefore limited to about 30 streams,
 
 The SCL file passes the schema 2007B4 (checked once with libxml2), `iec61850-rs` and open61850. The library's validator found that `MinTime` must be below `MaxTime`,
 which is now 2 periods: the longest time from setpoints to the next miss. No vendor's engineering tool and no real device has been tried.
+
+## A receiving thread that falls behind
+
+With 80 publishers and 8 sites on 4 loaded cores, 5 of 8 sensor nodes had no readings for a minute, and reported that nothing was heard. A thread
+now computes nothing for samples that have expired in its queue, and the alarm says that the host is too busy. The test also went from ten publisher
+processes to one, so the 16 of 16 passes since do not show the gain of either change alone. Real-time priority was rejected: a flood could then starve a worker.
+
+## The whole site
+
+`examples/iec61850/run_site.py` restarts each of eight nodes twice, the device nodes beside a liar, and then floods them with 100,000 to 170,000 frames a second.
+A liar beside a restarting replica would be two faults, so the replicas restart first.
+
+These runs shared 4 cores of an overloaded host, with sleeping workers and the development build. They show that the command works, and not the target.
+
+| Period | Periods | Missed | Longest run | Frames, all decoded by tshark and libiec61850 |
+|---|---|---|---|---|
+| 10 ms | 13,100 | 0 | 0 | 25,840 |
+| 2 ms | 24,250 | 99 | 6 | 46,789 |
+| 2 ms | 25,250 | 296 | 6 | 48,549 |
+
+Five minutes of libFuzzer found nothing, in 1,120,981 inputs for GOOSE and 42,012 for Sampled Values.

@@ -30,6 +30,18 @@ from run_site import check_decoders, restart_nodes
 
 POWER_KW = 300
 CONTROL_BLOCK = "site0_actuator0Loop_0/LLN0$GO$Setpoints"
+# Loop N has 120 kW times N.
+METER_PROGRAM = """
+import signal, sys
+from open61850.sv_publisher import Publisher, SvStream, three_phase
+publisher = Publisher(sys.argv[1], rate=4800, asdus_per_frame=8, engine="native")
+for index in range(int(sys.argv[2])):
+    waves = three_phase(i_peak=100 * index * 2**0.5, v_peak=400 * 2**0.5, freq_hz=60, layout="4I4U")
+    addresses = "01:0c:cd:04:00:01", f"02:00:00:01:00:{index:02x}"
+    publisher.add(SvStream(f"Meter{index}MU0101", 0x4000, *addresses, waves, smp_synch=2))
+publisher.start()
+signal.pause()
+"""
 
 
 @pytest.fixture
@@ -251,12 +263,7 @@ def test_each_of_many_loops_reads_its_own_stream_of_a_real_time_publisher(site: 
     for name in site.node_names:
         site.add_node_setting(name, 'polling = "sleep"')
         site.start_node(name)
-    for index in range(loop_count):
-        addresses = [PROCESS_INTERFACE, f"02:00:00:01:00:{index:02x}", "01:0c:cd:04:00:01", f"Meter{index}MU0101"]
-        options = ["--appid=0x4000", "--conf-rev=1", "--smp-synch=2", "--layout=4I4U", "--freq=60", "--asdus=8"]
-        peaks = [f"--v-peak={400 * math.sqrt(2)}", f"--i-peak={100 * index * math.sqrt(2)}"]
-        publisher = Path(sys.executable).with_name("open61850-sv")
-        site.start_program(f"meter{index}", EQUIPMENT, publisher, *addresses, *options, *peaks)
+    site.start_program("meters", EQUIPMENT, sys.executable, "-c", METER_PROGRAM, PROCESS_INTERFACE, str(loop_count))
     for index in range(loop_count):
         wait_for_status(site, rf"site0/{index} +\w+ +{120 * index}(\.0*)? kW")
 

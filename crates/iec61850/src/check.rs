@@ -109,7 +109,7 @@ impl<'a> NodeCheck<'a> {
         for &index in self.input_indexes.get(&get_stream_key(frame)).into_iter().flatten() {
             let CheckedInput { subscription, has_been_valid, interruption, .. } = &mut self.inputs[index];
             let before = if *has_been_valid { subscription.check_readings(arrived_at) } else { Ok(()) };
-            subscription.receive_frame(frame, arrived_at);
+            subscription.receive_frame(frame, arrived_at, arrived_at);
             *interruption = interruption.take().or(before.err());
             *has_been_valid |= subscription.check_readings(arrived_at).is_ok();
         }

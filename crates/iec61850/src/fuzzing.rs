@@ -82,7 +82,7 @@ pub(crate) fn encode_sample_frame(publisher: &Publisher, asdus: Vec<Asdu>) -> Ve
 }
 
 fn deliver_frame(subscriber: &mut dyn Subscriber, bytes: &[u8], now: Time) -> bool {
-    let has_changed = Frame::parse(bytes).is_ok_and(|frame| subscriber.receive_frame(&frame, now));
+    let has_changed = Frame::parse(bytes).is_ok_and(|frame| subscriber.receive_frame(&frame, now, now));
     assert!(subscriber.get_values().values.iter().flatten().all(|&value| (value as f32).is_finite()));
     has_changed
 }

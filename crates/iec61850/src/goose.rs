@@ -157,7 +157,7 @@ impl GooseSubscriber {
 }
 
 impl Subscriber for GooseSubscriber {
-    fn receive_frame(&mut self, frame: &Frame, arrived_at: Time) -> bool {
+    fn receive_frame(&mut self, frame: &Frame, arrived_at: Time, _now: Time) -> bool {
         let result = self.take_message(frame, arrived_at);
         result.inspect_err(|&fault| self.values.ignored = Some((fault, arrived_at))).is_ok()
     }

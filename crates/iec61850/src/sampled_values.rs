@@ -90,7 +90,7 @@ impl SampleSubscriber {
     }
 
     /// An error is the reason to ignore the frame. A test set may send simulated frames beside the real ones.
-    fn take_message(&mut self, frame: &Frame, now: Time) -> Result<bool, Fault> {
+    fn take_message(&mut self, frame: &Frame, arrived_at: Time, now: Time) -> Result<bool, Fault> {
         let message = SavPduView::parse(frame.apdu, &Limits::DEFAULT).map_err(|_| Fault::Malformed)?;
         if frame.simulation() {
             return Err(Fault::Simulated);
@@ -99,21 +99,24 @@ impl SampleSubscriber {
         }
         let mut is_due = false;
         for asdu in message.asdus().flatten() {
-            let result = self.take_sample(&asdu, now);
+            let result = self.take_sample(&asdu, arrived_at);
             is_due |= result.inspect_err(|&fault| self.estimator.clear_samples(fault)).unwrap_or(true);
         }
-        if is_due {
+        // Computing expired values would keep a thread that has fallen behind from catching up.
+        if now - arrived_at >= READING_LIFETIME {
+            return Err(Fault::Backlog);
+        } else if is_due {
             self.values.values.copy_from_slice(&self.estimator.compute_quantities());
-            (self.values.expires_at, self.values.ignored) = (now + READING_LIFETIME, None);
+            (self.values.expires_at, self.values.ignored) = (arrived_at + READING_LIFETIME, None);
         }
         Ok(is_due)
     }
 }
 
 impl Subscriber for SampleSubscriber {
-    fn receive_frame(&mut self, frame: &Frame, arrived_at: Time) -> bool {
-        let result = self.take_message(frame, arrived_at);
-        result.inspect_err(|&fault| self.values.ignored = Some((fault, arrived_at))).unwrap_or(false)
+    fn receive_frame(&mut self, frame: &Frame, arrived_at: Time, now: Time) -> bool {
+        let result = self.take_message(frame, arrived_at, now);
+        result.inspect_err(|&fault| self.values.ignored = Some((fault, now))).unwrap_or(false)
     }
 
     fn get_values(&self) -> &PointValues {

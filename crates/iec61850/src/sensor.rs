@@ -85,7 +85,9 @@ impl Receiver {
                     let arrived_at = clock.monotonic - (clock.now - arrived_at).max(0);
                     if let Ok(frame) = Frame::parse(bytes) {
                         let subscriptions = self.subscriptions.get_mut(&get_stream_key(&frame)).into_iter().flatten();
-                        subscriptions.for_each(|(subscription, _)| subscription.receive_frame(&frame, arrived_at));
+                        subscriptions.for_each(|(subscription, _)| {
+                            subscription.receive_frame(&frame, arrived_at, clock.monotonic)
+                        });
                     }
                 }
                 Ok(None) => {}

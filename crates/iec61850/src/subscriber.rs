@@ -10,6 +10,8 @@ pub const MILLISECOND: Time = 1_000_000;
 pub enum Fault {
     #[error("nothing is heard from it")]
     Silent,
+    #[error("this host is too busy to read its frames in time")]
+    Backlog,
     #[error("its frames are malformed")]
     Malformed,
     #[error("its frames have the simulation flag")]
@@ -79,7 +81,8 @@ impl PointValues {
 
 pub trait Subscriber: Send {
     /// Takes a frame with the publisher's source address, EtherType and APPID. Returns whether the values have changed.
-    fn receive_frame(&mut self, frame: &Frame, arrived_at: Time) -> bool;
+    /// The frame has waited in a queue from `arrived_at` to `now`.
+    fn receive_frame(&mut self, frame: &Frame, arrived_at: Time, now: Time) -> bool;
 
     fn get_values(&self) -> &PointValues;
 }

@@ -76,8 +76,8 @@ impl Subscription {
     }
 
     /// Takes a frame whose [`get_stream_key`] is [`Self::get_key`].
-    pub fn receive_frame(&mut self, frame: &Frame, arrived_at: Time) {
-        if !self.subscriber.receive_frame(frame, arrived_at) {
+    pub fn receive_frame(&mut self, frame: &Frame, arrived_at: Time, now: Time) {
+        if !self.subscriber.receive_frame(frame, arrived_at, now) {
             return;
         }
         let (values, readings) = (self.subscriber.get_values(), self.readings.input_buffer_mut());

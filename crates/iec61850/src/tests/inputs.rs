@@ -23,6 +23,7 @@ struct Fixture {
     subscription: Subscription,
     inlet: Inlet,
     now: Time,
+    queue_delay: Time,
     /// The last `stNum`, or the number of the next sample.
     number: u32,
 }
@@ -31,11 +32,11 @@ impl Fixture {
     fn new(input_index: usize) -> Self {
         let (_, bus) = create_site("droop-50hz", 1, |text| text).unwrap();
         let (subscription, inlet) = Subscription::new(&bus.inputs[input_index], 0, &(0..COUNT).collect()).unwrap();
-        Self { subscription, inlet, now: 0, number: 0 }
+        Self { subscription, inlet, now: 0, queue_delay: 0, number: 0 }
     }
 
     fn deliver_frame(&mut self, bytes: &[u8]) {
-        self.subscription.receive_frame(&Frame::parse(bytes).unwrap(), self.now);
+        self.subscription.receive_frame(&Frame::parse(bytes).unwrap(), self.now, self.now + self.queue_delay);
     }
 
     /// Sends a new state with closed switches and 36 degrees, after `edit_message`.
@@ -254,11 +255,23 @@ fn a_stream_expires_and_a_gap_of_a_whole_second_is_a_gap() {
 }
 
 #[test]
+fn queued_samples_give_no_reading_but_need_no_new_window() {
+    let mut fixture = create_running_merging_unit();
+    fixture.queue_delay = 10 * MILLISECOND;
+    fixture.send_samples(400, 4000, |_| {});
+    assert_eq!(read_measurements(&mut fixture), [None; 4]);
+    assert!(fixture.describe_fault().contains("too busy"));
+    fixture.queue_delay = 0;
+    fixture.send_samples(4, 4000, |_| {});
+    assert_eq!(read_measurements(&mut fixture), MEASUREMENTS);
+}
+
+#[test]
 fn a_stream_of_the_other_rate_never_gives_a_reading() {
     let (_, bus) = create_site("droop", 1, |text| text).unwrap();
     let (subscription, inlet) = Subscription::new(&bus.inputs[MERGING_UNIT], 0, &(0..COUNT).collect()).unwrap();
     for (mut fixture, rate) in
-        [(Fixture::new(MERGING_UNIT), 4800), (Fixture { subscription, inlet, now: 0, number: 0 }, 4000)]
+        [(Fixture::new(MERGING_UNIT), 4800), (Fixture { subscription, inlet, now: 0, queue_delay: 0, number: 0 }, 4000)]
     {
         for _ in 0..3000 {
             fixture.send_samples(4, rate, |_| {});
