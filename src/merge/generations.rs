@@ -95,7 +95,8 @@ impl Generations {
         }
         let names =
             shards.values().flat_map(|(cluster, shard)| shard.loops.clone().map(|id| (id, cluster.get_bound_name(id))));
-        let nodes = (0..=self.nodes.keys().copied().max().unwrap_or(0)).map(|node_id| self.nodes.get(&node_id));
+        let node_id_end = clusters.iter().map(|cluster| cluster.public_keys.len()).max().unwrap_or(0);
+        let nodes = (0..node_id_end).map(|node_id| self.nodes.get(&(node_id as NodeId)));
         let restore_id = clusters.first().map_or(0, |cluster| cluster.get_bound_sites().get_restore_id());
         let deployment = Deployment {
             node_names: nodes.clone().map(|node| node.map_or_else(String::new, |node| node.name.clone())).collect(),

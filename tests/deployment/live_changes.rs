@@ -99,6 +99,39 @@ fn a_site_with_new_nodes_is_added_and_removed_without_a_restart() {
 }
 
 #[test]
+fn a_site_that_shares_its_shard_is_removed_and_added_again_without_a_restart() {
+    let mut site = Site::new(1);
+    let table = site.create_second_site();
+    site.edit_configuration("sites_per_shard = 1", "sites_per_shard = 2");
+    site.edit_configuration("[[site]]", &format!("{table}[[site]]"));
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));
+    let mut site = site.start_installed_hosts();
+    site.command_loop("site0/0,north/0", 700, 1);
+
+    let output = site.apply_live(&table, "", "--allow-removal");
+    assert!(output.contains("These nodes stop: actuator1, sensor1.") && !output.contains("shard"), "{output}");
+    for name in ["sensor1", "actuator1"] {
+        assert!(site.processes.remove(name).unwrap().wait().unwrap().success());
+    }
+    site.wait_for_recovery();
+    assert!(!site.scrape_metrics(1).contains("north"));
+    site.apply_live("[[site]]", &format!("{table}[[site]]"), "");
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));
+    assert_eq!(site.wait_for_recovery()["tripped_loops"], serde_json::json!([2]));
+    assert_eq!(NODE_NAMES.map(|name| site.count_starts(name)), [1; _]);
+
+    // A replica that has never had the removed nodes works with those that have.
+    site.stop_node("replica0", Signal::KILL);
+    site.start_hosts(&["replica0"]);
+    site.wait_for_recovery();
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+    assert!(site.scrape_metrics(1).contains(r#"peer="sensor1""#));
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    site.stop_all_nodes(Signal::TERM);
+    assert!(site.run_command("check data", 0).contains("violations 0"));
+}
+
+#[test]
 fn a_new_period_restarts_the_nodes_only_with_consent_and_once_all_have_it() {
     let mut site = Site::install_hosts(1);
     site.command_loop("site0/0", 700, 1);

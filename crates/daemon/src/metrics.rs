@@ -125,8 +125,8 @@ impl Exposition<'_> {
         for (&id, shard_report) in &report.shards {
             let devices = &self.configuration.cluster.get_shard(id).devices;
             for (device, counts) in devices.iter().zip(&shard_report.stale_device_loop_counts) {
-                let site = self.configuration.get_site_of(device.loops.start);
                 for (channel, count) in counts {
+                    let site = self.configuration.get_site_of(device.loops.start);
                     *stale_counts.entry(self.add_site_label(site, [("channel", channel)])).or_default() +=
                         *count as f64;
                 }
@@ -167,8 +167,13 @@ impl Exposition<'_> {
                 }),
             );
         }
-        let offsets =
-            report.clock_offsets_ns.iter().map(|(&id, &offset)| (vec![create_peer_label(id)], offset as f64 / 1e9));
+        // A measurement can end after a change has removed its peer.
+        let has_node = |&(&id, _): &(&NodeId, _)| configuration.find_node(id).is_some();
+        let offsets = report
+            .clock_offsets_ns
+            .iter()
+            .filter(has_node)
+            .map(|(&id, &offset)| (vec![create_peer_label(id)], offset as f64 / 1e9));
         self.families.add_family("clock_offset_seconds", "The replica's clock minus this node's.", offsets);
         let late_hops =
             report.peers.iter().map(|(&id, peer)| (vec![create_peer_label(id)], peer.late_hop_count as f64));
@@ -222,7 +227,7 @@ impl Exposition<'_> {
 
 /// The sites in which `node` has a role.
 fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) -> Vec<&'a Site> {
-    let devices = configuration.cluster.get_shards_of(node.id).flat_map(|shard| &shard.devices);
+    let devices = configuration.cluster.get_shards_of(node.id).flat_map(|shard| shard.get_active_devices());
     let mut sites: Vec<_> = devices.map(|device| configuration.get_site_of(device.loops.start)).collect();
     sites.sort_by_key(|site| site.loops[0]);
     sites.dedup_by_key(|site| site.loops[0]);

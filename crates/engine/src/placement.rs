@@ -125,6 +125,17 @@ impl Shard {
         loops.len() - self.masked_loops.range(loops.clone()).count()
     }
 
+    /// The devices that have a loop that is not masked. The nodes and the site of another may have been removed.
+    pub fn get_active_devices(&self) -> impl Iterator<Item = &Device> + Clone {
+        self.devices.iter().filter(|device| self.count_active_loops(&device.loops) > 0)
+    }
+
+    /// True for a replica, and for a node of one of [`Self::get_active_devices`].
+    pub fn has_active_node(&self, node_id: NodeId) -> bool {
+        self.replicas.contains(&node_id)
+            || self.get_active_devices().flat_map(Device::get_nodes).any(|id| id == node_id)
+    }
+
     /// Returns the index of the device that the sensor or actuator node `node_id` belongs to.
     pub fn find_device_index(&self, node_id: NodeId) -> Option<usize> {
         self.devices.iter().position(|device| device.has_actuator(node_id) || device.has_sensor(node_id))

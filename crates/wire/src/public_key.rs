@@ -19,6 +19,8 @@ pub struct PublicKey {
 }
 
 impl PublicKey {
-    /// Fills the gaps of a table that is indexed by node id. It is of small order, so it verifies no signature.
-    pub const ABSENT: Self = Self { signing: [0; _], exchange: [0; _] };
+    /// Fills the gaps of a table that is indexed by node id. Both parts are valid, and nobody knows a secret key for
+    /// them, because they are text.
+    pub const ABSENT: Self =
+        Self { signing: *b"quorumloop: the key of no node 4", exchange: *b"quorumloop: the key of no node 4" };
 }

@@ -63,7 +63,7 @@ pub(crate) fn add_handlers(
 
 fn count_site_loops(node: &Node) -> BTreeMap<String, usize> {
     let (runs, mut counts) = (node.cluster.get_sites().get_runs(), BTreeMap::new());
-    for loop_id in node.get_shards().flat_map(|shard| &shard.devices).map(|device| device.loops.start) {
+    for loop_id in node.get_shards().flat_map(|shard| shard.get_active_devices()).map(|device| device.loops.start) {
         counts.insert(node.cluster.get_loop_name(loop_id).site_id.to_owned(), 0);
     }
     runs.iter().for_each(|run| _ = counts.get_mut(&run.site_id).map(|count| *count += run.loops.len()));

@@ -235,7 +235,7 @@ impl NodeStatus {
         for shard in shards.clone() {
             let replica = shard.replicas.iter().position(|&id| id == node_id).expect("the node is a replica");
             worst = worst.max(node_reports.evaluate_replica(shard, replica));
-            let votes = shard.devices.iter().filter_map(|device| node_reports.find_votes(shard, device, replica));
+            let votes = shard.get_active_devices().filter_map(|device| node_reports.find_votes(shard, device, replica));
             voting_loop_count += votes.map(|votes| votes.matching_loop_count).sum::<usize>();
         }
         (self.state, self.voting_loop_count) = (worst.0, Some(voting_loop_count));

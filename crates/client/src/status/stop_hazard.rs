@@ -93,7 +93,7 @@ impl Stop<'_> {
             };
             shard.replicas.iter().any(may_hear)
         };
-        let mut sensors = shard.devices.iter().flat_map(|device| device.get_sensors());
+        let mut sensors = shard.get_active_devices().flat_map(|device| device.get_sensors());
         let sensor = sensors.find(|&sensor| may_be_heard(sensor) && !is_heard(node_id, sensor))?;
         Some(format!("{name} does not confirm that it hears {}", self.get_name(sensor)))
     }

@@ -101,7 +101,7 @@ impl NodeReports<'_> {
             report.is_some_and(|report| report.controlled_loop_count > 0)
         };
         match evaluate_alone(replica) {
-            (State::Recovering, _) if failed_count >= 2 && !shard.devices.iter().any(is_controlled) => {
+            (State::Recovering, _) if failed_count >= 2 && !shard.get_active_devices().any(is_controlled) => {
                 (State::Waiting, "it waits for the failed replicas, without which there is no quorum")
             }
             verdict => verdict,
@@ -115,8 +115,8 @@ impl NodeReports<'_> {
                 .and_then(|report| report.shards.get(&shard.id));
             report.map(|report| report.controlled_loop_count > 0)
         };
-        let best_rank = shard.devices.iter().map(rank_device).max();
-        shard.devices.iter().filter(move |device| Some(rank_device(device)) == best_rank)
+        let best_rank = shard.get_active_devices().map(rank_device).max();
+        shard.get_active_devices().filter(move |device| Some(rank_device(device)) == best_rank)
     }
 
     fn evaluate_for_device(self, shard: &Shard, device: &Device, replica: usize) -> (State, &'static str) {

@@ -1,13 +1,14 @@
 //! Decides which shards of a plan keep their loops and their bound names through a revision, so that they need not restart.
-//! A loop that the file no longer has is then masked, and a renamed one gets an alias.
+//! A loop that the file no longer has is then masked, and a renamed one gets an alias. The device of a removed site stays too,
+//! with ids that no node has.
 
 use super::file::RootTable;
 use super::parameters::{LoopParameters, list_loop_parameters};
 use super::plan::{Descriptor, Plan, ShardProgram};
 use super::sites::SiteRequest;
 use quorumloop_engine::{Device, LoopName, Sites};
-use quorumloop_wire::LoopId;
-use std::collections::HashMap;
+use quorumloop_wire::{LoopId, NodeId};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 pub struct KeptShards<'a, 'b> {
     program: &'b ShardProgram,
@@ -39,21 +40,28 @@ impl<'a, 'b> KeptShards<'a, 'b> {
         }
     }
 
-    /// Returns the site of each device of `descriptor`, if that shard is kept. `sites` has the names of the new plan.
-    pub fn find_sites(&self, descriptor: &Descriptor, sites: &Sites) -> Option<Vec<&'a SiteRequest<'a>>> {
+    /// True if the shard of `descriptor` keeps its loops and devices. `sites` and `node_ids` are those of the new plan.
+    pub fn is_kept(&self, descriptor: &Descriptor, sites: &Sites, node_ids: &BTreeMap<String, NodeId>) -> bool {
         let shard = &descriptor.shard;
         let is_present = |loop_id: LoopId| sites.find_name(loop_id).is_some();
         // The replicas of a shard must agree on the parameters of its masked loops too.
         let can_stay = |loop_id| is_present(loop_id) || self.former_parameters.contains_key(&loop_id);
-        let find_site = |device: &Device| {
-            let site = *self.requests.get(descriptor.sites.find_name(device.loops.start)?.site_id)?;
-            (shard.loops.len() <= site.shard_size).then_some(site)
+        let present_ids = HashSet::<&NodeId>::from_iter(node_ids.values());
+        let is_removed = |device: &Device| {
+            !device.loops.clone().any(is_present) && device.get_nodes().all(|id| !present_ids.contains(&id))
         };
-        let is_kept = descriptor.program == *self.program
+        let is_unchanged = |device: &Device| {
+            let site = descriptor.sites.find_name(device.loops.start).and_then(|name| self.requests.get(name.site_id));
+            site.is_some_and(|site| {
+                shard.loops.len() <= site.shard_size
+                    && site.find_device(device.loops.clone(), node_ids).as_ref() == Some(device)
+            })
+        };
+        descriptor.program == *self.program
             && shard.devices.len() <= self.sites_per_shard
             && shard.get_active_loops().any(is_present)
-            && shard.get_active_loops().all(can_stay);
-        is_kept.then(|| shard.devices.iter().map(find_site).collect())?
+            && shard.get_active_loops().all(can_stay)
+            && shard.devices.iter().all(|device| is_unchanged(device) || is_removed(device))
     }
 
     /// Gives `descriptor`, which has the loops of the kept `origin`, the bound names of that.

@@ -235,7 +235,9 @@ impl Configuration {
         let planned_timing = plan.get_program().get_timing();
         let unapplied_change = sites::find_changed_site(&plan, requests, &sites)
             .or_else(|| (timing != planned_timing).then(|| "period_us, delay_bound_us or sensor_delay_us".into()));
-        let mut public_keys = vec![PublicKey::ABSENT; nodes.last().map_or(0, |node| usize::from(node.id) + 1)];
+        let shard_nodes = plan.descriptors.iter().flat_map(|descriptor| descriptor.shard.get_nodes());
+        let last_node_id = shard_nodes.chain(nodes.iter().map(|node| node.id)).max();
+        let mut public_keys = vec![PublicKey::ABSENT; last_node_id.map_or(0, |id| usize::from(id) + 1)];
         nodes.iter().for_each(|node| public_keys[usize::from(node.id)] = node.public_key);
         let (shards, mode) = (plan.descriptors.iter().map(|it| it.shard.clone()).collect(), ExecutionMode::Eager);
         let cluster =
@@ -313,7 +315,7 @@ impl Configuration {
     /// The nodes with which `node_id` exchanges datagrams, in order of id.
     pub fn get_peers(&self, node_id: NodeId) -> impl Iterator<Item = &NodeConfiguration> {
         let peers = self.cluster.get_shards_of(node_id).flat_map(|shard| shard.get_peers(node_id));
-        peers.collect::<std::collections::BTreeSet<_>>().into_iter().map(|peer| self.get_node(peer))
+        peers.collect::<std::collections::BTreeSet<_>>().into_iter().filter_map(|peer| self.find_node(peer))
     }
 }
 

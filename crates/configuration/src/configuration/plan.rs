@@ -235,7 +235,7 @@ impl Plan {
                 && sites.get_names().map(|(loop_id, _)| loop_id).eq(shard.loops.clone())
                 && device_loops.eq(shard.loops.clone())
                 && shard.get_active_loops().next().is_some()
-                && shard.get_nodes().all(|node_id| node_ids.contains(&node_id))
+                && shard.get_nodes().all(|node_id| node_ids.contains(&node_id) || !shard.has_active_node(node_id))
                 && predecessors.iter().all(|predecessor| predecessor.layout.period_ns > 0)
                 && program == self.get_program();
             ensure!(is_valid, "the descriptor of shard {} is inconsistent", shard.id);

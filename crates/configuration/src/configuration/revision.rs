@@ -33,7 +33,7 @@ struct Part<'a> {
     loops: Range<LoopId>,
     site: &'a SiteRequest<'a>,
     origin: Option<&'a Descriptor>,
-    /// The part is a whole device of `origin`, which [keeps its loops](KeptShards).
+    /// The part is all of `origin`, which [keeps its loops and devices](KeptShards). `site` is then one of its sites.
     is_kept: bool,
 }
 
@@ -80,9 +80,8 @@ fn take_id(next_id: &mut u16, kind: &str) -> Result<u16> {
 
 /// The most loops that the shard of `part` may have.
 fn get_size_max(&Part { site, is_kept, .. }: &Part) -> usize {
-    let share =
-        site.shard_count.filter(|&count| count > 1 && !is_kept).map(|count| site.loop_names.len().div_ceil(count));
-    share.unwrap_or(usize::MAX).min(site.shard_size)
+    let share = site.shard_count.filter(|&count| count > 1).map(|count| site.loop_names.len().div_ceil(count));
+    if is_kept { usize::MAX } else { share.unwrap_or(usize::MAX).min(site.shard_size) }
 }
 
 /// Of two decisions about successive changes of a state, returns the one that assumes and keeps less.
@@ -156,18 +155,14 @@ impl<'a> Planner<'a> {
         Ok((Sites::from_iter(names).with_restore_id(base_sites.get_restore_id()), parts))
     }
 
-    /// Replaces the parts of each kept shard with its whole devices.
-    fn extend_kept_parts(&self, parts: &[Part<'a>], kept_shards: &KeptShards<'a, '_>, sites: &Sites) -> Vec<Part<'a>> {
+    /// Replaces the parts of each shard for which `is_kept` holds with one part.
+    fn extend_kept_parts(&self, parts: &[Part<'a>], is_kept: impl Fn(&Descriptor) -> bool) -> Vec<Part<'a>> {
         let get_id = |part: &Part| part.origin.map(|origin| origin.shard.id);
-        let extend_parts = |parts: &[Part<'a>]| {
-            let origin = parts[0].origin.filter(|_| !self.options.merges_shards);
-            let Some((origin, requests)) = origin.and_then(|it| Some((it, kept_shards.find_sites(it, sites)?))) else {
-                return parts.to_vec();
-            };
-            let devices = origin.shard.devices.iter().zip(requests);
-            devices
-                .map(|(device, site)| Part { loops: device.loops.clone(), site, origin: Some(origin), is_kept: true })
-                .collect()
+        let extend_parts = |parts: &[Part<'a>]| match parts[0].origin {
+            Some(origin) if !self.options.merges_shards && is_kept(origin) => {
+                vec![Part { loops: origin.shard.loops.clone(), is_kept: true, ..parts[0] }]
+            }
+            _ => parts.to_vec(),
         };
         parts.chunk_by(|left, right| get_id(left) == get_id(right)).flat_map(extend_parts).collect()
     }
@@ -314,7 +309,10 @@ impl<'a> Planner<'a> {
             let create_device = |parts: &[Part]| -> Device {
                 parts[0].site.create_device(parts[0].loops.start..parts[parts.len() - 1].loops.end, node_ids)
             };
-            let devices = parts.chunk_by(|left, right| left.site.id == right.site.id).map(create_device).collect();
+            let devices = match parts[0] {
+                Part { origin: Some(origin), is_kept: true, .. } => origin.shard.devices.clone(),
+                _ => parts.chunk_by(|left, right| left.site.id == right.site.id).map(create_device).collect(),
+            };
             let shard = Shard::new(0, replicas.clone(), devices);
             shards.push(
                 match parts[0].origin.map(|origin| &origin.shard).filter(|former| used_ids.insert(former.id)) {
@@ -378,7 +376,8 @@ impl<'a> Planner<'a> {
         }
         let (sites, parts) = self.assign_loop_ids(next_loop_id)?;
         let kept_shards = &KeptShards::new(self.base, self.former_table, self.table, self.requests, &self.program);
-        let mut drafts = self.form_shards(self.extend_kept_parts(&parts, kept_shards, &sites), &node_ids);
+        let parts = self.extend_kept_parts(&parts, |origin| kept_shards.is_kept(origin, &sites, &node_ids));
+        let mut drafts = self.form_shards(parts, &node_ids);
         self.assign_members(&mut drafts, &Vec::from_iter(self.table.replica.iter().map(|node| node_ids[&node.name])))?;
         let shards = self.create_shards(&drafts, &node_ids, next_shard_id)?;
         let used_ids = BTreeSet::from_iter(shards.iter().flat_map(Shard::get_nodes));

@@ -369,7 +369,12 @@ impl ShardState {
             shard: shard.clone(),
             clock_offset: 0,
             shift: 0,
-            links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
+            links: shard
+                .get_peers(node.get_id())
+                .into_iter()
+                .filter(|&peer| shard.has_active_node(peer))
+                .map(|peer| (peer, LinkState::default()))
+                .collect(),
             loops: vec![
                 LoopVotes::default();
                 if shard.devices[0].has_actuator(node.get_id()) { shard.loops.len() } else { 0 }
@@ -398,6 +403,9 @@ impl ShardState {
                 let index = (loop_id - self.shard.loops.start) as usize;
                 let count = self.start_period_counts.get_mut(index).filter(|_| self.loops[index].applied_period == 0);
                 return count.is_some_and(|count| std::mem::replace(count, (*count - period_count).max(0)) > 0);
+            }
+            Record::Heard { peer } | Record::LateHop { peer, .. } | Record::Dropped { peer, .. } => {
+                return !self.links.contains_key(&peer);
             }
             Record::Installed { certificate } => Certificate::parse_checkpoint(certificate).ok().map(|it| it.loop_id),
             Record::Health { loop_id, .. }
