@@ -1,6 +1,6 @@
 //! Each loop's state and measurements, from the newest sample that 2 of its replicas report.
 
-use super::FleetStatus;
+use super::commands::CommandGroup;
 use crate::report::{ColumnReport, LoopSample, NodeReport};
 use quorumloop_configuration::Configuration;
 use quorumloop_wire::{LoopId, NodeId, WEAK_QUORUM_SIZE};
@@ -25,7 +25,7 @@ pub struct LoopStatus {
     pub values: BTreeMap<String, f32>,
     /// The seconds that remain of a running delay before the controller ends its trip.
     pub reconnection_s: Option<u32>,
-    /// The index in [`FleetStatus::commands`].
+    /// The index in the status's `commands`.
     pub command_index: Option<usize>,
 }
 
@@ -51,44 +51,49 @@ fn find_agreed_sample<'a>(
     samples.filter(is_agreed).max_by_key(|(_, sample)| sample.period)
 }
 
-impl FleetStatus {
-    /// Sets `loops` and `columns` from `reports`, which are indexed by node id, and from the other fields.
-    pub(super) fn add_loops(&mut self, configuration: &Configuration, reports: &[Option<&NodeReport>]) {
-        let groups = self.commands.iter().enumerate();
-        let command_indexes: HashMap<_, _> =
-            groups.flat_map(|(index, group)| group.loops.iter().map(move |&id| (id, index))).collect();
-        let find_report = |node_id: NodeId| reports[usize::from(node_id)];
-        for loop_id in configuration.get_loops() {
-            let (shard, site) = (configuration.cluster.find_shard(loop_id), configuration.get_site_of(loop_id));
-            let replicas = shard.iter().flat_map(|shard| &shard.replicas).filter_map(|&node_id| find_report(node_id));
-            let claims = replicas.filter_map(|report| Some((&report.columns[..], &report.samples.get(&loop_id)?[..])));
-            let (columns, sample) = find_agreed_sample(&Vec::from_iter(claims)).unzip();
-            let actuators = site.get_actuators().filter_map(find_report);
-            let is_controlled =
-                actuators.map(|report| report.uncontrolled_loops.binary_search(&loop_id).is_err()).max();
-            let is_tripped = self.tripped_loops.binary_search(&loop_id).is_ok();
-            let state = match (sample.map(|sample| &*sample.state), is_controlled) {
-                _ if is_tripped => TRIPPED,
-                _ if self.stalled_loops.binary_search(&loop_id).is_ok() => STALLED,
-                (Some(TRIPPED), Some(true)) => "resuming",
-                (Some(state), _) if FAULT_STATES.contains(&state) => state,
-                (_, Some(false)) => UNCONTROLLED,
-                (Some(state), Some(true)) => state,
-                (None, Some(true)) => "controlled",
-                (_, None) => UNKNOWN,
-            };
-            let columns = columns.unwrap_or_default();
-            let new_columns = Vec::from_iter(columns.iter().filter(|column| !self.columns.contains(column)).cloned());
-            self.columns.extend(new_columns);
-            let values = columns.iter().zip(sample.iter().flat_map(|sample| &sample.values));
-            self.loops.push(LoopStatus {
-                id: loop_id,
-                name: configuration.get_loop_name(loop_id).to_string(),
-                state: state.into(),
-                values: values.filter_map(|(column, &value)| Some((column.name.clone(), value?))).collect(),
-                reconnection_s: sample.and_then(|sample| sample.reconnection_s).filter(|_| state == TRIPPED),
-                command_index: command_indexes.get(&loop_id).copied(),
-            });
-        }
+/// Returns the loops and their columns. `reports` is indexed by node id, and the lists of loops are ascending.
+pub fn list_loops(
+    configuration: &Configuration,
+    reports: &[Option<&NodeReport>],
+    commands: &[CommandGroup],
+    tripped_loops: &[LoopId],
+    stalled_loops: &[LoopId],
+) -> (Vec<LoopStatus>, Vec<ColumnReport>) {
+    let (mut loops, mut all_columns) = (Vec::new(), Vec::new());
+    let groups = commands.iter().enumerate();
+    let command_indexes: HashMap<_, _> =
+        groups.flat_map(|(index, group)| group.loops.iter().map(move |&id| (id, index))).collect();
+    let find_report = |node_id: NodeId| reports[usize::from(node_id)];
+    for loop_id in configuration.get_loops() {
+        let (shard, site) = (configuration.cluster.find_shard(loop_id), configuration.get_site_of(loop_id));
+        let replicas = shard.iter().flat_map(|shard| &shard.replicas).filter_map(|&node_id| find_report(node_id));
+        let claims = replicas.filter_map(|report| Some((&report.columns[..], &report.samples.get(&loop_id)?[..])));
+        let (columns, sample) = find_agreed_sample(&Vec::from_iter(claims)).unzip();
+        let actuators = site.get_actuators().filter_map(find_report);
+        let is_controlled = actuators.map(|report| report.uncontrolled_loops.binary_search(&loop_id).is_err()).max();
+        let is_tripped = tripped_loops.binary_search(&loop_id).is_ok();
+        let state = match (sample.map(|sample| &*sample.state), is_controlled) {
+            _ if is_tripped => TRIPPED,
+            _ if stalled_loops.binary_search(&loop_id).is_ok() => STALLED,
+            (Some(TRIPPED), Some(true)) => "resuming",
+            (Some(state), _) if FAULT_STATES.contains(&state) => state,
+            (_, Some(false)) => UNCONTROLLED,
+            (Some(state), Some(true)) => state,
+            (None, Some(true)) => "controlled",
+            (_, None) => UNKNOWN,
+        };
+        let columns = columns.unwrap_or_default();
+        let new_columns = Vec::from_iter(columns.iter().filter(|column| !all_columns.contains(*column)).cloned());
+        all_columns.extend(new_columns);
+        let values = columns.iter().zip(sample.iter().flat_map(|sample| &sample.values));
+        loops.push(LoopStatus {
+            id: loop_id,
+            name: configuration.get_loop_name(loop_id).to_string(),
+            state: state.into(),
+            values: values.filter_map(|(column, &value)| Some((column.name.clone(), value?))).collect(),
+            reconnection_s: sample.and_then(|sample| sample.reconnection_s).filter(|_| state == TRIPPED),
+            command_index: command_indexes.get(&loop_id).copied(),
+        });
     }
+    (loops, all_columns)
 }

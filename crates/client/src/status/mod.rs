@@ -120,7 +120,10 @@ impl FleetStatus {
             }
             if node.kind != NodeKind::Replica {
                 status.add_device_refusals(configuration, node.id, node_reports);
-                status.evaluate_pair(configuration, node.id, node_reports);
+                if let Some((stop_hazard, warnings)) = pairs::evaluate_pair(configuration, node.id, node_reports) {
+                    status.stop_hazard = stop_hazard;
+                    status.warnings.extend(warnings);
+                }
             }
             status
         };
@@ -133,19 +136,20 @@ impl FleetStatus {
             && nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
             && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty())
             && !sites.iter().any(|site| site.has_recurring_misses);
-        let mut status = Self {
+        let stalled_loops = find_confirmed_loops(&reports, |report| &report.stalled_loops);
+        let (loops, columns) = loops::list_loops(configuration, &reports, &commands, &tripped_loops, &stalled_loops);
+        Self {
             is_healthy,
             nodes,
             sites,
             commands,
             tripped_loops,
-            stalled_loops: find_confirmed_loops(&reports, |report| &report.stalled_loops),
+            stalled_loops,
             initial_state_loops: find_confirmed_loops(&reports, |report| &report.initial_state_loops),
             value_names: configuration.cluster.program.get_value_names().clone(),
-            ..Self::default()
-        };
-        status.add_loops(configuration, &reports);
-        status
+            loops,
+            columns,
+        }
     }
 
     /// Warns of each node that does not run `generation` yet.

@@ -1,6 +1,5 @@
 //! Judges a sensor or actuator node that has a partner: whether it does its job, and whether that partner can do it alone.
 
-use super::NodeStatus;
 use super::verdict::NodeReports;
 use crate::report::NodeReport;
 use quorumloop_configuration::{Configuration, Site};
@@ -47,25 +46,27 @@ fn find_partner_fault(shard: &Shard, partner: NodeId, reports: NodeReports) -> O
     }
 }
 
-impl NodeStatus {
-    pub(super) fn evaluate_pair(&mut self, configuration: &Configuration, node_id: NodeId, reports: NodeReports) {
-        let shards = configuration.cluster.get_shards_of(node_id);
-        let Some(pairs) = shards.map(|shard| Some((shard, list_partners(shard, node_id)?))).collect::<Option<Vec<_>>>()
-        else {
-            return;
-        };
-        let mut partners = pairs.iter().flat_map(|(shard, partners)| partners.iter().map(move |&id| (*shard, id)));
-        let get_name = |node_id| &configuration.get_node(node_id).name;
-        self.stop_hazard = partners.clone().find_map(|(shard, partner)| {
-            find_partner_fault(shard, partner, reports).map(|fault| format!("{} {fault}", get_name(partner)))
-        });
-        let Some(report) = reports.0[usize::from(node_id)] else { return };
-        let count_loops = |shard, node| reports.find_controlled_count(shard, node).unwrap_or(0);
-        if let Some((_, partner)) = partners.find(|&(shard, id)| count_loops(shard, node_id) < count_loops(shard, id)) {
-            self.warnings.push(format!("only {} applies the setpoints of some loops", get_name(partner)));
-        }
-        if report.deadlines.as_ref().is_some_and(|deadlines| deadlines.is_restart_loop) {
-            self.warnings.push("it keeps restarting".into());
-        }
+/// Returns the node's stop hazard and its warnings, or `None` unless it has a partner in each of its shards.
+pub fn evaluate_pair(
+    configuration: &Configuration,
+    node_id: NodeId,
+    reports: NodeReports,
+) -> Option<(Option<String>, Vec<String>)> {
+    let shards = configuration.cluster.get_shards_of(node_id);
+    let pairs = shards.map(|shard| Some((shard, list_partners(shard, node_id)?))).collect::<Option<Vec<_>>>()?;
+    let mut partners = pairs.iter().flat_map(|(shard, partners)| partners.iter().map(move |&id| (*shard, id)));
+    let get_name = |node_id| &configuration.get_node(node_id).name;
+    let stop_hazard = partners.clone().find_map(|(shard, partner)| {
+        find_partner_fault(shard, partner, reports).map(|fault| format!("{} {fault}", get_name(partner)))
+    });
+    let mut warnings = Vec::new();
+    let Some(report) = reports.0[usize::from(node_id)] else { return Some((stop_hazard, warnings)) };
+    let count_loops = |shard, node| reports.find_controlled_count(shard, node).unwrap_or(0);
+    if let Some((_, partner)) = partners.find(|&(shard, id)| count_loops(shard, node_id) < count_loops(shard, id)) {
+        warnings.push(format!("only {} applies the setpoints of some loops", get_name(partner)));
     }
+    if report.deadlines.as_ref().is_some_and(|deadlines| deadlines.is_restart_loop) {
+        warnings.push("it keeps restarting".into());
+    }
+    Some((stop_hazard, warnings))
 }
