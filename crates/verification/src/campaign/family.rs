@@ -51,7 +51,7 @@ pub enum Family {
     /// As `single-fault`, while loops and devices are added, renamed and removed, on some nodes late. The loops that stay may
     /// miss no deadline.
     Changes,
-    /// The same changes during outages, beside a liar and while sensor and actuator nodes stop or lose their disks.
+    /// The same changes during outages, clock steps and stalls, beside a liar and while sensor and actuator nodes stop or lose their disks.
     ChangesInOutage,
     /// Any faults of one of two sensor nodes and of one of two actuator nodes, and later of the others, beside one faulty
     /// replica. No deadline may be missed.

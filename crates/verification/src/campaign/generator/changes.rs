@@ -14,9 +14,12 @@ impl Generator {
     }
 
     pub(super) fn add_changes_past_limit(&mut self) {
-        match self.random.draw_index(4) {
-            0 | 1 => self.add_outage(),
-            2 => self.add_liar(),
+        match self.random.draw_index(10) {
+            0..3 => self.add_outage(),
+            3 | 4 => self.add_liar(),
+            5 => self.add_failing_steps(),
+            6 | 7 => self.add_timeline_faults(),
+            8 => self.add_stalls(),
             _ => self.add_single_faults(),
         }
         for _ in 0..self.random.draw_index(3) {
