@@ -35,3 +35,29 @@ No assertion changed.
 
 `a_peer_whose_address_vanishes_costs_the_others_nothing` failed once with `EADDRINUSE`. `Network::open` binds and closes a socket to check that its port is free, and the other tests
 start `ip` meanwhile. By the code, such a child keeps a copy of that socket until its `exec`. The tests now start no command while one of them opens a network.
+
+## The deployment tests beside long stalls
+
+Three CI runs in a row had each failed another test of `tests/deployment`. Two causes were rules of the fixture:
+
+- `run_command` returns both output streams, and notices on standard error come and go. Five helpers parsed that text, each with its own filter, and two of them skipped any line that was not JSON.
+  `export_lines_of_type` and `read_json_output` now parse only standard output, and every line must be valid.
+- `contains("0 differ")` also matched `10 differ`. It now includes the preceding comma.
+
+The suite then ran with 8 tests at once on 4 cores of a machine with a load average of 40 to 250. A real-time thread took each core for 20 to 150 ms at a time.
+
+| Share taken | Runs | Failures |
+|---|---|---|
+| None, at b0f2f96 | 6 | 0 |
+| 4% | 2 | 0 |
+| 12% | 1 | 0 |
+| 12%, and for a part of it real-time runs that overloaded the same cores | 1 | 7 of 238 |
+
+Four of the seven were timeouts or unanswered requests during that overload, and in one `schedule load` refused to set the time without prompt answers. The causes of two are not known:
+
+| Test | Failure |
+|---|---|
+| `an_incident_is_checked_across_its_changes` | Two missed deadlines 19 s apart became two parts, although `save-recording` had covered both. Perhaps the actuator node had saved nothing of one second |
+| `sites_that_share_a_shard_are_controlled_judged_and_recorded_apart` | Loop 5 had periods without a record of its actuator node |
+
+Two runs without added stalls also found failures that did not depend on timing: `restore` after the change that lets shards continue, `merge` without the id of a restore, and tests that expected former output.
