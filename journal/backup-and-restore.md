@@ -34,3 +34,20 @@ The states need no signature of a replica once they are in a backup, so a restor
 
 A backup is not laid out as a data directory, so that it cannot be copied into place. Nothing can tell four rolled-back disks from four
 that were switched off, and the promises list that as past the fault limit.
+
+## Generations and ids that the backup lacks
+
+A restore first took the generation after its base. With the configuration file lost too, that is the backup's generation plus 1, and a
+host that had survived with a later one ignored the restored file. The remedy that `apply` then named, `--supersede`, planned from that
+host's generation, which has no restore id and no start states: 5 of 5 loops ran without their trips.
+
+| Option | Why not |
+|---|---|
+| Refuse a restore unless every node answers | A restore is for lost hosts |
+| Take the generation from the clock | Clocks can be wrong after the loss of all disks |
+| Only refuse that `--supersede` | Three replicas with old disks of a later generation would still run their old commands |
+| **Take the next multiple of 100,000, and refuse that `--supersede`** | Chosen. The refusal covers a second restore from the same backup's file |
+
+A file of generation 0 was also its own base, so raising the first site's `loop_count` before a restore moved the other sites' ids, and their
+states were dropped. The backup now has its descriptors. States were matched by bound name, which a rename changes once the shard is formed
+anew; they are now matched by id.

@@ -35,7 +35,7 @@ impl Site {
         site.run_command("dispatch --loop 0 power=100", 0);
         site.run_command("dispatch --loop 1 power=200", 0);
         let summary: Value = site.read_json_output("backup backup --json");
-        assert_eq!(summary["files"], json!(["quorumloop.toml", "libmaximum.so", "states.json"]));
+        assert_eq!(summary["files"], json!(["quorumloop.toml", "applied.toml", "libmaximum.so", "states.json"]));
         site
     }
 
@@ -75,7 +75,7 @@ fn a_restore_onto_new_hosts_keeps_the_controllers_state_and_trips_every_loop() {
         site.run_command(&format!("replace replica{index} --address {}.{}", site.subnet, index + 1), 0);
     }
     site.edit_configuration("loop_count = 2", "loop_count = 3");
-    let output = site.run_command("restore backup --from backup/quorumloop.toml", 0);
+    let output = site.run_command("restore backup", 0);
     assert!(output.contains("loops that the backup lacks: site0/2"), "{output}");
     site.start_all_nodes();
     site.check_restored_loops(&[100.0, 200.0, 0.0]);
@@ -100,6 +100,78 @@ fn no_surviving_disk_brings_back_a_command_from_before_a_restore() {
     // A further change before the first start keeps the restored states.
     site.edit_configuration("period_us = 20000", "period_us = 25000");
     site.run_command("apply --keep everything", 0);
+    site.start_all_nodes();
+    site.check_restored_loops(&[100.0, 200.0]);
+}
+
+#[test]
+fn a_restore_keeps_the_ids_of_the_backup_if_a_file_of_generation_0_was_edited() {
+    let mut site = Site::create_with_backup();
+    site.stop_all_nodes(Signal::KILL);
+    fs::remove_dir_all(site.get_path("data")).unwrap();
+    site.edit_configuration("loop_count = 2", "loops = ['2', '0', '1']");
+    site.run_command("restore backup", 0);
+    site.start_all_nodes();
+    site.check_restored_loops(&[100.0, 200.0, 0.0]);
+}
+
+#[test]
+fn a_restore_needs_no_option_if_only_the_replicas_are_lost() {
+    let mut site = Site::create_with_backup();
+    for name in &NODE_NAMES[2..] {
+        site.stop_node(name, Signal::KILL);
+        fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap();
+    }
+    assert!(site.run_command("restore backup", 1).contains("replica0 lacks it"));
+    site.stop_all_nodes(Signal::TERM);
+    site.start_all_nodes();
+    site.check_restored_loops(&[100.0, 200.0]);
+}
+
+#[test]
+fn a_loop_that_was_renamed_since_the_backup_gets_its_state() {
+    let mut site = Site::create_with_backup();
+    site.stop_all_nodes(Signal::TERM);
+    // Another period gives the shard the new name as its bound name.
+    site.edit_configuration("period_us = 20000", "period_us = 25000");
+    site.edit_configuration("loop_count = 2", "loops = ['0', 'west']");
+    site.run_command("apply --rename site0/1=west --keep everything", 0);
+    let output = site.run_command("restore backup --keep everything", 0);
+    assert!(output.contains("their new names: site0/1 to site0/west"), "{output}");
+    site.start_all_nodes();
+    site.wait_for_recovery();
+    site.run_command("reset --all", 0);
+    wait_until("the restored state is in force", || site.scrape_setpoint("west", "power_max") == Some(200.0));
+}
+
+#[test]
+fn a_generation_that_the_backup_lacks_does_not_undo_a_restore() {
+    let mut site = Site::create_with_backup();
+    for loop_count in 2..4 {
+        site.edit_configuration(&format!("loop_count = {loop_count}"), &format!("loop_count = {}", loop_count + 1));
+        site.run_command("apply", 0);
+    }
+    site.run_command("dispatch --all power=900", 0);
+    // The stopped hosts keep generation 2, and the workstation has only the backup.
+    let restore_without_hosts = |site: &mut Site| {
+        site.stop_all_nodes(Signal::TERM);
+        fs::rename(site.get_path("data"), site.get_path("hosts")).unwrap();
+        fs::copy(site.get_path("backup/quorumloop.toml"), site.get_path("quorumloop.toml")).unwrap();
+        site.run_command("restore backup", 0);
+        fs::rename(site.get_path("hosts"), site.get_path("data")).unwrap();
+    };
+    restore_without_hosts(&mut site);
+    site.start_all_nodes();
+    site.check_restored_loops(&[100.0, 200.0]);
+
+    // After a second loss, the same backup gives a generation that the sensor and actuator nodes have passed.
+    site.edit_configuration("loop_count = 2", "loop_count = 3");
+    site.run_command("apply", 0);
+    restore_without_hosts(&mut site);
+    NODE_NAMES[2..].iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    let refusal = site.run_command("apply --supersede --allow-removal", 2);
+    assert!(refusal.contains("does not follow from the last `restore`"), "{refusal}");
+    site.run_command("restore backup --supersede --allow-removal", 0);
     site.start_all_nodes();
     site.check_restored_loops(&[100.0, 200.0]);
 }

@@ -4,12 +4,13 @@
 
 use super::messages::Bytes;
 use super::survey::{NodeView, Survey};
+use crate::configuration::stored::AppliedFile;
 use crate::configuration::{list_examples, read_text};
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
-use quorumloop_engine::{CertificateOpener, Layout};
+use quorumloop_engine::{CertificateOpener, Layout, Sites};
 use quorumloop_node::{create_directory_durably, sync_parent_directory, write_atomically};
 use quorumloop_wire::{Certificate, ClusterId, Keyring, LoopId, NodeId, QUORUM_SIZE, SecretKey};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 
 const VERSION: u32 = 1;
 const STATES_FILE_NAME: &str = "states.json";
-pub const CONFIGURATION_FILE_NAME: &str = "quorumloop.toml";
+const CONFIGURATION_FILE_NAME: &str = "quorumloop.toml";
 /// Files beside the configuration that the nodes need, if they exist.
 const OPTIONAL_FILE_NAMES: [&str; 1] = ["equipment.toml"];
 /// Loops that have just started or changed have no saved checkpoint yet.
@@ -35,6 +36,12 @@ pub struct Backup {
     pub(super) layout: Layout,
     /// The newest certified checkpoint of each loop.
     pub(super) certificates: BTreeMap<LoopId, Bytes>,
+    /// The present names of the loops that are not masked, from the backup's `applied.toml`. `layout` has the bound names.
+    #[serde(skip)]
+    pub(super) loop_names: Sites,
+    /// From the backup's `applied.toml`.
+    #[serde(skip)]
+    pub(super) generation: u32,
 }
 
 #[derive(Serialize)]
@@ -80,6 +87,7 @@ fn fetch_newest_certificates(
     let fetch_valid_certificates = |view: &&NodeView| {
         let (mut certificates, mut opener) =
             (view.fetch_certificates(cluster.get_loop_id_end(), operator_key)?, CertificateOpener::default());
+        certificates.retain(|&loop_id, _| cluster.get_sites().find_name(loop_id).is_some());
         certificates.retain(|&loop_id, bytes| opener.is_certified(cluster, keyring, loop_id, bytes));
         anyhow::Ok(certificates)
     };
@@ -117,8 +125,11 @@ fn read_companion_files(configuration: &Configuration) -> Result<Vec<(String, Ve
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok((path.file_name().unwrap_or_default().to_string_lossy().into_owned(), bytes))
     };
-    let file = (CONFIGURATION_FILE_NAME.into(), configuration.text.clone().into_bytes());
-    std::iter::once(Ok(file)).chain(paths.map(read_file)).collect()
+    let texts = [
+        (CONFIGURATION_FILE_NAME, configuration.text.clone()),
+        (AppliedFile::FILE_NAME, configuration.create_applied_file()?.text),
+    ];
+    texts.into_iter().map(|(name, text)| Ok((name.into(), text.into_bytes()))).chain(paths.map(read_file)).collect()
 }
 
 /// `directory` appears with all of `files`, or not at all.
@@ -153,7 +164,14 @@ pub fn create_backup(
     let (loop_count, uncertain_loop_count) =
         (newest.len(), newest.values().filter(|(_, replica_count)| *replica_count < QUORUM_SIZE).count());
     let certificates = newest.into_iter().map(|(loop_id, (bytes, _))| (loop_id, Bytes(bytes))).collect();
-    let backup = Backup { version: VERSION, cluster_id: cluster.id, layout: cluster.get_layout(), certificates };
+    let backup = Backup {
+        version: VERSION,
+        cluster_id: cluster.id,
+        layout: cluster.get_layout(),
+        certificates,
+        loop_names: cluster.get_sites().clone(),
+        generation: cluster.generation,
+    };
     files.push((STATES_FILE_NAME.into(), serde_json::to_vec(&backup)?));
     write_directory(directory, &files).with_context(|| format!("cannot write {}", directory.display()))?;
     let files = files.into_iter().map(|(name, _)| name).collect();
@@ -175,12 +193,17 @@ impl Backup {
         }
         let path = directory.join(STATES_FILE_NAME);
         let text = read_text(&path).context("expected a directory that `quorumloop backup` has written")?;
+        let applied_path = AppliedFile::get_path(directory);
+        let applied = AppliedFile::parse_text(&read_text(&applied_path)?)
+            .and_then(|file| file.context("it has no table `applied`"));
+        let plan = applied.with_context(|| applied_path.display().to_string())?.plan;
         let parse_text = || {
             let Header { version } = serde_json::from_str(&text).context("it is damaged")?;
             ensure!(version == VERSION, "its format version is {version}, and this program reads version {VERSION}");
             let backup: Self = serde_json::from_str(&text).context("it is damaged")?;
+            let backup = Self { loop_names: plan.list_sites(), generation: plan.generation, ..backup };
             ensure!(backup.layout.period_ns > 0, "it is damaged: period_ns is {}", backup.layout.period_ns);
-            for (loop_id, name) in backup.layout.sites.get_names() {
+            for (loop_id, name) in backup.loop_names.get_names() {
                 let certificate = backup.find_certificate(loop_id);
                 let is_valid = certificate.is_some_and(|it| backup.layout.is_certificate_of(loop_id, &it));
                 ensure!(is_valid, "the state of {name} is damaged");

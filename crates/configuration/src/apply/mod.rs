@@ -313,8 +313,8 @@ pub fn apply_file(
     let survey = &Survey::new(nodes, &table.cluster_id, &table.get_data_directory(path));
     let backup = options.backup_directory.as_deref().map(Backup::read_from_directory).transpose()?;
     let mut options = options.clone();
-    if let (Some(directory), None, false) = (&options.backup_directory, &options.base_path, survey.has_report()) {
-        options.base_path = Some(restore::select_newer_file(path, directory)?);
+    if let (Some(backup), None) = (backup.as_ref().zip(options.backup_directory.as_deref()), &options.base_path) {
+        options.base_path = restore::select_base_path(path, file.as_ref(), backup, survey, &table.operator_public_key);
     }
     let options = &options;
     let base = &select_base(file.as_ref(), table, survey, options, registry)?;
@@ -323,6 +323,9 @@ pub fn apply_file(
     let source_hash = compute_source_hash(&text)?;
     let revision_options = &remove_applied_renames(&options.revision, base, source_hash);
     let replica_texts = &survey.download_replica_texts();
+    if backup.is_none() {
+        restore::check_restore_id(base, file.as_ref().map(|file| &file.plan), replica_texts)?;
+    }
     let former_table = find_former_table(replica_texts, options);
     let former_table = former_table.as_ref();
     let planner = Planner { base, settled_shards, table, former_table, requests, program, options: revision_options };

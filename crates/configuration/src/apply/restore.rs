@@ -3,27 +3,70 @@
 //! The trips and commands since the backup are unknown. A new restore id makes every earlier certificate and signed
 //! command invalid, so neither a surviving disk nor a faulty replica can bring back a state without that trip.
 
-use super::backup::{Backup, CONFIGURATION_FILE_NAME};
+use super::backup::Backup;
+use super::survey::Survey;
+use crate::configuration::list_examples;
 use crate::configuration::plan::Plan;
 use crate::configuration::start_state::StartState;
 use crate::configuration::stored::AppliedFile;
-use crate::configuration::{list_examples, read_text};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::commands::CommandState;
 use quorumloop_controller::{ConversionError, LoopTime, Program, Retention};
-use quorumloop_engine::{Layout, Predecessor};
+use quorumloop_engine::{Layout, Predecessor, Sites};
 use quorumloop_node::draw_random_bytes;
-use quorumloop_wire::{Certificate, Checkpoint, ClusterId, LoopId};
+use quorumloop_wire::{Certificate, Checkpoint, ClusterId, LoopId, PublicKey, WEAK_QUORUM_SIZE};
 use std::path::{Path, PathBuf};
 
-/// Returns the file to plan from if no node shows its generation: `path`, unless the backup has a later one.
-pub fn select_newer_file(path: &Path, backup_directory: &Path) -> Result<PathBuf> {
-    let read_generation = |path: &Path| {
-        let file = AppliedFile::parse_text(&read_text(path)?).with_context(|| path.display().to_string())?;
-        anyhow::Ok(file.map_or(0, |file| file.plan.generation))
-    };
-    let backup_path = backup_directory.join(CONFIGURATION_FILE_NAME);
-    Ok(if read_generation(&backup_path)? > read_generation(path)? { backup_path } else { path.into() })
+/// A restore takes the next multiple of this as its generation. The generations since the backup may be unknown, and a node
+/// that has stored one of them would ignore a file of a lower generation.
+const RESTORE_GENERATION_STEP: u32 = 100_000;
+
+/// Returns the file to plan from, unless the nodes show their generation. `file` is the table `applied` of `path`.
+pub fn select_base_path(
+    path: &Path,
+    file: Option<&AppliedFile>,
+    (backup, backup_directory): (&Backup, &Path),
+    survey: &Survey,
+    operator_key: &PublicKey,
+) -> Option<PathBuf> {
+    let backup_path = AppliedFile::get_path(backup_directory);
+    match file {
+        Some(_) if survey.has_report() => None,
+        Some(file) if file.plan.generation >= backup.generation => Some(path.into()),
+        Some(_) => Some(backup_path),
+        // Ids are positions in such a file, so an edit since the backup may have moved them.
+        None => (survey.find_rival(None, operator_key).is_none() && survey.find_initial_plan().is_err())
+            .then_some(backup_path),
+    }
+}
+
+/// Refuses to plan from `base` if it is from before the last restore, whose states and trips the change would then discard.
+/// The last restore is that of the replicas, or else that of `own_plan`.
+pub fn check_restore_id(base: &Plan, own_plan: Option<&Plan>, replica_texts: &[String]) -> Result<()> {
+    let parse_restore_id = |text: &String| Some(AppliedFile::parse_text(text).ok()??.plan.get_restore_id());
+    let replica_ids = Vec::from_iter(replica_texts.iter().filter_map(parse_restore_id));
+    let count_replicas = |id: &u64| replica_ids.iter().filter(|&other| other == id).count();
+    let replica_id =
+        replica_ids.iter().copied().max_by_key(count_replicas).filter(|id| count_replicas(id) >= WEAK_QUORUM_SIZE);
+    let restore_id = replica_id.or(own_plan.map(Plan::get_restore_id));
+    ensure!(
+        restore_id.is_none_or(|id| id == 0 || id == base.get_restore_id()),
+        "generation {} does not follow from the last `restore`, and would discard its states and trips. Run `quorumloop \
+         restore --supersede`",
+        base.generation
+    );
+    Ok(())
+}
+
+/// True if `loop_id` is the same loop in `backup` and in `sites`. Its name can have changed, unless either name belongs to
+/// another id on the other side, as after an edit of generation 0.
+fn is_same_loop(backup: &Backup, sites: &Sites, loop_id: LoopId) -> bool {
+    backup.loop_names.find_name(loop_id).zip(sites.find_name(loop_id)).is_some_and(|(former, name)| {
+        former == name
+            || former.site_id == name.site_id
+                && sites.find_loop(former).is_none()
+                && backup.loop_names.find_loop(name).is_none()
+    })
 }
 
 fn draw_nonzero_number() -> Result<u64> {
@@ -66,18 +109,23 @@ pub fn insert_backup(
     // The commands go in any case, so other command fields are no obstacle.
     let retention = retention.map(|it| if it == Retention::Commands { Retention::Nothing } else { it });
     let (predecessor, mut new_names) = (&Predecessor { layout: backup.layout.clone(), retention }, Vec::new());
+    let (sites, mut renames) = (&plan.list_sites(), Vec::new());
+    plan.generation =
+        plan.generation.checked_next_multiple_of(RESTORE_GENERATION_STEP).context("all generations have been used")?;
     for descriptor in &mut plan.descriptors {
-        for (loop_id, name) in descriptor.sites.get_names() {
-            let mut state = vec![0; program.get_state_size()];
-            match backup.find_certificate(loop_id).filter(|_| backup.layout.sites.find_name(loop_id) == Some(name)) {
+        for (loop_id, bound_name) in descriptor.sites.get_names() {
+            let (name, mut state) = (sites.find_name(loop_id).unwrap_or(bound_name), vec![0; program.get_state_size()]);
+            match backup.find_certificate(loop_id).filter(|_| is_same_loop(backup, sites, loop_id)) {
                 Some(certificate) => {
+                    let former_name = backup.loop_names.find_name(loop_id).filter(|&former| former != name);
+                    renames.extend(former_name.map(|former| format!("{former} to {name}")));
                     state = convert_state(program, period_ns, predecessor, loop_id, certificate.state).with_context(
                         || format!("cannot restore {name}: {}", describe_conversion_remedy(&backup.layout)),
                     )?
                 }
                 None => {
                     program.write_initial_state(loop_id, &mut state);
-                    new_names.push(name.to_string());
+                    new_names.extend(sites.find_name(loop_id).map(|name| name.to_string()));
                 }
             }
             let CommandState { trip_count, last_sequence, .. } = program.get_command_state(&state);
@@ -97,10 +145,13 @@ pub fn insert_backup(
         descriptor.predecessors.clear();
     }
     let line = "give every loop the backup's state and an operator's trip, which removes its commands and its schedule";
-    let new_names = Some(list_examples(new_names.into_iter())).filter(|names| !names.is_empty());
-    let new_line =
-        new_names.map(|names| format!("give the controller's initial state to loops that the backup lacks: {names}"));
-    Ok(std::iter::once(line.into()).chain(new_line).collect())
+    let lists = [
+        ("give the states of renamed loops to their new names", renames),
+        ("give the controller's initial state to loops that the backup lacks", new_names),
+    ];
+    let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
+    let list_lines = lists.map(|(action, names)| format!("{action}: {}", list_examples(names.into_iter())));
+    Ok(std::iter::once(line.into()).chain(list_lines).collect())
 }
 
 /// Converts the start states that `plan` has taken over from `base`, whose loops may not have started yet.

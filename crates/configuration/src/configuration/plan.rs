@@ -256,7 +256,12 @@ impl Plan {
     /// See [`quorumloop_engine::Cluster::get_bound_sites`].
     pub fn list_bound_sites(&self) -> Sites {
         let names = self.descriptors.iter().flat_map(|descriptor| descriptor.sites.get_names());
-        Sites::from_iter(names).with_restore_id(self.descriptors[0].sites.get_restore_id())
+        Sites::from_iter(names).with_restore_id(self.get_restore_id())
+    }
+
+    /// See [`Sites::get_restore_id`]. All shards have the same.
+    pub fn get_restore_id(&self) -> u64 {
+        self.descriptors[0].sites.get_restore_id()
     }
 
     /// Leaves out those that another release has arranged.

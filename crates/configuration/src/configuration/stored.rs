@@ -21,8 +21,10 @@ pub struct AppliedFile {
 }
 
 impl AppliedFile {
+    pub const FILE_NAME: &str = "applied.toml";
+
     pub fn get_path(data_directory: &Path) -> PathBuf {
-        data_directory.join("applied.toml")
+        data_directory.join(Self::FILE_NAME)
     }
 
     /// Returns `None` if `text` has no table `applied`.
