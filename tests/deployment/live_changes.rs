@@ -168,12 +168,12 @@ fn a_port_in_use_refuses_the_change_before_any_node_has_it() {
 fn an_actuator_node_that_misses_a_removal_gets_no_setpoint_for_that_loop() {
     let site = Site::new(2);
     site.set_parameters("enter_service_delay_s = 0, enter_service_ramp_s = 1");
-    let mut site = site.start_installed_hosts();
+    let site = site.start_installed_hosts();
     site.command_loop("site0/0,site0/1", 700, 1);
-    site.stop_node("actuator0", Signal::TERM);
+    site.signal_nodes(&["actuator0"], Signal::STOP);
     site.edit_configuration("loop_count = 2", "loop_count = 1");
     assert!(site.run_command("apply --allow-removal", 1).contains("actuator0 lacks it"));
-    site.start_hosts(&["actuator0"]);
+    site.signal_nodes(&["actuator0"], Signal::CONT);
     wait_until("loop 0 gets power", || site.scrape_power_kw("site0/0") > Some(0.0));
     let count_misses = || {
         let metrics = site.scrape_metrics(6);
@@ -249,4 +249,39 @@ fn a_c_controller_gets_a_loop_in_its_running_processes_unless_it_has_new_paramet
     assert_eq!(child_ids.split_whitespace().count(), 1, "{child_ids}");
     site.stop_all_nodes(Signal::TERM);
     assert!(site.run_command("check data --controller-library libpressure.so", 0).contains("violations 0"));
+}
+
+#[test]
+fn a_node_that_has_lost_its_disk_takes_the_generation_that_the_replicas_run() {
+    let mut site = Site::install_hosts(1);
+    let replace_disk = |site: &mut Site, name, generation| {
+        site.stop_node(name, Signal::KILL);
+        fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap();
+        site.start_hosts(&[name]);
+        site.wait_for_log(name, &format!("taking generation {generation} of the configuration"));
+        site.wait_for_recovery();
+    };
+    site.apply_live("loop_count = 1", "loop_count = 2", "");
+    site.run_command("trip --loop site0/1", 0);
+    replace_disk(&mut site, "replica0", 1);
+    replace_disk(&mut site, "sensor0", 1);
+
+    site.edit_configuration("period_us = 20000", "period_us = 25000");
+    site.run_command("apply --allow-restart", 0);
+    site.wait_for_recovery();
+    replace_disk(&mut site, "replica1", 2);
+    assert_eq!(site.wait_for_recovery()["tripped_loops"], serde_json::json!([1]));
+}
+
+#[test]
+fn apply_is_to_be_repeated_if_it_meets_a_node_that_is_stopping() {
+    let site = Site::install_hosts(1);
+    // Opening a pipe without a reader never returns, so the node stops only after its timeout for the last write.
+    let path = site.get_path("data/replica0/checkpoints.new");
+    wait_until("the pipe exists", || Command::new("mkfifo").arg(&path).status().unwrap().success());
+    site.signal_nodes(&["replica0"], Signal::TERM);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    let output = site.run_command("apply", 1);
+    assert!(output.contains("replica0 does not run it: it is stopping") || output.contains("replica0 lacks it"), "{output}");
 }

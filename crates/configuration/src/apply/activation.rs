@@ -25,12 +25,18 @@ pub struct Activation<'a> {
     operator_key: &'a SecretKey,
     /// The running nodes that have answered, with their answers.
     transitions: Vec<(&'a NodeView<'a>, Transition)>,
+    /// A line for each node that has stopped answering since the survey.
+    failures: Vec<String>,
     /// The running nodes of a release that takes a change only at its start.
     outdated_names: Vec<String>,
 }
 
 fn list_names<'a>(views: impl Iterator<Item = &'a NodeView<'a>>) -> String {
     list_examples(views.map(|view| view.node.name.clone()))
+}
+
+fn describe_failure(view: &NodeView, error: &anyhow::Error) -> String {
+    format!("{} does not run it: {}. Run `apply` again.", view.node.name, format!("{error:#}").escape_debug())
 }
 
 impl<'a> Activation<'a> {
@@ -46,17 +52,16 @@ impl<'a> Activation<'a> {
             let mut orders = split_file(&configuration.text).map(ChangeOrder::Check);
             orders.try_fold(None, |_, order| view.send_change(&order, operator_key))?.context("it has not checked it")
         };
-        let mut transitions = Vec::new();
+        let (mut transitions, mut failures) = (Vec::new(), Vec::new());
         for (&view, result) in views.iter().zip(map_in_parallel(&views, CLIENT_THREAD_COUNT, check_node)) {
             match result {
                 Ok(transition) => transitions.push((view, transition)),
-                // It has stopped answering since the survey.
-                Err(error) if error.is::<io::Error>() => {}
+                Err(error) if error.is::<io::Error>() => failures.push(describe_failure(view, &error)),
                 Err(error) => bail!("{} refuses the change: {}", view.node.name, format!("{error:#}").escape_debug()),
             }
         }
         let outdated_names = outdated_views.iter().map(|view| view.node.name.clone()).collect();
-        Ok(Self { configuration, operator_key, transitions, outdated_names })
+        Ok(Self { configuration, operator_key, transitions, failures, outdated_names })
     }
 
     /// Each with the cause.
@@ -123,8 +128,7 @@ impl<'a> Activation<'a> {
         let send_order = |(view, transition): &&(&NodeView, Transition)| {
             let allows_restart = matches!(transition, Transition::Restart(_));
             let order = ChangeOrder::Activate { digest: file.table.compute_digest(), allows_restart };
-            let error = format!("{:#}", view.send_change(&order, self.operator_key).err()?);
-            Some(format!("{} does not run it: {}. Run `apply` again.", view.node.name, error.escape_debug()))
+            Some(describe_failure(view, &view.send_change(&order, self.operator_key).err()?))
         };
         map_in_parallel(&transitions, CLIENT_THREAD_COUNT, send_order).into_iter().flatten().collect()
     }
@@ -188,7 +192,7 @@ impl<'a> Activation<'a> {
         is_everywhere: bool,
         output: &mut dyn Write,
     ) -> io::Result<bool> {
-        if !self.outdated_names.is_empty() || self.transitions.is_empty() {
+        if !self.outdated_names.is_empty() || self.transitions.is_empty() && self.failures.is_empty() {
             writeln!(output, "It takes effect when they restart: stop all nodes, and start them again.")?;
             return Ok(is_everywhere);
         }
@@ -200,7 +204,7 @@ impl<'a> Activation<'a> {
             return Ok(false);
         }
         // A removed loop gets no setpoint from readings that have already stopped.
-        let mut failures = Vec::new();
+        let mut failures = self.failures.clone();
         for kind in [NodeKind::Actuator, NodeKind::Replica, NodeKind::Sensor] {
             failures.extend(self.send_orders(file, |view, transition| {
                 view.node.kind == kind

@@ -88,6 +88,8 @@ pub enum Transition {
     Restart(String),
     /// That generation does not have the node.
     Stop,
+    /// The node has not looked at the file, because its process is ending.
+    Stopping,
 }
 
 /// What a node's main thread is asked to do with a signed file.

@@ -4,6 +4,7 @@
 
 mod activation;
 mod backup;
+mod catch_up;
 mod host_edits;
 mod messages;
 mod restore;
@@ -11,6 +12,7 @@ mod running;
 mod summary;
 mod survey;
 
+pub use catch_up::fetch_later_file;
 pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{BackupSummary, create_backup};
 pub use messages::{ChangeAction, ConfigurationStore, Transition, hash_file};

@@ -50,8 +50,12 @@ impl<'a> NodeView<'a> {
         self.send_request(&SignedOrder::new(order, self.cluster_id, operator_key)?)
     }
 
+    /// The error of a node that is stopping is an I/O error, as if it had stopped.
     pub fn send_change(&self, order: &ChangeOrder, operator_key: &SecretKey) -> Result<Option<Transition>> {
-        self.send_request(&SignedChange(SignedOrder::new(order, self.cluster_id, operator_key)?))
+        match self.send_request(&SignedChange(SignedOrder::new(order, self.cluster_id, operator_key)?))? {
+            Some(Transition::Stopping) => Err(std::io::Error::other("it is stopping").into()),
+            transition => Ok(transition),
+        }
     }
 
     pub fn fetch_report(&self) -> Result<GenerationReport> {

@@ -1,6 +1,7 @@
 //! The file `applied.toml` in a node's data directory: the newest configuration that the node has run or received.
 
-use super::file::RootTable;
+use super::file::{NodeTable, RootTable};
+use super::nodes::NodeConfiguration;
 use super::plan::{AppliedTable, Plan, has_initial_table};
 use super::{Configuration, read_text};
 use anyhow::{Context, Result, bail, ensure};
@@ -56,6 +57,15 @@ impl AppliedFile {
         let result =
             create_directory_durably(data_directory).and_then(|()| write_atomically(&path, self.text.as_bytes()));
         result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// True if the plan has `node`, and the file gives it the same key and address.
+    pub fn has_node(&self, node: &NodeConfiguration) -> Result<bool> {
+        let is_same = |table: &NodeTable| {
+            (&table.name, table.public_key, &table.address) == (&node.name, node.public_key, &node.address)
+        };
+        let has_table = RootTable::parse_text(&self.text)?.list_node_tables().into_iter().any(|(_, table)| is_same(table));
+        Ok(has_table && self.plan.node_ids.contains_key(&node.name))
     }
 
     /// Refuses `self` unless it is the plan of `stored` or a later one.

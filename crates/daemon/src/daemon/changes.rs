@@ -28,12 +28,12 @@ pub struct ChangeRequest {
 
 /// Returns a function with which a management thread has the main thread answer a request, and that thread's end.
 pub fn create_channel()
--> (impl Fn(AppliedFile, ChangeAction) -> Result<Transition> + Send + Sync, Receiver<ChangeRequest>) {
+-> (impl Fn(AppliedFile, ChangeAction) -> Result<Transition> + Clone + Send + Sync, Receiver<ChangeRequest>) {
     let (sender, requests) = channel();
     let execute_change = move |file, action| {
         let (response, result) = sync_channel(1);
         _ = sender.send(ChangeRequest { file, action, response });
-        result.recv().context("the node is stopping")?
+        result.recv().unwrap_or(Ok(Transition::Stopping))
     };
     (execute_change, requests)
 }

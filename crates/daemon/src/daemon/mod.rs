@@ -5,6 +5,7 @@ mod address_file;
 mod alarms;
 mod applied_periods;
 mod backlog;
+mod catch_up;
 mod changes;
 mod clock_monitor;
 mod device_health;
@@ -405,7 +406,9 @@ impl Daemon {
         telemetry.add_handlers(&mut handlers)?;
         let (execute_change, change_requests) = changes::create_channel();
         let current_configuration = self.reloader.current_configuration.clone();
-        self.reloader.store.clone().add_handlers(
+        let store = self.reloader.store.clone();
+        catch_up::start_thread(node.id, current_configuration.clone(), store.clone(), execute_change.clone())?;
+        store.add_handlers(
             &mut handlers,
             current_host.clone(),
             current_configuration,
