@@ -97,6 +97,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [pending-commands-and-stops](pending-commands-and-stops.md): no pending command evicts another, and `--safe-to-stop` counts lateness.
 - [loop-identity](loop-identity.md): stored state is bound to a loop, a controller and a period.
 - [descriptors](descriptors.md): ids are stable, and the operator signs each change instead of nodes inferring it.
+- [live-changes](live-changes.md): new workers share the runtimes of the retained shards, and a removed loop is masked.
 - [flight-recorder](flight-recorder.md): nodes keep their records in memory, and save only incidents.
 - [telemetry](telemetry.md): where samples come from, what 30 days cost, a replica's memory, incidents of one site, and fleets.
 - [incident-retention](incident-retention.md): incidents are limited by bytes, and the more severe one stays.

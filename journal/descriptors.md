@@ -22,7 +22,7 @@ verifies a certificate under such a *predecessor*, and converts it, until it has
 | The first start | `init` signs generation 1, or a file without descriptors is generation 0 | Generation 0. People edit the file between `init` and the first start, and the files and recordings of earlier releases need that placement in any case. So nodes do compute this one placement, and refuse an edit that moves an id |
 | Keys | In the descriptor, or in the file | In the file, so `replace` and a reload still revoke a key at once. A replica keeps the former keys in its own checkpoint file |
 | Moving a loop | Copy certificates to the new replicas, or change one member at a time | One member. A confirmed command is then on 2 of the 3 remaining disks, and nothing is copied. Moving a whole shard takes 4 restarts instead of 1 |
-| Removing a loop from the middle | Mask it, or split its shard | Split. It needs no rule in the protocol, and costs one UDP port. `--merge-shards` joins only consecutive ids |
+| Removing a loop from the middle | Mask it, or split its shard | At first split, which needs no rule in the protocol but a restart. It is now [masked](live-changes.md), and `--merge-shards` splits. That joins only consecutive ids |
 
 ## Wrong guesses
 
@@ -39,6 +39,9 @@ verifies a certificate under such a *predecessor*, and converts it, until it has
   A chain of digests would make a node that got only an aborted change refuse every later one. So `apply` needs a node's report, or its file with `--from`.
 - **Stable ids did not bind equipment.** When two sites swapped names, the plan was empty, and each actuator node output the other's command. A device node now moves only to new loops.
 - **The plan showed only the descriptors,** but the file replaces every setting. It silently undid a rated power that had been edited on the hosts. It now lists the differences from the replicas' files.
+  That was not enough, because scripts do not read a plan. The plan now has a hash of the parameters, and `apply` refuses if the replicas have others that no generation has signed.
+- **A new id looked like new equipment.** A tripped loop that was removed and added again came back without its trip. The plan now keeps the names of removed loops, and a loop with such a name, or
+  on a removed site's actuator node, starts in an operator's trip. Carrying the trip itself would need the state of a loop that no replica holds any more.
 
 ## Size and time
 

@@ -1,0 +1,55 @@
+# Changes while the loops run
+
+## Problem
+
+`apply` [signed and distributed descriptors](descriptors.md), and every node then had to restart. One added container so cost each loop
+about 70 periods, and an inverter with a command 300 s more. The workers own all state in arrays that are sized at the start, and must
+never allocate or block.
+
+## Rule
+
+A running shard never changes. A change starts shards, stops shards, or masks loops. What else a file changes needs a restart, which the node itself
+finds out and names.
+
+| Question | Options | Choice |
+|---|---|---|
+| How workers get a shard | (a) Growable tables of lanes, published by epochs. (b) A node of its own, with its own threads, for each generation. (c) New workers that share the runtimes of the retained shards | (c). Workers already share lanes under a lock, so old and new ones can run side by side, and each thread swaps its own between two visits. (a) adds a check to every visit. (b) gives each change more threads on the same cores |
+| Who builds and frees | A further thread, or the main thread | The main thread. It is no worker, it owns the devices, and it serializes changes with reloads and signals |
+| Removing a loop | Split its shard, or mask it | Mask. A split changes the fingerprint, so the neighbours would need a new epoch. A masked loop is still decided and executed, until `--merge-shards` |
+| Removing a site from a shared shard | Rebuild the shard without its device, or keep the device | Keep it. Its node ids stay in the descriptor, and get a key that nobody has. Link indexes and the fingerprint so stay the same |
+| Renaming | Convert the state, or keep the bound name | Keep it, with an alias in the descriptor |
+| Coordination | An activation period in the log, or none | None. Retained shards are equal in both generations, and a new shard starts as at a first start, once 3 members have it |
+| Order of `apply` | Store and then run, or check first | Check on every node, store, and then activate: actuator nodes, replicas, sensor nodes. A node that refuses so stops nobody. A node runs only what is on its disk |
+| A restart | Exit for the service manager, or `exec` | `exec`. It needs no manager, and keeps the process id |
+| A node with an outdated file | Have operators copy the file after each change, or ask the replicas | Ask, once after each start. It takes a file that 2 members run, because the operator's signature covers neither keys nor addresses |
+| A new SunSpec loop | Commission it with the actuator node stopped, or beside that | Beside it, if the node answers that it has neither the loop nor its equipment |
+
+## Wrong guesses
+
+- **A masked loop seemed harmless.** An actuator node that had missed the change kept applying its outputs, while no `trip` could reach it. Replicas now sign none.
+- **Workers of two generations seemed to share only shards.** They also share the reply pacers, which remember the shard of the last reply. A replica panicked on that id at change 404 of a run.
+- **Stopping a shard seemed to free its port.** The thread that saves checkpoints held the sockets while a disk hung, and the next shard failed on that port.
+- **A shared shard looked like a rare setting.** `init` chooses it from 8 sites on. With 48 sites, removing one restarted all replicas and 22 other nodes.
+- **The hosts' own files seemed unimportant.** They stay at the installed generation, so a replica that lost its disk never rejoined.
+
+## Measurements
+
+`scripts/measure-changes` adds, removes and renames loops and a site at random, and counts the misses of the site that it edits. These are single runs of a development
+build, with all nodes on 4 cores of a heavily loaded host. That host cannot hold 2 ms, so the row for 2 ms only compares.
+
+| Changes | Loops | Period | Missed loop periods | Without changes | `apply`: median, maximum |
+|---|---|---|---|---|---|
+| 50 | 20 | 10 ms | 0 of 57,951 | 0 of 32,016 | 0.37 s, 1.01 s |
+| 250 | 20 | 10 ms | 0 of 163,401 | | 0.41 s, 1.20 s |
+| 50, beside a liar | 20 | 10 ms | 19 of 50,480, in one stall of all processes between two changes | 0 | 0.26 s, 1.01 s |
+| 50 | 20 | 2 ms | 0.28% | 0.38% | |
+| 12 | 1,000 | 50 ms | 0 of 734,349 | 0 of 203,000 | 2.94 s, 4.14 s |
+
+`apply` waits for a new shard's first epoch, which takes about 70 periods: 16 s at a period of 200 ms. With `--interrupt`, each of 100 changes was killed at a random time, half of them together with a node.
+Repeating `apply` finished each, and `check` found no violation.
+
+## Members and networks
+
+Replacing a member while the shard runs does not fit the rule, because the fingerprint covers the members. A successor could give such a shard a new `Lane`
+over the same state copies. The incoming member must then stay silent until the other 3 have retired their former workers, and the checker assumes fixed members. A lane's sockets
+are opened in one place, `Network::open_successor`, where a second network would go too.
