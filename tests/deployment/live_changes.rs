@@ -283,5 +283,8 @@ fn apply_is_to_be_repeated_if_it_meets_a_node_that_is_stopping() {
     std::thread::sleep(std::time::Duration::from_millis(500));
     site.edit_configuration("loop_count = 1", "loop_count = 2");
     let output = site.run_command("apply", 1);
-    assert!(output.contains("replica0 does not run it: it is stopping") || output.contains("replica0 lacks it"), "{output}");
+    assert!(
+        output.contains("replica0 does not run it: it is stopping") || output.contains("replica0 lacks it"),
+        "{output}"
+    );
 }

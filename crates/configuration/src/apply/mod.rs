@@ -12,9 +12,9 @@ mod running;
 mod summary;
 mod survey;
 
-pub use catch_up::fetch_later_file;
 pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{BackupSummary, create_backup};
+pub use catch_up::fetch_later_file;
 pub use messages::{ChangeAction, ConfigurationStore, Transition, hash_file};
 
 use crate::configuration::file::RootTable;

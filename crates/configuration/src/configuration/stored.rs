@@ -64,7 +64,8 @@ impl AppliedFile {
         let is_same = |table: &NodeTable| {
             (&table.name, table.public_key, &table.address) == (&node.name, node.public_key, &node.address)
         };
-        let has_table = RootTable::parse_text(&self.text)?.list_node_tables().into_iter().any(|(_, table)| is_same(table));
+        let has_table =
+            RootTable::parse_text(&self.text)?.list_node_tables().into_iter().any(|(_, table)| is_same(table));
         Ok(has_table && self.plan.node_ids.contains_key(&node.name))
     }
 

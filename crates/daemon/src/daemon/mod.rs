@@ -408,12 +408,7 @@ impl Daemon {
         let current_configuration = self.reloader.current_configuration.clone();
         let store = self.reloader.store.clone();
         catch_up::start_thread(node.id, current_configuration.clone(), store.clone(), execute_change.clone())?;
-        store.add_handlers(
-            &mut handlers,
-            current_host.clone(),
-            current_configuration,
-            execute_change,
-        );
+        store.add_handlers(&mut handlers, current_host.clone(), current_configuration, execute_change);
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
