@@ -37,6 +37,12 @@ impl FromStr for DateOrder {
     }
 }
 
+/// Chinese, Japanese and Korean write these before the hour.
+const MERIDIEM_PREFIXES: [(&str, &str); 6] =
+    [("上午", "AM"), ("下午", "PM"), ("午前", "AM"), ("午後", "PM"), ("오전", "AM"), ("오후", "PM")];
+/// The letters that stand for "year", "month" and "day". Another word could change the meaning of the hour.
+const UNIT_LETTERS: &str = "年月日년월일гр";
+
 /// A cell whose date has not been interpreted.
 struct Cell {
     date_parts: [String; 3],
@@ -58,6 +64,13 @@ impl Cell {
             (None, Some((date, clock))) if clock.trim_end_matches('.').contains('.') => (date, clock.replace('.', ":")),
             _ => (text, "00:00".into()),
         };
+        let split_meridiem =
+            |&(prefix, suffix)| Some((date.trim_end().strip_suffix::<&str>(prefix)?, format!("{clock} {suffix}")));
+        let (date, clock) = MERIDIEM_PREFIXES.iter().find_map(split_meridiem).unwrap_or((date, clock));
+        let is_unknown = |&letter: &char| !letter.is_ascii() && letter.is_alphanumeric() && !UNIT_LETTERS.contains(letter);
+        if let Some(letter) = date.chars().find(is_unknown) {
+            bail!("the word with {letter:?} is unknown; expected a date and a time, such as 2027-01-08 14:05");
+        }
         let parts = date.strip_suffix(['T', 't']).unwrap_or(date).split(|letter: char| !letter.is_ascii_alphanumeric());
         let parts = parts.filter(|part| !part.is_empty() && parse_name(part, ["%A", "%a"]).is_none()).map(String::from);
         let date_parts =

@@ -61,10 +61,16 @@ fn the_notations_of_spreadsheets_give_one_time() {
         "Monday, January 18, 2027 2:05 PM",
         "2027. 01. 18. 14:05",
         "2027年1月18日 14:05",
+        "2027/1/18 下午 02:05",
+        "2027年1月18日 午後2:05",
+        "2027. 1. 18. 오후 2:05:00",
+        "18.01.2027 г. 14:05",
     ] {
         assert_eq!(parse_times(&[time], None), "2027-01-18T13:05:00Z", "{time}");
     }
     assert_eq!(parse_times(&["18.01.2027", "18.01.2027 24:00"], None), "2027-01-17T23:00:00Z; 2027-01-18T23:00:00Z");
+    assert_eq!(parse_times(&["2027-01-18 오전 12:05"], None), "2027-01-17T23:05:00Z");
+    assert!(parse_times(&["2027/1/18 晚上8:05"], None).contains("the word with '晚' is unknown"));
     assert_eq!(parse_times(&["02.01.2027 1:00"], None), "2027-01-02T00:00:00Z");
 }
 
