@@ -26,7 +26,7 @@ pub struct AuditArguments {
     #[arg(long, visible_alias = "until", value_name = "TIME")]
     to: Option<TypedTime>,
     /// Of the printed times, and of given ones that name none
-    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, default_value = "UTC")]
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, allow_hyphen_values = true, default_value = "UTC")]
     time_zone: TimeZone,
     /// Only what the key of this name has signed
     #[arg(long, value_name = "NAME")]

@@ -116,13 +116,14 @@ fn find_shared_value<T: Ord>(values: impl Iterator<Item = T> + Clone) -> Option<
 
 /// Each of `logs` has the name of its replica. No loop has an id from `loop_id_end` on.
 fn merge_logs(logs: &[(&str, Vec<Record>)], loop_id_end: LoopId) -> Vec<AuditEntry> {
-    // A configuration can return, so each occurrence of its id is a change of its own.
+    // A configuration can return after another one, which is a change of its own. A replica that has copied a change from its peers
+    // logs it again when it runs that configuration, which is none.
     let mut groups = BTreeMap::<(u64, usize, &str), Vec<(&str, &Record)>>::new();
     for (name, records) in logs {
-        let mut change_counts = BTreeMap::<u64, usize>::new();
+        let (mut change_counts, mut last_change_id) = (BTreeMap::<u64, usize>::new(), None);
         for record in records {
             let count = change_counts.entry(record.id).or_default();
-            *count += usize::from(record.loops.is_empty());
+            *count += usize::from(record.loops.is_empty() && last_change_id.replace(record.id) != Some(record.id));
             groups.entry((record.id, *count, &record.key)).or_default().push((name, record));
         }
     }
@@ -222,17 +223,19 @@ mod tests {
     }
 
     #[test]
-    fn a_result_needs_two_replicas_and_a_repeated_change_has_two_entries() {
+    fn a_result_needs_two_replicas_and_a_configuration_has_one_entry_each_time_it_returns() {
         let logs = [
             vec![create_record(1, 100, 0..1, AuditResult::Received)],
             Vec::new(),
             vec![create_record(1, 100, 0..1, IN_EFFECT)],
         ];
         assert_eq!(summarize_entries(logs), [(vec![0], AuditResult::Unknown, None)]);
-        let changes = Vec::from([100, 101].map(|time| create_record(1, time, 0..0, AuditResult::Applied)));
-        assert_eq!(
-            summarize_entries([changes.clone(), changes, Vec::new()]),
-            vec![(Vec::new(), AuditResult::Applied, None); 2]
-        );
+        for (ids, expected_count) in [(vec![1, 2, 1], 3), (vec![1, 2, 2], 2)] {
+            let changes = Vec::from_iter(ids.into_iter().map(|id| create_record(id, 100, 0..0, AuditResult::Applied)));
+            assert_eq!(
+                summarize_entries([changes.clone(), changes, Vec::new()]),
+                vec![(Vec::new(), AuditResult::Applied, None); expected_count]
+            );
+        }
     }
 }
