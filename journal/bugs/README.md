@@ -338,3 +338,4 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [contradictions](../contradictions.md): Where the documents contradicted each other or promised less than the brief
 - [k28-host-stalls-other-tests](../k28-host-stalls-other-tests.md): Tests outside tests/deployment failed when the host stalled
 - [k28-host-stalls](../k28-host-stalls.md): Seven tests of real nodes failed in CI and passed everywhere else
+- [dispatch-independent-test](dispatch-independent-test.md): An older retry replaced a newer command, and a schedule read PM as AM

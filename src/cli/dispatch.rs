@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_client::dispatch::{
     Activation, Command, DEFAULT_DELAY, DispatchReport, LoopClocks, Request, RunningController, Sequence,
-    dispatch_commands,
+    dispatch_delayed_commands,
 };
 use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, Site};
@@ -152,18 +152,19 @@ impl RequestArguments {
         registry: &Registry,
         create_request: impl Fn(&Configuration, &[LoopId]) -> Result<Request> + Sync,
     ) -> Result<ExitCode> {
-        let send_request = |configuration: &_, key: &_, loops: &[LoopId], request: &Request| {
-            dispatch_commands(configuration, key, loops.iter().map(|&id| (id, request.clone())).collect())
+        let send_request = |configuration: &_, key: &_, loops: &[LoopId], request: &Request, issued_at| {
+            let requests = loops.iter().map(|&id| (id, request.clone())).collect();
+            dispatch_delayed_commands(configuration, key, requests, issued_at)
         };
         if let Some(directory) = &self.fleet {
-            return self.send_to_fleet(directory, registry, |_, configuration, key, loops| {
-                send_request(configuration, key, loops, &create_request(configuration, loops)?)
+            return self.send_to_fleet(directory, registry, |_, configuration, key, loops, issued_at| {
+                send_request(configuration, key, loops, &create_request(configuration, loops)?, issued_at)
             });
         }
         let (configuration, key) = self.operator.read_files(registry)?;
         let loops = self.targets.select_loops(&configuration)?;
         let request = create_request(&configuration, &loops)?;
-        let report = send_request(&configuration, &key, &loops, &request)?;
+        let report = send_request(&configuration, &key, &loops, &request, None)?;
         self.print_report(&configuration, describe_request(&request), &loops, report)
     }
 

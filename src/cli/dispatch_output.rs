@@ -42,7 +42,7 @@ pub fn print_results(
     }
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     results.iter().for_each(|(loop_id, result)| groups.entry(result).or_default().push(*loop_id));
-    for (DispatchResult { outcome, sequence }, loops) in groups {
+    for (DispatchResult { outcome, sequence, .. }, loops) in groups {
         let subject = &sequence.map_or(subject.into(), |sequence| format!("Command {sequence}"));
         print_outcome(subject, outcome, &describe_loops(configuration, &loops));
     }

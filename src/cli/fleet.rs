@@ -10,7 +10,8 @@ use quorumloop_client::fleet::{
 };
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::Registry;
-use quorumloop_wire::{LoopId, SecretKey};
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::{LoopId, SecretKey, Time};
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -40,23 +41,24 @@ pub fn run_with_progress<T: Send>(
 
 impl RequestArguments {
     /// Passes the addressed loops of each site of the fleet in `directory` to `send_request`, prints the outcomes, and returns the
-    /// exit status.
+    /// exit status. With `--retry-until`, it also passes the time at which this command was issued.
     pub fn send_to_fleet(
         &self,
         directory: &Path,
         registry: &Registry,
-        send_request: impl Fn(&Member, &Configuration, &SecretKey, &[LoopId]) -> Result<DispatchReport> + Sync,
+        send_request: impl Fn(&Member, &Configuration, &SecretKey, &[LoopId], Option<Time>) -> Result<DispatchReport> + Sync,
     ) -> Result<ExitCode> {
         let retry_until = self.retry_until.as_ref().map(|time| self.resolve_future_time(time, None)).transpose();
         let (retry_until, members) =
             (retry_until.context("--retry-until")?, select_members(directory, &self.targets.sites)?);
+        let issued_at = retry_until.map(|_| read_system_clock().now);
         let results = run_with_progress(&members, registry, |member, configuration| {
             let key = self.operator.read_key(&configuration)?;
             deliver_to_site(&configuration, retry_until, || {
                 let running = configuration.find_running_configuration(registry);
                 let (configuration, targets) = (running.as_ref().unwrap_or(&configuration), Targets::ALL);
                 let loops = targets.select_loops(configuration)?;
-                let report = send_request(member, configuration, &key, &loops)?;
+                let report = send_request(member, configuration, &key, &loops, issued_at)?;
                 let create_result = |(loop_id, result)| LoopResult {
                     loop_id,
                     name: configuration.get_loop_name(loop_id).to_string(),

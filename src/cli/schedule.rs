@@ -95,11 +95,11 @@ impl LoadArguments {
 
     fn load_file(&self, registry: &Registry) -> Result<ExitCode> {
         if let Some(directory) = &self.request.fleet {
-            return self.request.send_to_fleet(directory, registry, |member, configuration, key, loops| {
+            return self.request.send_to_fleet(directory, registry, |member, configuration, key, loops, issued_at| {
                 let path =
                     self.file.to_str().map_or(self.file.clone(), |path| path.replace("{name}", &member.name).into());
                 let file = self.read_file(&path, configuration, &find_controller(configuration, loops)?, loops)?;
-                Ok(load_schedule(configuration, key, loops, &file.schedule, |_| ())?.dispatch)
+                Ok(load_schedule(configuration, key, loops, &file.schedule, issued_at, |_| ())?.dispatch)
             });
         }
         let ((configuration, key), is_json) = (&self.request.operator.read_files(registry)?, self.request.json);
@@ -121,7 +121,7 @@ impl LoadArguments {
                 &[failure.into()],
             )
         };
-        let report = load_schedule(configuration, key, loops, schedule, note_delay)?;
+        let report = load_schedule(configuration, key, loops, schedule, None, note_delay)?;
         let [first, last] = [0, rows.len() - 1].map(|index| format_time(rows[index].time, zone));
         let subject = format!("The schedule of {} rows from {first} to {last}", rows.len());
         let is_confirmed = |loop_id: &LoopId| {

@@ -4,7 +4,8 @@ use super::{NODE_NAMES, Site, run_with_timeout, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::fs;
-use std::process::Stdio;
+use std::net::TcpListener;
+use std::process::{Child, Stdio};
 
 const RUN_VALUES: &str = "reactive_power_kvar=0 mode=run";
 
@@ -12,6 +13,22 @@ const RUN_VALUES: &str = "reactive_power_kvar=0 mode=run";
 struct Fleet {
     workstation: Site,
     sites: Vec<Site>,
+}
+
+struct PausedClient(Child);
+
+impl PausedClient {
+    /// Returns the result for the first site.
+    fn resume_client(mut self) -> Value {
+        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
+        serde_json::from_reader::<_, Value>(self.0.stdout.take().unwrap()).unwrap()["sites"][0].take()
+    }
+}
+
+impl Drop for PausedClient {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 impl Fleet {
@@ -47,6 +64,18 @@ impl Fleet {
             Some(i32::from(result["is_confirmed"] != true && result["is_healthy"] != true))
         );
         (result["sites"].as_array().unwrap().iter().map(|site| site[field].clone()).collect(), result)
+    }
+
+    /// Starts a client for the first site, which must be down, and pauses it once it has tried to reach that.
+    fn start_paused_client(&self, arguments: &str) -> PausedClient {
+        let listener = TcpListener::bind(format!("{}.1:7400", self.sites[0].subnet)).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let retry_until = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(170);
+        let arguments = format!("{arguments} --fleet fleet --json --retry-until {retry_until}");
+        let client = PausedClient(self.workstation.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap());
+        wait_until("the client's first attempt", || listener.accept().is_ok());
+        kill_process(Pid::from_child(&client.0), Signal::STOP).unwrap();
+        client
     }
 
     fn send_signal(&self, index: usize, signal: Signal) {
@@ -118,6 +147,42 @@ fn a_retry_reaches_a_site_that_returns_unless_the_command_has_expired() {
     assert_eq!(fleet.sites[0].wait_for_recovery()["commands"][0]["values"][0][1], 400.0);
     let message = fleet.workstation.run_command(&format!("reset --fleet fleet --retry-until {retry_until}"), 2);
     assert!(message.contains("reset takes no --retry-until"), "{message}");
+}
+
+#[test]
+fn a_retry_replaces_an_earlier_command_but_no_later_command_trip_or_reset() {
+    let mut fleet = Fleet::new(&["north"]);
+    let plan = "time,active_power_kw,reactive_power_kvar,mode\n2020-01-01T00:00Z,500,0,run\n";
+    fs::write(fleet.workstation.get_path("plan.csv"), plan).unwrap();
+    let trip = fleet.start_paused_client("trip");
+    let [first, second, third, fourth] = [100, 200, 300, 400]
+        .map(|power| fleet.start_paused_client(&format!("dispatch active_power_kw={power} {RUN_VALUES}")));
+    let schedule = fleet.start_paused_client("schedule load plan.csv");
+    fleet.sites[0].start_nodes();
+    let expect_refusal = |client: PausedClient| {
+        let result = client.resume_client();
+        assert!(result["outcome"] == "refused" && result.to_string().contains("a later command"), "{result}");
+    };
+
+    assert_eq!([first, third].map(|client| client.resume_client()["outcome"].take()), ["confirmed"; 2]);
+    expect_refusal(second);
+    assert_eq!(fleet.sites[0].wait_for_recovery()["commands"][0]["values"][0][1], 300.0);
+
+    ["trip --all", "reset --all"].into_iter().for_each(|arguments| _ = fleet.sites[0].run_command(arguments, 0));
+    [fourth, schedule].into_iter().for_each(expect_refusal);
+    let status = fleet.run_with_fleet("status", "status").0;
+    assert_eq!(status[0]["commands"][0]["state"], "none", "{status}");
+    assert_eq!(trip.resume_client()["outcome"], "confirmed");
+}
+
+#[test]
+fn a_repeated_command_is_not_reported_as_refused_by_a_site_that_has_it() {
+    let mut fleet = Fleet::new(&["north"]);
+    fleet.sites[0].start_nodes();
+    for (power, expected) in [(100, "confirmed"), (100, "unknown"), (200, "refused")] {
+        let arguments = format!("dispatch active_power_kw={power} {RUN_VALUES} --sequence 5");
+        assert_eq!(fleet.run_with_fleet(&arguments, "outcome").0, json!([expected]));
+    }
 }
 
 #[test]

@@ -164,6 +164,25 @@ fn a_revocation_on_running_nodes_removes_only_that_keys_pending_commands_and_sch
 }
 
 #[test]
+#[should_panic(expected = "a row of the revoked key is in force")]
+fn known_issue_a_revocation_removes_the_rows_that_another_keys_schedule_continues() {
+    let mut site = Site::new(1);
+    site.run_command("key add alice --actions dispatch,schedule", 0);
+    site.start_nodes();
+    fs::write(site.get_path("plan.csv"), PLAN).unwrap();
+    fs::write(site.get_path("later.csv"), PLAN.replace("2020", "2100")).unwrap();
+    site.run_command("schedule load plan.csv --all --key-file keys/alice.key", 0);
+    site.run_command("schedule load later.csv --all", 0);
+    // Its removal shows when the revocation has taken effect.
+    site.run_command(&format!("{} --duration-ms 1000", site.format_distant_dispatch("alice")), 0);
+    site.run_command("key revoke alice", 0);
+    site.run_command("apply", 0);
+    wait_until("the revocation", || site.list_audit_entries().contains(&"alice dispatch [0] cancelled".into()));
+    let status: Value = site.read_json_output("schedule show --json");
+    assert_ne!(status["loops"][0]["state"], "in_force", "a row of the revoked key is in force");
+}
+
+#[test]
 fn a_loop_that_the_senders_file_names_otherwise_keeps_no_trip_from_the_others() {
     let mut site = Site::new(3);
     site.edit_configuration("loop_count = 3", "loops = ['a', 'b', 'c']");

@@ -100,7 +100,9 @@ fn commands_override_a_schedule_the_next_one_continues_it_and_a_trip_removes_it(
     let rows = status["schedules"].as_object().unwrap().values().next().unwrap().as_array().unwrap();
     assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["values"]["power"])), [2.0, 3.0, 5.0]);
 
-    site.run_on_host("dispatch --all power=60", 0);
+    site.run_on_host(&format!("dispatch --all power=55 --at {}", format_timestamp(now + HOUR)), 0);
+    assert!(site.load_schedule([(now + 2 * HOUR, 5.0)], 1).contains("would override both schedules"));
+    site.run_on_host("dispatch --all power=60 --cancel-pending", 0);
     assert_eq!(get_state(), "superseded");
     site.load_schedule([(now - HOUR, 6.0), (now + HOUR, 7.0)], 0);
     site.wait_for_power(6.0);

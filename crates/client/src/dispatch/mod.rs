@@ -22,7 +22,7 @@ pub use quorumloop_configuration::RunningController;
 pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, ScheduleReport, list_commands};
 pub use request::{Activation, Command, DEFAULT_DELAY, Request, Sequence};
 pub(crate) use service::add_handlers;
-pub use session::{DispatchReport, dispatch_command, dispatch_commands};
+pub use session::{DispatchReport, dispatch_command, dispatch_commands, dispatch_delayed_commands};
 pub(crate) use states::LoopStates;
 pub use targets::describe_loops;
 

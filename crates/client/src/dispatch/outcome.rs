@@ -67,4 +67,7 @@ pub struct DispatchResult {
     pub outcome: Outcome,
     /// The number by which `status` shows a command with values.
     pub sequence: Option<u64>,
+    /// It was refused, but the loop has a command or a schedule with its values, perhaps from an earlier run of the client.
+    #[serde(skip)]
+    pub has_equal_command: bool,
 }

@@ -26,6 +26,8 @@ const IDLE_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// Above the error with which the replicas' answers give their time.
 const TIMELINE_TOLERANCE: Time = 100_000_000;
+/// The other 42 bits hold the milliseconds from 1970 to 2109.
+const RANDOM_ID_BIT_COUNT: u32 = 22;
 
 /// A request's index in the session, and the index of one of its replicas.
 type Delivery = (usize, usize);
@@ -75,9 +77,26 @@ pub fn dispatch_commands(
     key: &SecretKey,
     requests: Vec<(LoopId, Request)>,
 ) -> Result<DispatchReport> {
+    dispatch_delayed_commands(configuration, key, requests, None)
+}
+
+/// Ids are in the order in which the operators have issued their requests, to the millisecond.
+fn create_request_id(issued_at: Time) -> Result<u64> {
+    let random_bits = u64::from_le_bytes(draw_random_bytes()?) >> (u64::BITS - RANDOM_ID_BIT_COUNT);
+    Ok(((issued_at as u64 / 1_000_000) << RANDOM_ID_BIT_COUNT) | random_bits)
+}
+
+/// As [`dispatch_commands`], for `requests` that may have waited since `issued_at` on this host's clock. A loop that has
+/// meanwhile taken a request that was issued later refuses all but a trip and its time.
+pub fn dispatch_delayed_commands(
+    configuration: &Configuration,
+    key: &SecretKey,
+    requests: Vec<(LoopId, Request)>,
+    issued_at: Option<Time>,
+) -> Result<DispatchReport> {
     let (started_at, cluster, public_key) = (Instant::now(), &configuration.cluster, key.derive_public_key());
-    let (loop_ids, first_id) =
-        (Vec::from_iter(requests.iter().map(|request| request.0)), u64::from_le_bytes(draw_random_bytes()?));
+    let loop_ids = Vec::from_iter(requests.iter().map(|request| request.0));
+    let first_id = create_request_id(issued_at.unwrap_or(read_system_clock().now))?;
     let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
     let mut request_counts = BTreeMap::new();
     // A warm-up would execute steps of a build that the replicas may not run.
@@ -104,7 +123,7 @@ pub fn dispatch_commands(
             std::array::from_fn(|replica| configuration.get_node(replicas[replica]).name.clone()),
         );
         let mut tracker = Tracker::new(request, id, cluster.settings.timing, names, started_at);
-        tracker.latching_flags = latching_flags;
+        (tracker.latching_flags, tracker.issued_at) = (latching_flags, issued_at);
         trackers.push(tracker);
     }
     let clocks = LoopClocks::new(configuration);

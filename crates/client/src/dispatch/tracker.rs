@@ -9,10 +9,10 @@ use super::request::{Plan, Request, SigningTime};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration};
 use quorumloop_configuration::management::LOOKUP_TIMEOUT;
 use quorumloop_controller::commands::{
-    self, Action, Command, Effect, SignerId, StepTime, Verdict, count_valid_periods,
+    self, Action, Command, CommandState, Effect, SignerId, StepTime, Verdict, count_valid_periods,
 };
 use quorumloop_engine::Timing;
-use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, Time, WEAK_QUORUM_SIZE};
 use std::time::{Duration, Instant};
 
 /// From a command's effect until it counts as not saved.
@@ -99,7 +99,11 @@ pub(super) struct Tracker {
     id: u64,
     /// Whether the values and the fallback latch.
     pub latching_flags: [bool; 2],
-    /// The replicas have corrected them.
+    /// On this host's clock, if the request may have waited for its site since then.
+    pub issued_at: Option<Time>,
+    /// The last state that was read has a command or a schedule with the request's values.
+    has_equal_command: bool,
+    /// The replicas have corrected `latching_flags`.
     has_reported_flags: bool,
     sequence: Option<u64>,
     /// That of the state which the first attempt has read.
@@ -128,6 +132,8 @@ impl Tracker {
             timing,
             id,
             latching_flags: [false; 2],
+            issued_at: None,
+            has_equal_command: false,
             has_reported_flags: false,
             sequence: None,
             first_trip_count: None,
@@ -210,6 +216,16 @@ impl Tracker {
         (is_trip || !base.is_epoch_start || now >= self.reading_since + timeout).then_some(base)
     }
 
+    /// True if `state` has taken a later request while this one has waited. The period of the last change needs no other
+    /// host's clock, so ids are compared only if that is after `issued_at`.
+    fn is_superseded(&self, state: &CommandState, time: &SigningTime) -> bool {
+        let is_exempt = matches!(self.request, Request::Trip | Request::SetTime { .. }) || self.latching_flags[0];
+        self.issued_at.filter(|_| !is_exempt).is_some_and(|issued_at| {
+            state.change_period >= self.timing.get_period(time.loop_time - (time.wall_time - issued_at))
+                && state.receipts.iter().any(|receipt| receipt.id > self.id)
+        })
+    }
+
     /// Creates the next attempt for the state of [`Self::find_base`], or ends the request if that state refuses it.
     /// `is_other_build` says that the replicas' controller may declare other values as latching than this host's.
     pub fn start_attempt(&mut self, time: &SigningTime, signer: SignerId, is_other_build: bool) {
@@ -231,12 +247,19 @@ impl Tracker {
         let has_new_trip = *self.first_trip_count.get_or_insert(state.trip_count) != state.trip_count;
         let has_new_schedule = matches!(self.request, Request::LoadSchedule { previous, .. }
             if previous != state.schedule.as_ref().map(|schedule| schedule.hash));
+        let is_superseded = self.is_superseded(&state, time);
+        self.has_equal_command = match &self.request {
+            Request::Command(command) => state.list_entries().any(|entry| entry.target.values == command.values),
+            Request::LoadSchedule { hash, .. } => state.list_artifacts().any(|other| other == *hash),
+            _ => false,
+        };
         loop_time.advance(first_period, period_ns, false);
         let result = state.apply_command(&command, &mut loop_time, StepTime { period: first_period, period_ns });
         // A scheduled trip starts before the first period. The attempt then ends in a conflict, or passes if that is cancelled.
         let result = if result == Err(commands::Refusal::OutdatedBase) { Ok(()) } else { result };
         let needs_time = matches!(command.action, Action::SetTime(_)) || result == Err(commands::Refusal::TimeUnknown);
         let reason = match (result, timing_result) {
+            _ if is_superseded => "a later command, trip or reset has reached the loop first".into(),
             _ if needs_time && !time.is_precise => {
                 // A third replica may still answer.
                 if time.now < self.reading_since + REQUEST_TIMEOUT {
@@ -279,7 +302,8 @@ impl Tracker {
             }
             _ => outcome,
         };
-        self.result = Some(DispatchResult { outcome, sequence: self.sequence });
+        let has_equal_command = self.has_equal_command && matches!(outcome, Outcome::Refused { .. });
+        self.result = Some(DispatchResult { outcome, sequence: self.sequence, has_equal_command });
     }
 
     fn list_replies(&self) -> Vec<String> {

@@ -116,7 +116,11 @@ impl SiteResult {
                 Vec::new(),
             ),
             Ok(Ok(Delivery { loops, omissions })) => {
-                let outcomes = loops.iter().map(|it| classify_outcome(&it.result.outcome));
+                let outcomes =
+                    loops.iter().map(|it| match (classify_outcome(&it.result.outcome), it.result.has_equal_command) {
+                        ((_, cause), true) => (SiteOutcome::Unknown, format!("it already has these values; {cause}")),
+                        (classification, false) => classification,
+                    });
                 let omissions = omissions.into_iter().map(|omission| (SiteOutcome::Refused, omission));
                 let (outcome, cause) =
                     outcomes.chain(omissions).min().unwrap_or((SiteOutcome::Confirmed, String::new()));
@@ -189,7 +193,7 @@ mod tests {
             let create_result = |outcome| LoopResult {
                 loop_id: 0,
                 name: String::new(),
-                result: DispatchResult { outcome, sequence: None },
+                result: DispatchResult { outcome, sequence: None, has_equal_command: false },
             };
             let loops = [confirmed.clone(), other].map(create_result).into();
             let result = SiteResult::new("a".into(), Ok(Ok(Delivery { loops, omissions })));

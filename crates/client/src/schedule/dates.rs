@@ -67,7 +67,8 @@ impl Cell {
         let split_meridiem =
             |&(prefix, suffix)| Some((date.trim_end().strip_suffix::<&str>(prefix)?, format!("{clock} {suffix}")));
         let (date, clock) = MERIDIEM_PREFIXES.iter().find_map(split_meridiem).unwrap_or((date, clock));
-        let is_unknown = |&letter: &char| !letter.is_ascii() && letter.is_alphanumeric() && !UNIT_LETTERS.contains(letter);
+        let is_unknown =
+            |&letter: &char| !letter.is_ascii() && letter.is_alphanumeric() && !UNIT_LETTERS.contains(letter);
         if let Some(letter) = date.chars().find(is_unknown) {
             bail!("the word with {letter:?} is unknown; expected a date and a time, such as 2027-01-08 14:05");
         }

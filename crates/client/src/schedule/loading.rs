@@ -1,7 +1,8 @@
 //! Loads a schedule into loops, and reads the ones that they have.
 
 use crate::artifacts::{fetch_artifact, upload_to_shards};
-use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_commands};
+use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
+use crate::times::format_timestamp;
 use anyhow::{Context, Result};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::commands::{CommandState, Schedule};
@@ -78,16 +79,18 @@ pub fn read_schedules(
 }
 
 /// Makes `loops` follow `schedule`. Until its first row, each keeps to its previous schedule. After an error, no command has
-/// been sent. `note_delay` is called if a replica delays the upload.
+/// been sent. `note_delay` is called if a replica delays the upload. `issued_at` is that of [`dispatch_delayed_commands`].
 pub fn load_schedule(
     configuration: &Configuration,
     key: &SecretKey,
     loops: &[LoopId],
     schedule: &Schedule,
+    issued_at: Option<Time>,
     note_delay: impl FnOnce(&str),
 ) -> Result<LoadReport> {
     let (states, now) = (LoopStates::read_from_replicas(configuration, loops)?, read_system_clock().now);
     let mut cache = ScheduleCache { configuration, schedules: BTreeMap::new() };
+    let (own_hash, first_time) = (ArtifactHash::compute(&schedule.encode()), schedule.get_rows()[0].time);
     // By the schedule that is continued.
     let mut artifacts = BTreeMap::<Option<ArtifactHash>, (ArtifactHash, Arc<[u8]>)>::new();
     let (mut uploads, mut upload_indexes, mut plans) = (Vec::new(), BTreeMap::new(), Vec::new());
@@ -96,8 +99,7 @@ pub fn load_schedule(
         let mut plan_loop = || {
             let (commands, _) = states.find_state(loop_id).map_err(|replies| Outcome::Unreachable { replies })?;
             let previous = commands.schedule.as_ref().map(|state| state.hash);
-            let continued =
-                previous.filter(|_| now < schedule.get_rows()[0].time && !commands.is_schedule_superseded());
+            let continued = previous.filter(|_| now < first_time && !commands.is_schedule_superseded());
             let mut create_schedule = || {
                 let Some(hash) = continued else { return Ok(schedule.clone()) };
                 let rows = cache.fetch_schedule(hash, shard).map_err(anyhow::Error::msg);
@@ -113,6 +115,16 @@ pub fn load_schedule(
                     entry.insert((ArtifactHash::compute(&bytes), bytes.into()))
                 }
             };
+            // The state does not show where the continued rows end, so no row could replace that command.
+            let permanent_start = commands.find_permanent_start().filter(|&start| start <= first_time);
+            if let Some(start) = permanent_start.filter(|_| *hash != own_hash) {
+                let reason = format!(
+                    "a pending command without an expiry would override both schedules from {}; first run \
+                     `schedule clear` or `dispatch --cancel-pending`",
+                    format_timestamp(start)
+                );
+                return Err(Outcome::Refused { replies: vec![reason] });
+            }
             let upload_index = *upload_indexes.entry((*hash, shard.id)).or_insert_with(|| {
                 uploads.push((bytes.clone(), shard));
                 uploads.len() - 1
@@ -122,7 +134,6 @@ pub fn load_schedule(
         plans.push(plan_loop());
     }
     let upload_results = upload_to_shards(configuration, key, &uploads, note_delay)?;
-    let own_hash = ArtifactHash::compute(&schedule.encode());
     let continued_loops =
         loops.iter().zip(&plans).filter(|(_, plan)| plan.as_ref().is_ok_and(|plan| plan.0 != own_hash));
     let continued_loops = continued_loops.map(|(&loop_id, _)| loop_id).collect();
@@ -134,11 +145,11 @@ pub fn load_schedule(
     };
     let requests = Vec::from_iter(plans.into_iter().map(|plan| plan.and_then(create_request)));
     let sent_requests = loops.iter().zip(&requests).filter_map(|(&id, request)| Some((id, request.clone().ok()?)));
-    let mut dispatch = dispatch_commands(configuration, key, sent_requests.collect())?;
+    let mut dispatch = dispatch_delayed_commands(configuration, key, sent_requests.collect(), issued_at)?;
     let mut sent_results = std::mem::take(&mut dispatch.results).into_iter();
     let find_result = |request: Result<_, _>| match request {
         Ok(_) => sent_results.next(),
-        Err(outcome) => Some(DispatchResult { outcome, sequence: None }),
+        Err(outcome) => Some(DispatchResult { outcome, sequence: None, has_equal_command: false }),
     };
     dispatch.results = requests.into_iter().filter_map(find_result).collect();
     Ok(LoadReport { dispatch, continued_loops })

@@ -23,7 +23,7 @@ pub type SignerIds = [SignerId; BODY_SIZE / size_of::<SignerId>()];
 /// A change to one loop's commands. It takes effect at most once, in a step of one of `periods`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Command {
-    /// Random, and not 0. The state's receipts name the command by it.
+    /// Unique, and not 0. The state's receipts name the command by it.
     pub id: u64,
     /// The key that has signed it.
     pub signer: SignerId,

@@ -223,7 +223,9 @@ impl CommandState {
         let window = self.remove_schedule().unwrap_or_default();
         self.schedule =
             Some(ScheduleState { hash, id: command.id, signer: command.signer, window, has_own_rows: false });
-        self.started.iter_mut().for_each(|entry| entry.precedes_schedule = entry.get_end() == i64::MAX);
+        for entry in self.started.iter_mut().chain(&mut self.pending) {
+            entry.precedes_schedule = entry.get_end() == i64::MAX;
+        }
         let has_room = self.started.len().max(1) + self.pending.len() <= self.get_entry_limit();
         has_room.then_some(()).ok_or(Refusal::TooManyEntries)
     }
@@ -334,7 +336,10 @@ impl CommandState {
         while let Some(change) = self.find_next_change().filter(|&change| change <= interval.earliest) {
             // A start comes first, so that a command which follows another without a gap keeps out its fallback.
             let entry = if self.pending.first().is_some_and(|entry| entry.start == Some(change)) {
-                self.pending.remove(0)
+                let entry = self.pending.remove(0);
+                let is_ahead = |it: &ScheduleState| !it.has_own_rows || change <= it.window.get_start();
+                let precedes_schedule = entry.precedes_schedule && self.schedule.as_ref().is_some_and(is_ahead);
+                Entry { precedes_schedule, ..entry }
             } else {
                 let expired = self.started.remove(0);
                 self.note_effect(expired.id, Effect::Expired);
@@ -352,7 +357,7 @@ impl CommandState {
 }
 
 impl Entry {
-    fn has_trip(&self) -> bool {
+    pub(super) fn has_trip(&self) -> bool {
         [&self.target].into_iter().chain(&self.fallback).any(|target| target.is_latching)
     }
 

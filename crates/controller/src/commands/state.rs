@@ -64,7 +64,7 @@ pub struct Entry {
     pub fallback: Option<Target>,
     /// It has expired, and `target` is its former fallback.
     pub is_fallback: bool,
-    /// A schedule was loaded after its start. Once it has no expiry, that schedule's first row ends it.
+    /// A schedule was loaded after it, and it starts no later than the first row. Once it has no expiry, that row ends it.
     pub precedes_schedule: bool,
 }
 
@@ -171,6 +171,11 @@ impl CommandState {
     /// True if a command that has started keeps the schedule from ever giving values.
     pub fn is_schedule_superseded(&self) -> bool {
         self.started.last().is_some_and(|entry| entry.get_end() == i64::MAX && !entry.precedes_schedule)
+    }
+
+    /// Returns the first start of a pending command that gives values forever, and is no trip.
+    pub fn find_permanent_start(&self) -> Option<i64> {
+        self.pending.iter().find(|entry| entry.get_end() == i64::MAX && !entry.has_trip())?.start
     }
 
     /// Returns the next start or expiry that changes the command in force.

@@ -48,6 +48,32 @@ fn the_first_row_replaces_an_earlier_command_without_an_expiry_but_no_later_one(
 }
 
 #[test]
+fn the_first_row_replaces_a_pending_command_only_if_that_was_sent_earlier_and_starts_earlier() {
+    let schedule = &create_schedule(&[(2 * STEP, 1.0), (3 * STEP, 2.0)]).unwrap();
+    let periods = [2 * STEP - 1, 2 * STEP, 3 * STEP];
+    for (start_period, is_sent_first, expected) in [
+        (STEP, true, [10.0, 1.0, 2.0]),
+        (2 * STEP, true, [NO_COMMAND, 1.0, 2.0]),
+        (2 * STEP + 9, true, [NO_COMMAND, 1.0, 10.0]),
+        (STEP, false, [10.0; 3]),
+    ] {
+        let mut control_loop = Loop::new();
+        if !is_sent_first {
+            control_loop.load_schedule(schedule);
+        }
+        let delay_period_count = (start_period - control_loop.period - 1) as u32;
+        control_loop.apply_setting(create_timed_setting(10.0, delay_period_count, None));
+        if is_sent_first {
+            control_loop.load_schedule(schedule);
+        }
+        control_loop.follow_schedule(schedule, START + 10);
+        let mut after_outage = control_loop.clone();
+        assert_eq!(periods.map(|period| control_loop.follow_schedule(schedule, period)), expected, "{start_period}");
+        assert_eq!(after_outage.follow_schedule(schedule, 3 * STEP), expected[2], "{start_period}");
+    }
+}
+
+#[test]
 fn a_new_schedule_takes_effect_with_its_first_frame_and_no_step_lacks_a_row() {
     let [first, second] = [1.0, 2.0].map(|power| create_schedule(&[(1, power), (STEP + 1, 3.0)]).unwrap());
     let mut control_loop = Loop::new();
