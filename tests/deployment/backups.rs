@@ -177,6 +177,18 @@ fn a_generation_that_the_backup_lacks_does_not_undo_a_restore() {
 }
 
 #[test]
+fn a_backup_during_a_deferred_change_has_the_running_generation() {
+    let mut site = Site::create_with_backup();
+    site.edit_configuration("period_us = 20000", "period_us = 25000");
+    site.run_command("apply --keep everything --defer", 0);
+    assert_eq!(site.read_json_output("backup deferred --json")["generation"], 0);
+    site.stop_all_nodes(Signal::TERM);
+    site.run_command("restore deferred --keep everything", 0);
+    site.start_all_nodes();
+    site.check_restored_loops(&[100.0, 200.0]);
+}
+
+#[test]
 fn a_certificate_from_before_a_restore_is_invalid_after_it() {
     let mut site = Site::new(1);
     site.start_nodes();

@@ -60,7 +60,9 @@ fn check_generation(configuration: &Configuration, survey: &Survey) -> Result<()
     let path = configuration.path.display();
     ensure!(survey.has_report(), "no node of {path} answers, and none has its data directory on this host");
     let file = configuration.create_applied_file()?;
-    if let Some((name, rival)) = survey.find_rival(Some(&file), &configuration.operator_public_key) {
+    // Until a deferred change is activated, `configuration` is the running generation, and the file has the next one.
+    let newest_file = AppliedFile::parse_text(&read_text(&configuration.path)?)?;
+    if let Some((name, rival)) = survey.find_rival(newest_file.as_ref(), &configuration.operator_public_key) {
         bail!(
             "{name} has generation {} from an `apply` that {path} lacks: use the file of that `apply`",
             rival.generation
