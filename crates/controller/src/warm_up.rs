@@ -4,13 +4,14 @@
 
 use std::ops::RangeInclusive;
 
+use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::{F32, U16};
 
 use crate::control_law::ControlLaw;
 use crate::panics::catch_panic;
-use crate::{CommandField, Input, LoopProfile};
+use crate::{CommandField, Input, LoopProfile, StepError};
 
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
@@ -210,4 +211,28 @@ pub(crate) fn hash_synthetic_steps(law: &ControlLaw, loop_id: u32, period_ns: i6
             }
         })
     })
+}
+
+/// Executes the steps of normal operation in this process for about one period, and returns their median time. The first does
+/// not count, because it may compute a table or only initialize the state.
+pub(crate) fn time_synthetic_steps(law: &ControlLaw, period_ns: i64) -> Result<i64, StepError> {
+    let (mut synthetic_loop, mut times) = (SyntheticLoop::new(law, period_ns), Vec::new());
+    for index in 0..EPISODE_LENGTH {
+        let time = synthetic_loop.advance_loop(index, |state, input, setpoints| {
+            let started_at = read_thread_time();
+            law.controller.step(state, input, setpoints).map(|()| read_thread_time() - started_at)
+        })?;
+        times.extend((index > 0).then_some(time));
+        if times.iter().sum::<i64>() > period_ns {
+            break;
+        }
+    }
+    times.sort_unstable();
+    Ok(times[times.len() / 2])
+}
+
+/// Returns the processor time of the calling thread.
+pub(crate) fn read_thread_time() -> i64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
 }

@@ -10,6 +10,7 @@ pub mod metrics;
 pub mod observer;
 pub mod preflight;
 mod serial_thread;
+mod unit_costs;
 
 pub use daemon::{
     Daemon, DaemonOptions, DeviceHealth, DeviceReporter, DeviceSettingsError, StartCancelled, TransientError,

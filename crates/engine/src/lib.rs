@@ -48,7 +48,7 @@ pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use certificates::{CertificateOpener, OpenError};
 pub use cluster::{Cluster, ClusterError};
 pub use commands::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError, select_command};
-pub use constants::{REFUSAL_STARTUP_PERIODS, WITNESS_PERIODS};
+pub use constants::{REFUSAL_STARTUP_PERIODS, SLOW_STEP_DURATION, WITNESS_PERIODS};
 pub use device_kind::DeviceKind;
 pub use handover::{Handover, SigningKeys, StateConverter};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
@@ -69,7 +69,7 @@ pub use record::{
     ApplicationRow, ApplicationRun, Block, BlockWriter, Decision, DecisionRun, DropReason, FrameRun, Item, Record,
     hash_state,
 };
-pub use replica::{classify_step_error, create_replica_workers};
+pub use replica::{classify_step_error, count_standby_workers, create_replica_workers};
 pub use samples::{SampleBuffer, SampleHeader, SamplePlan, SampleQueues, is_sample_period};
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use start_conditions::StartConditions;

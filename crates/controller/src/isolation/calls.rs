@@ -112,7 +112,7 @@ impl Isolation {
     }
 
     /// Like [`execute_batch`], but returns only when each step has finished or has used `timeout`.
-    fn finish_batch(&self, function: Function, timeout: i64, steps: &mut [Step]) {
+    pub fn finish_batch(&self, function: Function, timeout: i64, steps: &mut [Step]) {
         let pool = lock_mutex(&self.pools).pop().unwrap_or_default();
         let limits = StepLimits {
             time_slice: timeout / 16,

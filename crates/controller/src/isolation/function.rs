@@ -5,7 +5,7 @@ use zerocopy::{IntoBytes, TryFromBytes};
 
 use crate::control_law::ControlLaw;
 use crate::panics::catch_panic;
-use crate::warm_up::hash_synthetic_steps;
+use crate::warm_up::{hash_synthetic_steps, time_synthetic_steps};
 use crate::{COMMAND_SOURCE, SETPOINT_COUNT_MAX, Step, StepContext, StoredState};
 
 /// Each takes its arguments and leaves its results in a [`Step`].
@@ -23,6 +23,8 @@ pub(crate) enum Function {
     HashGlobalVariables,
     /// The same, for the results of the synthetic steps with the parameters of the context's loop.
     HashSyntheticSteps,
+    /// Writes the time of a synthetic step to the state.
+    TimeSyntheticSteps,
     /// The first frame is the stored state. The context has its version, or -1, as the period, and its period's length as
     /// the previous period. The only setpoint becomes 1 if the state was converted.
     ConvertState,
@@ -57,6 +59,9 @@ impl Function {
             Self::HashSyntheticSteps => catch_panic(|| {
                 state.copy_from_slice(hash_synthetic_steps(law, context.loop_id, context.period_ns).as_bytes())
             }),
+            Self::TimeSyntheticSteps => {
+                time_synthetic_steps(law, context.period_ns).map(|time| state.copy_from_slice(time.as_bytes()))
+            }
             Self::HashGlobalVariables => {
                 catch_panic(|| state.copy_from_slice(controller.hash_global_variables().unwrap_or(0).as_bytes()))
             }

@@ -11,7 +11,8 @@ use super::controller::ModuleController;
 use super::exchange::{DATA, DATA_SIZE_MAX, ExchangeLayout};
 use super::image::Image;
 use super::plant::ModulePlant;
-use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION, read_thread_time};
+use super::{INITIALIZATION_FUEL, ModuleCache, QUERY_FUEL, RULE_VERSION};
+use crate::warm_up::read_thread_time;
 use crate::{INITIALIZATION_TIMEOUT, ModuleHash, PARAMETER_COUNT_MAX, Program, Registration, StepError};
 
 /// What the cache keeps of a module: the address of its exchange, its declaration, its initialized snapshot and its machine code.

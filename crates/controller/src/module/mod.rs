@@ -14,7 +14,6 @@ mod runner;
 mod tables;
 
 pub use quorumloop_sandbox::Cache as ModuleCache;
-use rustix::time::{ClockId, clock_gettime};
 
 /// Increase it when the sandbox's rules stay, but a step can have another result: with other limits below, or other synthetic steps.
 const HOST_RULE_VERSION: u32 = 4;
@@ -31,9 +30,4 @@ const STEP_HEAP_SIZE: usize = 256 << 10;
 
 fn compute_step_fuel(period_ns: i64) -> u64 {
     (period_ns.clamp(0, 1 << 40) as u64 * STEP_FUEL_PER_NS).max(QUERY_FUEL)
-}
-
-fn read_thread_time() -> i64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
 }

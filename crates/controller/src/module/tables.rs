@@ -12,10 +12,10 @@ use quorumloop_controller_api::module_abi::Function;
 use quorumloop_sandbox::{Instance, MEMORY_SIZE_MAX, ResumableInstance, Snapshot};
 use zerocopy::IntoBytes;
 
+use super::INITIALIZATION_FUEL;
 use super::image::Image;
-use super::{INITIALIZATION_FUEL, read_thread_time};
 use crate::control_law::ControlLaw;
-use crate::warm_up::{STEP_COUNT, SyntheticLoop};
+use crate::warm_up::{STEP_COUNT, SyntheticLoop, read_thread_time};
 use crate::{INITIALIZATION_TIMEOUT, Input, Parameter, StepError};
 
 /// A table that saves less fuel takes a step under a quarter of a microsecond.

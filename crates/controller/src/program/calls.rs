@@ -77,6 +77,20 @@ impl Program {
         }
     }
 
+    /// Returns the nanoseconds of a step in normal operation, from a few synthetic ones; `None` if one fails, or if a native
+    /// one takes several periods. It delays the caller by a few steps or periods.
+    pub fn measure_step_time(&self) -> Option<i64> {
+        let (period_ns, mut time) = (self.isolation.factory.period_ns, [0; size_of::<i64>()]);
+        let mut steps =
+            [Step::new(StepContext { period_ns, ..Default::default() }, Default::default(), &mut time, &mut [])];
+        match self.is_isolated() {
+            true => self.isolation.finish_batch(Function::TimeSyntheticSteps, 4 * period_ns, &mut steps),
+            false => self.finish_calls(Function::TimeSyntheticSteps, 0, &mut steps),
+        }
+        let [Step { result, .. }] = steps;
+        result.ok().map(|()| i64::from_ne_bytes(time))
+    }
+
     /// Returns a hash of a library's writable memory in the step process that the last blocking call has used.
     pub fn hash_global_variables(&self) -> u64 {
         let mut hash = [0; size_of::<u64>()];

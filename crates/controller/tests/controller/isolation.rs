@@ -309,3 +309,15 @@ fn a_function_named_step_without_static_is_the_librarys_own() {
     let registration = load_source(&EXAMPLE.replace("static void step(", "void step(")).unwrap();
     assert_eq!(check_controller(&registration, &create_short_settings()).findings, []);
 }
+
+#[test]
+fn a_step_is_timed_by_its_processor_time_unless_it_hangs() {
+    let measure_time = |step: fn(&mut u64, &Input, &mut [f32])| {
+        Program::new(TestController::new(step)).unwrap().with_period(200_000_000).measure_step_time()
+    };
+    let slow_time = measure_time(|state, _, _| (0..2_000_000).for_each(|_| *state = black_box(*state + 1)));
+    let quick_time = measure_time(|_, _, _| ());
+    assert!(slow_time > Some(100_000) && quick_time.is_some_and(|time| time < 30_000), "{slow_time:?}, {quick_time:?}");
+    let program = Program::new(TestController::new(|_, _, _| while black_box(true) {})).unwrap();
+    assert_eq!(program.without_warm_up().measure_step_time(), None);
+}

@@ -1,6 +1,7 @@
 //! Turns the measurements of `preflight` into verdicts and advice.
 
 use super::probe::LinkMeasurements;
+use crate::unit_costs::{LOOP_OVERHEAD, SHARD_OVERHEAD, scale_overhead};
 use quorumloop_client::status::write_table;
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, SOCKET_BUFFER_SIZE};
@@ -8,12 +9,6 @@ use quorumloop_wire::Time;
 use serde::Serialize;
 use std::fmt;
 
-/// Agreement, signatures and datagrams of one loop and period on one node, besides the control step.
-const LOOP_OVERHEAD: Time = 3_000;
-/// The signature and the 14 datagrams of one shard and period on a replica.
-const SHARD_OVERHEAD: Time = 30_000;
-/// The longest time of one signature on the processor to which both overheads apply. A slower one scales them.
-const REFERENCE_SIGNING_TIME: Time = 12_000;
 /// A fault-free period has 4 hops. Steps and stalls must fit in the rest.
 const HOP_COUNT: Time = 4;
 /// A link has the first of these outcomes whose share of lost probes it exceeds. A probe crosses the link twice.
@@ -77,7 +72,7 @@ pub(super) fn create_finding(subject: &str, measurement: String, problem: Option
 pub fn evaluate_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
     let HostMeasurements { core_count, worker_count, polling, loop_count, .. } = host;
     let hop_time = timing.sensor_delay_ns + HOP_COUNT * timing.delay_bound_ns;
-    let scale_time = |time: Time| time * host.signing_time.max(REFERENCE_SIGNING_TIME) / REFERENCE_SIGNING_TIME;
+    let scale_time = |time: Time| scale_overhead(time, host.signing_time);
     let count_per_core =
         |count: usize| count.div_ceil(worker_count).max((count * host.sharing_node_count).div_ceil(core_count)) as Time;
     let loop_time = (host.longest_step_time + scale_time(LOOP_OVERHEAD)) * count_per_core(loop_count);

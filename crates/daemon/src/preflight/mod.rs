@@ -8,15 +8,16 @@ pub use findings::{Finding, Findings, HostMeasurements, Outcome, evaluate_host, 
 pub use probe::{LinkMeasurements, ProbeSample};
 
 use crate::daemon::plan_workers;
+use crate::unit_costs::measure_signing;
 use anyhow::{Context, Result};
-use findings::{compute_percentiles, create_finding};
+use findings::create_finding;
 use probe::{Prober, get_probe_address, start_responder};
 use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::{ClosedLoop, INITIALIZATION_TIMEOUT, PlantSettings, Program, Step, StepError};
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};
-use quorumloop_wire::{Keyring, SecretKey, Time};
+use quorumloop_wire::Time;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -129,17 +130,6 @@ fn measure_step(configuration: &Configuration) -> Result<Time> {
     Ok(times.fold(measure_command(None)?, Time::max))
 }
 
-/// Returns the median time of a signature, which stands for the processor's speed.
-fn measure_signing() -> Result<Time> {
-    let keyring = Keyring::new([0; _], 0, &SecretKey([0; _]), [])?;
-    let measure_signature = |index: u32| {
-        let started_at = Instant::now();
-        std::hint::black_box(keyring.sign_bytes(&index.to_le_bytes()));
-        started_at.elapsed().as_nanos() as Time
-    };
-    Ok(compute_percentiles((0..TIMED_SIGNATURE_COUNT).map(measure_signature).collect(), [50.0])[0])
-}
-
 fn read_socket_limit(name: &str) -> Option<usize> {
     std::fs::read_to_string(format!("/proc/sys/net/core/{name}")).ok()?.trim().parse().ok()
 }
@@ -165,7 +155,7 @@ fn measure_host(
         shard_count: if is_replica { configuration.cluster.get_shards_of(node.id).count() } else { 0 },
         sharing_node_count: configuration.nodes.iter().filter(is_sharing).count().max(1),
         longest_step_time,
-        signing_time: measure_signing()?,
+        signing_time: measure_signing(TIMED_SIGNATURE_COUNT),
         stalls: measure_worker_stalls(scheduling, duration),
         socket_buffer_size: read_socket_limit("rmem_max").min(read_socket_limit("wmem_max")),
     })

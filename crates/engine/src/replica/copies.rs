@@ -19,7 +19,7 @@ use crate::schedule::{WorkerContext, create_block_writer};
 use crate::visit_log::{AppendError, Choices, LogCursor, VisitLog};
 use crate::{BlockWriter, DropReason, Host, Node, Shard, Work};
 use crossbeam_utils::CachePadded;
-use quorumloop_protocol::CHECKPOINT_PERIODS;
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Timing};
 use quorumloop_wire::{ShardId, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::collections::VecDeque;
@@ -76,11 +76,14 @@ pub struct ShardCopies {
     suspensions: SpinMutex<Suspensions>,
 }
 
-/// True if another worker can take over, and the workers have the time to do the locked part of each visit twice.
+/// Returns the fewest workers with which another can take over, and that have the time to do the locked part of each visit twice.
+pub fn count_standby_workers(loop_count: usize, timing: Timing) -> usize {
+    let step_rate = loop_count as f64 * 1e9 / timing.period_ns as f64;
+    ((step_rate / STANDBY_STEP_RATE_MAX).ceil() as usize).max(2)
+}
+
 pub fn needs_standbys(node: &Node) -> bool {
-    let step_rate =
-        node.cluster.count_loops_of(node.get_id()) as f64 * 1e9 / node.cluster.settings.timing.period_ns as f64;
-    node.worker_count > 1 && step_rate <= STANDBY_STEP_RATE_MAX * node.worker_count as f64
+    node.worker_count >= count_standby_workers(node.cluster.count_loops_of(node.get_id()), node.cluster.settings.timing)
 }
 
 impl ShardCopies {

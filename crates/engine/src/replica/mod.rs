@@ -26,6 +26,7 @@ use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::{Backlogs, Purpose};
 pub use claimed_step::classify_step_error;
+pub use copies::count_standby_workers;
 use copies::{ShardCopies, needs_standbys};
 pub(crate) use effects::VisitEffects;
 use quorumloop_controller::Preemption;
