@@ -4,6 +4,7 @@
 //! lets the processor overlap them; see `journal/hashing.md`.
 
 use sha2::digest::generic_array::GenericArray;
+use std::ops::Range;
 
 /// The most messages that are hashed at once.
 pub const LANE_COUNT: usize = 16;
@@ -17,28 +18,42 @@ pub const INITIAL_STATE: [u32; 8] =
 pub fn split_messages(prefix: &[u8], bodies: &[&[u8]], mut compress: impl FnMut(&[[u8; BLOCK_SIZE]; LANE_COUNT])) {
     let message_size = prefix.len() + bodies[0].len();
     let padded_size = (message_size + 1 + size_of::<u64>()).next_multiple_of(BLOCK_SIZE);
+    let mut blocks = [[0; BLOCK_SIZE]; LANE_COUNT];
     for block_start in (0..padded_size).step_by(BLOCK_SIZE) {
         let mut template = [0; BLOCK_SIZE];
         copy_overlap(&mut template, block_start, prefix, 0);
         copy_overlap(&mut template, block_start, &[0x80], message_size);
         copy_overlap(&mut template, block_start, &(8 * message_size as u64).to_be_bytes(), padded_size - 8);
-        let mut blocks = [template; LANE_COUNT];
+        let (block_range, body_range) = find_overlap(block_start, prefix.len()..message_size);
         for (block, body) in blocks.iter_mut().zip(bodies) {
-            copy_overlap(block, block_start, body, prefix.len());
+            // A copy of a constant size needs no call.
+            if let Ok(bytes) = body[body_range.clone()].try_into() {
+                *block = bytes;
+            } else {
+                *block = template;
+                block[block_range.clone()].copy_from_slice(&body[body_range.clone()]);
+            }
         }
         compress(&blocks);
     }
 }
 
-/// Copies those of `bytes` that lie in `block`. Both starts are offsets in the padded message.
+/// Returns the bytes that a block and `part` have in common, as a range of each. Both are given by offsets in the padded message.
+#[inline(always)]
+fn find_overlap(block_start: usize, part: Range<usize>) -> (Range<usize>, Range<usize>) {
+    let (start, end) = (block_start.max(part.start), (block_start + BLOCK_SIZE).min(part.end));
+    if start < end {
+        (start - block_start..end - block_start, start - part.start..end - part.start)
+    } else {
+        (0..0, 0..0)
+    }
+}
+
 #[inline(always)]
 fn copy_overlap(block: &mut [u8; BLOCK_SIZE], block_start: usize, bytes: &[u8], bytes_start: usize) {
-    let (start, end) = (block_start.max(bytes_start), (block_start + BLOCK_SIZE).min(bytes_start + bytes.len()));
-    // A copy of a constant size needs no call.
-    if start + BLOCK_SIZE == end {
-        block.copy_from_slice(&bytes[start - bytes_start..][..BLOCK_SIZE]);
-    } else if start < end {
-        block[start - block_start..end - block_start].copy_from_slice(&bytes[start - bytes_start..end - bytes_start]);
+    let (block_range, range) = find_overlap(block_start, bytes_start..bytes_start + bytes.len());
+    if !range.is_empty() {
+        block[block_range].copy_from_slice(&bytes[range]);
     }
 }
 
