@@ -7,8 +7,8 @@ use std::sync::Arc;
 use wasmtime::{Caller, Func, Memory, Store, Trap, TypedFunc};
 
 use crate::layout::{
-    CARD_SHIFT, CARDS_OFFSET, CONTROL_EXPORT, CONTROL_MEMORY_SIZE, DEPTH_FLAG_OFFSET, GLOBALS_OFFSET, MEMORY_EXPORT,
-    MEMORY_SIZE_MAX, RUN_EXPORT, STORE_OVERHANG, WASM_PAGE_SIZE,
+    CARD_SHIFT, CARDS_OFFSET, CONTROL_EXPORT, CONTROL_MEMORY_SIZE, DEPTH_FLAG_OFFSET, GLOBALS_OFFSET, MARK_REACH,
+    MEMORY_EXPORT, MEMORY_SIZE_MAX, RUN_EXPORT, STORE_OVERHANG, WASM_PAGE_SIZE,
 };
 use crate::{Code, Snapshot};
 
@@ -143,7 +143,11 @@ impl Instance {
                     let first_card = group_index * CARD_GROUP_SIZE + word_index * word.len();
                     let start = (first_card + marks.trailing_zeros() as usize / 8) << CARD_SHIFT;
                     let end = (first_card + word.len() - marks.leading_zeros() as usize / 8) << CARD_SHIFT;
-                    restore_range(memory, &snapshot.memory, start..end + STORE_OVERHANG);
+                    restore_range(
+                        memory,
+                        &snapshot.memory,
+                        start.saturating_sub(MARK_REACH)..end + MARK_REACH + STORE_OVERHANG,
+                    );
                 }
             }
         }

@@ -7,7 +7,9 @@ pub const MEMORY_SIZE_MAX: usize = 16 << 20;
 
 /// A byte of the card table marks `1 << CARD_SHIFT` bytes of the memory as written.
 pub const CARD_SHIFT: u32 = 8;
-/// A store marks only the card of its first byte, and has at most this many more bytes.
+/// A mark stands for the stores whose first byte is in its card, or at most this far from it.
+pub const MARK_REACH: usize = 128;
+/// A store has at most this many bytes after its first.
 pub const STORE_OVERHANG: usize = 15;
 
 /// In the control memory: a byte that is set before the trap of a call that is too deep.

@@ -7,6 +7,7 @@ use wasm_encoder::reencode::Reencode;
 use wasm_encoder::{BlockType, BranchHint, Function, InstructionSink, ValType};
 use wasmparser::Operator::{self, *};
 
+use super::cards::find_covered_stores;
 use super::items::{AddedItems, ItemEncoder, REFILL_FUNCTION_INDEX, Result, create_control_argument};
 use super::nan;
 use super::survey::SurveyedFunction;
@@ -226,6 +227,7 @@ pub fn rewrite_function(
     let mut emitter = Emitter { function, hints: Vec::new(), first_local: surveyed.local_count, added };
     let operators = surveyed.body.get_operators_reader()?.into_iter().collect::<wasmparser::Result<Vec<_>>>()?;
     let mut costs = count_instructions(&operators).into_iter();
+    let covered_stores = find_covered_stores(&operators, |operator| Some(decode_store(operator)?.0));
 
     emitter.emit_fuel_load();
     emitter.emit_fuel_charge(costs.next().expect("the first count is the function's"));
@@ -237,7 +239,10 @@ pub fn rewrite_function(
     // The function's own `end` closes this block, so a branch to the outermost label passes the store of the fuel too.
     emitter.get_sink().block(body_type);
     for (index, (operator, nan_format)) in operators.iter().zip(nan::find_observed_results(&operators)).enumerate() {
-        emitter.rewrite_operator(operator, operators[..index].last())?;
+        match covered_stores[index] {
+            true => emitter.emit_operator(operator)?,
+            false => emitter.rewrite_operator(operator, operators[..index].last())?,
+        }
         if let Some(format) = nan_format {
             let local = emitter.get_scratch_local(format.get_value_type());
             nan::emit_canonicalization(&mut emitter.get_sink(), format, local);

@@ -1,8 +1,10 @@
 //! Validates a module, and rewrites it at load time. This is trusted code: replicas agree only if it is right.
 
+mod cards;
 mod function;
 mod items;
 mod nan;
+mod operands;
 mod survey;
 
 use wasm_encoder::reencode::Reencode;
@@ -22,7 +24,7 @@ use survey::Survey;
 pub use survey::{ENTRY_NAME, MODULE_SIZE_MAX};
 
 /// Increase it with each change of the rewritten code. Fuel counts may differ between two versions, and so may cached code.
-pub const RULE_VERSION: u32 = 2;
+pub const RULE_VERSION: u32 = 3;
 /// The result of [`rewrite_module`].
 pub struct RewrittenModule {
     /// A module without data segments, for [`compile_module`](crate::compile_module).

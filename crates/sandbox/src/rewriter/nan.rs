@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use wasm_encoder::{InstructionSink, ValType};
 use wasmparser::Operator::{self, *};
-use wasmparser::{BlockType, ContType, FrameKind, FuncType, ModuleArity, RefType, SubType};
+
+use super::operands::count_operands;
 
 /// How an instruction interprets the bits of a floating-point value.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,39 +40,6 @@ fn decode_formats(operator: &Operator) -> (Option<Format>, Option<Format>) {
         _ => return (None, None),
     };
     (Some(operand_format), result_format)
-}
-
-/// Knows no type and no label, so branches, calls and the ends of blocks have no arity.
-struct UnknownModule;
-
-impl ModuleArity for UnknownModule {
-    fn sub_type_at(&self, _: u32) -> Option<&SubType> {
-        None
-    }
-
-    fn tag_type_arity(&self, _: u32) -> Option<(u32, u32)> {
-        None
-    }
-
-    fn type_index_of_function(&self, _: u32) -> Option<u32> {
-        None
-    }
-
-    fn func_type_of_cont_type(&self, _: &ContType) -> Option<&FuncType> {
-        None
-    }
-
-    fn sub_type_of_ref_type(&self, _: &RefType) -> Option<&SubType> {
-        None
-    }
-
-    fn control_stack_height(&self) -> u32 {
-        0
-    }
-
-    fn label_block(&self, _: u32) -> Option<(BlockType, FrameKind)> {
-        None
-    }
 }
 
 /// Where an operand comes from.
@@ -113,11 +81,8 @@ pub fn find_observed_results(operators: &[Operator]) -> Vec<Option<Format>> {
             // A NaN stays one, so the use of the result decides.
             F32Abs | F32Neg | F64Abs | F64Neg => {}
             _ => {
-                // The code after `unreachable` can pop more operands than its block has.
-                let arity = operator.operator_arity(&UnknownModule).filter(|_| !matches!(operator, Unreachable));
-                let (operand_count, result_count) = arity.unwrap_or((u32::MAX, 0));
-                let (format, start) =
-                    (decode_formats(operator).0, operands.len().saturating_sub(operand_count as usize));
+                let (operand_count, result_count) = count_operands(operator);
+                let (format, start) = (decode_formats(operator).0, operands.len().saturating_sub(operand_count));
                 operands.drain(start..).for_each(|origin| uses.add_use(origin, format));
                 operands.extend((0..result_count).map(|_| Origin::Instruction(index)));
             }

@@ -197,7 +197,21 @@ fn the_memory_grows_within_its_heap_until_the_restoration() {
 fn every_kind_of_write_at_every_alignment_is_undone() {
     let address = "(local.get $argument)";
     let fill_memory = |length: &str| format!("(memory.fill {address} (i32.const 9) {length})");
+    let store_at = |offset: u32| format!("(v128.store offset={offset} {address} (v128.const i64x2 -1 -1))");
+    let (store, advance) = (store_at(0), format!("(local.set $argument (i32.add {address} (i32.const 4096)))"));
     let writes = [
+        // A store shares the mark of an earlier one only if that is near, is on every path, and has the same address.
+        [300, 172, 428].map(store_at).concat(),
+        [300, 171, 429].map(store_at).concat(),
+        [0, 128, 256, 384].map(store_at).concat(),
+        format!("(block (br_if 0 (i32.const 1)) {store}) {store}"),
+        format!("(if (global.get $count) (then {store}) (else {store}))"),
+        format!("{store} {advance} {store}"),
+        format!("{store} (if (i32.const 1) (then {advance})) {store}"),
+        format!("{address} {advance} {store} (i32.store (i32.const -1))"),
+        format!(
+            "{store} (loop {store} {advance} (global.set $count (i32.eqz (global.get $count))) (br_if 0 (global.get $count)))"
+        ),
         format!("(v128.store offset=1000 {address} (v128.const i64x2 -1 -1))"),
         format!("(v128.store64_lane 0 {address} (v128.const i64x2 -1 -1))"),
         format!("(f64.store {address} (f64.const 0.1))"),
@@ -244,9 +258,10 @@ fn the_rewritten_code_changes_only_with_the_rule_version() {
     let body = format!(
         "(memory.copy (memory.size) (memory.grow (i32.const 0)) (call_indirect (result i32) (i32.const 0)))
         (memory.fill (i32.const 0) (i32.const 0) (i32.const 8)) (f32.store (i32.const 0) (f32.const 1))
-        (v128.store (i32.const 0) (f64x2.sqrt (f64x2.splat (f64.const 1)))) {COUNTDOWN} (return)"
+        (v128.store (i32.const 0) (f64x2.sqrt (f64x2.splat (f64.const 1))))
+        (i32.store (local.get $argument) (i32.const 0)) (i32.store (local.get $argument) (i32.const 0)) {COUNTDOWN} (return)"
     );
     let bytes =
         rewrite_module(&encode_module("(table 1 funcref) (global (mut f64) (f64.const 1))", &body)).unwrap().bytes;
-    assert_eq!((RULE_VERSION, &hex::encode(Sha256::digest(bytes))[..16]), (2, "c0e9ebc1701987a3"));
+    assert_eq!((RULE_VERSION, &hex::encode(Sha256::digest(bytes))[..16]), (3, "369b814984f3e59b"));
 }
