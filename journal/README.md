@@ -134,6 +134,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [later-states](later-states.md): a new epoch from the state of a peer that is several slots ahead, and the actuator's longest interval between calls.
 - [hosting](hosting.md): workers, shards and waiting from the work and the cores, and the hops that exceeded the delay bound.
 - [worker-count](worker-count.md): three workers cover stalls, and a timed step decides about more.
+- [data-path-columns](data-path-columns.md): results as rotating columns, the gain of each change, and why a replica stays above the floor.
 - [stalls](stalls.md): a standby copy of each shard, so that a worker may stall inside the lock.
 - [device-stalls](device-stalls.md): a lock for each loop in device nodes, its cost, and where the last hop takes its time.
 - [durability](durability.md): checks that a new epoch keeps confirmed commands, and the fault in rule L that they led to.

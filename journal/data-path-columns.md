@@ -1,0 +1,38 @@
+# The data path as columns
+
+With 200 loops on one worker beside the liar (`work/even`), a replica did twice the work of the *floor*, a program that runs only the unanimous
+path. No function dominated. Each loop had its own frames, candidates and states on the heap, and every stage visited the loops one by one. The target was 1.3 times the floor.
+
+## Design
+
+The executor has three columns of result rows for the shard, which rotate with the slots: a step reads one and writes the next, so a decision
+moves no state. Only further candidates and slow steps have objects of their own. Checkpoints are due by masks. Loops in lockstep open their slots
+together. There is no separate fast path: a single loop is a mask with one bit.
+
+| Change | Gain |
+|---|---|
+| Rotating result columns, and checkpoints by masks | 555, 484, 486 us against 612, 514, 502 |
+| Frames are stored row by row | 615 to 377 instructions per loop |
+| Longer segments in the merge of frames into the step's input | 705 to 564 instructions per loop |
+| The standby copy replays visits without making records | Not measured alone |
+| A state is copied once into its checkpoint. A certificate with 2 signatures is saved at the next tick, so that the third does not save it again | 70 to 52 us per period, by the profile |
+
+| Tried and dropped | Result |
+|---|---|
+| Gather the frames, then merge with vector instructions | 690 instructions |
+| Merge without branches | 605 instructions |
+| Leave the unchanged command bytes out of the state's copy | Not built. The recorded hash of the state covers them and the step reads their header, so the cache lines are loaded anyway |
+
+## What remains
+
+| Part, from a profile at 440 us | us | |
+|---|---|---|
+| Kernel | 87 | 8 sends, which is the least |
+| SHA-256 | 75 | |
+| Ed25519 and GMAC | 46 | |
+| Steps | 100 | With their input and the declared rules |
+| Copies and hashes of states | 48 | |
+| The rest | 85 | No function has over 10 us |
+
+A period touches about 1.2 MB, and a Zen 3 core has 512 kB of L2 cache. The floor fits into it, because it has a smaller state, no
+commands, no checkpoints and no records. The next gain therefore needs a smaller state, not fewer instructions.
