@@ -47,7 +47,10 @@ Three alternating runs of 8 s on 32 EPYC cores, with 200 inverter loops beside t
 
 **The guess that a module beats step processes was wrong for the inverter.** It does more work, and misses as little only while cores are free. With one worker, the checker counted 132 to 986 of a
 run's misses as violations of promise 4, by overload. The second version updates the state in place, has a stack and a heap of 256 KiB instead of 1 MiB each, and uses fat LTO. Together, these took a repeated
-step from 1.31 to 1.11 us in a test build on a loaded host, against 0.30 for native code. Not tried: merging the card marks of one stack frame, inlining short copies, and one call per batch.
+step from 1.31 to 1.11 us in a test build on a loaded host, against 0.30 for native code. Not tried: inlining short copies, and one call per batch.
+
+Rule version 3 drops the card mark of a store if an earlier store on every path has marked an address within 128 bytes, from the same value of the same local. With one
+worker, a replica's work fell from 850, 990 and 885 us to 706, 746 and 733, beside 532, 508 and 443 for native steps. 4 cores then missed 34, 0.6 and 11%.
 
 | Further figure | Native | Module |
 |---|---|---|

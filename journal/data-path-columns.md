@@ -23,6 +23,20 @@ together. There is no separate fast path: a single loop is a mask with one bit.
 | Merge without branches | 605 instructions |
 | Leave the unchanged command bytes out of the state's copy | Not built. The recorded hash of the state covers them and the step reads their header, so the cache lines are loaded anyway |
 
+## Result
+
+The target was missed. Each row has three runs that alternate with the floor, except the first.
+
+| Build | Work in `work/even`, us | Floor, us |
+|---|---|---|
+| Before | 598, 478, 491 | |
+| These changes, and the ballot's columns | 461, 425, 421 | 244, 251, 268 |
+| With the rest of this version | 532, 508, 443 | 258, 323, 227 |
+
+`loops/2000` went from 600,385, 448,619 and 460,166 misses per million to 52,726, 102,113 and 31,319. Its replicas are 75 to 87% busy on 5 workers each, and
+a period with late frames adds a recovery ballot. Shards of 200 missed 36,004, 237,498 and 988 against 80,002, 80,234 and 64,355 for 100. Shards of 400, and another
+split of the device nodes' workers, were no clearer, so the plan stays.
+
 ## What remains
 
 | Part, from a profile at 440 us | us | |
