@@ -8,6 +8,9 @@
 //!    and it never ends a trip.
 //! 3. If no message has been taken for the watchdog's timeout, the outputs are the safe values and any trip.
 //!
+//! Give the operator a way to replace the [`Arbiter`] with a new one. Period numbers fall if the deployment gets a longer period,
+//! or if its actuator nodes are told to accept repeated numbers.
+//!
 //! ```
 //! use quorumloop_arbiter::{Arbiter, SetpointLimits};
 //!

@@ -11,6 +11,8 @@ use quorumloop_controller::Program;
 use quorumloop_protocol::{Clock, FRAME_PERIODS};
 use quorumloop_wire::{Period, Sample, Time, decode_floats};
 
+const WATCHDOG_PERIODS: Period = FRAME_PERIODS + 1;
+
 /// The `source` of a feedback sample. Except for the first two, the last applied period follows the setpoints, or 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReportKind {
@@ -36,6 +38,8 @@ struct NodeReport {
 pub struct PairFeedback {
     /// Its clock counts periods.
     arbiter: Arbiter,
+    /// The last applied period of any report that `arbiter` has had.
+    known_period: Option<Period>,
     reports: [NodeReport; 2],
     /// The last period in which a node has applied other setpoints than those of the unknown state.
     controlled_period: Period,
@@ -56,7 +60,8 @@ impl PairFeedback {
             values: program.get_default_setpoints(),
         };
         Self {
-            arbiter: Arbiter::new(FRAME_PERIODS + 1),
+            arbiter: Arbiter::new(WATCHDOG_PERIODS),
+            known_period: None,
             reports: std::array::from_fn(create_report),
             controlled_period: 0,
         }
@@ -87,6 +92,7 @@ impl PairFeedback {
         let is_unknown = program.get_unknown_state_setpoints() == Some(&report.values);
         report.shows_lost_state = kind == Refused || kind == Applied && is_unknown;
         (report.received_at, report.last_applied_period) = (clock.monotonic, last_applied_period);
+        self.known_period = self.known_period.max(last_applied_period);
         if kind != Applied {
             self.arbiter.apply_miss(last_applied_period, &report.values, sample.period, program, outputs);
         } else if self.arbiter.apply_setpoints(sample.period, &report.values, sample.period, outputs) && !is_unknown {
@@ -100,7 +106,14 @@ impl PairFeedback {
     }
 
     /// Runs the equipment's watchdog on `outputs`.
-    pub fn poll_watchdog(&self, program: &Program, period: Period, outputs: &mut [f32]) {
+    pub fn poll_watchdog(&mut self, program: &Program, period: Period, outputs: &mut [f32]) {
+        // Once the timeline has moved back and no node refuses its numbers, the arbiter would ignore every report.
+        let is_future = |applied_period: Option<Period>| applied_period > Some(period + WATCHDOG_PERIODS);
+        let is_refusing =
+            |report: &NodeReport| report.age.has_recent_report(period) && is_future(report.last_applied_period);
+        if is_future(self.known_period) && !self.reports.iter().any(is_refusing) {
+            (self.arbiter, self.known_period, self.controlled_period) = (Arbiter::new(WATCHDOG_PERIODS), None, 0);
+        }
         self.arbiter.poll_watchdog(period, program, outputs);
     }
 

@@ -218,7 +218,7 @@ impl SensorShard {
         let channels = self.channels.chunks_exact_mut(self.sampling_plan.channel_count);
         for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {
             let is_silent = state.is_silent(period);
-            let feedback = match &state.pair {
+            let feedback = match &mut state.pair {
                 Some(pair) => {
                     pair.poll_watchdog(program, period, applied);
                     pair.find_feedback(program, (period, clock), applied)
