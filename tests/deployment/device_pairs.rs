@@ -2,6 +2,7 @@
 
 use crate::real_devices::READINGS_FILE;
 use crate::trips::UNKNOWN_STATE_OUTPUT;
+use crate::virtual_hosts::HostFault;
 use crate::{NODE_NAMES, Site, wait_until};
 use quorumloop_inverter::site::channel::BATTERY_ALARMS;
 use rustix::process::Signal;
@@ -62,6 +63,13 @@ impl Site {
         status["sites"][0].clone()
     }
 
+    fn scrape_active_power(&self, host: u8) -> Option<f64> {
+        let metrics = self.scrape_metrics(host);
+        let line =
+            metrics.lines().find(|line| line.starts_with("quorumloop_setpoint") && line.contains("active_power"))?;
+        Some(line.rsplit(' ').next().unwrap().parse().unwrap())
+    }
+
     fn fetch_missed_count(&self) -> i64 {
         self.fetch_site_status()["missed_count"].as_i64().unwrap()
     }
@@ -113,6 +121,21 @@ fn each_device_node_stops_in_turn_and_only_the_misses_of_the_equipment_count() {
 }
 
 #[test]
+fn misses_count_while_no_replica_runs_and_actuator_nodes_restart_or_stay_down() {
+    let mut site = Site::create_with_pairs();
+    ["sensor1", "actuator1"].into_iter().for_each(|name| site.start_node(name));
+    site.start_nodes();
+    site.stop_replicas(Signal::KILL);
+    DEVICE_NAMES[..2].iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    DEVICE_NAMES[..2].iter().for_each(|name| site.start_node(name));
+    wait_until("the new processes count misses", || site.fetch_site_status()["missed_count"].as_i64() >= Some(50));
+
+    site.stop_node("actuator1", Signal::KILL);
+    let earlier_count = site.fetch_missed_count();
+    wait_until("actuator0 counts misses alone", || site.fetch_missed_count() >= earlier_count + 50);
+}
+
+#[test]
 fn a_trip_that_only_a_dead_actuator_node_has_applied_outlasts_old_replica_disks() {
     let mut site = Site::start_with_pairs();
     let paths = NODE_NAMES[2..].iter().map(|name| site.get_path(&format!("data/{name}/checkpoints")));
@@ -131,6 +154,25 @@ fn a_trip_that_only_a_dead_actuator_node_has_applied_outlasts_old_replica_disks(
     site.start_replicas();
     let setpoints = site.wait_for_applications();
     assert!(setpoints.iter().all(|setpoints| setpoints.starts_with("0 0 4")), "{setpoints:?}");
+}
+
+#[test]
+fn the_sensor_nodes_follow_a_pair_that_accepts_repeated_period_numbers() {
+    let mut site = Site::create_with_pairs();
+    site.prepare_virtual_hosts();
+    site.set_host_fault(HostFault::WallOffsetNs, 3_600_000_000_000_i64);
+    let restarted_names = [&DEVICE_NAMES[..2], &NODE_NAMES[2..]].concat();
+    restarted_names.iter().chain(&DEVICE_NAMES[2..]).for_each(|name| site.start_virtual_host(name));
+    site.wait_for_recovery();
+
+    restarted_names.iter().for_each(|name| site.stop_node(name, Signal::KILL));
+    restarted_names.iter().for_each(|name| fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap());
+    site.set_host_fault(HostFault::WallOffsetNs, 0);
+    restarted_names.iter().for_each(|name| site.start_virtual_host(name));
+    site.wait_for_recovery();
+    site.dispatch_power("--delay-ms 250", 0);
+    // The inverter's ramp starts from its feedback.
+    wait_until("actuator1 applies the power", || site.scrape_active_power(8) > Some(400.0));
 }
 
 #[test]
@@ -176,10 +218,5 @@ fn apply_adds_a_second_sensor_and_actuator_node() {
         site.stop_node(name, Signal::TERM);
     }
     site.dispatch_power("--delay-ms 250", 0);
-    wait_until("actuator1 applies power", || {
-        let metrics = site.scrape_metrics(8);
-        let sample =
-            metrics.lines().find(|line| line.starts_with("quorumloop_setpoint") && line.contains("active_power"));
-        sample.is_some_and(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 10.0)
-    });
+    wait_until("actuator1 applies power", || site.scrape_active_power(8) > Some(10.0));
 }

@@ -32,16 +32,21 @@ pub fn start_miss_exchange(
     read_configuration: impl Fn() -> Arc<Configuration> + Send + 'static,
 ) -> io::Result<()> {
     let served = observer.clone();
-    handlers.add_handler(move |MissRequest(periods)| Ok(served.lock_observer().pair_misses.list_misses(&periods)));
+    handlers.add_handler(move |MissRequest(periods)| {
+        Ok(served.lock_observer().pair_misses.list_misses(&periods, read_system_clock().monotonic))
+    });
     let exchange_misses = move || loop {
         let request = MissRequest(observer.lock_observer().pair_misses.list_open_periods());
         let configuration = read_configuration();
         let site = configuration.sites.iter().find(|site| site.get_actuators().any(|id| id == node_id));
         let partner = site.and_then(|site| site.get_actuators().find(|&id| id != node_id));
-        let answer = partner.filter(|_| !request.0.is_empty()).and_then(|partner| {
-            send_request(&configuration, configuration.get_node(partner), &request, REQUEST_TIMEOUT).ok()
+        let asked_at = read_system_clock().monotonic;
+        let answer = partner.filter(|_| !request.0.is_empty()).map_or(Ok(BTreeMap::new()), |partner| {
+            send_request(&configuration, configuration.get_node(partner), &request, REQUEST_TIMEOUT)
         });
-        observer.lock_observer().close_pair_misses(&answer.unwrap_or_default(), read_system_clock().monotonic);
+        let error = answer.as_ref().err().and_then(|error| error.downcast_ref::<io::Error>());
+        let is_refused = error.is_some_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
+        observer.lock_observer().close_pair_misses(&answer.unwrap_or_default(), is_refused, asked_at);
         std::thread::sleep(POLL_INTERVAL);
     };
     std::thread::Builder::new().name("partner".into()).spawn(exchange_misses).map(drop)

@@ -128,6 +128,7 @@ impl Observer {
         self.stalled_loops.retain(|&loop_id| has_loop(loop_id));
         self.stale_inputs.replace_program(&node.cluster.program, has_loop);
         self.late_outputs.retain_loops(has_loop);
+        self.pair_misses.retain_loops(has_loop);
         self.loop_values.replace_cluster(node.cluster.clone(), has_loop);
         for loop_id in self.lost_state.list_loops().into_iter().filter(|&loop_id| !has_loop(loop_id)) {
             self.lost_state.end_listing(loop_id, &mut self.alarms);
@@ -185,8 +186,11 @@ impl Observer {
 
     /// Counts each period between the previous process of this actuator node and this one as a miss of every loop.
     pub(crate) fn count_downtime(&mut self, downtime: Time, monotonic: Time) {
-        for state in self.shards.values().filter(|state| state.has_partner() && downtime > 0) {
-            state.shard.loops.clone().for_each(|loop_id| self.pair_misses.note_downtime(loop_id, monotonic - downtime));
+        for state in self.shards.values().filter(|state| state.has_partner()) {
+            state
+                .shard
+                .get_active_loops()
+                .for_each(|loop_id| self.pair_misses.note_start(loop_id, downtime, monotonic));
         }
         let unpaired_shards = self.shards.values().filter(|state| !state.has_partner());
         let loop_count: usize = unpaired_shards.filter_map(ShardState::count_actuated_loops).sum();
@@ -196,12 +200,20 @@ impl Observer {
     }
 
     /// Counts those of this actuator node's misses that its partner, by its `answer` or its silence, has had too.
-    pub(crate) fn close_pair_misses(&mut self, answer: &BTreeMap<LoopId, LoopMisses>, monotonic: Time) {
+    /// `monotonic` is the time of the request. `is_refused` means that the partner's host has refused the connection.
+    pub(crate) fn close_pair_misses(
+        &mut self,
+        answer: &BTreeMap<LoopId, LoopMisses>,
+        is_refused: bool,
+        monotonic: Time,
+    ) {
         let timing = self.node.cluster.settings.timing;
         let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
         let mut links = self.shards.values().flat_map(|state| state.links.values());
         let hears_replicas = links.any(|link| link.heard_at.is_some_and(|time| monotonic - time <= timeout));
-        for (loop_id, period_count, time) in self.pair_misses.close_misses(answer, hears_replicas, monotonic) {
+        for (loop_id, period_count, time) in
+            self.pair_misses.close_misses(answer, hears_replicas || is_refused, monotonic)
+        {
             self.deadlines.count_misses(loop_id, period_count, timing.period_ns, time);
         }
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-/// A partner that gives no answer for this long has missed too, provided that this node hears the replicas meanwhile.
+/// A partner that gives no answer for this long has missed too, unless this node may be isolated meanwhile.
 const ANSWER_TIMEOUT: Time = 2_000_000_000;
 /// Per loop. The partner asks several times a second.
 const RANGE_COUNT_MAX: usize = 256;
@@ -13,8 +13,12 @@ const RANGE_COUNT_MAX: usize = 256;
 /// What one node knows of one loop.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoopMisses {
+    /// Before its first application a process may not know the period numbers, so it numbers periods by its monotonic clock.
+    has_applied: bool,
     /// The first period without an outcome.
     end_period: Period,
+    /// In an answer: the number of periods since the last outcome.
+    age: Period,
     /// In order. They include the node's downtime.
     missed_periods: VecDeque<Range<Period>>,
 }
@@ -26,12 +30,10 @@ struct OpenMisses {
     waiting_since: Time,
 }
 
-#[derive(Default)]
 struct LoopState {
     misses: LoopMisses,
-    /// The monotonic time since which the node has been down. `None` at its first start, and for a loop that was added later.
-    down_since: Option<Time>,
-    has_applied: bool,
+    /// The monotonic time of the last outcome.
+    ended_at: Time,
     open_misses: VecDeque<OpenMisses>,
 }
 
@@ -41,14 +43,20 @@ pub type EquipmentMisses = (LoopId, u64, Time);
 pub struct PairMisses {
     period_ns: Time,
     loops: BTreeMap<LoopId, LoopState>,
-    /// The monotonic time since which the node has heard a replica.
+    /// The monotonic time since which the node has not been isolated.
     connected_since: Option<Time>,
 }
 
 impl LoopState {
+    /// Has no outcome before the monotonic time `started_at`.
+    fn new(started_at: Time, period_ns: Time) -> Self {
+        let misses = LoopMisses { end_period: started_at.div_euclid(period_ns), ..LoopMisses::default() };
+        Self { misses, ended_at: started_at, open_misses: VecDeque::new() }
+    }
+
     fn push_misses(&mut self, periods: Range<Period>, monotonic: Time) {
-        let Self { misses: LoopMisses { end_period, missed_periods }, open_misses, .. } = self;
-        *end_period = periods.end;
+        let Self { misses: LoopMisses { end_period, missed_periods, .. }, open_misses, .. } = self;
+        (*end_period, self.ended_at) = (periods.end, monotonic);
         match missed_periods.back_mut().filter(|last| last.end == periods.start) {
             Some(last) => last.end = periods.end,
             None => missed_periods.push_back(periods.clone()),
@@ -59,6 +67,32 @@ impl LoopState {
             None => open_misses.push_back(OpenMisses { periods, ended_at: monotonic, waiting_since: monotonic }),
         }
     }
+
+    /// Notes that the process has applied nothing up to `monotonic`.
+    fn extend_start_misses(&mut self, monotonic: Time, period_ns: Time) {
+        let end_period = monotonic.div_euclid(period_ns);
+        if end_period > self.misses.end_period {
+            self.push_misses(self.misses.end_period..end_period, monotonic);
+        }
+    }
+
+    /// Returns the partner's `misses` of the monotonic time `asked_at`, with this node's period numbers.
+    fn convert_answer(&self, mut misses: LoopMisses, asked_at: Time, period_ns: Time) -> LoopMisses {
+        if !(self.misses.has_applied && misses.has_applied) {
+            let asked_period = self.misses.end_period + (asked_at - self.ended_at) / period_ns;
+            misses.move_end(asked_period - misses.age);
+        }
+        misses
+    }
+}
+
+impl LoopMisses {
+    /// Renumbers all periods so that they end at `end_period`. Returns the distance.
+    fn move_end(&mut self, end_period: Period) -> Period {
+        let shift = end_period - std::mem::replace(&mut self.end_period, end_period);
+        self.missed_periods.iter_mut().for_each(|periods| *periods = periods.start + shift..periods.end + shift);
+        shift
+    }
 }
 
 impl PairMisses {
@@ -66,54 +100,77 @@ impl PairMisses {
         Self { period_ns, loops: BTreeMap::new(), connected_since: None }
     }
 
-    pub fn note_downtime(&mut self, loop_id: LoopId, down_since: Time) {
-        self.loops.entry(loop_id).or_default().down_since = Some(down_since);
+    /// Call it for each loop with which the process starts. `downtime` is 0 at the node's first start. A loop that is added
+    /// later has no miss before its first outcome, so the partner counts none for the time in which it did not exist.
+    pub fn note_start(&mut self, loop_id: LoopId, downtime: Time, monotonic: Time) {
+        let mut state = LoopState::new(monotonic - downtime, self.period_ns);
+        if downtime == 0 {
+            state.misses.missed_periods.push_back(Period::MIN / 2..state.misses.end_period);
+        }
+        self.loops.insert(loop_id, state);
     }
 
-    /// Before its first application a process may not know the period numbers, so that one stands for the earlier misses.
+    pub fn retain_loops(&mut self, has_loop: impl Fn(LoopId) -> bool) {
+        self.loops.retain(|&loop_id, _| has_loop(loop_id));
+    }
+
     pub fn note_misses(&mut self, loop_id: LoopId, periods: Range<Period>, monotonic: Time) {
-        if let Some(state) = self.loops.get_mut(&loop_id).filter(|state| state.has_applied) {
-            state.push_misses(periods, monotonic);
+        let state = self.loops.entry(loop_id).or_insert_with(|| LoopState::new(monotonic, self.period_ns));
+        match state.misses.has_applied {
+            true => state.push_misses(periods, monotonic),
+            false => state.extend_start_misses(monotonic, self.period_ns),
         }
     }
 
     pub fn note_application(&mut self, loop_id: LoopId, period: Period, monotonic: Time) {
-        let state = self.loops.entry(loop_id).or_default();
-        if !std::mem::replace(&mut state.has_applied, true) {
-            match state.down_since {
-                Some(time) => state.push_misses(period - (monotonic - time) / self.period_ns..period, monotonic),
-                None => state.misses.missed_periods.push_back(0..period),
+        let state = self.loops.entry(loop_id).or_insert_with(|| LoopState::new(monotonic, self.period_ns));
+        if !std::mem::replace(&mut state.misses.has_applied, true) {
+            state.extend_start_misses(monotonic, self.period_ns);
+            let shift = state.misses.move_end(period);
+            for OpenMisses { periods, .. } in &mut state.open_misses {
+                *periods = periods.start + shift..periods.end + shift;
             }
         }
-        state.misses.end_period = period + 1;
+        (state.misses.end_period, state.ended_at) = (period + 1, monotonic);
     }
 
-    /// Returns the first open miss of each loop that has one.
+    /// Returns the first open miss of each loop that has one, or `Period::MIN` if its number is unknown.
     pub fn list_open_periods(&self) -> BTreeMap<LoopId, Period> {
-        let loops = self.loops.iter();
-        loops.filter_map(|(&loop_id, state)| Some((loop_id, state.open_misses.front()?.periods.start))).collect()
+        let find_first_period = |(&loop_id, state): (&LoopId, &LoopState)| {
+            let first_period = state.open_misses.front()?.periods.start;
+            Some((loop_id, if state.misses.has_applied { first_period } else { Period::MIN }))
+        };
+        self.loops.iter().filter_map(find_first_period).collect()
     }
 
     /// Answers the partner's [`Self::list_open_periods`].
-    pub fn list_misses(&self, first_periods: &BTreeMap<LoopId, Period>) -> BTreeMap<LoopId, LoopMisses> {
+    pub fn list_misses(
+        &self,
+        first_periods: &BTreeMap<LoopId, Period>,
+        monotonic: Time,
+    ) -> BTreeMap<LoopId, LoopMisses> {
         let select_misses = |(&loop_id, &first_period): (&LoopId, &Period)| {
-            let mut misses = self.loops.get(&loop_id)?.misses.clone();
-            misses.missed_periods.retain(|periods| periods.end > first_period);
+            let state = self.loops.get(&loop_id)?;
+            let mut misses = LoopMisses { age: (monotonic - state.ended_at) / self.period_ns, ..state.misses.clone() };
+            misses.missed_periods.retain(|periods| periods.end > first_period || !state.misses.has_applied);
             Some((loop_id, misses))
         };
         first_periods.iter().filter_map(select_misses).collect()
     }
 
     /// Closes the open misses that the partner's `answer` covers, or for which it is overdue. Returns those that count.
+    /// `monotonic` is the time of the request. `is_connected` is false if the partner may be silent because this node is isolated.
     pub fn close_misses(
         &mut self,
         answer: &BTreeMap<LoopId, LoopMisses>,
-        hears_replicas: bool,
+        is_connected: bool,
         monotonic: Time,
     ) -> Vec<EquipmentMisses> {
-        self.connected_since = hears_replicas.then(|| self.connected_since.unwrap_or(monotonic));
+        self.connected_since = is_connected.then(|| self.connected_since.unwrap_or(monotonic));
         let mut counted = Vec::new();
         for (&loop_id, state) in &mut self.loops {
+            let partner =
+                answer.get(&loop_id).map(|misses| state.convert_answer(misses.clone(), monotonic, self.period_ns));
             let excess_count = state.open_misses.len().saturating_sub(8 * RANGE_COUNT_MAX);
             for (index, open) in state.open_misses.iter_mut().enumerate() {
                 let (Range { start, end }, ended_at) = (open.periods.clone(), open.ended_at);
@@ -123,7 +180,7 @@ impl PairMisses {
                     }
                 };
                 let is_overdue = |since: Time| monotonic - since.max(open.waiting_since) >= ANSWER_TIMEOUT;
-                if let Some(partner) = answer.get(&loop_id).filter(|partner| partner.end_period > start) {
+                if let Some(partner) = partner.as_ref().filter(|partner| partner.end_period > start) {
                     let missed_periods = partner.missed_periods.iter();
                     missed_periods.for_each(|periods| count_periods(periods.start.max(start)..periods.end.min(end)));
                     (open.periods.start, open.waiting_since) = (partner.end_period, monotonic);
@@ -147,7 +204,8 @@ mod tests {
     /// Has an outcome for each of `periods`, at the monotonic time of its tick.
     fn create_node(down_since: Option<Period>, periods: Range<Period>, missed_periods: Range<Period>) -> PairMisses {
         let mut node = PairMisses::new(PERIOD_NS);
-        down_since.into_iter().for_each(|period| node.note_downtime(7, period * PERIOD_NS));
+        let downtime = down_since.map_or(0, |period| (periods.start - period) * PERIOD_NS);
+        node.note_start(7, downtime, periods.start * PERIOD_NS);
         for period in periods {
             match missed_periods.contains(&period) {
                 true => node.note_misses(7, period..period + 1, period * PERIOD_NS),
@@ -158,8 +216,11 @@ mod tests {
     }
 
     fn count_misses(node: &mut PairMisses, partner: Option<&PairMisses>, hears_replicas: bool, period: Period) -> u64 {
-        let answer = partner.map(|partner| partner.list_misses(&node.list_open_periods())).unwrap_or_default();
-        node.close_misses(&answer, hears_replicas, period * PERIOD_NS).iter().map(|misses| misses.1).sum()
+        let answer = partner.map(|partner| partner.list_misses(&node.list_open_periods(), period * PERIOD_NS));
+        node.close_misses(&answer.unwrap_or_default(), hears_replicas, period * PERIOD_NS)
+            .iter()
+            .map(|misses| misses.1)
+            .sum()
     }
 
     #[test]
@@ -190,6 +251,56 @@ mod tests {
         nodes.iter_mut().for_each(|node| node.note_application(8, 99, 99 * PERIOD_NS));
         let [mut node, partner] = nodes;
         assert_eq!(count_misses(&mut node, Some(&partner), true, 100), 60);
+    }
+
+    #[test]
+    fn a_downtime_is_no_miss_of_a_loop_that_was_added_meanwhile() {
+        let mut partner = create_node(None, 10..100, 0..0);
+        (60..100).for_each(|period| partner.note_application(8, period, period * PERIOD_NS));
+        let mut node = create_node(Some(20), 80..100, 0..0);
+        node.note_start(8, 60 * PERIOD_NS, 80 * PERIOD_NS);
+        node.note_application(8, 80, 80 * PERIOD_NS);
+        assert_eq!(count_misses(&mut node, Some(&partner), true, 100), 0);
+    }
+
+    #[test]
+    fn a_downtime_counts_before_the_first_start_of_the_partner() {
+        let mut node = create_node(Some(20), 80..100, 0..0);
+        assert_eq!(count_misses(&mut node, Some(&create_node(None, 70..100, 0..0)), true, 100), 50);
+    }
+
+    #[test]
+    fn misses_count_before_the_first_application_whatever_their_numbers() {
+        // The partner has restarted at period 30, or has applied up to there.
+        for mut partner in [create_node(Some(30), 50..100, 0..100), create_node(None, 10..100, 30..100)] {
+            let mut node = create_node(Some(15), 40..40, 0..0);
+            (40..100).for_each(|period| node.note_misses(7, period + 5000..period + 5001, period * PERIOD_NS));
+            let counts = [
+                count_misses(&mut node, Some(&partner), false, 99),
+                count_misses(&mut partner, Some(&node), false, 99),
+            ];
+            assert!(counts.iter().all(|count| count.abs_diff(70) <= 1), "{counts:?}");
+
+            partner.note_misses(7, 100..110, 110 * PERIOD_NS);
+            [&mut node, &mut partner].into_iter().for_each(|it| it.note_application(7, 110, 110 * PERIOD_NS));
+            assert_eq!(count_misses(&mut node, Some(&partner), true, 111), 11);
+        }
+    }
+
+    #[test]
+    fn a_node_that_applies_nothing_counts_no_miss_beside_a_working_partner() {
+        let mut node = create_node(Some(20), 50..100, 0..100);
+        assert_eq!(count_misses(&mut node, Some(&create_node(None, 10..100, 0..0)), true, 99), 0);
+        assert_eq!(count_misses(&mut node, None, true, 9000), 0);
+    }
+
+    /// The partner has applied up to period 70, and has then stopped.
+    #[test]
+    #[should_panic(expected = "periods that the partner has applied count as missed")]
+    fn known_issue_a_node_that_returns_after_its_partner_has_stopped_counts_its_whole_downtime() {
+        let mut node = create_node(Some(20), 80..100, 0..0);
+        let count = count_misses(&mut node, None, true, 100) + count_misses(&mut node, None, true, 9000);
+        assert!(count <= 10, "periods that the partner has applied count as missed: count={count}");
     }
 
     #[test]
