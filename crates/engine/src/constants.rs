@@ -12,6 +12,8 @@ pub const LOCK_TIMEOUT: Time = 1_000_000;
 pub const LOCK_RETRY_DELAY: Time = 20_000;
 /// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
 pub const LEASE_RENEWAL_INTERVAL: Time = 20_000;
+/// A lane that has had no visit for this long precedes the others of its worker.
+pub const STARVATION_PERIODS: Period = 2;
 /// The steps per second and worker up to which a replica keeps a second copy of its shards: 70 loops at 500 Hz. Beyond that,
 /// a period has too little idle time to replay the visits, or to copy the state.
 pub const STANDBY_STEP_RATE_MAX: f64 = 35_000.0;

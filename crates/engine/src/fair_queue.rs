@@ -7,7 +7,7 @@
 
 use crate::constants::VISIT_DATAGRAM_COUNT;
 use crate::{LinkSet, RECEIVE_SIZE_MAX};
-use quorumloop_protocol::{LOG_LENGTH, Timing};
+use quorumloop_protocol::{FRAME_PERIODS, LOG_LENGTH, Timing};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Kind, Period, Time};
 use spin::mutex::SpinMutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -44,6 +44,8 @@ pub struct FairQueue {
     replica_links: LinkSet,
     timing: Timing,
     period: AtomicI64,
+    /// The last period that followed [`FRAME_PERIODS`] in which no worker read the lane.
+    resumption_period: AtomicI64,
     /// Some link has `excess_since` or postponed payloads.
     has_excess: AtomicBool,
 }
@@ -79,6 +81,7 @@ impl FairQueue {
             replica_links: rates.map(|(index, rate)| LinkSet::from(rate.is_none()) << index).sum(),
             timing,
             period: 0.into(),
+            resumption_period: 0.into(),
             has_excess: false.into(),
         }
     }
@@ -89,16 +92,29 @@ impl FairQueue {
         self.timing.delay_bound_ns / 10
     }
 
-    /// Renews the shares if `period` is new. A device also gets those of the periods in which no worker read the lane.
+    /// Renews the shares if `period` is new. A device also gets those of the periods in which no worker read the lane, and
+    /// keeps enough of them for the frames that are still valid, because reading those can outlast the period.
     #[inline]
     pub fn enter_period(&self, period: Period) {
         if self.period.load(Relaxed) != period {
             let skipped_count = (period - self.period.swap(period, Relaxed) - 1).clamp(0, LOG_LENGTH);
+            if skipped_count >= FRAME_PERIODS {
+                self.resumption_period.store(period, Relaxed);
+            }
             for link in &self.links {
-                link.service.store(-skipped_count * link.datagram_rate.unwrap_or(0) as i64, Relaxed);
+                let rate = link.datagram_rate.unwrap_or(0) as i64;
+                let unused_service = link.service.load(Relaxed).clamp(-FRAME_PERIODS * rate, 0);
+                link.service.store(unused_service - skipped_count * rate, Relaxed);
                 link.idle_service.store(0, Relaxed);
             }
         }
+    }
+
+    /// Returns the period in which a stall of the lane ended, for as long as reading its backlog can take.
+    #[inline]
+    pub fn find_resumption_period(&self) -> Option<Period> {
+        let period = self.resumption_period.load(Relaxed);
+        (period..period + FRAME_PERIODS).contains(&self.period.load(Relaxed)).then_some(period)
     }
 
     /// Notes that `datagram_count` datagrams of a link have been read, or 0 if they were read before, and that this took `duration`.

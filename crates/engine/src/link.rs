@@ -5,9 +5,9 @@ use crate::fair_queue::{Postponed, VISIT_PAYLOAD_COUNT_MAX, VISIT_SIZE_MAX, list
 use crate::lane::{Lane, Link};
 use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
-use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
+use quorumloop_protocol::{Clock, FRAME_PERIODS, LOG_LENGTH, Timing, allocate_bytes};
 use quorumloop_wire::{
-    ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, REPLICA_COUNT, SignedBatch, Time,
+    ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, MessageGroup, MessageType, NonceSequence, Period, REPLICA_COUNT, SignedBatch, Time,
     get_sequence_number, open_datagram,
 };
 use std::ops::Range;
@@ -64,6 +64,8 @@ pub struct Inbox {
     pub has_skipped_input: bool,
     /// The last link that was read while it was over its share.
     excess_link_index: usize,
+    /// The reads of this visit that have yielded only outdated datagrams.
+    outdated_read_count: usize,
 }
 
 impl Inbox {
@@ -83,12 +85,13 @@ impl Inbox {
             is_idle: false,
             has_skipped_input: false,
             excess_link_index: 0,
+            outdated_read_count: 0,
         }
     }
 
     #[inline]
     pub fn clear(&mut self) {
-        (self.used_size, self.unfinished_links) = (0, 0);
+        (self.used_size, self.unfinished_links, self.outdated_read_count) = (0, 0, 0);
         self.read_counts.fill(0);
         self.caused_at.fill(Time::MAX);
         (self.shifted_links, self.renewal_links, self.has_clock_messages) = (0, 0, false);
@@ -270,6 +273,10 @@ impl Inbox {
                 while !lane.queue.is_over_share(link_index) && self.read_link(node, lane, link_index, host) {}
             }
         }
+        if self.outdated_read_count > 0 {
+            // Newer input has arrived meanwhile, which the rules must wait for.
+            self.unfinished_links |= links;
+        }
         self.has_skipped_input |= excess_links != 0;
         read_links | resumed_links != 0
             || self.is_idle && excess_links != 0 && self.read_excess(node, lane, excess_links, host)
@@ -342,12 +349,19 @@ impl Inbox {
         let (end, segment_size) = (start + reception.size, reception.segment_size.max(1));
         self.used_size = end;
         self.read_counts[link_index] += reception.get_datagram_count();
+        let mut outdated_count = 0;
         for offset in (start..end).step_by(segment_size) {
             if let Err(reason) =
                 self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size), started_at)
             {
                 lane.count_drops(link, reason, 1);
+                outdated_count += usize::from(reason == DropReason::Backlog);
             }
+        }
+        if outdated_count == reception.get_datagram_count() && self.outdated_read_count < DISCARD_READ_COUNT_MAX {
+            (self.used_size, self.outdated_read_count) = (start, self.outdated_read_count + 1);
+            self.read_counts[link_index] -= outdated_count;
+            return true;
         }
         let duration = host.read_clock().monotonic - started_at;
         lane.queue.add_service(link_index, reception.get_datagram_count(), duration, self.is_idle);
@@ -380,6 +394,10 @@ impl Inbox {
             && let gap_count @ 1.. = link.loss_detector.count_gaps(get_sequence_number(datagram))
         {
             lane.count_drops(link, DropReason::Lost, gap_count);
+        }
+        if let Some(period) = lane.queue.find_resumption_period()
+            && is_outdated(node.cluster.settings.timing, (&header, kind, payload), period) {
+            return Err(DropReason::Backlog);
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
         if let (Role::Replica(replica), None) = (link.role, link.interface_hash) {
@@ -438,6 +456,19 @@ impl Inbox {
             }
         }
     }
+}
+
+/// True if a datagram that has waited for a stalled lane is of no use in `period`: the replica would refuse its frames, or its
+/// sender has repeated or superseded all its messages.
+#[cold]
+fn is_outdated(timing: Timing, (header, kind, payload): (&Header, Kind, &[u8]), period: Period) -> bool {
+    let is_transient = |group: MessageGroup| matches!(group.header.message_type, MessageType::Fetch | MessageType::Report);
+    timing.get_period(header.caused_at) <= period - FRAME_PERIODS
+        && match kind {
+            Kind::Frames => header.is_shifted,
+            Kind::Messages => MessageGroup::decode_all(payload).all(is_transient),
+            _ => false,
+        }
 }
 
 /// Returns each of `links` with its index.

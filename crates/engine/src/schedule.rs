@@ -1,6 +1,6 @@
 //! Which lane a worker serves next: its usual ones, then those whose lease has expired or whose work is overdue.
 
-use crate::constants::{LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY, RETIREMENT_PERIODS};
+use crate::constants::{STARVATION_PERIODS, LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY, RETIREMENT_PERIODS};
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::parallel::map_in_parallel;
@@ -236,6 +236,16 @@ impl<S: Service> ScheduledWorker<S> {
             return Ok(());
         }
         let mut wake_at = request_overdue_work(pool, now);
+        // The fixed order lets the first lanes meet their deadlines, but after a stall it would prolong that of the last.
+        let starved_at = now - STARVATION_PERIODS * pool.node.cluster.settings.timing.period_ns;
+        let is_starved = |&index: &usize| pool.lanes[index].visited_at.load(Relaxed) < starved_at;
+        if let Some(lane_index) = context.assignment.usual_lanes.iter().copied().find(is_starved)
+            && !service.is_lane_in_use(pool, lane_index, now)
+            && service.serve_lane(context, lane_index, now, host)
+        {
+            *served_at = Some(now);
+            return Ok(());
+        }
         for position in 0..pool.lanes.len() {
             let LaneAssignment { usual_lanes, other_lanes, .. } = &context.assignment;
             let lane_index =

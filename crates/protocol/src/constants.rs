@@ -21,8 +21,9 @@ pub const DECISION_HOP_COUNT: i64 = 7;
 pub const EARLY_BALLOT_INTERVAL: Period = 4;
 /// The loops of a shard that may start a ballot in one period after their deadline. They take about a third of a period.
 pub const LATE_BALLOT_LOOP_COUNT: usize = 64;
-/// If more loops of a shard have missed their deadline, the cause is probably load, and none repeats a `FETCH` within a period.
-pub const LATE_FETCH_LOOP_COUNT: usize = 32;
+/// If more loops of a shard are slow at once, the cause is probably load, and not loss. Their ballots then outlast one tick, and
+/// none repeats a `FETCH` within a period.
+pub const OVERLOAD_LOOP_COUNT: usize = 32;
 /// A ballot is long if it is a multiple of this, and at least this far above the previous slot's period.
 pub const LONG_BALLOT_INTERVAL: Period = 32;
 /// Three rounds of [`LONG_TIMEOUT_PERIODS`] fit in a long ballot.

@@ -63,6 +63,8 @@ pub struct Request {
     pub certified: CheckpointId,
     /// The sender votes and is at most a few slots behind, so it needs no certificate, even if there is a newer one.
     pub is_current: bool,
+    /// The sender votes and executes what it decides, so it needs no certificate of a slot before the requested one.
+    pub has_state: bool,
     /// A value whose readings the sender needs.
     pub missing_value: Option<Value>,
     pub stored_votes: StoredVotes,
@@ -207,9 +209,9 @@ impl<'a> Body<'a> {
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
             Self::Relay(_, statuses) => statuses.iter().for_each(|&status| Status::encode(status, output)),
-            Self::Fetch(Request { certified, is_current, missing_value, stored_votes }) => {
+            Self::Fetch(Request { certified, is_current, has_state, missing_value, stored_votes }) => {
                 certified.encode(output);
-                output.extend([u8::from(*is_current), missing_value.is_some().into()]);
+                output.extend([u8::from(*is_current), u8::from(*has_state), missing_value.is_some().into()]);
                 missing_value.inspect(|value| value.encode(output));
                 let StoredVotes { observations, statuses, relays } = *stored_votes;
                 output.extend([observations, statuses, relays].map(ReplicaSet::to_bits));
@@ -252,6 +254,7 @@ impl<'a> Body<'a> {
             MessageType::Fetch => Self::Fetch(Request {
                 certified: CheckpointId::decode(reader)?,
                 is_current: reader.read_index("is_current", 2)? == 1,
+                has_state: reader.read_index("has_state", 2)? == 1,
                 missing_value: (reader.read_index("value_count", 2)? == 1)
                     .then(|| Value::decode(reader))
                     .transpose()?,

@@ -80,7 +80,7 @@ proptest! {
             Body::Status(ballot, status), Body::Status(ballot, Status::UNKNOWN),
             Body::Relay(ballot, [Some(status), None]), Body::Relay(ballot, [None, Some(Status::UNKNOWN)]),
             Body::Relay(ballot, [Some(largest); 2]),
-            Body::Fetch(Request { certified: base, is_current: !is_voting, missing_value: is_voting.then_some(value), stored_votes }), Body::Checkpoint(part),
+            Body::Fetch(Request { certified: base, is_current: !is_voting, has_state: is_voting, missing_value: is_voting.then_some(value), stored_votes }), Body::Checkpoint(part),
             Body::Report(report), Body::Report(Report { status: largest, ..report }),
             Body::Report(Report { status: Status::UNKNOWN, proposal: None, ..report }),
         ];

@@ -251,7 +251,8 @@ impl Agreement {
             results.contains(&Some(false)) && !results.contains(&Some(true))
         });
         self.masks.eligible = self.masks.open.select_members(|slot| self.slots[slot].earliest_period <= period);
-        self.statuses.enter_period(period, self.masks.open | self.masks.decided, |slot| self.ids[slot].previous_period);
+        let slots = (self.masks.open | self.masks.decided, self.select_extended_slots());
+        self.statuses.enter_period(period, slots, |slot| self.ids[slot].previous_period);
     }
 
     /// An observation's frames stay among the local ones for as long as no frame of `period` or the next can replace them.

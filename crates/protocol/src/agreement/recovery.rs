@@ -8,7 +8,7 @@ use super::tally::{
 use super::{Agreement, Context, get_loop_index};
 use crate::quorum::find_matching;
 use crate::{
-    BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LATE_BALLOT_LOOP_COUNT, LONG_TIMEOUT_PERIODS,
+    BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LATE_BALLOT_LOOP_COUNT, LONG_TIMEOUT_PERIODS, OVERLOAD_LOOP_COUNT,
     MessageSink, SlotSet,
 };
 use quorumloop_wire::{
@@ -92,10 +92,16 @@ impl Agreement {
             .select_members(|slot| (self.period - self.ids[slot].previous_period) % EARLY_BALLOT_INTERVAL != 0)
     }
 
+    /// The slots whose ballot goes on past the tick. If that many have not ended, the cause is load, and a new start would repeat the work.
+    pub(super) fn select_extended_slots(&self) -> SlotSet {
+        let running = self.get_recovery_slots() & self.statuses.has_status[self.replica_index];
+        running.keep_if(running.to_loops().count_members() > OVERLOAD_LOOP_COUNT)
+    }
+
     /// The part of `slots` that skips this period's ballot. If too many have missed their deadline, their ballots would outlast
     /// the period, and the next tick would supersede all of them. So groups of loops take turns, which the clock selects.
     fn get_unadmitted_slots(&self, slots: SlotSet) -> SlotSet {
-        let late = slots - self.masks.observed_now - self.statuses.long;
+        let late = slots - self.masks.observed_now - self.statuses.long - self.statuses.extended;
         if late.to_loops().count_members() <= LATE_BALLOT_LOOP_COUNT {
             return SlotSet::EMPTY;
         }
@@ -183,6 +189,7 @@ impl Agreement {
         let (timing, long) = (self.timing, self.statuses.long);
         let long_due_at = timing.get_hop_time(self.statuses.get_long_ballot(), BALLOT_START_HOP_COUNT);
         (SlotSet::ALL - long).keep_if(now >= timing.get_hop_time(self.period, BALLOT_START_HOP_COUNT + round))
+            | self.statuses.extended
             | long.keep_if(now >= long_due_at + round * LONG_TIMEOUT_PERIODS * timing.period_ns)
     }
 

@@ -238,7 +238,10 @@ impl Agreement {
 
     fn send_own_commits(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
         let observed = slots & self.commits.matching[self.replica_index];
-        self.send_masks(recipients, observed, send, Body::CommitObserved);
+        // The peers drop the votes of a stalled slot from time to time, and so perhaps the observation.
+        let outdated = observed & self.select_outdated_slots();
+        self.send_masks(recipients, observed - outdated, send, Body::CommitObserved);
+        self.send_messages(recipients, outdated, send, |slot| Body::Commit(0, *self.get_observation(slot)));
         self.send_own_votes(&self.commits, recipients, slots - observed, send, Body::CommitShared, Body::Commit);
     }
 

@@ -63,6 +63,10 @@ pub struct StatusStore {
     period: Period,
     /// The slots in which a long ballot is due.
     pub long: SlotSet,
+    /// The slots in which the ballot of the last period is still due.
+    pub extended: SlotSet,
+    /// A peer has ended the extension of their last ballot.
+    pub interrupted: SlotSet,
     /// By sender, this replica included.
     pub has_status: ReplicaSlots,
     pub has_relay: ReplicaSlots,
@@ -77,7 +81,7 @@ pub struct StatusStore {
     pub unprepared: SlotSet,
     /// A status or a relay has arrived since rule V was last tried.
     pub has_new_status: SlotSet,
-    /// Their `copies` are of the ballot that is due. Every mask above but `long` is a part of this one.
+    /// Their `copies` are of the ballot that is due. Every mask from `has_status` on is a part of this one.
     in_use: SlotSet,
     copies: Column<Copies>,
     versions: [Column<StatusBytes>; VERSION_COUNT_MAX],
@@ -98,6 +102,8 @@ impl StatusStore {
             replica_index,
             period,
             long: SlotSet::EMPTY,
+            extended: SlotSet::EMPTY,
+            interrupted: SlotSet::EMPTY,
             has_status: Default::default(),
             has_relay: Default::default(),
             is_stable: Default::default(),
@@ -115,14 +121,32 @@ impl StatusStore {
         }
     }
 
-    /// Drops the ballots that end. `slots` are those in use.
-    pub fn enter_period(&mut self, period: Period, slots: SlotSet, get_previous_period: impl Fn(usize) -> Period) {
-        let is_same_long_ballot =
-            find_long_ballot(period) == find_long_ballot(std::mem::replace(&mut self.period, period));
+    /// Drops the ballots that end, except those of `extended` unless a long one replaces them. `slots` are those in use.
+    pub fn enter_period(
+        &mut self,
+        period: Period,
+        (slots, extended): (SlotSet, SlotSet),
+        get_previous_period: impl Fn(usize) -> Period,
+    ) {
+        let last_period = std::mem::replace(&mut self.period, period);
+        let is_same_long_ballot = find_long_ballot(period) == find_long_ballot(last_period);
         let continued = self.long.keep_if(is_same_long_ballot);
-        self.remove_slots(SlotSet::ALL - continued);
+        let extended = (extended - self.long - self.extended - self.interrupted).keep_if(period == last_period + 1);
         if !is_same_long_ballot {
-            self.long = (self.long - slots) | slots.select_members(|slot| self.is_long(get_previous_period(slot)));
+            self.long = slots.select_members(|slot| self.is_long(get_previous_period(slot)));
+        }
+        (self.extended, self.interrupted) = (extended - self.long, SlotSet::EMPTY);
+        self.remove_ballots(SlotSet::ALL - continued - self.extended);
+    }
+
+    /// A peer's status for the present period shows that it will not complete the extended ballots of `slots`.
+    #[inline]
+    pub fn interrupt_extensions(&mut self, slots: SlotSet, ballot: Ballot) {
+        let interrupted = (slots & self.extended).keep_if(ballot == self.period);
+        if !interrupted.is_empty() {
+            self.remove_ballots(interrupted);
+            self.extended -= interrupted;
+            self.interrupted |= interrupted;
         }
     }
 
@@ -136,7 +160,11 @@ impl StatusStore {
     }
 
     pub fn remove_slots(&mut self, slots: SlotSet) {
-        self.long -= slots;
+        [&mut self.long, &mut self.extended, &mut self.interrupted].into_iter().for_each(|mask| *mask -= slots);
+        self.remove_ballots(slots);
+    }
+
+    fn remove_ballots(&mut self, slots: SlotSet) {
         if !self.in_use.is_empty() {
             let by_replica = [&mut self.has_status, &mut self.has_relay, &mut self.is_stable, &mut self.sent_relay];
             let others = [&mut self.has_vector, &mut self.has_choice, &mut self.unprepared, &mut self.has_new_status];
@@ -172,13 +200,13 @@ impl StatusStore {
 
     #[inline]
     pub fn get_due_ballot(&self, slot: usize) -> Ballot {
-        if self.long.contains(slot) { self.get_long_ballot() } else { self.period }
+        if self.long.contains(slot) { self.get_long_ballot() } else { self.period - Period::from(self.extended.contains(slot)) }
     }
 
     /// The slots in which `ballot` is due.
     #[inline]
     pub fn select_due_slots(&self, ballot: Ballot) -> SlotSet {
-        (SlotSet::ALL - self.long).keep_if(ballot == self.period) | self.long.keep_if(ballot == self.get_long_ballot())
+        (SlotSet::ALL - self.long - self.extended).keep_if(ballot == self.period) | self.extended.keep_if(ballot == self.period - 1) | self.long.keep_if(ballot == self.get_long_ballot())
     }
 
     #[inline]

@@ -122,6 +122,7 @@ impl Agreement {
         group: &MessageGroup,
     ) -> Result<(), DecodeError> {
         let ballot = group.header.ballot;
+        self.statuses.interrupt_extensions(slots, ballot);
         let due = (slots & self.statuses.select_due_slots(ballot)) - self.statuses.has_status[sender];
         self.hash_observed_frames(slots - self.observations.matching[sender]);
         self.statuses.use_slots(due);

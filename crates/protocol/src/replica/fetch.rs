@@ -6,7 +6,7 @@ use crate::deferred::get_reply_slot_count;
 use crate::requests::{PartialReply, Requests};
 use crate::transfer::split_certificate;
 use crate::{
-    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LATE_FETCH_LOOP_COUNT, LOG_LENGTH,
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, OVERLOAD_LOOP_COUNT, LOG_LENGTH,
     LOG_REPLY_SLOT_COUNT, LoopSet, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
 };
 use arrayvec::ArrayVec;
@@ -98,7 +98,7 @@ impl Replica {
             .select_members(|index| self.awaits_reported_certificate(index));
         let late_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);
         let windowed_loops = awaiting_loops | outdated_loops | (overtaken_loops & late_loops);
-        let interval_min = if late_loops.count_members() > LATE_FETCH_LOOP_COUNT { timing.period_ns } else { 0 };
+        let interval_min = if late_loops.count_members() > OVERLOAD_LOOP_COUNT { timing.period_ns } else { 0 };
         self.fetch_window.release_loops(self.loops - windowed_loops);
         let (loops, waiting_loops) =
             (self.undecided_loops | outdated_loops, windowed_loops - self.fetch_window.admitted_loops);
@@ -132,7 +132,8 @@ impl Replica {
                         || self.fetch_window.is_congested())
                     || !(awaiting_loops | outdated_loops).contains(index)
                         && self.fetch_window.prefers_log(self.period - head.period);
-                let body = Body::Fetch(Request { certified, is_current, missing_value, stored_votes });
+                let has_state = self.is_voting(index) && !(awaiting_loops | self.unexecuted_loops).contains(index);
+                let body = Body::Fetch(Request { certified, is_current, has_state, missing_value, stored_votes });
                 self.send_message(self.get_peers(), index, body, effects);
             }
             self.fetch_check_at = self.fetch_check_at.min(get_due_time(self.progress[index].fetch_at));
@@ -308,7 +309,9 @@ impl Replica {
     /// Returns the loop's certificate if it is newer than that of `peer` and needed, and otherwise no bytes.
     fn get_reply_certificate(&self, peer: usize, index: usize) -> &[u8] {
         let checkpoints = &self.recoveries[index].checkpoints;
-        let Request { certified, is_current, .. } = self.requests[peer].requests[index].1;
+        let (open_slot, Request { certified, is_current, has_state, .. }) = self.requests[peer].requests[index];
+        let next_slot = SlotId { epoch: checkpoints.certified.id.epoch, previous_period: checkpoints.certified.period };
+        let is_current = is_current || has_state && open_slot >= next_slot;
         checkpoints
             .find_certificate()
             .filter(|_| checkpoints.certified.id > certified && !is_current)

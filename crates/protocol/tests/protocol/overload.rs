@@ -1,7 +1,7 @@
 //! What a replica leaves out when it is late, so that an overload does not sustain itself.
 
 use crate::fixture::{EPOCH, Node, TIMING, create_checkpoint, create_fetch, create_input};
-use quorumloop_wire::{Body, Status};
+use quorumloop_wire::{Body, Request, Status};
 
 /// Replica 0 observes `hop_count` hops after the tick, in a slot that a peer has contested.
 fn start_with_delayed_observation(hop_count: i64) -> Node {
@@ -95,5 +95,63 @@ fn the_votes_of_a_settled_slot_are_not_resent() {
         node.replica.answer_requests(3, usize::MAX, &mut node.recorder);
         assert!(node.has_sent(1, |body| matches!(body, Body::Logged(_))));
         assert_eq!(node.has_voted(1), expected, "announcers={announcers:?}");
+    }
+}
+
+/// Every loop has sent its status at 3Δ, and has heard nothing by the next tick.
+fn start_unfinished_ballots(loop_count: u32) -> Node {
+    let mut node = Node::start_voting_shard(0..loop_count, 0);
+    node.receive_message(&[1], 1, Body::Contested);
+    node.observe_slot(1);
+    node.advance_time(EPOCH + 1, 3);
+    node.advance_time(EPOCH + 2, 0);
+    node
+}
+
+fn has_started_ballot(node: &Node, expected_ballot: i64) -> bool {
+    node.has_sent(1, |body| matches!(body, Body::Status(ballot, _) if ballot == expected_ballot))
+}
+
+#[test]
+fn the_ballots_of_many_loops_outlast_one_tick() {
+    assert!(has_started_ballot(&start_unfinished_ballots(32), EPOCH + 2));
+    let (mut node, status) = (start_unfinished_ballots(33), Status::create_reference(false));
+    node.receive_message(&[1, 2], 1, Body::Status(EPOCH + 1, status));
+    node.receive_message(&[1, 2], 1, Body::Relay(EPOCH + 1, [Some(status); 2]));
+    node.apply_rules();
+    assert_eq!((node.get_prepares().len(), has_started_ballot(&node, EPOCH + 2)), (33, false));
+    node.advance_time(EPOCH + 3, 0);
+    assert!(has_started_ballot(&node, EPOCH + 3));
+}
+
+/// A liar can send its status after the timeouts, which spoils that ballot.
+#[test]
+fn a_status_ends_the_extension_and_its_ballot_gets_none() {
+    let mut node = start_unfinished_ballots(33);
+    node.receive_message(&[3], 1, Body::Status(EPOCH + 2, Status::UNKNOWN));
+    node.advance_time(EPOCH + 2, 6);
+    assert!(has_started_ballot(&node, EPOCH + 2));
+    node.advance_time(EPOCH + 3, 0);
+    assert!(has_started_ballot(&node, EPOCH + 3));
+}
+
+#[test]
+fn the_commit_of_an_outdated_observation_has_its_value() {
+    let (mut node, input) = (Node::start_voting(0), create_input(EPOCH + 1, b"true"));
+    node.observe_slot(1);
+    node.set_time(EPOCH + 5, 0);
+    node.receive_message(&[1, 2], 1, Body::Observed(input.compute_digest()));
+    node.apply_rules();
+    assert!(node.has_sent(1, |body| body == Body::Commit(0, input.compute_value())));
+}
+
+#[test]
+fn a_voting_peer_gets_no_certificate_of_a_slot_that_it_has_executed() {
+    for (slot, has_state, is_sent) in [(1, true, false), (1, false, true), (0, true, true)] {
+        let mut node = Node::start_voting(0);
+        node.receive_message(&[1], slot, Body::Fetch(Request { has_state, ..Request::default() }));
+        node.replica.answer_requests(1, 1, &mut node.recorder);
+        let has_certificate = node.has_sent(1, |body| matches!(body, Body::Checkpoint(_)));
+        assert_eq!(has_certificate, is_sent, "slot={slot}, has_state={has_state}");
     }
 }

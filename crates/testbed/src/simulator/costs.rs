@@ -32,7 +32,7 @@ impl Costs {
             send_call: select(6_000, 3_000),
             datagram: select(1_100, 300),
             message: scale(100),
-            rule_input: select(400, 0),
+            rule_input: select(150, 0),
             hash: scale(130),
             signature: scale(10_000),
             verification: scale(25_000),
