@@ -52,6 +52,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [state-buffers](state-buffers.md): a profile of a replica, and why fixed state buffers per loop were not kept.
 - [overload-after-stalls](overload-after-stalls.md): why a replica at half its capacity needs many periods to recover.
 - [late-loops](late-loops.md): the measured costs of the simulator, and the bound on the work of late loops.
+- [ballot-columns](ballot-columns.md): a first recovery ballot without relays and readings, and how an overload ends.
 - [host-stalls-in-the-checker](host-stalls-in-the-checker.md): how `run` tells a stalled host from its own load.
 - [signatures](signatures.md): the choice of signature, MAC and digest, and verification with tables.
 - [hashing](hashing.md): how short messages are hashed and authenticated.

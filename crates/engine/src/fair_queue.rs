@@ -92,19 +92,17 @@ impl FairQueue {
         self.timing.delay_bound_ns / 10
     }
 
-    /// Renews the shares if `period` is new. A device also gets those of the periods in which no worker read the lane, and
-    /// keeps enough of them for the frames that are still valid, because reading those can outlast the period.
+    /// Renews the shares if `period` is new. A device also gets those of the periods in which no worker read the lane.
     #[inline]
     pub fn enter_period(&self, period: Period) {
         if self.period.load(Relaxed) != period {
-            let skipped_count = (period - self.period.swap(period, Relaxed) - 1).clamp(0, LOG_LENGTH);
-            if skipped_count >= FRAME_PERIODS {
+            let last_period = self.period.swap(period, Relaxed);
+            let skipped_count = (period - last_period - 1).clamp(0, LOG_LENGTH);
+            if skipped_count >= FRAME_PERIODS && last_period != 0 {
                 self.resumption_period.store(period, Relaxed);
             }
             for link in &self.links {
-                let rate = link.datagram_rate.unwrap_or(0) as i64;
-                let unused_service = link.service.load(Relaxed).clamp(-FRAME_PERIODS * rate, 0);
-                link.service.store(unused_service - skipped_count * rate, Relaxed);
+                link.service.store(-skipped_count * link.datagram_rate.unwrap_or(0) as i64, Relaxed);
                 link.idle_service.store(0, Relaxed);
             }
         }

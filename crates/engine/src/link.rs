@@ -7,8 +7,8 @@ use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
 use quorumloop_protocol::{Clock, FRAME_PERIODS, LOG_LENGTH, Timing, allocate_bytes};
 use quorumloop_wire::{
-    ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, MessageGroup, MessageType, NonceSequence, Period, REPLICA_COUNT, SignedBatch, Time,
-    get_sequence_number, open_datagram,
+    ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, MessageGroup, MessageType, NonceSequence, Period,
+    REPLICA_COUNT, SignedBatch, Time, get_sequence_number, open_datagram,
 };
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -396,7 +396,8 @@ impl Inbox {
             lane.count_drops(link, DropReason::Lost, gap_count);
         }
         if let Some(period) = lane.queue.find_resumption_period()
-            && is_outdated(node.cluster.settings.timing, (&header, kind, payload), period) {
+            && is_outdated(node.cluster.settings.timing, (&header, kind, payload), period)
+        {
             return Err(DropReason::Backlog);
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
@@ -462,7 +463,8 @@ impl Inbox {
 /// sender has repeated or superseded all its messages.
 #[cold]
 fn is_outdated(timing: Timing, (header, kind, payload): (&Header, Kind, &[u8]), period: Period) -> bool {
-    let is_transient = |group: MessageGroup| matches!(group.header.message_type, MessageType::Fetch | MessageType::Report);
+    let is_transient =
+        |group: MessageGroup| matches!(group.header.message_type, MessageType::Fetch | MessageType::Report);
     timing.get_period(header.caused_at) <= period - FRAME_PERIODS
         && match kind {
             Kind::Frames => header.is_shifted,

@@ -1,6 +1,6 @@
 //! Which lane a worker serves next: its usual ones, then those whose lease has expired or whose work is overdue.
 
-use crate::constants::{STARVATION_PERIODS, LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY, RETIREMENT_PERIODS};
+use crate::constants::{LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY, RETIREMENT_PERIODS, STARVATION_PERIODS};
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::parallel::map_in_parallel;

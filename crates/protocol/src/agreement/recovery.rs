@@ -8,8 +8,8 @@ use super::tally::{
 use super::{Agreement, Context, get_loop_index};
 use crate::quorum::find_matching;
 use crate::{
-    BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LATE_BALLOT_LOOP_COUNT, LONG_TIMEOUT_PERIODS, OVERLOAD_LOOP_COUNT,
-    MessageSink, SlotSet,
+    BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, EARLY_BALLOT_INTERVAL, LATE_BALLOT_LOOP_COUNT, LONG_TIMEOUT_PERIODS,
+    MessageSink, OVERLOAD_LOOP_COUNT, SlotSet,
 };
 use quorumloop_wire::{
     Ballot, Body, ExpansionBuffer, History, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Status, StoredVotes, Time, Value,

@@ -200,13 +200,19 @@ impl StatusStore {
 
     #[inline]
     pub fn get_due_ballot(&self, slot: usize) -> Ballot {
-        if self.long.contains(slot) { self.get_long_ballot() } else { self.period - Period::from(self.extended.contains(slot)) }
+        if self.long.contains(slot) {
+            self.get_long_ballot()
+        } else {
+            self.period - Period::from(self.extended.contains(slot))
+        }
     }
 
     /// The slots in which `ballot` is due.
     #[inline]
     pub fn select_due_slots(&self, ballot: Ballot) -> SlotSet {
-        (SlotSet::ALL - self.long - self.extended).keep_if(ballot == self.period) | self.extended.keep_if(ballot == self.period - 1) | self.long.keep_if(ballot == self.get_long_ballot())
+        (SlotSet::ALL - self.long - self.extended).keep_if(ballot == self.period)
+            | self.extended.keep_if(ballot == self.period - 1)
+            | self.long.keep_if(ballot == self.get_long_ballot())
     }
 
     #[inline]

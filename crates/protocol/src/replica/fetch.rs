@@ -6,8 +6,8 @@ use crate::deferred::get_reply_slot_count;
 use crate::requests::{PartialReply, Requests};
 use crate::transfer::split_certificate;
 use crate::{
-    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, OVERLOAD_LOOP_COUNT, LOG_LENGTH,
-    LOG_REPLY_SLOT_COUNT, LoopSet, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_LENGTH, LOG_REPLY_SLOT_COUNT, LoopSet,
+    OVERLOAD_LOOP_COUNT, REPLY_SIZE_MAX, ROTATION_PERIODS, SHARD_SIZE_MAX, STALL_PERIODS, SlotSet,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Body, CHECKPOINT_PART_SIZE, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};

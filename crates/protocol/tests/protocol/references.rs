@@ -107,12 +107,20 @@ fn references_lead_to_the_same_choice_as_whole_statuses() {
     for number in 0..forms.len().pow(3) {
         let votes = [0, 1, 2].map(|digit| forms[number / forms.len().pow(digit) % forms.len()]);
         for lie in [None, Some(forms[0]), Some(forms[1]), Some(forms[2])] {
-            let expected = run_ballot(votes, lie, false);
-            assert_eq!(run_ballot(votes, lie, true), expected, "votes={votes:?}, lie={lie:?}");
+            let expected = run_ballot(votes, None, false);
+            for uses_references in [false, true] {
+                assert_eq!(run_ballot(votes, lie, uses_references), expected, "votes={votes:?}, lie={lie:?}");
+            }
             choices.insert(expected);
         }
     }
     assert_eq!(choices.len(), 3, "choices={choices:?}, expected each of the 3 frames");
+}
+
+#[test]
+fn two_equal_observations_do_not_outweigh_a_supported_commit() {
+    let prepares = run_ballot([(b"true", false), (b"left", true), (b"left", true)], None, true);
+    assert_eq!(prepares, [create_value(BALLOT, b"left")]);
 }
 
 /// The replica may have observed before a restart.

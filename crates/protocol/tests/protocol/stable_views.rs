@@ -188,3 +188,24 @@ fn a_status_keeps_its_value_until_the_ballot_ends() {
         assert!(node.has_sent(1, |body| body == Body::Commit(BALLOT, value)), "readings={readings:?}");
     }
 }
+
+#[test]
+fn a_full_table_of_values_keeps_a_merge_that_no_status_names() {
+    let mut node = exchange_statuses(DIFFERING);
+    for number in 0..64_u32 {
+        node.receive_message(&[3], 1, Body::Decided(create_value(BALLOT, &number.to_le_bytes())));
+    }
+    node.receive_message(&[1, 2], 1, Body::Stable(BALLOT));
+    node.apply_rules();
+    assert_eq!(node.get_prepares(), [Value::create_empty(BALLOT)]);
+}
+
+#[test]
+fn statuses_that_precede_an_equal_observation_name_it() {
+    let (mut node, status) = (Node::start_voting(0), encode_status(create_value(BALLOT, b"true")));
+    node.receive_message(&[1, 2, 3], 1, Body::Status(BALLOT, Status::from_bytes(&status)));
+    node.receive_message(&[1, 2], 1, Body::Relay(BALLOT, [Some(Status::from_bytes(&status)); 2]));
+    node.observe_slot(1);
+    node.advance_time(BALLOT, 5);
+    assert!(node.get_encoded_messages().any(|message| message.body == Body::PrepareShared(BALLOT)));
+}

@@ -1,4 +1,4 @@
-//! The virtual time that a worker's actions take. `journal/late-loops.md` compares it with real processes.
+//! The virtual time that a worker's actions take. `journal/late-loops.md` and `journal/ballot-columns.md` compare it with real processes.
 
 use quorumloop_scenario::{CostModel, Scenario};
 use quorumloop_wire::Time;

@@ -34,7 +34,7 @@ fn get_sent_size(run: &Run, period: Period) -> usize {
 fn a_ballot_in_all_loops_sends_each_value_once_per_round_and_the_next_period_is_usual() {
     // A value has 69 bytes, or 9 if its frames are absent, and its readings have 185.
     for (fault, size_max) in [
-        ("kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", 150),
+        ("kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", 500),
         ("kind = 'link', from = ['sensors'], to = ['replica1'], delay_us = 1000, at_ms = 20, duration_ms = 1", 700),
     ] {
         let run = simulate_fault(fault).expect_no_miss();

@@ -33,8 +33,7 @@ fn simulate_outages(role: &str, kind: &str) -> Run {
     let mut faults = format_liar(1).to_vec();
     faults.push(format_outage(kind, &format!("{role}0"), 20.05, 60.0));
     faults.push(format_outage(kind, &format!("{role}1"), 200.9, 60.0));
-    let keys =
-        format!("{PAIR_KEYS}; controller = 'inverter'; cost_model = 'measured'; loop_count = 3; duration_ms = 320");
+    let keys = format!("{PAIR_KEYS}; controller = 'inverter'; loop_count = 3; duration_ms = 320");
     Run::simulate(&keys, &faults).expect_no_miss()
 }
 

@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 
 /// Runs a ballot in every period on a full shard. Returns the peers whose excess a correct replica discarded.
 fn find_peers_over_budget(fault: &str) -> Vec<NodeId> {
-    let keys = "duration_ms = 120; loop_count = 128; shard_size = 128; shard_count = 1; sensor_delay_us = 0";
+    let keys = "cost_model = 'optimistic'; \
+                duration_ms = 120; loop_count = 128; shard_size = 128; shard_count = 1; sensor_delay_us = 0";
     let run =
         Run::simulate(keys, &["kind = 'divergent_sensor'", &format!("node = 'replica3', {fault}")]).expect_no_miss();
     let records = (0..3).flat_map(|replica| run.get_records(get_replica_node(replica)));

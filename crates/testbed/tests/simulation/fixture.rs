@@ -29,11 +29,9 @@ pub fn create_registry() -> Registry {
 }
 
 /// `keys` are top-level keys, separated by `;`, and each of `faults` is the content of an inline table. The defaults
-/// are one `droop` loop, 2 workers and the optimistic costs, for which most tests' limits and seeds were chosen.
+/// are one `droop` loop and 2 workers.
 pub fn format_scenario(keys: &str, faults: &[impl AsRef<str>]) -> String {
-    let pairs = "loop_count = 1; controller = 'droop'; worker_count = 2; cost_model = 'optimistic'"
-        .split(';')
-        .chain(keys.split(';'));
+    let pairs = "loop_count = 1; controller = 'droop'; worker_count = 2".split(';').chain(keys.split(';'));
     let pairs: BTreeMap<_, _> = pairs.map(|pair| pair.trim().split_once(" = ").unwrap()).collect();
     let keys: String = pairs.iter().map(|(key, value)| format!("{key} = {value}\n")).collect();
     let faults: String = faults.iter().map(|fault| format!("  {{ {} }},\n", fault.as_ref())).collect();

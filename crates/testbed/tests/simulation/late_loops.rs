@@ -5,7 +5,7 @@ use Disturbance::{DivergentPeriod, LateFrames, Pause};
 use quorumloop_wire::Period;
 
 const QUIET_LIAR: &str = "kind = 'equivocate', node = 'replica3', withholds_commits = true, focus_loop_count = 8";
-/// A ballot in every loop takes this worker over a period.
+/// A ballot in every loop takes this worker about a period.
 const ONE_SHARD: &str = "worker_count = 1; shard_size = 200";
 const TWO_SHARDS: &str = "worker_count = 2; shard_size = 100";
 const FOUR_WORKERS: &str = "worker_count = 4";
@@ -62,7 +62,7 @@ fn expect_recovery(keys: &str, disturbance: Disturbance, phases: &[Phase], exces
     let missed_count_max = disturbance.get_period_count() + excess_count_max;
     for &phase in phases {
         let keys = format!(
-            "cost_model = 'measured'; host_slowdown = 1.6; controller = 'inverter'; loop_count = 200; seed = {}; duration_ms = {}; {keys}",
+            "host_slowdown = 1.6; controller = 'inverter'; loop_count = 200; seed = {}; duration_ms = {}; {keys}",
             phase.seed,
             2 * (phase.period + missed_count_max + 15)
         );
@@ -78,90 +78,51 @@ fn expect_recovery(keys: &str, disturbance: Disturbance, phases: &[Phase], exces
 
 #[test]
 fn two_workers_miss_at_most_4_further_periods() {
-    for disturbance in [DivergentPeriod, LateFrames, Pause(1), Pause(3)] {
+    for disturbance in [DivergentPeriod, LateFrames, Pause(1), Pause(3), Pause(10), Pause(20)] {
         expect_recovery(TWO_SHARDS, disturbance, &PHASES, 4);
     }
-    expect_recovery(TWO_SHARDS, Pause(10), &[FIRST_PHASE], 4);
 }
 
 #[test]
 fn four_workers_miss_at_most_4_further_periods() {
-    for disturbance in [DivergentPeriod, LateFrames, Pause(1), Pause(3), Pause(10)] {
+    for disturbance in [DivergentPeriod, LateFrames, Pause(1), Pause(3), Pause(10), Pause(20)] {
         expect_recovery(FOUR_WORKERS, disturbance, &PHASES, 4);
     }
 }
 
-/// If all late loops start a ballot in each period, only a long ballot ends the misses.
 #[test]
-fn a_contested_period_does_not_sustain_an_overload_of_one_worker() {
-    expect_recovery(ONE_SHARD, DivergentPeriod, &PHASES, 8);
+fn one_worker_misses_at_most_4_further_periods_after_a_short_disturbance() {
+    for disturbance in [DivergentPeriod, LateFrames, Pause(1), Pause(3)] {
+        expect_recovery(ONE_SHARD, disturbance, &PHASES, 4);
+    }
 }
 
-/// The checker allows 24 periods after a delay.
+/// On this host a ballot in every loop takes about 2 periods.
 #[test]
 fn late_frames_do_not_sustain_an_overload_of_one_worker() {
-    expect_recovery(ONE_SHARD, LateFrames, &[FIRST_PHASE], 12);
-    expect_recovery(ONE_SHARD, LateFrames, &PHASES, 24);
+    expect_recovery(&format!("{ONE_SHARD}; host_slowdown = 2.0"), LateFrames, &PHASES, 24);
 }
 
-/// Without the rules for late loops, over 55 further periods have misses.
 #[test]
 fn the_overload_of_one_worker_ends_after_a_stall() {
-    expect_recovery(ONE_SHARD, Pause(10), &PHASES, quorumloop_protocol::LONG_BALLOT_INTERVAL);
-}
-
-#[test]
-#[should_panic(expected = "periods have misses")]
-fn known_issue_one_slow_worker_misses_over_24_periods_after_a_stall() {
-    [10, 20].into_iter().for_each(|count| expect_recovery(ONE_SHARD, Pause(count), &PHASES, 24));
-}
-
-#[test]
-#[should_panic(expected = "periods have misses")]
-fn known_issue_one_slow_worker_misses_over_4_periods_after_a_contested_period() {
-    expect_recovery(ONE_SHARD, DivergentPeriod, &PHASES, 4);
-}
-
-#[test]
-#[should_panic(expected = "periods have misses")]
-fn known_issue_one_slow_worker_misses_over_4_periods_after_late_frames() {
-    expect_recovery(ONE_SHARD, LateFrames, &PHASES, 4);
+    [10, 20].into_iter().for_each(|count| expect_recovery(ONE_SHARD, Pause(count), &PHASES, 12));
 }
 
 #[test]
 #[should_panic(expected = "periods have misses")]
 fn known_issue_one_slow_worker_misses_over_4_periods_after_a_stall() {
-    expect_recovery(ONE_SHARD, Pause(10), &PHASES, 4);
+    [30, 20].into_iter().for_each(|count| expect_recovery(ONE_SHARD, Pause(count), &PHASES, 4));
 }
 
 #[test]
 #[should_panic(expected = "periods have misses")]
 fn known_issue_two_slow_workers_miss_over_4_periods_after_a_long_stall() {
-    [10, 20].into_iter().for_each(|count| expect_recovery(TWO_SHARDS, Pause(count), &PHASES, 4));
-}
-
-#[test]
-#[should_panic(expected = "periods have misses")]
-fn known_issue_four_slow_workers_miss_over_4_periods_after_a_long_stall() {
-    [20, 30].into_iter().for_each(|count| expect_recovery(FOUR_WORKERS, Pause(count), &PHASES, 4));
-}
-
-/// `deadlines::one_liar_on_each_half_of_a_shard_costs_nothing` with the measured costs.
-#[test]
-#[should_panic(expected = "overload")]
-fn known_issue_a_liar_on_each_half_of_50_loops_causes_misses() {
-    let [first, second] = [0..25, 25..50].map(Vec::from_iter);
-    let faults = [
-        format!("kind = 'equivocate', node = 'replica3', variant_count = 64, loops = {first:?}"),
-        format!("kind = 'equivocate', node = 'replica0', loops = {second:?}"),
-    ];
-    let keys = "cost_model = 'measured'; duration_ms = 200; loop_count = 50; shard_count = 1; worker_count = 4";
-    Run::simulate(keys, &faults).expect_no_miss();
+    expect_recovery(TWO_SHARDS, Pause(30), &PHASES, 4);
 }
 
 /// Nodes accept a shard of this size.
 #[test]
 fn ballots_in_128_loops_of_one_shard_miss_no_deadline() {
-    let keys = "cost_model = 'measured'; duration_ms = 20; loop_count = 128; shard_size = 128; shard_count = 1";
+    let keys = "duration_ms = 20; loop_count = 128; shard_size = 128; shard_count = 1";
     Run::simulate(keys, &["kind = 'divergent_sensor'", QUIET_LIAR]).expect_no_miss();
 }

@@ -7,7 +7,7 @@ use quorumloop_wire::{Body, Kind, LoopId, OutputStatement, SignedBatch};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
-const KEYS: &str = "duration_ms = 200; loop_count = 4; shard_count = 1";
+const KEYS: &str = "cost_model = 'optimistic'; duration_ms = 200; loop_count = 4; shard_count = 1";
 static WITHOUT_FAULT: LazyLock<Run> = LazyLock::new(|| Run::simulate_with_probe(KEYS, NO_FAULT));
 
 #[track_caller]

@@ -54,8 +54,9 @@ fn check_slow_ballot(delay_us: u32, fault: &str, missed_count_max: u64) {
     let replicas = "['replica0', 'replica1', 'replica2']";
     let link = format!("kind = 'link', from = {replicas}, to = {replicas}, delay_us = {delay_us}, at_ms = 20");
     let faults = ["kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", &link, fault];
-    Run::simulate("duration_ms = 100", &faults[1..]).expect_no_miss();
-    let run = Run::simulate("duration_ms = 100", &faults);
+    let keys = "cost_model = 'optimistic'; duration_ms = 100";
+    Run::simulate(keys, &faults[1..]).expect_no_miss();
+    let run = Run::simulate(keys, &faults);
     assert!(run.report.missed_count <= missed_count_max, "the misses outlast their cause\n{run}");
 }
 

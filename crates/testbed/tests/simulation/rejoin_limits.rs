@@ -191,10 +191,9 @@ fn known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_
     expect_timely_rejoin(simulate_slow_links("loop_count = 32; shard_count = 4", 20, 25, false, false));
 }
 
-/// These links exceed the delay bound in every period, and have no room for the ballots that the returning replica starts.
+/// These links exceed the delay bound in every period, and have little room for the ballots that the returning replica starts.
 #[test]
-#[should_panic(expected = "Deadlines missed")]
-fn known_issue_a_rejoin_costs_deadlines_on_links_that_are_too_slow_for_the_delay_bound() {
+fn a_rejoin_costs_no_deadline_on_links_that_are_too_slow_for_the_delay_bound() {
     let keys = "loop_count = 8; shard_count = 8; duration_ms = 2400";
     expect_timely_rejoin(simulate_slow_links(keys, 20, 12, false, false));
 }

@@ -78,7 +78,7 @@ fn a_stalled_step_is_repeated_beside_a_suspended_candidate_of_its_loop() {
         let loads = Vec::from_iter((10..300).step_by(4).map(format_load)).join(", ");
         let keys = format!(
             "seed = {seed}; duration_ms = 300; controller = 'inverter'; loop_count = 1; worker_count = {worker_count}; \
-             load = [{{ extra_step_us = {step_us} }}, {loads}]"
+             cost_model = 'optimistic'; load = [{{ extra_step_us = {step_us} }}, {loads}]"
         );
         Run::simulate(&keys, &faults).expect_no_miss();
     }
