@@ -33,6 +33,9 @@ The target was missed. Each row has three runs that alternate with the floor, ex
 | These changes, and the ballot's columns | 461, 425, 421 | 244, 251, 268 |
 | With the rest of this version | 532, 508, 443 | 258, 323, 227 |
 
+Five runs that alternate between the start of this work and its end, with the ballot's columns, give the gain: a median of 551 us (535 to 627) against 502 (491 to 540), or 9%.
+On 4 cores the work stayed at 590 us, and the misses per million were 1,540 to 27,060 against 0 to 3,000.
+
 `loops/2000` went from 600,385, 448,619 and 460,166 misses per million to 52,726, 102,113 and 31,319. Its replicas are 75 to 87% busy on 5 workers each, and
 a period with late frames adds a recovery ballot. Shards of 200 missed 36,004, 237,498 and 988 against 80,002, 80,234 and 64,355 for 100. Shards of 400, and another
 split of the device nodes' workers, were no clearer, so the plan stays.
