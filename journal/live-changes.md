@@ -42,11 +42,16 @@ build, with all nodes on 4 cores of a heavily loaded host. That host cannot hold
 | 50 | 20 | 10 ms | 0 of 57,951 | 0 of 32,016 | 0.37 s, 1.01 s |
 | 250 | 20 | 10 ms | 0 of 163,401 | | 0.41 s, 1.20 s |
 | 50, beside a liar | 20 | 10 ms | 19 of 50,480, in one stall of all processes between two changes | 0 | 0.26 s, 1.01 s |
+| The same again | 20 | 10 ms | 0 of 62,095 | 0 of 32,032 | 0.38 s, 1.12 s |
 | 50 | 20 | 2 ms | 0.28% | 0.38% | |
 | 12 | 1,000 | 50 ms | 0 of 734,349 | 0 of 203,000 | 2.94 s, 4.14 s |
 
 `apply` waits for a new shard's first epoch, which takes about 70 periods: 16 s at a period of 200 ms. With `--interrupt`, each of 100 changes was killed at a random time, half of them together with a node.
 Repeating `apply` finished each, and `check` found no violation.
+
+Over 1,000 changes under heaptrack, the resident memory of a replica was 84 MiB at the start, 105 MiB after 100 changes and 110 MiB at the end, each time with only the first shard. Its live heap
+at the end was 13.7 MB, of which the allocations of each change had only one generation's share. The resident size so keeps its peak, because locked pages are not returned. That run missed 0.3% of its periods, while test suites
+shared its cores.
 
 ## Members and networks
 

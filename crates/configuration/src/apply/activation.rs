@@ -128,7 +128,11 @@ impl<'a> Activation<'a> {
         let send_order = |(view, transition): &&(&NodeView, Transition)| {
             let allows_restart = matches!(transition, Transition::Restart(_));
             let order = ChangeOrder::Activate { digest: file.table.compute_digest(), allows_restart };
-            Some(describe_failure(view, &view.send_change(&order, self.operator_key).err()?))
+            let error = view.send_change(&order, self.operator_key).err()?;
+            // A node can exit before its response has left, and then refuses the repeated order.
+            let has_exited = *transition != Transition::Live
+                && error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+            (!has_exited).then(|| describe_failure(view, &error))
         };
         map_in_parallel(&transitions, CLIENT_THREAD_COUNT, send_order).into_iter().flatten().collect()
     }

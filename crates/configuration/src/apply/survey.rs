@@ -53,7 +53,9 @@ impl<'a> NodeView<'a> {
     /// The error of a node that is stopping is an I/O error, as if it had stopped.
     pub fn send_change(&self, order: &ChangeOrder, operator_key: &SecretKey) -> Result<Option<Transition>> {
         match self.send_request(&SignedChange(SignedOrder::new(order, self.cluster_id, operator_key)?))? {
-            Some(Transition::Stopping) => Err(std::io::Error::other("it is stopping").into()),
+            Some(Transition::Stopping) => {
+                Err(std::io::Error::new(std::io::ErrorKind::ConnectionRefused, "it is stopping").into())
+            }
             transition => Ok(transition),
         }
     }
