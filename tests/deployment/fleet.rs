@@ -4,7 +4,7 @@ use super::{NODE_NAMES, Site, run_with_timeout, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Stdio};
 
 const RUN_VALUES: &str = "reactive_power_kvar=0 mode=run";
@@ -68,13 +68,17 @@ impl Fleet {
 
     /// Starts a client for the first site, which must be down, and pauses it once it has tried to reach that.
     fn start_paused_client(&self, arguments: &str) -> PausedClient {
-        let listener = TcpListener::bind(format!("{}.1:7400", self.sites[0].subnet)).unwrap();
+        let address = format!("{}.1:7400", self.sites[0].subnet);
+        let listener = TcpListener::bind(&address).unwrap();
         listener.set_nonblocking(true).unwrap();
         let retry_until = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(170);
         let arguments = format!("{arguments} --fleet fleet --json --retry-until {retry_until}");
         let client = PausedClient(self.workstation.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap());
         wait_until("the client's first attempt", || listener.accept().is_ok());
         kill_process(Pid::from_child(&client.0), Signal::STOP).unwrap();
+        // A process that another test has forked holds the listener until it executes its program.
+        drop(listener);
+        wait_until("the port is closed", || TcpStream::connect(&address).is_err());
         client
     }
 
