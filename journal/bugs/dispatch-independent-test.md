@@ -10,7 +10,7 @@
 | `dispatch --at 15:00`, then tomorrow's schedule: the schedule never took effect | Only started commands were marked as preceding it | Pending ones are marked too, until they start after the first row |
 | `audit` showed one change twice after 2 replicas had missed it | They copied it from their peers, and logged it again when they ran it | Successive changes with one id are one |
 
-**Rejected.** Refusing a retry after any change: of two waiting commands, the older would stay half the time. Ordering by `--sequence`'s default:
+**Rejected.** Comparing the ids of all receipts: an old random one made the newer of two retries fail. Refusing a retry after any change: of two waiting commands, the older would stay half the time. Ordering by `--sequence`'s default:
 a reset and a schedule have none. Storing where a schedule's continued rows end: neither the frame nor the state has room. So the client refuses
 that case, and the continued rows count as the new key's, which is a known issue.
 

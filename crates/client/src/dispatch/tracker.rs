@@ -216,13 +216,15 @@ impl Tracker {
         (is_trip || !base.is_epoch_start || now >= self.reading_since + timeout).then_some(base)
     }
 
-    /// True if `state` has taken a later request while this one has waited. The period of the last change needs no other
-    /// host's clock, so ids are compared only if that is after `issued_at`.
+    /// True if `state` has taken a later request while this one has waited. A receipt that the periods show to be older
+    /// than `issued_at` does not count, since its id may be random or from a wrong clock.
     fn is_superseded(&self, state: &CommandState, time: &SigningTime) -> bool {
         let is_exempt = matches!(self.request, Request::Trip | Request::SetTime { .. }) || self.latching_flags[0];
         self.issued_at.filter(|_| !is_exempt).is_some_and(|issued_at| {
-            state.change_period >= self.timing.get_period(time.loop_time - (time.wall_time - issued_at))
-                && state.receipts.iter().any(|receipt| receipt.id > self.id)
+            let issue_period = self.timing.get_period(time.loop_time - (time.wall_time - issued_at));
+            let is_older = |effect| matches!(effect, Effect::InEffect(period) if period < issue_period);
+            let mut new_receipts = state.receipts.iter().rev().take_while(|receipt| !is_older(receipt.effect));
+            state.change_period >= issue_period && new_receipts.any(|receipt| receipt.id > self.id)
         })
     }
 

@@ -77,6 +77,20 @@ fn find_outcome(tracker: &mut Tracker, now: Instant) -> Option<Outcome> {
 }
 
 #[test]
+fn a_delayed_request_is_refused_only_after_a_higher_id_that_came_during_its_wait() {
+    for (issue_period, last_id, is_refused) in [(PERIOD - 10, 6, false), (PERIOD - 10, 8, true), (PERIOD - 30, 6, true)] {
+        let (now, mut state) = (Instant::now(), CommandState { change_period: PERIOD - 5, ..CommandState::default() });
+        let receipts = [(u64::MAX, PERIOD - 20), (last_id, PERIOD - 5)];
+        state.receipts.extend(receipts.map(|(id, period)| commands::Receipt { id, effect: Effect::InEffect(period) }));
+        let mut tracker = Tracker::new(create_request(), 7, TIMING, Default::default(), now);
+        tracker.issued_at = Some(TIMING.get_tick(issue_period));
+        store_states(&mut tracker, 0..4, &state, PERIOD, now);
+        start_attempt(&mut tracker, now);
+        assert_eq!(tracker.result.is_some(), is_refused, "issue_period={issue_period}, last_id={last_id}");
+    }
+}
+
+#[test]
 fn success_needs_three_replicas_that_have_saved_the_effect() {
     for (certified_count, saved_count) in [(1, 1), (2, 2), (4, 2), (3, 3)] {
         let now = Instant::now();
