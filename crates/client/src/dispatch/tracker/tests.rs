@@ -78,7 +78,8 @@ fn find_outcome(tracker: &mut Tracker, now: Instant) -> Option<Outcome> {
 
 #[test]
 fn a_delayed_request_is_refused_only_after_a_higher_id_that_came_during_its_wait() {
-    for (issue_period, last_id, is_refused) in [(PERIOD - 10, 6, false), (PERIOD - 10, 8, true), (PERIOD - 30, 6, true)] {
+    for (issue_period, last_id, is_refused) in [(PERIOD - 10, 6, false), (PERIOD - 10, 8, true), (PERIOD - 30, 6, true)]
+    {
         let (now, mut state) = (Instant::now(), CommandState { change_period: PERIOD - 5, ..CommandState::default() });
         let receipts = [(u64::MAX, PERIOD - 20), (last_id, PERIOD - 5)];
         state.receipts.extend(receipts.map(|(id, period)| commands::Receipt { id, effect: Effect::InEffect(period) }));
