@@ -47,6 +47,8 @@ pub struct FunctionWriter {
     pub writable_range: RangeInclusive<f32>,
     /// The last write of [`Self::maintain_settings`], and its time.
     maintained: Option<(Vec<Setting>, Instant)>,
+    /// The last write of [`Self::prevent_enabling`], while the equipment does not show it.
+    revert_flag_cleared_at: Option<Instant>,
     /// Runs while the equipment does not show those settings.
     setting_timer: Timer,
     /// Runs while there is power and the revert timer reads 0.
@@ -71,6 +73,7 @@ impl FunctionWriter {
             limiter: SaturationLimiter::new(function.get_tolerance()),
             writable_range: UNLIMITED_RANGE,
             maintained: None,
+            revert_flag_cleared_at: None,
             setting_timer: Timer::default(),
             expiry_timer: Timer::default(),
             deviation_timer: Timer::default(),
@@ -174,6 +177,21 @@ impl FunctionWriter {
         self.maintained = result.is_ok().then(|| maintained.unwrap_or((settings, Instant::now())));
         let is_overdue = self.setting_timer.update_condition(setting.is_some()).has_lasted(DEVIATION_TIMEOUT);
         setting.filter(|_| is_overdue).map_or(result, |setting| check_setting(model, setting))
+    }
+
+    /// Clears the revert flag of a setpoint that `model` shows as disabled. Its timer would enable it again once this node
+    /// stops or loses the link.
+    pub async fn prevent_enabling(&mut self, connection: &mut Connection, model: &[u16]) -> Result<()> {
+        let Function { enable_flag, revert_flag, .. } = self.function;
+        let would_enable =
+            check_setting(model, (enable_flag, 0)).is_ok() && check_setting(model, (revert_flag, ENABLED)).is_ok();
+        if !would_enable || self.function.is_limit() {
+            self.revert_flag_cleared_at = None;
+        } else if self.revert_flag_cleared_at.is_none_or(|time| time.elapsed() >= REPEAT_INTERVAL) {
+            self.revert_flag_cleared_at = Some(Instant::now());
+            connection.write_setting((revert_flag, 0)).await?;
+        }
+        Ok(())
     }
 
     /// Writes the safe value, or for a power limit a lower `setpoint`. Only 0 needs no `model`.

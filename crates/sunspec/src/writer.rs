@@ -290,6 +290,17 @@ impl Writer {
         result.and(Err(anyhow!("the equipment is still connected {OPENING_TIMEOUT:?} after {point} was written")))
     }
 
+    /// Keeps the revert timers from enabling disabled setpoints. Arming sets the revert flags before the enable flags.
+    async fn prevent_enabling(&mut self, connection: &mut Connection) -> Result<()> {
+        let Some(model) = self.controls.models.get(&704) else { return Ok(()) };
+        for writer in &mut self.controls.functions {
+            if self.state.lock().is_remote() && self.state.lock().get_arming_stage().is_none() {
+                writer.prevent_enabling(connection, model).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Writes the missing settings of `stage` once, after complete reads that began in that stage.
     async fn continue_arming(&mut self, connection: &mut Connection, stage: (usize, Instant)) -> Result<()> {
         let (settings, differences): (Vec<_>, Vec<_>) = self.controls.list_arming_writes(stage.0)?.into_iter().unzip();
@@ -332,11 +343,16 @@ impl Writer {
         if let Some(stage) = stage.filter(|_| is_complete && written.is_ok()) {
             arming = self.continue_arming(connection, stage).await;
         }
-        let mut heartbeat = Ok(());
+        let mut maintenance = Ok(());
         if self.state.lock().is_remote() && !self.state.lock().has_urgent_write(self.table_index) {
-            let write =
-                await_unless_preempted(self.controls.write_heartbeats(connection), &self.state, self.table_index);
-            heartbeat = write.await.unwrap_or_else(|| abandon_request(connection));
+            let (state, table_index) = (self.state.clone(), self.table_index);
+            let write = async {
+                // A cycle that began during `arm` may have read the flags before its writes.
+                let result = if stage.is_none() { self.prevent_enabling(connection).await } else { Ok(()) };
+                result.and(self.controls.write_heartbeats(connection).await)
+            };
+            maintenance =
+                await_unless_preempted(write, &state, table_index).await.unwrap_or_else(|| abandon_request(connection));
         }
         let (state, failure) = (&mut *self.state.lock(), read.as_ref().err().or(written.as_ref().err()));
         if stage.is_some() && state.get_arming_stage() == stage {
@@ -348,7 +364,7 @@ impl Writer {
         }
         self.failure_timer.update_condition(failure.is_some());
         state.record_cycle(self.table_index, failure.is_none(), self.interval + 2 * started_at.elapsed());
-        (written, read.and(status).and(heartbeat))
+        (written, read.and(status).and(maintenance))
     }
 }
 

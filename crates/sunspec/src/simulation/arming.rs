@@ -74,6 +74,23 @@ fn neither_a_command_nor_a_restart_nor_the_revert_timer_undoes_an_action_at_the_
 }
 
 #[test]
+fn a_setpoint_that_was_disabled_at_the_panel_stays_disabled_while_the_nodes_stop_for_over_the_revert_time() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().revert_timer = RevertTimer::Enabling;
+    simulation.get_equipment().set_integer("704.WSetEna", 0);
+    simulation.run_for(1.0);
+    simulation.take_powers_kw();
+    simulation.terminate_nodes();
+    simulation.run_for(10.0);
+    simulation.restart_nodes();
+    simulation.run_for(10.0);
+    assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0));
+    simulation.assert_alarm(ARM_ALARM);
+    simulation.arm_equipment().unwrap();
+    wait_for_return(&mut simulation);
+}
+
+#[test]
 fn each_switch_opens_on_a_trip_and_closes_only_by_arm_after_its_end() {
     for (name, open) in [("802.SetOp", DISCONNECT), ("703.ES", 0), ("715.OpCtl", 0)] {
         let table = create_table("")

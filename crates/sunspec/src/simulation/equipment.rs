@@ -447,10 +447,11 @@ impl Equipment {
             .contains(&name)
             || name.starts_with("704.WMaxLimPct");
         let is_opening = [("802.SetOp", DISCONNECT), ("703.ES", 0), ("715.OpCtl", 0)].contains(&(name, integer));
+        let is_disabling = ["704.WSetEnaRvrt", "704.VarSetEnaRvrt"].contains(&name) && integer == 0;
         let rules = [
             (view.has_commissioned_identity, "to unverified equipment"),
             (view.local_indexes.is_empty(), "under local control"),
-            (is_value || is_opening || self.is_arming, "outside arm"),
+            (is_value || is_opening || is_disabling || self.is_arming, "outside arm"),
         ];
         self.violations.extend(
             rules.into_iter().filter(|(is_kept, _)| !is_kept).map(|(_, text)| format!("{name} = {integer} {text}")),
