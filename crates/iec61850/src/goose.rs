@@ -88,11 +88,19 @@ struct Position {
 
 impl Position {
     fn is_after(self, last: Self) -> bool {
-        let is_later = |number: u32, last_number: u32| number.wrapping_sub(last_number) as i32 > 0;
         // A restart sets `stNum` back, and a step of the publisher's clock sets `t` back.
-        self.changed_at_ns > last.changed_at_ns
-            || is_later(self.state_number, last.state_number)
+        self.changed_at_ns > last.changed_at_ns || self.has_later_numbers(last)
+    }
+
+    fn has_later_numbers(self, last: Self) -> bool {
+        let is_later = |number: u32, last_number: u32| number.wrapping_sub(last_number) as i32 > 0;
+        is_later(self.state_number, last.state_number)
             || self.state_number == last.state_number && is_later(self.sequence_number, last.sequence_number)
+    }
+
+    /// True if neither `t` nor the numbers have gone back since `last`.
+    fn is_continuation_of(self, last: Self) -> bool {
+        self.changed_at_ns >= last.changed_at_ns && self.has_later_numbers(last)
     }
 }
 
@@ -102,7 +110,9 @@ pub struct GooseSubscriber {
     leaves: Vec<Leaf>,
     /// Of the last message that was taken.
     position: Option<Position>,
-    /// Of the last message since then that was outdated.
+    /// Of the last message before the latest restart or step of the publisher's clock.
+    former_position: Option<Position>,
+    /// Of the last message since `position` that was outdated.
     outdated_position: Option<Position>,
     values: PointValues,
 }
@@ -110,7 +120,7 @@ pub struct GooseSubscriber {
 impl GooseSubscriber {
     pub fn new(publisher: Publisher, points: Arc<[GoosePoint]>) -> Self {
         let (leaves, values) = (Vec::with_capacity(VALUE_COUNT_MAX), PointValues::new(points.len()));
-        Self { publisher, points, leaves, position: None, outdated_position: None, values }
+        Self { publisher, points, leaves, position: None, former_position: None, outdated_position: None, values }
     }
 
     /// An error is the reason to ignore the frame. A test set may send simulated frames beside the real ones.
@@ -139,9 +149,13 @@ impl GooseSubscriber {
             state_number: message.st_num,
             sequence_number: message.sq_num,
         };
-        if self.position.is_some_and(|last| !position.is_after(last)) {
+        let interrupted = self.position.filter(|&last| !position.is_continuation_of(last));
+        // A replay from before a restart looks like a step of the clock, and the reverse.
+        let mut predecessors = interrupted.into_iter().flat_map(|last| self.former_position.into_iter().chain([last]));
+        if predecessors.any(|last| !position.is_after(last)) {
             // A restart can set both back. The old sequence has then expired, and the new one advances.
-            let is_advancing = self.outdated_position.replace(position).is_some_and(|last| position.is_after(last));
+            let is_advancing =
+                self.outdated_position.replace(position).is_some_and(|last| position.is_continuation_of(last));
             if !is_advancing || now < self.values.expires_at {
                 return Err(Fault::Outdated);
             }
@@ -150,6 +164,7 @@ impl GooseSubscriber {
         for (value, point) in self.values.values.iter_mut().zip(&*self.points) {
             *value = decode_point(point, &self.leaves);
         }
+        self.former_position = interrupted.or(self.former_position);
         (self.position, self.outdated_position) = (Some(position), None);
         (self.values.expires_at, self.values.ignored) = (now + Time::from(lifetime_ms) * MILLISECOND, None);
         Ok(())
