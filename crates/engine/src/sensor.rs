@@ -4,7 +4,7 @@ use crate::device_kind::DeviceKind;
 use crate::feedback::FeedbackAge;
 use crate::lane::Lane;
 use crate::link::Datagram;
-use crate::pair_feedback::PairFeedback;
+use crate::pair_feedback::{PairFeedback, ReportKind};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::push_announcement;
 use crate::timeline::{ClockOutbox, LaneTimeline};
@@ -21,6 +21,9 @@ pub trait SensorDevice: Send {
     /// finite is invalid. `applied` holds the setpoints that the actuator last reported, or what the equipment makes of
     /// two actuator nodes. Returns false to send nothing.
     fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool;
+    /// Called before `read_channels` while the last readings may have reached no step: the newest report is a miss, or
+    /// no actuator node is heard. Send a short event again once these calls have ended.
+    fn signal_miss(&mut self) {}
 }
 
 /// Takes the place of a masked loop's device. It has no size, so a worker can box it without allocating.
@@ -35,7 +38,9 @@ impl SensorDevice for NoDevice {
 struct Loop {
     device: Box<dyn SensorDevice>,
     feedback_age: FeedbackAge,
-    /// Replaces `feedback_age` if the site has two actuator nodes.
+    /// Of the report that `feedback_age` has accepted last.
+    is_miss: bool,
+    /// Replaces `feedback_age` and `is_miss` if the site has two actuator nodes.
     pair: Option<Box<PairFeedback>>,
     /// The loop's part of `channels` holds the readings of the sampled period.
     has_readings: bool,
@@ -46,6 +51,12 @@ impl Loop {
     #[inline]
     fn is_silent(&self, period: Period) -> bool {
         !self.pair.as_ref().map_or(self.feedback_age.has_recent_report(period), |pair| pair.has_recent_report(period))
+    }
+
+    #[inline]
+    fn has_only_misses(&self, period: Period) -> bool {
+        let is_miss = self.is_miss && self.feedback_age.has_recent_report(period);
+        self.pair.as_ref().map_or(is_miss, |pair| pair.has_only_misses(period))
     }
 }
 
@@ -63,6 +74,8 @@ struct SensorShard {
     /// Monotonic. A frame with an unconfirmed time may have been taken for any earlier tick.
     reserved_until: Time,
     feedback_kind: Kind,
+    /// The period in which the last feedback datagram arrived, even an empty one.
+    feedback_period: Period,
     masked_loops: LoopSet,
 }
 
@@ -131,6 +144,7 @@ pub fn create_sensor_workers(
         let create_loop = |loop_id| Loop {
             device: if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) },
             feedback_age: FeedbackAge::default(),
+            is_miss: false,
             pair: shard.devices[0].second_actuator.map(|_| PairFeedback::new(program, wall.monotonic).into()),
             has_readings: false,
         };
@@ -145,6 +159,7 @@ pub fn create_sensor_workers(
             reserved_until: Time::MIN,
             sampled_period: timing.get_period(wall.now),
             feedback_kind: node.device_kind.get_feedback_kind(),
+            feedback_period: Period::MIN,
             masked_loops: LoopSet::EMPTY,
         };
         Lane::new(&node, shard, state)
@@ -164,7 +179,7 @@ impl SensorShard {
         (period, clock): (Period, Clock),
     ) -> Result<(), DropReason> {
         match (datagram.kind, lane.links[datagram.link_index].role) {
-            (kind, Role::Actuator) if kind == self.feedback_kind => {}
+            (kind, Role::Actuator) if kind == self.feedback_kind => self.feedback_period = period,
             (Kind::Feedback | Kind::Simulated, Role::Actuator) => return Err(DropReason::DevicesDiffer),
             _ => return Err(DropReason::Malformed),
         }
@@ -186,6 +201,7 @@ impl SensorShard {
             }
             match self.loops[loop_index].feedback_age.accept_report(sample.period, period) {
                 Ok(true) => {
+                    self.loops[loop_index].is_miss = sample.source == ReportKind::UnpairedMiss as usize;
                     applied.iter_mut().zip(decode_floats(sample.values)).for_each(|(applied, value)| *applied = value)
                 }
                 Ok(false) => {}
@@ -214,9 +230,13 @@ impl SensorShard {
         let loops = self.loops.iter().zip(self.applied.chunks_exact(self.sampling_plan.setpoint_count));
         let silent_loops = loops.filter(|(state, _)| state.is_silent(period));
         program.prepare_safe_setpoints(silent_loops.map(|(_, applied)| applied));
+        let is_isolated = !(period - FRAME_PERIODS..=period).contains(&self.feedback_period);
         let applied = self.applied.chunks_exact_mut(self.sampling_plan.setpoint_count);
         let channels = self.channels.chunks_exact_mut(self.sampling_plan.channel_count);
         for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {
+            if is_isolated || state.has_only_misses(period) {
+                state.device.signal_miss();
+            }
             let is_silent = state.is_silent(period);
             let feedback = match &mut state.pair {
                 Some(pair) => {

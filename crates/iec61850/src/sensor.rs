@@ -35,6 +35,11 @@ impl SensorDevice for BusSensor {
         self.inlets.iter_mut().for_each(|inlet| inlet.write_readings(now, channels));
         true
     }
+
+    fn signal_miss(&mut self) {
+        self.other_sensor.iter_mut().for_each(|sensor| sensor.signal_miss());
+        self.inlets.iter_mut().for_each(Inlet::signal_miss);
+    }
 }
 
 pub struct Receiver {

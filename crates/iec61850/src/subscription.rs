@@ -145,6 +145,11 @@ pub fn get_stream_key(frame: &Frame) -> StreamKey {
 }
 
 impl Inlet {
+    /// See [`EventReceiver::signal_miss`].
+    pub fn signal_miss(&mut self) {
+        self.channels.iter_mut().filter_map(|(_, events)| events.as_mut()).for_each(EventReceiver::signal_miss);
+    }
+
     /// Call it once per period. It writes only its own channels.
     pub fn write_readings(&mut self, now: Time, channels: &mut [f32]) {
         // An event is sent before its reading, so this order cannot pass on a reading ahead of an earlier event.

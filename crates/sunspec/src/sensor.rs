@@ -89,6 +89,10 @@ impl SensorDevice for GatewaySensor {
         }
         true
     }
+
+    fn signal_miss(&mut self) {
+        self.inlets.iter_mut().filter_map(|inlet| inlet.events.as_mut()).for_each(EventReceiver::signal_miss);
+    }
 }
 
 #[cfg(test)]
@@ -110,6 +114,25 @@ mod tests {
                 valid.iter().all(|&value| value == 5.0) && invalid.iter().all(|value| value.is_nan()),
                 "{channels:?}"
             );
+        }
+    }
+
+    #[test]
+    fn alarms_in_missed_periods_are_sent_again_once_after_the_misses() {
+        let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(1)), [0.0]);
+        let mut sender = sensor.add_inlet(0, Duration::from_secs(3600), Some(3.0));
+        for value in [7.0, 1.0] {
+            sender.send_reading(Reading { value, polled_at: Instant::now() });
+        }
+        for has_miss in [true, false] {
+            for expected in [7.0, 7.0, 7.0, 1.0, 1.0, 1.0, 3.0, 3.0, 3.0, 3.0] {
+                sender.send_reading(Reading { value: 3.0, polled_at: Instant::now() });
+                if has_miss {
+                    sensor.signal_miss();
+                }
+                sensor.read_channels(0, &[], &mut channels);
+                assert_eq!(channels, [expected], "has_miss={has_miss}");
+            }
         }
     }
 

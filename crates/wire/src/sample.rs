@@ -4,7 +4,7 @@ use crate::value::read_readings;
 use crate::{DatagramBuffer, DecodeError, Kind, LoopId, Period, Reader, SOURCE_COUNT_MAX};
 
 /// One frame in a [`Kind::Frames`](crate::Kind) datagram, or the setpoints in force in a
-/// [`Kind::Feedback`](crate::Kind) datagram, where `source` is 0 unless the site has two actuator nodes.
+/// [`Kind::Feedback`](crate::Kind) datagram, where `source` is the kind of report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sample<'a> {
     pub loop_id: LoopId,

@@ -24,6 +24,10 @@ impl SensorDevice for OwnedSensor {
     fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool {
         self.0.as_mut().is_some_and(|device| device.read_channels(period, applied, channels))
     }
+
+    fn signal_miss(&mut self) {
+        self.0.iter_mut().for_each(|device| device.signal_miss());
+    }
 }
 
 impl Drop for OwnedSensor {

@@ -193,6 +193,55 @@ fn a_publisher_is_followed_through_a_wrap_and_through_restarts() {
     }
 }
 
+#[test]
+fn a_replay_from_before_a_restart_or_a_clock_step_replaces_no_value_and_renews_no_lifetime() {
+    for (st_num, seconds) in [(1, 1010), (6, 900)] {
+        let mut fixture = Fixture::new(INVERTER);
+        for (time_ms, expected) in [(0, Some(40.0)), (50, Some(40.0)), (100, None), (150, None)] {
+            fixture.now = time_ms * MILLISECOND;
+            for (st_num, seconds, value) in [(5, 1000, 30.0), (st_num, seconds, 40.0), (5, 1000, 30.0)] {
+                fixture.send_state(|message| {
+                    (message.st_num, message.t.seconds, message.all_data[6]) = (st_num, seconds, Value::Float32(value))
+                });
+            }
+            assert_eq!(fixture.read_status()[1], expected, "st_num={st_num}, time_ms={time_ms}");
+        }
+    }
+}
+
+#[test]
+fn an_alarm_in_missed_periods_is_sent_again_after_the_misses() {
+    let mut fixture = create_running_inverter();
+    fixture.send_state(|message| message.all_data[4] = Value::Boolean(true));
+    fixture.send_state(|_| {});
+    for _ in 0..10 {
+        fixture.inlet.signal_miss();
+        fixture.read_status();
+    }
+    assert_eq!([(); 4].map(|()| fixture.read_status()[0]), [7.0, 7.0, 7.0, 3.0].map(Some));
+}
+
+#[test]
+#[should_panic(expected = "a replay is valid")]
+fn known_issue_a_replay_of_two_messages_after_an_expiry_counts_as_a_restart() {
+    let mut fixture = Fixture::new(INVERTER);
+    for (time_ms, sq_num) in [(0, 0), (1, 1), (2, 2), (500, 0), (501, 1)] {
+        fixture.now = time_ms * MILLISECOND;
+        fixture.send_state(|message| (message.st_num, message.sq_num) = (1, sq_num));
+    }
+    assert_eq!(fixture.read_status(), INVALID, "a replay is valid");
+}
+
+#[test]
+#[should_panic(expected = "the alarm is lost")]
+fn known_issue_a_short_alarm_is_lost_in_3_frames_whose_loss_is_not_reported() {
+    let mut fixture = create_running_inverter();
+    fixture.send_state(|message| message.all_data[4] = Value::Boolean(true));
+    fixture.send_state(|_| {});
+    let statuses = [(); 20].map(|()| fixture.read_status()[0]);
+    assert!(statuses[3..].contains(&Some(7.0)), "the alarm is lost");
+}
+
 fn read_measurements(fixture: &mut Fixture) -> [Option<f32>; 4] {
     let values = fixture.read_channels([GRID_VOLTAGE, FREQUENCY, ACTIVE_POWER, REACTIVE_POWER]);
     values.map(|value| value.map(|value| (value * 100.0).round() / 100.0))
