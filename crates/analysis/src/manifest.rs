@@ -1,7 +1,6 @@
 //! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
 
 use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
-use crate::revisions::append_added_shards;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, ParameterValues, ProfileBuilder, Program, Registration, Registry};
 use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, LOOP_ID_END_MAX, Shard, Sites, place_devices};
@@ -340,4 +339,23 @@ impl Setup {
             Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration, controller_match };
         setup.check_revisions().map(|()| setup)
     }
+}
+
+/// Appends the shards of the loops that the scenario's changes add. Each continues the round robin over `replica_nodes`.
+fn append_added_shards(
+    shards: &mut Vec<Shard>,
+    scenario: &Scenario,
+    shard_size: usize,
+    replica_nodes: &[NodeId],
+) -> Result<()> {
+    for change in scenario.changes.iter().filter(|change| !change.get_added_loops().is_empty()) {
+        let (device, mut nodes) =
+            (scenario.create_device(change.device_index, change.get_added_loops()), replica_nodes.to_vec());
+        nodes.rotate_left(shards.len() * quorumloop_wire::REPLICA_COUNT % replica_nodes.len());
+        for shard in place_devices(&[device], shard_size, 1, &nodes) {
+            ensure!(shards.len() < ShardId::MAX.into(), "the changes need over {} shards", ShardId::MAX);
+            shards.push(Shard { id: shards.len() as ShardId, generation: change.revision.generation, ..shard });
+        }
+    }
+    Ok(())
 }

@@ -3,30 +3,11 @@
 
 use crate::manifest::{FILE_NAME, Setup};
 use anyhow::{Result, ensure};
-use quorumloop_engine::{Cluster, LoopName, Shard, place_devices};
-use quorumloop_scenario::{Revision, Scenario};
-use quorumloop_wire::{LoopId, NodeId, ShardId};
+use quorumloop_engine::{Cluster, LoopName, Shard};
+use quorumloop_scenario::Revision;
+use quorumloop_wire::LoopId;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-
-/// Appends the shards of the loops that the scenario's changes add. Each continues the round robin over `replica_nodes`.
-pub(crate) fn append_added_shards(
-    shards: &mut Vec<Shard>,
-    scenario: &Scenario,
-    shard_size: usize,
-    replica_nodes: &[NodeId],
-) -> Result<()> {
-    for change in scenario.changes.iter().filter(|change| !change.get_added_loops().is_empty()) {
-        let (device, mut nodes) =
-            (scenario.create_device(change.device_index, change.get_added_loops()), replica_nodes.to_vec());
-        nodes.rotate_left(shards.len() * quorumloop_wire::REPLICA_COUNT % replica_nodes.len());
-        for shard in place_devices(&[device], shard_size, 1, &nodes) {
-            ensure!(shards.len() < ShardId::MAX.into(), "the changes need over {} shards", ShardId::MAX);
-            shards.push(Shard { id: shards.len() as ShardId, generation: change.revision.generation, ..shard });
-        }
-    }
-    Ok(())
-}
 
 impl Setup {
     /// Oldest first.

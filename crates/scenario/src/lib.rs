@@ -9,12 +9,13 @@ mod loops;
 mod names;
 mod random_faults;
 mod ranges;
+mod revision;
 mod scheduled_command;
 
-pub use changes::{Change, Revision};
 pub use file::ScenarioError;
 pub use loops::Loops;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
+pub use revision::{Change, Revision};
 pub use scheduled_command::ScheduledCommand;
 
 use quorumloop_controller::{Registration, RideThrough};

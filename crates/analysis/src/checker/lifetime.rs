@@ -1,18 +1,9 @@
 //! The periods in which a loop that a change adds or removes has deadlines.
 
-use super::recovery::RECOVERY_PERIODS_MAX;
+use super::recovery::{Phase, RECOVERY_PERIODS_MAX};
 use super::statistics::Statistics;
 use quorumloop_wire::Period;
 use std::ops::Range;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Phase {
-    /// No actuator node has the loop yet, or a node has removed it.
-    Absent,
-    /// The loop is new, and has had no setpoint yet.
-    Starting,
-    Running,
-}
 
 #[derive(Clone, Debug)]
 pub struct Lifetime {

@@ -2,7 +2,6 @@
 
 use super::condition::Condition;
 use super::findings::Context;
-use super::lifetime::Phase;
 use super::timing_evidence::{ASYNCHRONY_PERIODS, TimingEvidence};
 use crate::report::{Check, REJOIN_PERIODS_MAX};
 use quorumloop_engine::Shard;
@@ -13,6 +12,15 @@ pub const RECOVERY_PERIODS_MAX: i64 = 250;
 
 /// Periods for which a replica still counts as faulty after its fault has ended and it votes again.
 const HANDOVER_PERIODS: Period = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// No actuator node has the loop yet, or a node has removed it.
+    Absent,
+    /// The loop is new, and has had no setpoint yet.
+    Starting,
+    Running,
+}
 
 /// What is known about one loop in one period.
 pub struct LoopPeriod {

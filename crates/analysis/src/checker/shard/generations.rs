@@ -1,58 +1,16 @@
 //! Follows which generation each of a shard's nodes runs. A node without the shard counts as stopped, and one that gets
 //! it as a new process, so all other checks apply to a new shard as they do after a restart of every node.
 
+use super::generation_state::{Generations, NodeGeneration, Removal};
 use super::{ShardChecker, Visit};
 use crate::checker::roles::{ACTUATOR_ROLE, RoleIndex, find_role, split_role};
 use crate::checker::statistics::Statistics;
 use crate::checker::timing_evidence::ASYNCHRONY_PERIODS;
-use crate::manifest::Setup;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
-use quorumloop_engine::Shard;
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period, QUORUM_SIZE, REPLICA_COUNT, Time};
-use std::collections::BTreeMap;
-
-#[derive(Clone, Default)]
-struct NodeGeneration {
-    /// From the last entry of the present process, with its time.
-    generation: Option<(u32, Time)>,
-    lacks_shard: bool,
-    has_had_shard: bool,
-    /// The node has certainly never had the shard before this time.
-    lacked_shard_until: Time,
-}
-
-struct Removal {
-    /// 0 if it precedes the recording.
-    generation: u32,
-    /// By role: since when its present process has that generation, or [`Time::MAX`].
-    times: Vec<Time>,
-}
-
-pub struct Generations {
-    /// `None` if the shard exists from the start of the recording.
-    pub adding_generation: Option<u32>,
-    /// By role.
-    nodes: Vec<NodeGeneration>,
-    /// By loop index.
-    removals: BTreeMap<usize, Removal>,
-}
-
-impl Generations {
-    pub fn new(setup: &Setup, shard: &Shard, role_count: usize) -> Self {
-        let adding_generation = setup.find_adding_generation(shard);
-        let revisions = setup
-            .get_revisions()
-            .flat_map(|revision| revision.removed_loops.iter().map(|id| (id, revision.generation)));
-        let removals =
-            shard.masked_loops.iter().map(|id| (id, 0)).chain(revisions).filter_map(|(&loop_id, generation)| {
-                Some((shard.find_loop_index(loop_id)?, Removal { generation, times: vec![Time::MAX; role_count] }))
-            });
-        Self { adding_generation, nodes: vec![NodeGeneration::default(); role_count], removals: removals.collect() }
-    }
-}
 
 impl ShardChecker {
     /// The nodes that a scenario's change adds have no entry until then.

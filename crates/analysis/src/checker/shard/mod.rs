@@ -2,6 +2,7 @@
 
 mod actuator_records;
 mod decisions;
+mod generation_state;
 mod generations;
 mod nodes;
 mod pending_votes;
@@ -32,7 +33,7 @@ use super::timing_evidence::{Delay, TimingEvidence};
 use crate::checker::votes::PendingVote;
 use crate::manifest::Setup;
 use anyhow::{Context as _, Error, Result, anyhow, bail};
-use generations::Generations;
+use generation_state::Generations;
 use quorumloop_engine::{Block, Clock, Item, Record, Shard, Timing};
 use quorumloop_protocol::LoopSet;
 use quorumloop_scenario::{Fault, FaultKind};
