@@ -3,6 +3,7 @@
 use crate::Devices;
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
+use quorumloop_configuration::apply::fetch_applied_text;
 use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_secret_key};
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_controller::Registry;
@@ -50,7 +51,12 @@ pub fn read_operator_configuration(path: &std::path::Path, registry: &Registry) 
 
 impl OperatorArguments {
     pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
-        let mut configuration = read_operator_configuration(&self.configuration.path, registry)?;
+        let path = &self.configuration.path;
+        // An edit that awaits `apply` must not block a trip.
+        let mut configuration = read_operator_configuration(path, registry).or_else(|error| {
+            let applied = fetch_applied_text(path).and_then(|text| Configuration::load_text(&text, path, registry));
+            applied.inspect(|_| _ = writeln!(stderr(), "Continuing without the edits: {error:#}")).or(Err(error))
+        })?;
         if let Some(running) = configuration.find_running_configuration(registry) {
             _ = writeln!(
                 stderr(),

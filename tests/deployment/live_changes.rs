@@ -155,6 +155,16 @@ fn a_new_period_restarts_the_nodes_only_with_consent_and_once_all_have_it() {
 }
 
 #[test]
+fn an_edit_that_awaits_apply_does_not_block_a_trip() {
+    let site = Site::install_hosts(1);
+    site.apply_live("loop_count = 1", "loop_count = 2", "");
+    site.edit_configuration("loop_count = 2", "loop_count = 1");
+    site.run_command("trip --all", 0);
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    assert_eq!(site.wait_for_recovery()["tripped_loops"], serde_json::json!([0, 1]));
+}
+
+#[test]
 fn a_port_in_use_refuses_the_change_before_any_node_has_it() {
     let site = Site::install_hosts(1);
     let socket = UdpSocket::bind(format!("{}.3:7402", site.subnet)).unwrap();

@@ -1,10 +1,14 @@
-//! Finds the generation that the replicas run, for a node that has started with an earlier one.
+//! Takes the configuration from the replicas: for a node that has started with an earlier one, and for a command whose file is being edited.
 
 use super::survey::{NodeView, Survey};
 use crate::Configuration;
+use crate::configuration::file::RootTable;
+use crate::configuration::list_nodes;
+use crate::configuration::read_text;
 use crate::configuration::stored::AppliedFile;
 use anyhow::{Context, Result};
 use quorumloop_wire::{NodeId, WEAK_QUORUM_SIZE};
+use std::path::Path;
 
 /// Returns the file that 2 members of the node's first shard run, or `None` if 2 of them run no later generation than
 /// `configuration`. The operator's signature covers neither keys nor addresses, so one replica's word is not enough.
@@ -22,7 +26,26 @@ pub fn fetch_later_file(configuration: &Configuration, node_id: NodeId) -> Resul
         view.download_file().ok().filter(|file| Some(file.plan.generation) == view.find_running_generation())
     };
     let files = Vec::from_iter(later_views.into_iter().filter_map(download_running_file));
+    select_confirmed_file(&files).map(Some)
+}
+
+fn select_confirmed_file(files: &[AppliedFile]) -> Result<AppliedFile> {
     let count_copies = |file: &AppliedFile| files.iter().filter(|other| other.text == file.text).count();
-    let file = files.iter().find(|file| count_copies(file) >= WEAK_QUORUM_SIZE);
-    Ok(Some(file.context("no 2 replicas run the same file")?.clone()))
+    files
+        .iter()
+        .find(|file| count_copies(file) >= WEAK_QUORUM_SIZE)
+        .cloned()
+        .context("no 2 replicas have the same file")
+}
+
+/// Returns the file `path` as it was applied, from 2 members of its first shard.
+pub fn fetch_applied_text(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    let (table, edited) =
+        (RootTable::parse_text(&text)?, AppliedFile::parse_text(&text)?.context("it is not applied")?);
+    let (mut members, member_ids) = (list_nodes(&table)?, &edited.plan.descriptors[0].shard.replicas);
+    members.retain(|node| edited.plan.node_ids.get(&node.name).is_some_and(|id| member_ids.contains(id)));
+    let survey = Survey::new(&members, &edited.cluster_id, &table.get_data_directory(path));
+    let files = survey.views.iter().filter(|view| view.is_running).filter_map(|view| view.download_file().ok());
+    Ok(select_confirmed_file(&Vec::from_iter(files.filter(|file| file.plan == edited.plan)))?.text)
 }

@@ -14,7 +14,7 @@ mod survey;
 
 pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{BackupSummary, create_backup};
-pub use catch_up::fetch_later_file;
+pub use catch_up::{fetch_applied_text, fetch_later_file};
 pub use messages::{ChangeAction, ConfigurationStore, Transition, hash_file};
 
 use crate::configuration::file::RootTable;

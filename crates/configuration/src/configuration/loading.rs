@@ -24,7 +24,8 @@ impl Configuration {
         configuration.check_descriptors().map(|()| configuration)
     }
 
-    pub(crate) fn load_text(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
+    /// As [`Self::read_file`], for a file `path` that has `text`.
+    pub fn load_text(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
         let convert_table = |table| {
             let registration = load_registration(&table, path, registry)?;
             Self::convert_table(table, text, path, &registration)
