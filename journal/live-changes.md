@@ -9,7 +9,7 @@ never allocate or block.
 ## Rule
 
 A running shard never changes. A change starts shards, stops shards, or masks loops. What else a file changes needs a restart, which the node itself
-finds out and names.
+finds out and names. The number of worker threads stays as it was at the node's start.
 
 | Question | Options | Choice |
 |---|---|---|
@@ -31,6 +31,7 @@ finds out and names.
 - **Stopping a shard seemed to free its port.** The thread that saves checkpoints held the sockets while a disk hung, and the next shard failed on that port.
 - **A shared shard looked like a rare setting.** `init` chooses it from 8 sites on. With 48 sites, removing one restarted all replicas and 22 other nodes.
 - **The hosts' own files seemed unimportant.** They stay at the installed generation, so a replica that lost its disk never rejoined.
+- **The manual's first step blocked `trip`.** A file with an edit that awaited `apply` did not load. Such commands now take the applied file from 2 replicas.
 
 ## Measurements
 
