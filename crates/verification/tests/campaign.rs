@@ -7,14 +7,16 @@ use rayon::prelude::*;
 const SEED_COUNT: u64 = 20;
 /// A case of these families has 50 to 200 times the loops, or starts a thread for each poll before a stall.
 const LARGE_SHARD_SEED_COUNT: u64 = 3;
+/// Only an added or removed loop may miss a period in this family, and few cases have such a miss.
+const CHANGE_SEED_COUNT: u64 = 70;
 
 #[test]
 fn every_family_passes_its_first_seeds() {
     Family::value_variants().par_iter().for_each(|&family| {
-        let seed_count = if matches!(family, Family::LargeShard | Family::LargestShard | Family::Stalls) {
-            LARGE_SHARD_SEED_COUNT
-        } else {
-            SEED_COUNT
+        let seed_count = match family {
+            Family::LargeShard | Family::LargestShard | Family::Stalls => LARGE_SHARD_SEED_COUNT,
+            Family::Changes => CHANGE_SEED_COUNT,
+            _ => SEED_COUNT,
         };
         let summary = run_cases(family, 0..seed_count, 3);
         assert!(
