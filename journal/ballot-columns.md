@@ -39,10 +39,27 @@ Three alternating runs of 3 s on EPYC hosts without AVX-512.
 | Before, on a busy host | 909, 969, 1,059 | 1,887, 2,428, 2,656 | 2,376, 2,591, 2,470 |
 | All four changes | 917, 1,119, 551 | 1,512, 1,835, 1,477 | 1,609, 2,021, 1,550 |
 
+The last comparison includes the rules of the next sections and the executor's columns. These are means, and the host's speed still varied by 40% between cases.
+
+| Code and period | Quiet | Inconsistent sources; missed | One replica without frames; missed |
+|---|---|---|---|
+| Before, 4 ms | 554, 528, 633 | 1,238, 1,568, 1,345; none | 1,326, 1,705, 1,407; up to 0.4% |
+| 3fca012, 4 ms | 678, 702, 502 | 1,412, 969, 938; none | 1,636, 1,672, 1,080; none |
+| Before, 2 ms | 534, 526, 684 | 1,380, 1,636, 1,777; 7, 68, 86% | 1,416, 1,428, 1,697; 61, 80, 93% |
+| 3fca012, 2 ms | 471, 538, 442 | 1,257, 1,164, 1,115; 11, 13, 0.4% | 1,648, 1,804, 1,110; 79, 57, 13% |
+
+So inconsistent sources take 1.4 to 2.1 times a quiet period at 4 ms, and 2.2 to 2.7 times at 2 ms, where late ballots send their relays and readings after all. **The target of 2 is missed there.**
+A replica without frames beside a liar shows no gain: two equal observations are not stable, so that ballot keeps 1,202 bytes per loop. In its profile the kernel and the tags are 40% of the extra time.
+Votes and relays that name their sender's observation would save an estimated third of those bytes.
+
 ## The simulator's costs
 
-A ballot's extra work is now about half of what the profile in [late-loops](late-loops.md) showed, with 10 rows per loop instead of 16. The simulator charged 0.5 us per row, which came to 1,800 us
-per period for the new ballot, and now 0.25 us. The same loops on the same costs of that profile's host would take about 700 us.
+The simulator charged 0.5 us per row, which came to 1,800 us more than a quiet period for the new ballot. With 0.25 us it comes to 900 us with inconsistent sources, and 1,200 us with one replica
+without frames. The runs at 4 ms above took 270 to 730 and 580 to 970 us more, on a host that is about 1.2 times as fast as that of [late-loops](late-loops.md).
+Part of the simulated gain below is therefore this correction, and its row does not separate the two.
+
+The simulation tests now use the measured costs. Five, and the tests in `lies.rs` and of slow ballots, keep the optimistic ones, as do the checker's tests and the campaign. Three of the five miss deadlines otherwise,
+beside a liar with 64 variants or a flood in shards of 128 loops or in 200 loops with slow links.
 
 ## Rejected
 

@@ -81,6 +81,13 @@ fn stated_limit_a_restart_beside_a_partition_loses_an_uncertified_slot() {
     run_schedule(&get_scenario("moving-partition"), 1855, false).unwrap();
 }
 
+/// Three replicas restart while all clocks are wrong, and the fourth crashes. Their timelines move only 130 periods later.
+#[test]
+#[should_panic(expected = "bounded misses")]
+fn known_issue_restarts_under_a_wrong_clock_beside_a_crash_exceed_the_miss_limit() {
+    run_schedule(&get_scenario("timeline-async"), 1058, false).unwrap();
+}
+
 /// A replica lacks one decision of a loop, while other loops occupy its window of large requests.
 #[test]
 fn a_loop_that_is_one_slot_behind_does_not_wait_for_the_certificate_window() {
