@@ -51,3 +51,6 @@ host's generation, which has no restore id and no start states: 5 of 5 loops ran
 A file of generation 0 was also its own base, so raising the first site's `loop_count` before a restore moved the other sites' ids, and their
 states were dropped. The backup now has its descriptors. States were matched by bound name, which a rename changes once the shard is formed
 anew; they are now matched by id.
+
+`--supersede` had the same flaw without a restore: it planned from the highest generation, even one that a single replica had, and so
+added a running, tripped loop again under a new id. It now plans from the generation that 3 members of each shard have, if there is one.

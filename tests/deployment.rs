@@ -84,6 +84,8 @@ mod throttled_replica;
 mod timeline;
 #[path = "deployment/trips.rs"]
 mod trips;
+#[path = "deployment/undone_changes.rs"]
+mod undone_changes;
 #[path = "deployment/virtual_hosts.rs"]
 mod virtual_hosts;
 #[cfg(target_arch = "x86_64")]

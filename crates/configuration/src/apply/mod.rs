@@ -71,6 +71,19 @@ pub struct ApplyOutcome {
     pub restarting_nodes: Vec<String>,
 }
 
+/// Returns the base of a change that replaces `rival`. The loops have their commands and trips under the plan of a quorum.
+fn select_superseding_base(rival: Plan, survey: &Survey) -> Plan {
+    let Some(mut plan) = survey.find_quorum_plan().filter(|plan| *plan != rival) else { return rival };
+    plan.removed_names = plan.find_removed_names();
+    plan.generation = plan.generation.max(rival.generation);
+    let (ids, rival_ids) = (&mut plan.next_ids, rival.next_ids);
+    (ids.node, ids.shard, ids.r#loop) =
+        (ids.node.max(rival_ids.node), ids.shard.max(rival_ids.shard), ids.r#loop.max(rival_ids.r#loop));
+    // The nodes that have `rival` need a new generation, even if the file is that of `plan`.
+    plan.source_hash = !plan.source_hash;
+    plan
+}
+
 /// Returns the plan that the change starts from.
 fn select_base(
     file: Option<&AppliedFile>,
@@ -90,7 +103,8 @@ fn select_base(
     let file = named_file.as_ref().or(file);
     match (survey.find_rival(file, &table.operator_public_key), file) {
         // The nodes have `own_plan` if this repeats an `apply` with `--from`.
-        (Some((_, rival)), _) if options.supersedes || own_plan == Some(&rival) => Ok(rival),
+        (Some((_, rival)), _) if own_plan == Some(&rival) => Ok(rival),
+        (Some((_, rival)), _) if options.supersedes => Ok(select_superseding_base(rival, survey)),
         (Some((name, rival)), _) => bail!(
             "{name} has generation {} from another `apply`, and this file is based on generation {}. Make your edit in the \
              file of that `apply`, or pass --supersede to replace its changes",

@@ -27,7 +27,10 @@ impl Request for RunningRequest {
 }
 
 fn hash_shards(configuration: &Configuration) -> u64 {
-    let words = configuration.cluster.shards.iter().flat_map(|shard| [shard.id.into(), shard.generation]);
+    let shards = configuration.cluster.shards.iter();
+    // Masking keeps a shard's generation, and a loop runs until the nodes have masked it.
+    let words = shards
+        .flat_map(|shard| [shard.id.into(), shard.generation].into_iter().chain(shard.masked_loops.iter().copied()));
     hash_state(&Vec::from_iter(words.flat_map(u32::to_le_bytes)))
 }
 

@@ -156,6 +156,22 @@ impl<'a> Survey<'a> {
         })
     }
 
+    /// Returns the plan that 3 members of each of its shards have. No command can have been confirmed under a later one.
+    pub fn find_quorum_plan(&self) -> Option<Plan> {
+        self.group_views().into_iter().find_map(|((_, digest), mut views)| {
+            views.retain(|view| view.node.kind == NodeKind::Replica);
+            // A faulty replica can report a plan of its own.
+            let mut files =
+                views.iter().filter(|_| views.len() >= QUORUM_SIZE).filter_map(|view| view.download_file().ok());
+            let plan = files.find(|file| file.table.compute_digest() == digest)?.plan;
+            let holder_ids = BTreeSet::from_iter(views.iter().filter_map(|view| plan.node_ids.get(&view.node.name)));
+            let has_quorum = |Descriptor { shard, .. }: &Descriptor| {
+                shard.replicas.iter().filter(|id| holder_ids.contains(id)).count() >= QUORUM_SIZE
+            };
+            plan.descriptors.iter().all(has_quorum).then_some(plan)
+        })
+    }
+
     /// Returns the plan of generation 0 that most replicas have. Nobody has signed it, so at least 2 must agree.
     pub fn find_initial_plan(&self) -> Result<Plan> {
         let mut groups = Vec::from_iter(self.group_views());

@@ -108,6 +108,7 @@ pub fn create_initial_plan(
         next_ids,
         parameters_hash: None,
         removed_names: None,
+        former_names: Default::default(),
         descriptors,
     })
 }

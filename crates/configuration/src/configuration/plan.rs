@@ -97,9 +97,12 @@ pub struct Plan {
     /// Of the parameter values of all loops when the file was applied.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub parameters_hash: Option<u64>,
-    /// The `SITE/NAME` of each removed loop whose name no loop has. See [`Self::find_removed_names`].
+    /// Each `SITE/NAME` that a removed loop has had, and that no loop has. See [`Self::find_removed_names`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub removed_names: Option<BTreeSet<String>>,
+    /// The id of each renamed loop, by each former `SITE/NAME` that no loop has.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_names: BTreeMap<String, LoopId>,
     /// In loop order; never empty.
     #[serde(skip)]
     pub descriptors: Vec<Descriptor>,
@@ -165,7 +168,8 @@ impl AppliedTable {
         let shard = plan.descriptors.iter().map(|descriptor| Ok(sign_json(serde_json::to_string(descriptor)?)));
         let shard = shard.collect::<Result<Vec<_>>>()?;
         let (node_ids, removed_names) = (plan.node_ids.clone(), plan.removed_names.clone());
-        let plan = Plan { descriptors: Vec::new(), node_ids, removed_names, ..*plan };
+        let plan =
+            Plan { descriptors: Vec::new(), node_ids, removed_names, former_names: plan.former_names.clone(), ..*plan };
         let header = PlanHeader { plan, descriptors_digest: digest_descriptors(&shard) };
         Ok(Self { plan: sign_json(serde_json::to_string(&header)?), shard })
     }

@@ -334,7 +334,7 @@ impl<'a> Planner<'a> {
     /// Returns the loops that start in an operator's trip. A new loop does if it has the name or the actuator node of a removed
     /// one, because the equipment's former state is unknown.
     fn list_initial_trips(&self, sites: &Sites, shards: &[Shard]) -> BTreeSet<LoopId> {
-        let (removed_names, mut former_sites) = (self.base.find_removed_names(), HashMap::new());
+        let (removed_names, mut former_sites) = (self.list_removed_names(sites), HashMap::new());
         for Descriptor { shard, sites, .. } in &self.base.descriptors {
             for (device, name) in shard.devices.iter().filter_map(|it| Some((it, sites.find_name(it.loops.start)?))) {
                 former_sites.extend(device.get_actuators().map(|node_id| (node_id, name.site_id)));
@@ -356,12 +356,18 @@ impl<'a> Planner<'a> {
         loops
     }
 
-    /// Returns [`Plan::removed_names`] for the loops `sites`.
+    /// Returns every name that a loop of the base has or has had, with the id of that loop.
+    fn list_base_names(&self) -> BTreeMap<String, LoopId> {
+        let mut names = self.base.former_names.clone();
+        names.extend(self.base.list_sites().get_names().map(|(loop_id, name)| (name.to_string(), loop_id)));
+        names
+    }
+
+    /// Returns the names of all loops that `sites` or an earlier generation has removed.
     fn list_removed_names(&self, sites: &Sites) -> Option<BTreeSet<String>> {
-        let (mut names, base_sites) = (self.base.find_removed_names()?, self.base.list_sites());
-        let removed_loops = base_sites.get_names().filter(|&(loop_id, _)| sites.find_name(loop_id).is_none());
-        names.extend(removed_loops.map(|(_, name)| name.to_string()));
-        sites.get_names().for_each(|(_, name)| _ = names.remove(&name.to_string()));
+        let mut names = self.base.find_removed_names()?;
+        let removed_loops = self.list_base_names().into_iter().filter(|&(_, id)| sites.find_name(id).is_none());
+        names.extend(removed_loops.map(|(name, _)| name));
         Some(names)
     }
 
@@ -420,7 +426,21 @@ impl<'a> Planner<'a> {
         };
         let descriptors = shards.into_iter().zip(drafts).map(create_descriptor).collect();
         let parameters_hash = Some(hash_parameters(&list_loop_parameters(self.table, &sites)));
-        let removed_names = self.list_removed_names(&sites);
-        Ok(Plan { generation, source_hash, node_ids, next_ids, parameters_hash, removed_names, descriptors })
+        let (mut removed_names, mut former_names) = (self.list_removed_names(&sites), self.list_base_names());
+        former_names.retain(|_, &mut loop_id| sites.find_name(loop_id).is_some());
+        for name in sites.get_names().map(|(_, name)| name.to_string()) {
+            removed_names.iter_mut().for_each(|names| _ = names.remove(&name));
+            former_names.remove(&name);
+        }
+        Ok(Plan {
+            generation,
+            source_hash,
+            node_ids,
+            next_ids,
+            parameters_hash,
+            removed_names,
+            former_names,
+            descriptors,
+        })
     }
 }
