@@ -3,11 +3,10 @@
 
 use crate::arm::LoopStates;
 use anyhow::Result;
-use quorumloop_node::write_atomically;
+use quorumloop_node::{SavingThread, write_atomically};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
 const FILE_NAME: &str = "reversed_power.json";
@@ -24,21 +23,6 @@ pub struct ReversalFile {
     path: PathBuf,
     /// An error if the file is unreadable.
     saved: Result<Reversals, String>,
-}
-
-/// Dropping it ends the thread after a last write.
-pub struct SavingThread {
-    stop_sender: Sender<()>,
-    exit_receiver: Receiver<()>,
-}
-
-impl Drop for SavingThread {
-    fn drop(&mut self) {
-        _ = self.stop_sender.send(());
-        if self.exit_receiver.recv_timeout(STOP_TIMEOUT).is_err() {
-            tracing::error!("cannot save {FILE_NAME} within {STOP_TIMEOUT:?}");
-        }
-    }
 }
 
 impl ReversalFile {
@@ -78,12 +62,12 @@ impl ReversalFile {
 
     /// `keys` are those of all the node's loops at its start. The thread keeps a slow disk from delaying a trip.
     pub fn start_saving(mut self, states: LoopStates, keys: BTreeSet<String>) -> Result<SavingThread> {
-        let ((stop_sender, stop_receiver), (exit_sender, exit_receiver)) = (channel(), channel());
-        std::thread::Builder::new().name("reversals".into()).spawn(move || {
+        let report_timeout = || tracing::error!("cannot save {FILE_NAME} within {STOP_TIMEOUT:?}");
+        Ok(SavingThread::spawn_thread("reversals", STOP_TIMEOUT, report_timeout, move |stop_signal| {
             let (mut has_failed, mut is_last) = (false, false);
             while !is_last {
                 let interval = if has_failed { RETRY_INTERVAL } else { POLL_INTERVAL };
-                is_last = stop_receiver.recv_timeout(interval) != Err(RecvTimeoutError::Timeout);
+                is_last = stop_signal.wait_for_stop(interval);
                 let result = self.save_changes(&states, &keys);
                 if let Some(error) = result.as_ref().err().filter(|_| !has_failed || is_last) {
                     tracing::error!(
@@ -93,9 +77,7 @@ impl ReversalFile {
                 }
                 has_failed = result.is_err();
             }
-            _ = exit_sender.send(());
-        })?;
-        Ok(SavingThread { stop_sender, exit_receiver })
+        })?)
     }
 }
 

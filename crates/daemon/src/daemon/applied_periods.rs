@@ -4,11 +4,10 @@ use super::actuator_devices::ActuatorDevices;
 use super::telemetry::SharedObserver;
 use quorumloop_alarm::AlarmKind;
 use quorumloop_engine::{Node, Shard};
-use quorumloop_node::{AppliedPeriods, CurrentHost, PERIOD_SAVE_INTERVAL, read_system_clock};
+use quorumloop_node::{AppliedPeriods, CurrentHost, PERIOD_SAVE_INTERVAL, SavingThread, read_system_clock};
 use quorumloop_wire::{Period, ShardId, Time};
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 /// The interval of the checks whether a write is due.
@@ -19,21 +18,6 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 const ALARM_PERIOD_COUNT_MIN: Period = 4;
 const ALARM_CAUSE: &str = "the replicas use period numbers that this node has already applied, so it signals misses \
     until those have passed. To apply them again, stop it and delete the file `periods` in its data directory";
-
-/// Dropping it ends the thread after a last write.
-pub struct SavingThread {
-    stop: Sender<()>,
-    exit: Receiver<()>,
-}
-
-impl Drop for SavingThread {
-    fn drop(&mut self) {
-        _ = self.stop.send(());
-        if self.exit.recv_timeout(STOP_TIMEOUT).is_err() {
-            tracing::warn!("cannot save the applied periods within {STOP_TIMEOUT:?}");
-        }
-    }
-}
 
 /// Returns the last period that an earlier process may have applied, or 0.
 fn get_restored_period(node: &Node, shard: &Shard) -> Period {
@@ -60,13 +44,13 @@ pub fn start_saving(
     devices: &ActuatorDevices,
     observer: SharedObserver,
 ) -> io::Result<SavingThread> {
-    let ((stop, stop_receiver), (exit_sender, exit)) = (channel(), channel());
+    let report_timeout = || tracing::warn!("cannot save the applied periods within {STOP_TIMEOUT:?}");
     let (mut saved_at, mut is_last) = (Instant::now(), false);
     let monitor = devices.period_writes.clone();
     let (saved_timelines, mut saved_by_shard) = (first_node.saved_timelines.clone(), BTreeMap::new());
-    std::thread::Builder::new().name("periods".into()).spawn(move || {
+    SavingThread::spawn_thread("periods", STOP_TIMEOUT, report_timeout, move |stop_signal| {
         while !is_last {
-            is_last = stop_receiver.recv_timeout(POLL_INTERVAL) != Err(RecvTimeoutError::Timeout);
+            is_last = stop_signal.wait_for_stop(POLL_INTERVAL);
             let mut observer = observer.lock_observer();
             let node = Node { saved_timelines: saved_timelines.clone(), ..host.get_host().get_node().clone() };
             let list_periods = |periods: &BTreeMap<ShardId, Period>| {
@@ -107,9 +91,7 @@ pub fn start_saving(
         if let Some(failure) = monitor.find_failure() {
             tracing::warn!("cannot save the applied periods: {failure}");
         }
-        _ = exit_sender.send(());
-    })?;
-    Ok(SavingThread { stop, exit })
+    })
 }
 
 #[cfg(test)]
