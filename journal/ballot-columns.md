@@ -56,7 +56,8 @@ Votes and relays that name their sender's observation would save an estimated th
 
 The simulator charged 0.5 us per row, which came to 1,800 us more than a quiet period for the new ballot. With 0.25 us it comes to 900 us with inconsistent sources, and 1,200 us with one replica
 without frames. The runs at 4 ms above took 270 to 730 and 580 to 970 us more, on a host that is about 1.2 times as fast as that of [late-loops](late-loops.md).
-Part of the simulated gain below is therefore this correction, and its row does not separate the two.
+Part of the simulated gain below is therefore this correction, and its row does not separate the two. The value was first estimated from instruction counts, and then checked against those runs.
+Four overload tests fail with 0.5 us. One is that of a liar in each half of a shard, whose 64 variants were not measured on real processes, so it stays a known issue for slower hosts.
 
 The simulation tests now use the measured costs. Five, and the tests in `lies.rs` and of slow ballots, keep the optimistic ones, as do the checker's tests and the campaign. Three of the five miss deadlines otherwise,
 beside a liar with 64 variants or a flood in shards of 128 loops or in 200 loops with slow links.

@@ -120,6 +120,19 @@ fn known_issue_two_slow_workers_miss_over_4_periods_after_a_long_stall() {
     expect_recovery(TWO_SHARDS, Pause(30), &PHASES, 4);
 }
 
+/// `deadlines::one_liar_on_each_half_of_a_shard_costs_nothing` on a slow host.
+#[test]
+#[should_panic(expected = "overload")]
+fn known_issue_a_liar_on_each_half_of_50_loops_causes_misses() {
+    let [first, second] = [0..25, 25..50].map(Vec::from_iter);
+    let faults = [
+        format!("kind = 'equivocate', node = 'replica3', variant_count = 64, loops = {first:?}"),
+        format!("kind = 'equivocate', node = 'replica0', loops = {second:?}"),
+    ];
+    let keys = "host_slowdown = 2.0; duration_ms = 200; loop_count = 50; shard_count = 1; worker_count = 4";
+    Run::simulate(keys, &faults).expect_no_miss();
+}
+
 /// Nodes accept a shard of this size.
 #[test]
 fn ballots_in_128_loops_of_one_shard_miss_no_deadline() {
