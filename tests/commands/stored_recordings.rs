@@ -47,7 +47,8 @@ fn the_steps_of_version_6_are_reexecuted() {
     {
         let report = run_binary(directory, &format!("check {name}"), 0);
         assert!(report.contains(&format!(" {misses} deadlines")), "{name}: {report}");
-        assert!(report.lines().any(|line| line == "violations 0"), "{name}: {report}");
+        // The inverter has had another version since, so its states are converted and only its setpoints are compared.
+        assert!(report.lines().any(|line| line == "violations 0 (2 checks lacked their records)"), "{name}: {report}");
         let export = create_command(directory, &format!("export {name}")).output().unwrap().stdout;
         assert_eq!(format!("{:?}", Digest::compute(&[&export])), expected_digest, "{name}");
         let replay = run_binary(directory, &format!("replay {name} --loop 0"), 0);

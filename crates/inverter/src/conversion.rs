@@ -38,7 +38,7 @@ fn extend_with_zeros<Part: FromBytes + IntoBytes>(bytes: &[u8]) -> Part {
 
 pub(crate) fn convert_state(stored: &StoredState) -> Option<InverterState> {
     let mut state = match stored.version {
-        Some(VERSION) => InverterState::read_from_bytes(stored.bytes).ok()?,
+        Some(6 | VERSION) => InverterState::read_from_bytes(stored.bytes).ok()?,
         Some(5) if stored.bytes.len() == offset_of!(InverterState, reverse_power) => extend_with_zeros(stored.bytes),
         Some(3 | 4) => {
             let old = Version4State::read_from_bytes(stored.bytes).ok()?;

@@ -16,7 +16,7 @@ pub(crate) const SERIES_CELL_COUNT: f64 = 416.0;
 pub const INVERTER_TIME_CONSTANT_S: f64 = 0.02;
 
 /// Increased whenever a change alters any output or state bit.
-pub(crate) const VERSION: u32 = 6;
+pub(crate) const VERSION: u32 = 7;
 
 /// The setpoints while a trip cannot be ruled out. No other setpoints have this cooling.
 pub const UNKNOWN_STATE_SETPOINTS: [f32; setpoint::COUNT] = [0.0, 0.0, Mode::GridTrip as u8 as f32, 99.0];
