@@ -59,6 +59,9 @@ without frames. The runs at 4 ms above took 270 to 730 and 580 to 970 us more, o
 Part of the simulated gain below is therefore this correction, and its row does not separate the two. The value was first estimated from instruction counts, and then checked against those runs.
 Four overload tests fail with 0.5 us. One is that of a liar in each half of a shard, whose 64 variants were not measured on real processes, so it stays a known issue for slower hosts.
 
+The cost of a rule's input also fell, from 400 to 150 ns, on an estimate from a profile. With 400 ns, four overload tests fail, among them that of a liar in each half of a shard.
+So those hold only if the estimate does.
+
 The simulation tests now use the measured costs. Five, and the tests in `lies.rs` and of slow ballots, keep the optimistic ones, as do the checker's tests and the campaign. Three of the five miss deadlines otherwise,
 beside a liar with 64 variants or a flood in shards of 128 loops or in 200 loops with slow links.
 

@@ -40,6 +40,16 @@ On 4 cores the work stayed at 590 us, and the misses per million were 1,540 to 2
 a period with late frames adds a recovery ballot. Shards of 200 missed 36,004, 237,498 and 988 against 80,002, 80,234 and 64,355 for 100. Shards of 400, and another
 split of the device nodes' workers, were no clearer, so the plan stays.
 
+The finished work against b0f2f96, in three alternating runs on another such host. The runs of `run` take 10 s, and the others 5 s. No run had a violation.
+
+| Case | Misses per million: before; after | p50, us: before; after | Mean work, us: before; after |
+|---|---|---|---|
+| `quorumloop run` | 0, 0, 0; 0, 0, 0 | 317, 380, 338; 297, 354, 345 | |
+| `latency/200` | 0, 0, 0; 0, 0, 0 | 379, 376, 372; 308, 362, 339 | 1,525, 1,385, 1,492; 1,101, 1,357, 1,197 |
+| `machine/4-cores` | 8, 4,102, 444; 400, 400, 1,356 | 633, 672, 652; 571, 639, 617 | 556, 619, 595; 487, 563, 515 |
+
+So the misses on 4 cores show no gain on this host. The largest latency of `run` rose from 657, 970 and 733 us to 1,698, 1,696 and 1,779, for a reason that is not known.
+
 ## What remains
 
 | Part, from a profile at 440 us | us | |
