@@ -70,4 +70,14 @@ These runs shared 4 cores of an overloaded host, with sleeping workers and the d
 | 2 ms | 24,250 | 99 | 6 | 46,789 |
 | 2 ms | 25,250 | 296 | 6 | 48,549 |
 
+Three runs of the release build at 2 ms, on a quiet host with 32 AMD EPYC cores, each beside a flood of about 250,000 frames a second at its end:
+
+| Periods | Missed | From the tick, us: p50, p99, maximum | Frames, all decoded |
+|---|---|---|---|
+| 22,750 | 0 | 178, 378, 633 | 44,008 |
+| 22,750 | 0 | 213, 412, 877 | 43,946 |
+| 22,875 | 0 | 203, 385, 787 | 44,213 |
+
+That is too few periods to show 1 miss per million, and no bridge failed in them.
+
 Five minutes of libFuzzer found nothing, in 1,120,981 inputs for GOOSE and 42,012 for Sampled Values.
