@@ -259,7 +259,7 @@ of one replica. Restarts took 4 periods. A 2-2 partition of 5 s cost 62 periods,
 until a new epoch. That took the records of the decisions behind 200 applications, whose signatures verify. The project's
 checker lacked records for 15,500 checks.
 
-All commands in the table of [verification.md](../docs/verification.md) pass, with unchanged bounds, and so do 2,000 random
+All commands in the table of [the verification's page](../crates/verification/README.md) pass, with unchanged bounds, and so do 2,000 random
 scenarios of 3 loops. Recordings of `75e0dbc` and `3674f1b`, with 8, 200 and 600 loops, give the same `check` output, and
 the same `export` and `replay` for the loops tried. Not run: coverage, a rolling upgrade, and 2 ms on separate machines.
 

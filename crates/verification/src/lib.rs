@@ -1,4 +1,4 @@
-//! Checks the production state machines of `quorumloop-protocol`. `docs/verification.md` is the manual.
+//! Checks the production state machines of `quorumloop-protocol`. `README.md` is the manual.
 
 pub mod campaign;
 pub mod exhaustive;
