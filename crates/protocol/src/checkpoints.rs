@@ -48,8 +48,8 @@ pub struct Checkpoints {
     /// [`Self::is_snapshot_disputed`] of the previous snapshot.
     was_disputed: bool,
     pub vouchers: Vouchers,
-    /// The period of the last restart. The replica may have signed a `RESET` up to it.
-    restart_period: Period,
+    /// The replica may have signed and forgotten a `RESET` below this period. It follows the fence of a restart.
+    pub restart_fence: Period,
     initial_state: Box<[u8]>,
     snapshot: Snapshot,
     /// This replica's last `RESET`, until it is signed.
@@ -62,7 +62,7 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(timing: Timing, loop_id: LoopId, initial_state: &[u8], period: Period) -> Self {
+    pub fn new(timing: Timing, loop_id: LoopId, initial_state: &[u8]) -> Self {
         let (id, state) = (CheckpointId::default(), allocate_bytes(initial_state.len()));
         let mut checkpoints = Self {
             timing,
@@ -73,7 +73,7 @@ impl Checkpoints {
             has_diverged: false,
             was_disputed: false,
             vouchers: Vouchers::new(timing.period_ns),
-            restart_period: period,
+            restart_fence: Period::MAX,
             initial_state: initial_state.into(),
             snapshot: Snapshot { id, period: 0, digest: None, state, is_voted: false, needs_signature: false },
             unsigned_reset: None,
@@ -94,10 +94,10 @@ impl Checkpoints {
     }
 
     /// Keeps only the certified checkpoint, and that only if memory corruption has not reached it.
-    pub fn clear(&mut self, period: Period) {
+    pub fn clear(&mut self) {
         let is_intact = self.vouchers.get_own_checkpoints().contains(&self.certified)
             && Digest::compute(&[self.certified_state.get_state()]) == self.certified.state_digest;
-        (self.vouchers, self.restart_period) = (Vouchers::new(self.timing.period_ns), period);
+        self.vouchers = Vouchers::new(self.timing.period_ns);
         if is_intact {
             self.vouchers.store_own_checkpoint(self.certified, self.certified)
         } else {
@@ -310,7 +310,8 @@ impl Checkpoints {
 
     fn set_certified(&mut self, checkpoint: Checkpoint, signers: ReplicaSet) {
         // A `RESET` that this replica has signed may still replace the checkpoint, so its disk must not confirm a command in it.
-        let is_final = checkpoint.period >= self.vouchers.get_last_reset_period().max(self.restart_period);
+        let is_final = checkpoint.period >= self.vouchers.get_last_reset_period()
+            && (checkpoint.period >= self.restart_fence || self.vouchers.has_signed_reset(&checkpoint));
         (self.certified, self.signers, self.is_unsaved) = (checkpoint, signers, is_final);
         self.vouchers.store_own_checkpoint(checkpoint, checkpoint);
     }

@@ -181,7 +181,7 @@ impl Replica {
         let create_recovery = |loop_id| {
             write_initial_state(loop_id, &mut state);
             Recovery {
-                checkpoints: Checkpoints::new(timing, loop_id, &state, period),
+                checkpoints: Checkpoints::new(timing, loop_id, &state),
                 epoch_change: EpochChange::default(),
                 recomputation: Recomputation::new(settings, loop_id),
                 retained_frames: RetainedFrames::new(frame_layout),

@@ -201,7 +201,7 @@ impl Replica {
         let recovery = &mut self.recoveries[index];
         recovery.fence.restart(self.log.heads[index].period, self.settings.timing, self.clock);
         recovery.epoch_change = Default::default();
-        recovery.checkpoints.clear(self.period);
+        recovery.checkpoints.clear();
         self.evidence.take_evidence(index);
         self.executor.install_state(index, CheckpointId::default(), 0, recovery.checkpoints.get_certified_state());
         self.progress[index] =
@@ -224,8 +224,13 @@ impl Replica {
 
     /// True if the replica may have voted in the loop's open slot before a restart.
     pub fn has_forgotten_votes(&self, index: usize) -> bool {
+        self.log.heads[index].period < self.get_restart_fence(index)
+    }
+
+    /// The replica may have forgotten a vote or a `RESET` of any period below the result.
+    fn get_restart_fence(&self, index: usize) -> Period {
         let restart_fence = self.recoveries[index].fence.get_restart_fence(self.settings.timing, self.clock);
-        self.log.heads[index].period < restart_fence.max(self.get_epoch_fence(index))
+        restart_fence.max(self.get_epoch_fence(index))
     }
 
     /// An earlier process may have voted in the loop's epoch, in any slot whose previous period is below the result.
@@ -262,6 +267,7 @@ impl Replica {
         let voting_fence = self.recoveries[index].fence.get_voting_fence(self.settings.timing, self.clock);
         self.progress[index].fence = voting_fence.max(self.get_epoch_fence(index));
         self.agreement.set_fence(index, self.progress[index].fence);
+        self.recoveries[index].checkpoints.restart_fence = self.get_restart_fence(index);
     }
 
     pub(super) fn raise_voting_fence(&mut self, index: usize, fence: Period) {

@@ -327,3 +327,47 @@ fn a_restarted_replica_saves_no_checkpoint_from_before_its_restart() {
         assert_eq!(is_saved, is_expected, "slot={slot}");
     }
 }
+
+/// Returns whether `node` saves the certificate of `slot` when 2 peers offer it.
+fn is_offer_saved(node: &mut Node, slot: i64) -> bool {
+    let mut is_saved = false;
+    node.replica.save_certificates(|_, _| true);
+    node.receive_certificate(&[1, 2], &create_certificate(slot));
+    node.replica.save_certificates(|_, _| !std::mem::replace(&mut is_saved, true));
+    is_saved
+}
+
+/// Slot 16 has a command, which the `RESET` lacks. The liar holds that back until a client has confirmed the command.
+#[test]
+fn the_signer_of_a_reset_saves_no_checkpoint_that_it_replaces() {
+    let mut signer = Node::start_voting(0);
+    let reset = run_stall(&mut signer, &[VOTER, RESTARTED]).unwrap();
+    assert_eq!(reset.state_digest, create_checkpoint(0).state_digest);
+    assert!(!is_offer_saved(&mut signer, 16), "the same process");
+    assert!(!is_offer_saved(&mut Node::start_at(0, reset.period, 7), 16), "a restarted process");
+    assert!(is_offer_saved(&mut Node::start_voting(0), 16), "a replica that has signed no RESET");
+}
+
+/// The host boots with a clock that is behind both the `RESET` and slot 16.
+#[test]
+fn a_restarted_signer_saves_no_replaced_checkpoint_after_its_timeline_has_moved() {
+    let reset = run_stall(&mut Node::start_voting(0), &[VOTER, RESTARTED]).unwrap();
+    let (mut node, start) = (Node::start_at(0, EPOCH + 8, 0), create_clock(EPOCH + 8, 0));
+    let moved = Clock { now: TIMING.get_tick(reset.period + 1), ..start };
+    node.replica.keep_fences(moved, node.replica.get_loops());
+    node.replica.set_clock(moved, &mut node.recorder);
+    assert!(!is_offer_saved(&mut node, 16));
+    assert!(is_offer_saved(&mut node, reset.period + 3 - EPOCH));
+}
+
+/// The liar and one other replica confirm its wrong clock, so the timeline does not move.
+#[test]
+fn a_restarted_replica_saves_no_checkpoint_of_an_unknown_epoch_until_its_timeline_is_verified() {
+    let mut node = Node::start_at(0, EPOCH + 8, 0);
+    node.replica.fence_unknown_epochs();
+    node.set_time(EPOCH + 20, 0);
+    assert!(!is_offer_saved(&mut node, 16));
+    node.replica.lower_epoch_fence();
+    node.set_time(EPOCH + 33, 0);
+    assert!(is_offer_saved(&mut node, 32));
+}
