@@ -85,7 +85,9 @@ impl WorkerState {
                 let (error, duration) = match failure {
                     StepFailure::NonFiniteSetpoint => (StepError::NonFiniteSetpoint { index: 0, value: f32::NAN }, 0),
                     StepFailure::Panic => (StepError::Panic { message: "injected fault".into() }, 0),
-                    StepFailure::Crash => (StepError::Crash { signal: "an injected fault" }, 0),
+                    StepFailure::Crash | StepFailure::MissingArtifact => {
+                        (StepError::Crash { signal: "an injected fault" }, 0)
+                    }
                     StepFailure::Timeout => (StepError::Timeout, limits.timeout),
                 };
                 // A step that does not call the controller cannot fail. The state after an abort is discarded.

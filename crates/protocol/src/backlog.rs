@@ -14,6 +14,8 @@ pub struct Backlog {
     pub catching_up_loops: LoopSet,
     /// They start no step, so that a worker is free when the certificate arrives.
     pub skipping_loops: LoopSet,
+    /// Their last step lacked an artifact. No skipped period would end their backlog, so they propose values as usual.
+    pub blocked_loops: LoopSet,
 }
 
 impl Backlog {

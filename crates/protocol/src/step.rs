@@ -23,9 +23,12 @@ pub enum StepFailure {
     Panic,
     Crash,
     Timeout,
+    /// This replica lacks an artifact that the state names. The loop goes on voting, and tries the step again in each period.
+    MissingArtifact,
 }
 
 impl StepFailure {
+    /// The failures of a controller, which records and scenarios name.
     pub const ALL: [Self; 4] = [Self::NonFiniteSetpoint, Self::Panic, Self::Crash, Self::Timeout];
 
     /// True if the step has no result at all. Such a failure depends on the host's memory layout or speed, so a peer
@@ -33,7 +36,7 @@ impl StepFailure {
     /// has the same state, and the slot is executed without an output.
     #[inline]
     pub fn is_abort(self) -> bool {
-        matches!(self, Self::Crash | Self::Timeout)
+        matches!(self, Self::Crash | Self::Timeout | Self::MissingArtifact)
     }
 
     pub fn get_name(self) -> &'static str {
@@ -42,6 +45,7 @@ impl StepFailure {
             Self::Panic => "panic",
             Self::Crash => "crash",
             Self::Timeout => "timeout",
+            Self::MissingArtifact => "missing_artifact",
         }
     }
 }
@@ -127,8 +131,8 @@ impl StepJob {
         (self.loop_id, self.period, self.previous_period) =
             (loop_id as LoopId, period as Period, previous_period as Period);
         (self.candidate_id, self.is_state_lost, self.sources) = (candidate_id, is_state_lost != 0, sources);
-        (self.priority, self.failure) =
-            (priorities[usize::from(priority)], StepFailure::ALL.get(usize::from(failure)).copied());
+        let mut failures = StepFailure::ALL.into_iter().chain([StepFailure::MissingArtifact]);
+        (self.priority, self.failure) = (priorities[usize::from(priority)], failures.nth(usize::from(failure)));
     }
 
     /// Returns the buffer of the input's frames.

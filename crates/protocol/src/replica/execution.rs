@@ -76,8 +76,12 @@ impl Replica {
         if job.priority == Priority::Carried {
             self.complete_recomputed_step(index, job);
         }
-        self.executor.complete_step(index, job);
-        self.executable_loops.add_member(index);
+        let is_blocked = job.failure == Some(StepFailure::MissingArtifact);
+        self.backlog.blocked_loops.set_member(index, is_blocked);
+        if !is_blocked {
+            self.executor.complete_step(index, job);
+            self.executable_loops.add_member(index);
+        }
     }
 
     /// Takes back a claimed step that has not been executed. Its priority must not be [`Priority::Carried`].

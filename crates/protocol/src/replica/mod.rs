@@ -314,10 +314,10 @@ impl Replica {
             let context = Context {
                 now: self.clock.now,
                 awaited_peers: self.select_recent_voters(STALL_PERIODS),
-                lagging_loops: self.select_lagging_loops(2)
-                    | self.backlog.lasting_loops
+                lagging_loops: ((self.select_lagging_loops(2) | self.backlog.lasting_loops)
+                    - self.backlog.blocked_loops)
                     | self.loops.keep_if(self.fetch_window.is_queue_visible()),
-                catching_up_loops: self.backlog.catching_up_loops,
+                catching_up_loops: self.backlog.catching_up_loops - self.backlog.blocked_loops,
                 reset_loops: self.reset_loops,
                 speculating_loops: self.speculating_loops,
             };

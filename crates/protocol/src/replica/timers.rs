@@ -52,6 +52,7 @@ impl Replica {
         });
         self.incomplete_loops = LoopSet::EMPTY;
         self.backlog.enter_period(self.unexecuted_loops);
+        self.executor.repeat_running_steps(self.backlog.blocked_loops, &[]);
         self.fetch_window.enter_period(period != last_period + 1);
 
         let behind_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < period);

@@ -1,7 +1,7 @@
 //! When a restarted replica may vote again.
 
-use crate::fixture::{EPOCH, Node, PROOF, create_checkpoint, create_input, get_slot_id};
-use quorumloop_protocol::Rejection;
+use crate::fixture::{EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_input, get_slot_id};
+use quorumloop_protocol::{Rejection, StepFailure};
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, SlotId};
 
 /// Peers may still need a third voter in the last decided slot.
@@ -106,4 +106,42 @@ fn an_abandoned_epoch_yields_to_a_later_period_that_two_peers_sign_in_a_lower_ep
         node.apply_rules();
         assert_eq!(node.replica.get_head(0).0.epoch, expected_epoch);
     }
+}
+
+/// Replica 3 is silent, so no slot is decided without this replica. Replicas 1 and 2 certify every 16th.
+#[test]
+fn a_replica_without_an_artifact_keeps_voting_and_signs_nothing() {
+    let mut node = Node::start_voting(0);
+    node.step_failure = Some(StepFailure::MissingArtifact);
+    for slot in 1..=70 {
+        if slot == 60 {
+            assert_eq!((node.recorder.output_periods.len(), node.take_unsigned_checkpoint()), (0, None));
+            assert!(node.step_count < 70, "step_count={}", node.step_count);
+            node.step_failure = None;
+        }
+        node.observe_slot(slot);
+        assert!(node.has_voted(slot), "slot={slot} has no observation before those of the peers");
+        node.receive_observation(&[1, 2], slot, create_input(EPOCH + slot, b"true"));
+        node.receive_message(&[1, 2], slot, Body::CommitObserved);
+        if slot % 16 == 2 && slot > 16 {
+            node.receive_certificate(&[1, 2], &create_certificate(slot - 2));
+        }
+        node.apply_rules();
+        assert!(node.has_committed(slot) && node.replica.is_voting(0), "slot={slot}");
+    }
+    assert_eq!(node.recorder.output_periods, Vec::from_iter(EPOCH + 60..=EPOCH + 70));
+    assert_eq!(node.recorder.executions.last(), Some(&(70, EPOCH + 70, 70)));
+}
+
+#[test]
+fn a_replica_without_an_artifact_fetches_the_checkpoint_that_two_peers_have_signed() {
+    let mut node = Node::start_voting(0);
+    node.step_failure = Some(StepFailure::MissingArtifact);
+    node.run_slots(1..=17);
+    let needs_certificate =
+        |body: Body| matches!(body, Body::Fetch(request) if !request.is_current && !request.has_state);
+    assert!(!node.has_sent(18, needs_certificate));
+    [1, 2].into_iter().for_each(|signer| node.replica.store_signature(signer, create_checkpoint(16), &PROOF).unwrap());
+    node.advance_time(EPOCH + 17, 5);
+    assert!(node.has_sent(18, needs_certificate));
 }

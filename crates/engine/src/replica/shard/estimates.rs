@@ -4,7 +4,7 @@ use super::ReplicaShard;
 use crate::constants::{QUICK_RESULT_COUNT_MIN, SLOW_STEP_DURATION};
 use crate::replica::claimed_step::ClaimedStep;
 use crate::replica::suspensions::SuspendedLoops;
-use quorumloop_protocol::LoopSet;
+use quorumloop_protocol::{LoopSet, StepFailure};
 use quorumloop_wire::Time;
 
 impl ReplicaShard {
@@ -17,6 +17,9 @@ impl ReplicaShard {
     /// `step` has a result. `now` is monotonic.
     #[inline]
     pub(super) fn update_estimate(&mut self, step: &mut ClaimedStep, now: Time) {
+        if step.job.failure == Some(StepFailure::MissingArtifact) {
+            return;
+        }
         let index = step.loop_index;
         let estimate = &mut self.estimates[index];
         estimate.add_result(step, now, self.timing.period_ns);

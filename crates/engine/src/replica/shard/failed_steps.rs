@@ -6,6 +6,7 @@ use crate::constants::CAUSE_SIZE_MAX;
 use crate::replica::claimed_step::ClaimedStep;
 use crate::replica::effects::VisitEffects;
 use crate::replica::steps::StepBatch;
+use quorumloop_protocol::StepFailure;
 use quorumloop_wire::LoopId;
 use std::io::{Cursor, Write};
 
@@ -13,6 +14,10 @@ impl ReplicaShard {
     #[cold]
     pub(super) fn note_failed_step(&mut self, step: &mut ClaimedStep, effects: &mut VisitEffects) {
         let (Some(failure), Some(error)) = (step.job.failure, step.error.take()) else { return };
+        // No step has run.
+        if failure == StepFailure::MissingArtifact {
+            return;
+        }
         let (loop_id, period) = (self.first_loop_id + step.loop_index as LoopId, step.job.period);
         let mut cause = Cursor::new([0; CAUSE_SIZE_MAX]);
         // The only error is a full buffer.
