@@ -54,6 +54,8 @@ mod missing_records;
 #[cfg(feature = "modules")]
 #[path = "deployment/modules.rs"]
 mod modules;
+#[path = "deployment/networks.rs"]
+mod networks;
 #[path = "deployment/operator_keys.rs"]
 mod operator_keys;
 #[cfg(target_arch = "x86_64")]

@@ -193,6 +193,28 @@ tests:
       - { series: 'quorumloop_alarmed_loops{instance="b",role="replica",site="east",alarm="stale_input"}', values: 1 1 }
     promql_expr_test:
       - { eval_time: 15s, expr: count(ALERTS), exp_samples: [{ labels: "{}", value: 1 }] }
+  - name: a failed or lossy network is named with both ends of its link
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_node_alarm{instance="a",node="replica0",alarm="network_failed"}', values: 0 1 }
+      - { series: 'quorumloop_network_failed{instance="a",node="replica0",peer="sensor0",network="0"}', values: 0 0 }
+      - { series: 'quorumloop_network_failed{instance="a",node="replica0",peer="sensor0",network="1"}', values: 0 1 }
+      - { series: 'quorumloop_network_datagrams_total{instance="a",node="replica0",peer="replica1",network="0",arrival="first"}', values: 0+9000x80 }
+      - { series: 'quorumloop_network_datagrams_total{instance="a",node="replica0",peer="replica1",network="0",arrival="timely"}', values: 0+900x80 }
+      - { series: 'quorumloop_network_datagrams_total{instance="a",node="replica0",peer="replica1",network="1",arrival="first"}', values: 0+1000x80 }
+      - { series: 'quorumloop_network_datagrams_total{instance="a",node="replica0",peer="replica1",network="1",arrival="timely"}', values: 0+9000x80 }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: QuorumloopNodeAlarm }
+      - eval_time: 15s
+        alertname: QuorumloopNetworkFailed
+        exp_alerts:
+          - exp_labels: { instance: a, node: replica0, peer: sensor0, network: "1", severity: warning }
+            exp_annotations: { summary: Network 1 fails from sensor0 to replica0 at a. }
+      - eval_time: 20m
+        alertname: QuorumloopNetworkLossy
+        exp_alerts:
+          - exp_labels: { instance: a, node: replica0, peer: replica1, network: "0", severity: warning }
+            exp_annotations: { summary: Network 0 loses over 0.5% from replica1 to replica0 at a. }
   - name: samples of one replica that differ only in a label of alerts silence no rule
     interval: 15s
     input_series:

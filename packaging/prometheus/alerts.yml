@@ -125,9 +125,27 @@ groups:
       - alert: QuorumloopNodeAlarm
         expr: >
           max without (alertname, alertstate)
-          (quorumloop_node_alarm{alarm!~"clock_unsynchronized|checkpoints_unsaved|recording_failed"} > 0)
+          (quorumloop_node_alarm{alarm!~"clock_unsynchronized|checkpoints_unsaved|network_failed|recording_failed"} > 0)
         annotations:
           summary: "{{ $labels.node }} at {{ $labels.instance }} has the alarm {{ $labels.alarm }}. `quorumloop status` gives the cause."
+      - alert: QuorumloopNetworkFailed
+        expr: max without (alertname, alertstate, severity) (quorumloop_network_failed > 0)
+        labels:
+          severity: warning
+        annotations:
+          summary: "Network {{ $labels.network }} fails from {{ $labels.peer }} to {{ $labels.node }} at {{ $labels.instance }}."
+      - alert: QuorumloopNetworkLossy
+        # The first copies of both networks are all datagrams. The node's own alarm starts at a loss of 5%.
+        expr: >
+          sum without (alertname, alertstate, severity, arrival) (increase(quorumloop_network_datagrams_total[10m])) + 10
+          < ignoring (network) group_left
+          0.995 * sum without (alertname, alertstate, severity, arrival, network)
+          (increase(quorumloop_network_datagrams_total{arrival="first"}[10m]))
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Network {{ $labels.network }} loses over 0.5% from {{ $labels.peer }} to {{ $labels.node }} at {{ $labels.instance }}."
       - alert: QuorumloopPeerRefused
         expr: >
           count by (job, deployment, site, exported_site, peer) (

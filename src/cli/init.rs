@@ -28,7 +28,7 @@ pub struct InitArguments {
     /// The name of each site [default: site0 and so on]
     #[arg(long = "name", value_name = "NAME,...", value_delimiter = ',')]
     names: Vec<String>,
-    /// 4 or more addresses, each HOST or HOST:PORT [default: a loopback address]
+    /// 4 or more addresses, each HOST or HOST:PORT. With two networks, give every node two, as A/B [default: a loopback address]
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
     replicas: Vec<String>,
     /// The addresses of a site's sensor node and actuator node, each as A+B for a redundant pair; repeat for more sites

@@ -38,7 +38,7 @@ pub struct ReplaceArguments {
     name: String,
     #[command(flatten)]
     configuration: ConfigurationArguments,
-    /// The new host, as HOST or HOST:PORT [default: unchanged]
+    /// The new host, as HOST or HOST:PORT; with two networks, as A/B [default: unchanged]
     #[arg(long)]
     address: Option<String>,
     #[command(flatten)]

@@ -15,12 +15,12 @@ const PROMPT_DURATION_MAX: Duration = Duration::from_secs(10);
 const MOUNT_SCRIPT: &str =
     "for name in hosts resolv.conf nsswitch.conf; do mount --bind $name /etc/$name || exit; done";
 
-fn run_ip(arguments: &str) {
+pub fn run_ip(arguments: &str) {
     assert!(Command::new("ip").args(arguments.split(' ')).status().unwrap().success(), "ip {arguments}");
 }
 
 /// Moves this thread, and so the processes that it starts, to a new network namespace that has only loopback.
-fn enter_namespace(test_name: &str) {
+pub fn enter_namespace(test_name: &str) {
     let name = format!("quorumloop-{}-{test_name}", std::process::id());
     run_ip(&format!("netns add {name}"));
     let namespace = fs::File::open(format!("/run/netns/{name}")).unwrap();

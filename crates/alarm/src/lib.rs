@@ -50,6 +50,7 @@ define_alarm_kinds! {
     IncidentUnsaved = "incident_unsaved", Configuration, "warning", "cannot save an incident";
     HistoryUnsaved = "history_unsaved", Configuration, "warning", "cannot save the history";
     ClockUnsynchronized = "clock_unsynchronized", Node, "critical", "clock is not synchronized";
+    NetworkFailed = "network_failed", Configuration, "warning", "one of two networks has failed";
     ReloadIncomplete = "reload_incomplete", Configuration, "warning", "configuration not applied";
     StaleInput = "stale_input", Loops, "critical", "stale input";
     StateLost = "state_lost", Loops, "critical", "state lost";

@@ -53,6 +53,8 @@ pub struct NodeReport {
     pub peers: BTreeMap<NodeId, PeerReport>,
     /// By replica node: its clock minus this node's.
     pub clock_offsets_ns: BTreeMap<NodeId, Time>,
+    /// By peer and network, if the node has two.
+    pub networks: BTreeMap<NodeId, Vec<NetworkReport>>,
     pub counters: Counters,
     /// Only from an actuator node.
     pub deadlines: Option<Deadlines>,
@@ -86,6 +88,39 @@ pub struct NodeReport {
     /// By loop and source: a replica's age of the oldest reading that the controller uses. Only for the metrics.
     #[serde(skip)]
     pub reading_ages_s: BTreeMap<(LoopId, usize), f64>,
+}
+
+/// The authenticated datagrams that one of two networks has delivered from one peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NetworkReport {
+    /// Before the other network.
+    pub first_count: u64,
+    /// At most the delay bound after their first copy.
+    pub timely_count: u64,
+    pub late_count: u64,
+    pub fault: Option<NetworkFault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NetworkFault {
+    Down,
+    Lossy,
+    Repeating,
+    Late,
+}
+
+impl NetworkFault {
+    /// Follows the name of the network.
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::Down => "delivers nothing",
+            Self::Lossy => "loses datagrams",
+            Self::Repeating => "repeats datagrams",
+            Self::Late => "delays datagrams by over the delay bound",
+        }
+    }
 }
 
 /// A channel that the controller has declared for `status`.

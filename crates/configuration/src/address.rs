@@ -32,6 +32,16 @@ pub(crate) fn split_address(text: &str) -> Result<(String, Option<u16>)> {
     Ok((parse_ip(host).map_or_else(|| host.to_lowercase(), |ip| ip.to_string()), port))
 }
 
+/// Parses one address as [`split_address`] does, or two with a `/` between them, one for each network.
+pub(crate) fn split_addresses(text: &str) -> Result<Vec<(String, Option<u16>)>> {
+    let parts = Vec::from_iter(text.split('/'));
+    ensure!(
+        parts.len() <= 2 && parts[1..].iter().all(|part| part.parse::<u8>().is_err()),
+        "address {text:?} is neither HOST nor HOST/SECOND_HOST, each with an optional port"
+    );
+    parts.into_iter().map(split_address).collect()
+}
+
 impl TryFrom<String> for Address {
     type Error = anyhow::Error;
 

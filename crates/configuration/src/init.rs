@@ -1,6 +1,6 @@
 //! Creates a deployment: one commented configuration file, and a secret key for each node and for the operator.
 
-use crate::address::split_address;
+use crate::address::split_addresses;
 use crate::configuration::file::RootTable;
 use crate::configuration::{DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
 use crate::keys::{OPERATOR_NAME, draw_secret_key, format_public_key, get_key_path, read_secret_key, write_key_file};
@@ -22,7 +22,7 @@ const PORT_SPACING: usize = 100;
 /// A replica serves the sites of a shard one by one, so larger shards would add latency and save little.
 const SITES_PER_SHARD_MAX: usize = 16;
 
-/// Addresses are `HOST` or `HOST:PORT`.
+/// Addresses are `HOST` or `HOST:PORT`. With two networks, each node has two with a `/` between them.
 pub struct DeploymentParameters {
     pub controller: String,
     /// The table `parameters` of each site.
@@ -66,15 +66,15 @@ impl DeploymentBuilder<'_> {
 
     /// Returns the node's TOML table.
     fn add_node(&mut self, header: &str, name: &str, address: &str) -> Result<String> {
-        let (host, port) = split_address(address)?;
-        let node_count = self.node_counts.entry(host.clone()).or_default();
-        let port = port.or(u16::try_from(FIRST_PORT + *node_count * self.port_spacing).ok());
-        *node_count += 1;
-        let address = Address { port: port.with_context(|| format!("no default port is left on {host}"))?, host };
-        Ok(format!(
-            "\n{header}\nname = \"{name}\"\naddress = \"{address}\"\npublic_key = \"{}\"\n",
-            self.add_key(name)?
-        ))
+        let mut text = format!("\n{header}\nname = \"{name}\"\n");
+        for (key, (host, port)) in ["address", "second_address"].into_iter().zip(split_addresses(address)?) {
+            let node_count = self.node_counts.entry(host.clone()).or_default();
+            let port = port.or(u16::try_from(FIRST_PORT + *node_count * self.port_spacing).ok());
+            *node_count += 1;
+            let address = Address { port: port.with_context(|| format!("no default port is left on {host}"))?, host };
+            text += &format!("{key} = \"{address}\"\n");
+        }
+        Ok(format!("{text}public_key = \"{}\"\n", self.add_key(name)?))
     }
 
     /// Returns the tables of 1 or 2 nodes with the same job. The second one's number follows those of all first ones.

@@ -9,6 +9,7 @@
 mod address;
 pub mod apply;
 mod configuration;
+mod hedging;
 pub mod init;
 #[warn(missing_docs)]
 pub mod keys;

@@ -6,9 +6,10 @@
 //! Anyone who can connect may send a request. A handler that changes anything must itself verify that the request
 //! carries the operator's signature.
 
+use crate::hedging::{ResponseCache, call_on_either_network};
 use crate::parallel::map_in_parallel;
 use crate::server::{Connection, start_server};
-use crate::{Configuration, NodeConfiguration};
+use crate::{Address, Configuration, NodeConfiguration};
 use anyhow::{Context, Result, anyhow, ensure};
 use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::{ClusterId, Keyring, VerifyingKey};
@@ -66,13 +67,24 @@ impl Handlers {
 
     /// Serves until the process exits.
     pub fn start_serving(self, listener: TcpListener, keyring: Arc<Keyring>) -> io::Result<()> {
-        start_server("management", listener, move |mut connection| {
+        self.start_serving_on(vec![listener], keyring)
+    }
+
+    /// As [`Self::start_serving`], with one listener for each network.
+    pub fn start_serving_on(self, listeners: Vec<TcpListener>, keyring: Arc<Keyring>) -> io::Result<()> {
+        let cache = (listeners.len() > 1).then(ResponseCache::default);
+        start_server("management", listeners, move |mut connection| {
             let request = read_message(&mut connection, REQUEST_SIZE_MAX)?;
-            let response = serde_json::to_vec(&self.answer_request(&request).map_err(|error| format!("{error:#}")))?;
-            let signature = keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &request, &response));
+            let shared_message = cache.as_ref().map_or_else(Arc::default, |cache| cache.share_response(&request));
+            let message = shared_message.get_or_init(|| {
+                let response = self.answer_request(&request).map_err(|error| format!("{error:#}"));
+                let response = serde_json::to_vec(&response).expect("a JSON value has only strings as keys");
+                let signature = keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &request, &response));
+                [&signature[..], &response].concat()
+            });
             // The time to create a large response does not count against the client.
             connection.renew_deadline();
-            Ok(write_message(&mut connection, &[&signature[..], &response].concat())?)
+            Ok(write_message(&mut connection, message)?)
         })
     }
 }
@@ -118,17 +130,39 @@ pub(crate) fn send_cluster_request<R: Request>(
     let request = serde_json::to_vec(&Envelope { name: R::NAME.into(), nonce, arguments })?;
     let size = request.len();
     ensure!(size <= REQUEST_SIZE_MAX, "the request has {size} bytes, expected at most {REQUEST_SIZE_MAX}");
-    let connection = &mut Connection::connect_socket(node.address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
-    write_message(connection, &request)?;
+    let response = match &node.second_address {
+        None => exchange_messages(cluster_id, node, &node.address, loop_count, &request, timeout)?,
+        Some(second_address) => {
+            let (cluster_id, addresses, node) =
+                (*cluster_id, [node.address.clone(), second_address.clone()], node.clone());
+            call_on_either_network(node.public_key.signing, timeout, is_busy, move |network, timeout| {
+                exchange_messages(&cluster_id, &node, &addresses[network], loop_count, &request, timeout)
+            })?
+        }
+    };
+    serde_json::from_slice::<Result<R::Response, String>>(&response)?.map_err(|reason| anyhow!(reason))
+}
+
+/// Sends `request` to `node` at `address`, and returns the response once its signature is verified.
+fn exchange_messages(
+    cluster_id: &ClusterId,
+    node: &NodeConfiguration,
+    address: &Address,
+    loop_count: usize,
+    request: &[u8],
+    timeout: Duration,
+) -> Result<Vec<u8>> {
+    let connection = &mut Connection::connect_socket(address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
+    write_message(connection, request)?;
     let message = read_message(connection, RESPONSE_SIZE_MAX + loop_count * LOOP_RESPONSE_SIZE_MAX)?;
     let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
-    let signed_bytes = get_signed_bytes(cluster_id, &request, response);
+    let signed_bytes = get_signed_bytes(cluster_id, request, response);
     ensure!(
         VerifyingKey::new(node.id, &node.public_key)?.verify_signature(&signed_bytes, signature),
         "the response is not signed with the key that the configuration gives for {}",
         node.name
     );
-    serde_json::from_slice::<Result<R::Response, String>>(response)?.map_err(|reason| anyhow!(reason))
+    Ok(response.into())
 }
 
 /// Sends `request` to `nodes` concurrently, and returns their responses in the same order.

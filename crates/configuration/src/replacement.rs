@@ -1,6 +1,6 @@
 //! Creates the key of a new node, or of a node whose host is replaced.
 
-use crate::address::split_address;
+use crate::address::split_addresses;
 use crate::configuration::is_valid_name;
 use crate::keys::{draw_secret_key, format_public_key, get_key_path, write_key_file};
 use crate::{Address, Configuration};
@@ -31,13 +31,13 @@ fn find_node_table<'a>(document: &'a mut DocumentMut, name: &str) -> Option<&'a 
     if let Some(index) = find_index(root, "replica") {
         return Some(&mut document["replica"][index]);
     }
-    let (site_index, sensor_index) = list_tables(root, "site").find_map(|(site_index, site)| {
-        let sensor_index = find_index(site, "sensor");
-        (sensor_index.is_some() || site.get("actuator").is_some_and(has_name)).then_some((site_index, sensor_index))
+    let (site_index, element) = list_tables(root, "site").find_map(|(site_index, site)| {
+        let element = ["sensor", "actuator"].into_iter().find_map(|key| Some((key, find_index(site, key)?)));
+        (element.is_some() || site.get("actuator").is_some_and(has_name)).then_some((site_index, element))
     })?;
     let site = &mut document["site"][site_index];
-    Some(match sensor_index {
-        Some(index) => &mut site["sensor"][index],
+    Some(match element {
+        Some((key, index)) => &mut site[key][index],
         None => &mut site["actuator"],
     })
 }
@@ -59,8 +59,17 @@ pub fn replace_node(configuration: &Configuration, name: &str, address: Option<&
     let mut document: DocumentMut = configuration.text.parse()?;
     let table = find_node_table(&mut document, name).with_context(|| format!("{name} has no table"))?;
     replace_string(&mut table["public_key"], format_public_key(&secret_key.derive_public_key()));
-    if let Some((host, port)) = address.map(split_address).transpose()? {
-        replace_string(&mut table["address"], Address { host, port: port.unwrap_or(node.address.port) }.to_string());
+    if let Some(addresses) = address.map(split_addresses).transpose()? {
+        let (count, network_count) = (addresses.len(), node.list_addresses().count());
+        ensure!(
+            count == network_count,
+            "{name} needs {network_count} address(es), as HOST or HOST/SECOND_HOST, and got {count}"
+        );
+        for ((key, old), (host, port)) in
+            ["address", "second_address"].into_iter().zip(node.list_addresses()).zip(addresses)
+        {
+            replace_string(&mut table[key], Address { host, port: port.unwrap_or(old.port) }.to_string());
+        }
     }
     let (text, path) = (document.to_string(), &configuration.path);
     configuration.parse_revision(&text)?;

@@ -67,11 +67,16 @@ impl Write for Connection {
     }
 }
 
-/// A process that was just stopped can hold the port a little longer, so a port in use is retried briefly.
-pub fn bind_listener(address: SocketAddr, purpose: &str) -> Result<TcpListener> {
+/// A process that was just stopped can hold the port a little longer, so a port in use is retried briefly. Of several
+/// `addresses`, this host may lack some for now.
+pub fn bind_listeners(addresses: &[SocketAddr], purpose: &str) -> Result<Vec<TcpListener>> {
+    addresses.iter().map(|&address| bind_listener(address, addresses.len() > 1, purpose)).collect()
+}
+
+fn bind_listener(address: SocketAddr, may_be_absent: bool, purpose: &str) -> Result<TcpListener> {
     let deadline = Instant::now() + BIND_TIMEOUT;
     loop {
-        match TcpListener::bind(address) {
+        match quorumloop_node::bind_tcp_listener(address, may_be_absent) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
                 std::thread::sleep(CONNECTION_INTERVAL)
             }
@@ -80,10 +85,10 @@ pub fn bind_listener(address: SocketAddr, purpose: &str) -> Result<TcpListener> 
     }
 }
 
-/// Serves on normal-priority threads until the process exits.
+/// Serves on normal-priority threads until the process exits. Each of `listeners` has its own limits.
 pub fn start_server(
     name: &'static str,
-    listener: TcpListener,
+    listeners: impl IntoIterator<Item = TcpListener>,
     serve_connection: impl Fn(Connection) -> Result<()> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let serve_connection = Arc::new(serve_connection);
@@ -94,22 +99,25 @@ pub fn start_server(
         }
         std::thread::sleep(CONNECTION_INTERVAL);
     };
-    Builder::new().name(name.into()).spawn(move || {
-        let mut clients: Vec<(IpAddr, JoinHandle<()>)> = Vec::new();
-        loop {
-            let Ok((stream, address)) = listener.accept() else {
-                std::thread::sleep(CONNECTION_INTERVAL);
-                continue;
-            };
-            clients.retain(|(_, thread)| !thread.is_finished());
-            let client_count = clients.iter().filter(|(client, _)| *client == address.ip()).count();
-            if clients.len() < CONNECTION_COUNT_MAX && client_count < CLIENT_CONNECTION_COUNT_MAX {
-                let serve_stream = serve_stream.clone();
-                let thread = Builder::new().name(name.into()).spawn(move || serve_stream(stream));
-                clients.extend(thread.map(|thread| (address.ip(), thread)));
+    for listener in listeners {
+        let serve_stream = serve_stream.clone();
+        Builder::new().name(name.into()).spawn(move || {
+            let mut clients: Vec<(IpAddr, JoinHandle<()>)> = Vec::new();
+            loop {
+                let Ok((stream, address)) = listener.accept() else {
+                    std::thread::sleep(CONNECTION_INTERVAL);
+                    continue;
+                };
+                clients.retain(|(_, thread)| !thread.is_finished());
+                let client_count = clients.iter().filter(|(client, _)| *client == address.ip()).count();
+                if clients.len() < CONNECTION_COUNT_MAX && client_count < CLIENT_CONNECTION_COUNT_MAX {
+                    let serve_stream = serve_stream.clone();
+                    let thread = Builder::new().name(name.into()).spawn(move || serve_stream(stream));
+                    clients.extend(thread.map(|thread| (address.ip(), thread)));
+                }
             }
-        }
-    })?;
+        })?;
+    }
     Ok(())
 }
 
@@ -122,7 +130,7 @@ mod tests {
     fn idle_connections_of_one_host_do_not_lock_out_another() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        start_server("test", listener, |mut connection| {
+        start_server("test", [listener], |mut connection| {
             connection.read_exact(&mut [0])?;
             Ok(connection.write_all(b"!")?)
         })

@@ -186,6 +186,30 @@ impl Exposition<'_> {
         self.families.add_family("dropped_total", "Datagrams and messages that were dropped.", drops);
     }
 
+    /// A node with one network has no samples.
+    fn add_network_metrics(&mut self, report: &NodeReport) {
+        let (mut faults, mut counts) = (Vec::new(), Vec::new());
+        for (&peer, networks) in &report.networks {
+            let Some(peer) = self.configuration.find_node(peer) else { continue };
+            for (network, report) in networks.iter().enumerate() {
+                let labels = vec![("peer", peer.name.clone()), ("network", network.to_string())];
+                let arrivals =
+                    [("first", report.first_count), ("timely", report.timely_count), ("late", report.late_count)];
+                counts.extend(
+                    arrivals.map(|(name, count)| ([&labels[..], &[("arrival", name.into())]].concat(), count as f64)),
+                );
+                faults.push((labels, report.fault.is_some().into()));
+            }
+        }
+        self.families.add_family(
+            "network_failed",
+            "1 while one of two networks fails for the peer's datagrams.",
+            faults,
+        );
+        let help = "Datagrams from the peer: the first copy, or the second within or after the delay bound.";
+        self.families.add_family("network_datagrams_total", help, counts);
+    }
+
     /// Sums `count_loops`, which gets a replica's votes on a shard, by replica node.
     fn add_vote_family(&mut self, name: &str, help: &str, report: &NodeReport, count_loops: fn(VoteCounts) -> usize) {
         let (configuration, mut counts) = (self.configuration, BTreeMap::<Labels, f64>::new());
@@ -245,6 +269,7 @@ pub fn format_metrics(configuration: &Configuration, node: &NodeConfiguration, r
     exposition.add_alarm_metrics(report);
     exposition.add_condition_metrics(report);
     exposition.add_peer_metrics(report);
+    exposition.add_network_metrics(report);
     match &report.deadlines {
         Some(deadlines) => exposition.add_actuator_metrics(report, deadlines),
         None if node.kind == NodeKind::Replica => exposition.add_replica_metrics(report),

@@ -1,5 +1,6 @@
 //! The boundary between the engine and whatever drives it.
 
+use crate::NetworkSet;
 use quorumloop_controller::{Program, Step, StepLimits};
 use quorumloop_protocol::Clock;
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
@@ -81,8 +82,25 @@ pub trait Host {
     /// `buffer` has at least [`RECEIVE_SIZE_MAX`] bytes.
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception>;
 
-    /// `datagrams` start [`DATAGRAM_SIZE_MAX`](quorumloop_wire::DATAGRAM_SIZE_MAX) bytes apart. They may be lost.
+    /// As [`Self::receive_datagrams`], from one of `networks`, which it also returns. The networks take turns.
+    fn receive_from_networks(
+        &mut self,
+        shard: ShardId,
+        peer: NodeId,
+        _networks: NetworkSet,
+        buffer: &mut [u8],
+    ) -> Option<(usize, Reception)> {
+        Some((0, self.receive_datagrams(shard, peer, buffer)?))
+    }
+
+    /// `datagrams` start [`DATAGRAM_SIZE_MAX`](quorumloop_wire::DATAGRAM_SIZE_MAX) bytes apart. They go on each network, and
+    /// may be lost.
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]);
+
+    /// As [`Self::send_datagrams`], on `network` alone. Only injected faults use this.
+    fn send_on_network(&mut self, shard: ShardId, peer: NodeId, _network: usize, datagrams: &[u8]) {
+        self.send_datagrams(shard, peer, datagrams);
+    }
 
     /// True while a datagram of [`Self::send_datagrams`] for this link waits in a queue of this host. `shard` may be one that
     /// only a predecessor or successor of the caller's node has, because they share their reply pacers.

@@ -4,6 +4,7 @@ use crate::budget::Budget;
 use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT};
 use crate::fair_queue::FairQueue;
 use crate::loss_detector::LossDetector;
+use crate::network_pair::NetworkPair;
 use crate::published_timeline::PublishedTimeline;
 use crate::reply_pacer::ReplyPacer;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard, Work};
@@ -30,6 +31,8 @@ pub struct Link {
     /// Of all datagrams sent on it. It numbers their nonces.
     pub sent_count: AtomicU64,
     pub loss_detector: LossDetector,
+    /// `None` if the node has one network.
+    pub network_pair: Option<Box<NetworkPair>>,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
 }
 
@@ -98,6 +101,9 @@ impl Link {
             witness_at: AtomicI64::new(Time::MIN),
             sent_count: AtomicU64::new(0),
             loss_detector: LossDetector::default(),
+            network_pair: (node.network_count > 1).then(|| {
+                NetworkPair::new(&node.network_counters, peer, node.cluster.settings.timing.delay_bound_ns).into()
+            }),
             drop_counts: Default::default(),
         }
     }

@@ -21,6 +21,7 @@ mod layout;
 mod link;
 mod loop_names;
 mod loss_detector;
+mod network_pair;
 mod node;
 mod output_sender;
 mod pair_feedback;
@@ -55,6 +56,7 @@ pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use interface::compute_interface_hash;
 pub use layout::{CHECKPOINT_VERSION, Layout, Predecessor};
 pub use loop_names::{LOOP_ID_END_MAX, LoopName, LoopRun, Sites};
+pub use network_pair::{ALL_NETWORKS, ArrivalCounts, NETWORK_COUNT_MAX, NetworkCounters, NetworkSet};
 pub use node::Node;
 pub use placement::{
     DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, assign_ports, place_devices,

@@ -4,11 +4,13 @@ use crate::constants::{DISCARD_READ_COUNT_MAX, VISIT_DATAGRAM_COUNT, WITNESS_PER
 use crate::fair_queue::{Postponed, VISIT_PAYLOAD_COUNT_MAX, VISIT_SIZE_MAX, list_links};
 use crate::lane::{Lane, Link};
 use crate::visit_log::{Choices, EntryReader, EntryWriter};
-use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
+use crate::{
+    ALL_NETWORKS, ArrivalCounts, BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role,
+};
 use quorumloop_protocol::{Clock, FRAME_PERIODS, LOG_LENGTH, Timing, allocate_bytes};
 use quorumloop_wire::{
     ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, MessageGroup, MessageType, NonceSequence, Period,
-    REPLICA_COUNT, SignedBatch, Time, get_sequence_number, open_datagram,
+    REPLICA_COUNT, SignedBatch, Time, get_nonce, get_sequence_number, open_datagram,
 };
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -66,6 +68,10 @@ pub struct Inbox {
     excess_link_index: usize,
     /// The reads of this visit that have yielded only outdated datagrams.
     outdated_read_count: usize,
+    /// Of the current read, if the node has two networks.
+    arrivals: ArrivalCounts,
+    /// The visit has read something other than second copies.
+    has_new_input: bool,
 }
 
 impl Inbox {
@@ -86,6 +92,8 @@ impl Inbox {
             has_skipped_input: false,
             excess_link_index: 0,
             outdated_read_count: 0,
+            arrivals: ArrivalCounts::default(),
+            has_new_input: false,
         }
     }
 
@@ -95,6 +103,7 @@ impl Inbox {
         self.read_counts.fill(0);
         self.caused_at.fill(Time::MAX);
         (self.shifted_links, self.renewal_links, self.has_clock_messages) = (0, 0, false);
+        self.has_new_input = false;
         self.datagrams.clear();
     }
 
@@ -240,7 +249,7 @@ impl Inbox {
             || is_only_device && self.unfinished_links & 1 == 1
     }
 
-    /// Replaces the contents with datagrams from `links`. Returns true if anything was read, even if it was dropped.
+    /// Replaces the contents with datagrams from `links`. Returns true if anything but second copies was read, even if it was dropped.
     #[inline]
     pub fn receive_datagrams<State>(
         &mut self,
@@ -268,7 +277,9 @@ impl Inbox {
             }
         }
         // One read nearly always empties a link. A poll confirms that for all links, and costs less than another read.
-        if read_links != 0 {
+        if node.network_count > 1 {
+            self.read_until_empty(node, lane, read_links, host);
+        } else if read_links != 0 {
             for link_index in list_links(read_links & host.poll_links(lane.shard.id)) {
                 while !lane.queue.is_over_share(link_index) && self.read_link(node, lane, link_index, host) {}
             }
@@ -278,8 +289,19 @@ impl Inbox {
             self.unfinished_links |= links;
         }
         self.has_skipped_input |= excess_links != 0;
-        read_links | resumed_links != 0
+        self.has_new_input
+            || resumed_links != 0
             || self.is_idle && excess_links != 0 && self.read_excess(node, lane, excess_links, host)
+    }
+
+    /// Polls before each further read of `links`, because a read that finds a link empty must try both networks.
+    fn read_until_empty<State>(&mut self, node: &Node, lane: &Lane<State>, mut links: LinkSet, host: &mut dyn Host) {
+        while links != 0 {
+            let waiting_links = list_links(links & host.poll_links(lane.shard.id));
+            let read_link =
+                |&index: &usize| !lane.queue.is_over_share(index) && self.read_link(node, lane, index, host);
+            links = waiting_links.filter(read_link).map(|index| 1 << index).sum();
+        }
     }
 
     /// Reads or discards the input of one of `links`, round robin, for at most a quantum. Returns true if it kept any.
@@ -345,7 +367,12 @@ impl Inbox {
             return false;
         }
         let (buffer, started_at) = (&mut self.bytes[start..][..RECEIVE_SIZE_MAX], host.read_clock().monotonic);
-        let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, buffer) else { return false };
+        let credited_networks = link.network_pair.as_ref().map_or(0, |pair| pair.select_networks());
+        let networks = if credited_networks == 0 || self.is_idle { ALL_NETWORKS } else { credited_networks };
+        let Some((network, reception)) = host.receive_from_networks(lane.shard.id, link.peer, networks, buffer) else {
+            self.has_skipped_input |= networks != ALL_NETWORKS;
+            return false;
+        };
         let (end, segment_size) = (start + reception.size, reception.segment_size.max(1));
         self.used_size = end;
         self.read_counts[link_index] += reception.get_datagram_count();
@@ -358,13 +385,31 @@ impl Inbox {
                 outdated_count += usize::from(reason == DropReason::Backlog);
             }
         }
-        if outdated_count == reception.get_datagram_count() && self.outdated_read_count < DISCARD_READ_COUNT_MAX {
+        let (datagram_count, mut charged_count) = (reception.get_datagram_count(), reception.get_datagram_count());
+        let mut copy_count = 0;
+        if let Some(pair) = &link.network_pair {
+            let arrivals = std::mem::take(&mut self.arrivals);
+            pair.note_read(network, datagram_count, arrivals);
+            copy_count = arrivals.get_copy_count() as usize;
+            if credited_networks != 0 {
+                charged_count = arrivals.first_count as usize;
+                self.read_counts[link_index] -= datagram_count - charged_count;
+                self.used_size = if charged_count == 0 { start } else { end };
+            }
+            if credited_networks != 0 && credited_networks >> network & 1 == 0 && charged_count == 0 {
+                // This was idle time. The other network may have input, which the next poll reads first.
+                self.has_skipped_input = true;
+                return false;
+            }
+        }
+        self.has_new_input |= copy_count < datagram_count;
+        if outdated_count > 0 && outdated_count == charged_count && self.outdated_read_count < DISCARD_READ_COUNT_MAX {
             (self.used_size, self.outdated_read_count) = (start, self.outdated_read_count + 1);
             self.read_counts[link_index] -= outdated_count;
             return true;
         }
         let duration = host.read_clock().monotonic - started_at;
-        lane.queue.add_service(link_index, reception.get_datagram_count(), duration, self.is_idle);
+        lane.queue.add_service(link_index, charged_count, duration, self.is_idle);
         true
     }
 
@@ -381,6 +426,11 @@ impl Inbox {
         let key = node.keyring.get_incoming_key(link.peer);
         let datagram = &self.bytes[range];
         let (header, kind, payload) = open_datagram(datagram, key).map_err(|_| DropReason::Unauthenticated)?;
+        if let Some(pair) = &link.network_pair
+            && !pair.accept_copy(get_nonce(datagram), now, &mut self.arrivals)
+        {
+            return Ok(());
+        }
         if link.interface_hash.is_some_and(|hash| hash != header.fingerprint.get_interface_hash()) {
             return Err(DropReason::InterfaceDiffers);
         }

@@ -37,6 +37,9 @@ pub struct Node {
     /// By replica node.
     pub reply_pacers: Arc<BTreeMap<NodeId, Arc<ReplyPacer>>>,
     pub device_kind: DeviceKind,
+    /// The networks on which its host sends each datagram. [`Self::new`] gives 1.
+    pub network_count: usize,
+    pub network_counters: Arc<crate::NetworkCounters>,
 }
 
 impl Node {
@@ -87,6 +90,8 @@ impl Node {
             device_kind,
             is_stopping,
             handover: None,
+            network_count: 1,
+            network_counters: Arc::default(),
             saved_timelines: Arc::default(),
             command_mailbox,
             samples: crate::SampleQueues::new(worker_count).into(),

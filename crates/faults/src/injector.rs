@@ -56,7 +56,9 @@ impl Injector {
     pub fn new(node: &Node, scenario: &Arc<Scenario>, origin: Origin, is_simulated: bool) -> Arc<Self> {
         let is_replica = scenario.find_device(node.get_id()).is_none();
         let is_injected = |fault: &&Fault| match &fault.kind {
-            FaultKind::Link(link) => link.senders.contains(&node.get_id()),
+            FaultKind::Link(link) | FaultKind::NetworkLink(_, link) => {
+                !link.is_implied && link.senders.contains(&node.get_id())
+            }
             FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => false,
             FaultKind::Stall { nodes, .. } => nodes.contains(&node.get_id()),
             FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,

@@ -33,7 +33,7 @@ use active_faults::ActiveFaults;
 use budget_flood::BudgetFlooder;
 use extra_traffic::ExtraTraffic;
 use quorumloop_controller::{Program, Step, StepLimits};
-use quorumloop_engine::{Clock, Host, LinkSet, Poll, Reception, Work, Worker};
+use quorumloop_engine::{ALL_NETWORKS, Clock, Host, LinkSet, NetworkSet, Poll, Reception, Work, Worker};
 use quorumloop_scenario::FaultKind;
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
 use stall::StallSchedule;
@@ -140,8 +140,8 @@ impl Worker for FaultyWorker {
             stalls.arm_timer(state.origin, now);
         }
         if !state.injector.is_simulated {
-            while let Some(Delayed { shard, peer, datagrams, .. }) = state.injector.delay_queue.pop_due(now) {
-                host.send_datagrams(shard, peer, &datagrams);
+            while let Some(Delayed { shard, peer, network, datagrams, .. }) = state.injector.delay_queue.pop_due(now) {
+                host.send_on_network(shard, peer, network, &datagrams);
             }
         }
         let flood_at = state.transport.send_flood(&state.injector, &state.active, host);
@@ -189,8 +189,18 @@ impl Host for FaultyHost<'_> {
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        Some(self.receive_from_networks(shard, peer, ALL_NETWORKS, buffer)?.1)
+    }
+
+    fn receive_from_networks(
+        &mut self,
+        shard: ShardId,
+        peer: NodeId,
+        networks: NetworkSet,
+        buffer: &mut [u8],
+    ) -> Option<(usize, Reception)> {
         self.host.note_work(Work::PreemptionPoint);
-        let reception = self.host.receive_datagrams(shard, peer, buffer)?;
+        let (network, reception) = self.host.receive_from_networks(shard, peer, networks, buffer)?;
         let WorkerState { injector, active, active_by_peer, transport, .. } = self.state;
         let active = active_by_peer.get(&peer).unwrap_or(active);
         let datagrams = buffer[..reception.size].chunks(reception.segment_size.max(1));
@@ -206,7 +216,7 @@ impl Host for FaultyHost<'_> {
         if active.has_kind_anywhere(|kind| *kind == FaultKind::FalseCheckpoint) {
             transport.answer_fetches(injector, active, shard, peer, datagrams, self.host);
         }
-        Some(reception)
+        Some((network, reception))
     }
 
     fn has_unsent_datagrams(&mut self, shard: ShardId, peer: NodeId) -> bool {

@@ -5,7 +5,7 @@ use crate::decoding::{decode_messages, decode_samples, get_statement_loop};
 use crate::timing::draw_adversarial_delay;
 use fastrand::Rng;
 use quorumloop_engine::{Host, Node};
-use quorumloop_scenario::{Fault, FaultKind};
+use quorumloop_scenario::{Fault, FaultKind, Link};
 use quorumloop_wire::{
     DATAGRAM_SIZE_MAX, DatagramBuffer, GroupWriter, Header, Kind, LoopId, MerkleTree, NodeId, NonceSequence, ShardId,
     SignedBatch, Time, parse_datagram,
@@ -24,6 +24,7 @@ pub struct Delayed {
     pub due_at: Time,
     pub shard: ShardId,
     pub peer: NodeId,
+    pub network: usize,
     pub datagrams: Vec<u8>,
 }
 
@@ -90,30 +91,59 @@ impl<'a> Route<'a> {
 
 /// Sends `datagrams` through each link fault of `loop_id` in turn.
 pub fn impair_datagrams(route: Route, loop_id: LoopId, random: &mut Rng, datagrams: &[u8], host: &mut dyn Host) {
-    let (Route { node, peer, header: Header { shard, .. }, .. }, faults) = (route, route.get_loop_faults(loop_id));
+    let (node, faults) = (route.node, route.get_loop_faults(loop_id));
     let held_time = if faults.clone().any(|fault| fault.kind == FaultKind::DelayVotes) {
         draw_adversarial_delay(node.cluster.settings.timing, host.read_clock().now, random)
     } else {
         0
     };
     let links = faults.filter_map(|fault| if let FaultKind::Link(link) = &fault.kind { Some(link) } else { None });
+    draw_deliveries(links, random, datagrams, |delay, random, datagrams| {
+        send_on_networks(route, held_time + delay, random, datagrams, host)
+    });
+}
+
+/// Sends `datagrams` after `delay`, through the faults of each network.
+pub fn send_on_networks(route: Route, delay: Time, random: &mut Rng, datagrams: &[u8], host: &mut dyn Host) {
+    for network in 0..route.node.network_count {
+        let links = route.active.0.iter().filter_map(|fault| match &fault.kind {
+            FaultKind::NetworkLink(index, link) if *index == network && link.recipients.contains(&route.peer) => {
+                Some(link)
+            }
+            _ => None,
+        });
+        draw_deliveries(links, random, datagrams, |network_delay, _, datagrams| match delay + network_delay {
+            0 => host.send_on_network(route.header.shard, route.peer, network, datagrams),
+            delay => delay_on_network(route, network, delay, datagrams, host),
+        });
+    }
+}
+
+/// Passes each copy of `datagrams` that crosses all `links` to `deliver`, with its delay.
+fn draw_deliveries<'a>(
+    links: impl Iterator<Item = &'a Link> + Clone,
+    random: &mut Rng,
+    datagrams: &[u8],
+    mut deliver: impl FnMut(Time, &mut Rng, &[u8]),
+) {
     let is_random = links.clone().any(|link| link.loss > 0.0 || link.jitter > 0 || link.duplicate > 0.0);
     for datagrams in datagrams.chunks(if is_random { DATAGRAM_SIZE_MAX } else { usize::MAX }) {
         for _ in 0..1 + links.clone().filter(|link| random.f64() < link.duplicate).count() {
             if links.clone().any(|link| random.f64() < link.loss) {
                 continue;
             }
-            match held_time + links.clone().map(|link| link.delay + random.i64(0..=link.jitter)).sum::<Time>() {
-                0 => host.send_datagrams(shard, peer, datagrams),
-                delay => delay_datagrams(route, delay, datagrams, host),
-            }
+            deliver(links.clone().map(|link| link.delay + random.i64(0..=link.jitter)).sum(), random, datagrams);
         }
     }
 }
 
 pub fn delay_datagrams(route: Route, delay: Time, datagrams: &[u8], host: &mut dyn Host) {
+    (0..route.node.network_count).for_each(|network| delay_on_network(route, network, delay, datagrams, host));
+}
+
+fn delay_on_network(route: Route, network: usize, delay: Time, datagrams: &[u8], host: &mut dyn Host) {
     let (due_at, shard) = (host.read_clock().monotonic.saturating_add(delay), route.header.shard);
-    route.delay_queue.push_delayed(Delayed { due_at, shard, peer: route.peer, datagrams: datagrams.into() });
+    route.delay_queue.push_delayed(Delayed { due_at, shard, peer: route.peer, network, datagrams: datagrams.into() });
     host.wake_workers();
 }
 

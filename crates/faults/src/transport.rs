@@ -6,7 +6,7 @@ use crate::decoding::{decode_datagrams, decode_samples};
 use crate::equivocation::Equivocator;
 use crate::flood::Flooder;
 use crate::forgery::Forger;
-use crate::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
+use crate::links::{Route, Splitter, draw_lost_faults, impair_datagrams, send_on_networks};
 use crate::outgoing::Outgoing;
 use crate::readings::get_divergence;
 use fastrand::Rng;
@@ -199,7 +199,7 @@ impl Transport {
 
 /// Splits `datagrams` if their loops have different link faults.
 fn send_over_link(route: Route, datagrams: &[u8], random: &mut Rng, splitter: &mut Splitter, host: &mut dyn Host) {
-    let Route { node, peer, header, .. } = route;
+    let Route { node, header, .. } = route;
     let loops = node.cluster.get_shard(header.shard).loops.clone();
     let first_loop = loops.start;
     if route.get_link_faults().all(|fault| fault.loops.0.is_none())
@@ -211,7 +211,7 @@ fn send_over_link(route: Route, datagrams: &[u8], random: &mut Rng, splitter: &m
     if let Some(lost) = draw_lost_faults(route.get_link_faults(), random) {
         let is_kept = |loop_id| !lost.iter().any(|fault| fault.loops.contains(loop_id));
         let kept = if lost.is_empty() { datagrams } else { splitter.select_loops(route, datagrams, is_kept) };
-        return host.send_datagrams(header.shard, peer, kept);
+        return send_on_networks(route, 0, random, kept, host);
     }
     // The loops that have the same faults travel together.
     let is_first_of_group = |&id: &LoopId| !(first_loop..id).any(|earlier| route.has_same_link_faults(earlier, id));

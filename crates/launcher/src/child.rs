@@ -47,7 +47,8 @@ pub(crate) struct Launch {
     pub secret_keys: Vec<[u8; 32]>,
     pub rings_descriptors: Vec<RawFd>,
     pub namespace_descriptors: Vec<RawFd>,
-    pub addresses: Vec<SocketAddr>,
+    /// By network and node id.
+    pub addresses: Vec<Vec<SocketAddr>>,
     pub plan: Plan,
     /// The core of each worker; empty to let the kernel choose.
     pub cores: Vec<usize>,

@@ -101,9 +101,9 @@ pub fn run_scenario(
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
     rings.iter().for_each(RecordRings::touch_pages);
 
-    let namespaces = plan.has_namespaces.then(|| Namespaces::create(secret_keys.len(), scenario.receive_offload));
+    let namespaces = plan.has_namespaces.then(|| Namespaces::create(scenario));
     let (namespaces, meters) = (namespaces.transpose()?, Meters::create(process_plans.len())?);
-    let addresses = namespaces.as_ref().map_or(choose_addresses(secret_keys.len())?, |all| all.addresses.clone());
+    let addresses = namespaces.as_ref().map_or(choose_addresses(scenario)?, |all| all.addresses.clone());
     let memory = MemorySeries::new(scenario, process_plans.iter().map(|process| process.name.clone()));
     let create_process = |(index, process): (usize, hosting::ProcessPlan)| {
         let indexes = process.node_ids.iter().map(|&node_id| usize::from(node_id));
@@ -166,13 +166,16 @@ fn count_frame_variants(scenario: &Scenario) -> usize {
     if is_divergent { 1 + REPLICA_COUNT } else { 1 }
 }
 
-/// Gives each node a random loopback address of its own, so that runs on one machine never compete for ports.
-fn choose_addresses(node_count: usize) -> Result<Vec<SocketAddr>> {
+/// Gives each node a random loopback address of its own on each network, so that runs on one machine never compete for ports.
+fn choose_addresses(scenario: &Scenario) -> Result<Vec<Vec<SocketAddr>>> {
     let [high, low, port] = draw_random_bytes()?;
     let port = 20_000 + 32 * u16::from(port);
-    let get_address =
-        |node: usize| SocketAddr::from(([127, 1 + high % 240 + (node / 250) as u8, low, 1 + (node % 250) as u8], port));
-    Ok((0..node_count).map(get_address).collect())
+    let list_addresses = |network: usize| {
+        let get_ip =
+            |node: usize| [127, 1 + high % 240 + (node / 250) as u8, low ^ network as u8, 1 + (node % 250) as u8];
+        (0..scenario.get_node_count()).map(|node| (get_ip(node), port).into()).collect()
+    };
+    Ok((0..scenario.network_count).map(list_addresses).collect())
 }
 
 /// Feeds the monitor until the supervisor drops its end of `entries`.

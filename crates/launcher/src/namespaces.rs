@@ -1,8 +1,9 @@
-//! Gives each node a network namespace of its own, with a virtual Ethernet link to one bridge. The namespaces have no
+//! Gives each node a network namespace of its own, with a virtual Ethernet link to the bridge of each network. The namespaces have no
 //! names, so the kernel removes them however the run ends.
 
 use crate::scoped_thread::run_on_thread;
 use anyhow::{Context, Result, ensure};
+use quorumloop_scenario::Scenario;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use std::fs::File;
 use std::io::{self, Write};
@@ -13,7 +14,8 @@ use std::process::{Command, Stdio};
 pub(crate) struct Namespaces {
     /// By node id.
     pub files: Vec<File>,
-    pub addresses: Vec<SocketAddr>,
+    /// By network and node id.
+    pub addresses: Vec<Vec<SocketAddr>>,
     _bridge: File,
 }
 
@@ -40,25 +42,32 @@ fn run_ip(commands: &str) -> Result<()> {
 }
 
 impl Namespaces {
-    /// With `has_offload`, the datagrams of one send cross a link together, as between network cards that segment and
+    /// With `receive_offload`, the datagrams of one send cross a link together, as between network cards that segment and
     /// coalesce them. Otherwise each is a packet of its own.
-    pub fn create(node_count: usize, has_offload: bool) -> Result<Self> {
+    pub fn create(scenario: &Scenario) -> Result<Self> {
         run_on_thread(|| {
-            let (bridge, mut files, mut addresses) = (create_namespace()?, Vec::new(), Vec::new());
-            run_ip("link add bridge0 up type bridge\n")?;
+            let (bridge, mut files) = (create_namespace()?, Vec::new());
+            let mut addresses = vec![Vec::new(); scenario.network_count];
+            let mut bridge_commands = String::from_iter(
+                (0..addresses.len()).map(|network| format!("link add bridge{network} up type bridge\n")),
+            );
             let bridge_path = format!("/proc/{}/fd/{}", std::process::id(), bridge.as_raw_fd());
-            let offload = if has_offload { "" } else { "gso_max_segs 1" };
-            for node in 0..node_count {
-                let address = Ipv4Addr::from_bits(Ipv4Addr::new(10, 0, 0, 1).to_bits() + node as u32);
+            let offload = if scenario.receive_offload { "" } else { "gso_max_segs 1" };
+            for node in 0..scenario.get_node_count() {
                 files.push(create_namespace()?);
-                addresses.push((address, 7400).into());
-                run_ip(&format!(
-                    "link add eth0 up mtu 1500 {offload} type veth peer name port{node} netns {bridge_path}\n\
-                     address add {address}/16 dev eth0\n"
-                ))?;
+                for (network, addresses) in addresses.iter_mut().enumerate() {
+                    let address = Ipv4Addr::from_bits(Ipv4Addr::new(10, network as u8, 0, 1).to_bits() + node as u32);
+                    let port = format!("port{node}-{network}");
+                    addresses.push((address, 7400).into());
+                    run_ip(&format!(
+                        "link add eth{network} up mtu 1500 {offload} type veth peer name {port} netns {bridge_path}\n\
+                         address add {address}/16 dev eth{network}\n"
+                    ))?;
+                    bridge_commands += &format!("link set {port} master bridge{network} up\n");
+                }
             }
             enter_namespace(&bridge)?;
-            run_ip(&String::from_iter((0..node_count).map(|node| format!("link set port{node} master bridge0 up\n"))))?;
+            run_ip(&bridge_commands)?;
             Ok(Self { files, addresses, _bridge: bridge })
         })
     }

@@ -3,7 +3,7 @@
 use crate::{CheckpointStore, Network, RecordRings};
 use crossbeam_utils::CachePadded;
 use quorumloop_controller::{Program, Step, StepLimits, StepRunner};
-use quorumloop_engine::{Clock, Host, LinkSet, Node, Reception, Shard};
+use quorumloop_engine::{Clock, Host, LinkSet, NetworkSet, Node, Reception, Shard};
 use quorumloop_wire::{Certificate, LoopId, NodeId, ShardId, Time};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 use rustix::time::{ClockId, clock_gettime};
@@ -264,7 +264,7 @@ impl CurrentHost {
 pub(crate) fn create_sleep(hosts: &[SystemHost]) -> impl FnMut(Time, &[SystemHost]) + '_ {
     let count_links = |host: &SystemHost| {
         let node = host.get_node();
-        node.get_shards().map(|shard| shard.get_peers(node.get_id()).len()).sum::<usize>()
+        node.get_shards().map(|shard| shard.get_peers(node.get_id()).len()).sum::<usize>() * node.network_count
     };
     let mut descriptors = Vec::with_capacity(hosts.len() + hosts.iter().map(count_links).sum::<usize>());
     move |duration, current_hosts| {
@@ -319,12 +319,26 @@ impl Host for SystemHost {
         self.resources.network.receive_datagrams(shard, peer, buffer)
     }
 
+    fn receive_from_networks(
+        &mut self,
+        shard: ShardId,
+        peer: NodeId,
+        networks: NetworkSet,
+        buffer: &mut [u8],
+    ) -> Option<(usize, Reception)> {
+        self.resources.network.receive_from_networks(shard, peer, networks, buffer)
+    }
+
+    fn send_on_network(&mut self, shard: ShardId, peer: NodeId, network: usize, datagrams: &[u8]) {
+        self.resources.network.send_on_network(shard, peer, network, datagrams);
+    }
+
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
         self.resources.network.send_datagrams(shard, peer, datagrams);
     }
 
     fn has_unsent_datagrams(&mut self, shard: ShardId, peer: NodeId) -> bool {
-        self.resources.network.has_unsent_datagrams(shard, peer)
+        self.resources.network.has_unsent_datagrams(shard, peer, read_time(ELAPSED_CLOCK))
     }
 
     fn record_block(&mut self, shard: ShardId, block: &[u8]) {

@@ -6,6 +6,7 @@ mod durable_files;
 mod duty_limit;
 mod host;
 mod network;
+mod network_path;
 mod process_usage;
 mod replacement;
 mod ring;
@@ -29,7 +30,10 @@ pub use durable_files::{
     write_with_timeout,
 };
 pub use host::{CurrentHost, SystemHost, read_system_clock};
-pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE};
+pub use network::{Network, NetworkError};
+pub use network_path::{
+    SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE, bind_tcp_listener, bind_udp_socket,
+};
 pub use process_usage::ProcessUsage;
 pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, Scheduling, count_cores, draw_random_bytes};

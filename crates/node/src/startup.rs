@@ -36,8 +36,8 @@ pub struct NodeSettings<'a> {
     pub node_id: NodeId,
     pub secret_key: &'a SecretKey,
     pub worker_count: usize,
-    /// Each node's first address, by node id.
-    pub addresses: &'a [SocketAddr],
+    /// By network and node id: the address of the node's first port.
+    pub addresses: &'a [Vec<SocketAddr>],
     pub data_directory: &'a Path,
     pub release_context: ReleaseContext<'a>,
 }
@@ -74,12 +74,12 @@ pub fn reserve_descriptors() {
 }
 
 /// Opens the sockets and buffers that the node of `host` needs in `cluster`, and changes nothing that runs. Create workers with
-/// the result, and pass both to [`Runtime::replace_workers`]. `addresses` has each node's first address, by node id.
+/// the result, and pass both to [`Runtime::replace_workers`]. `addresses` is as in [`NodeSettings`].
 pub fn open_successor(
     host: &SystemHost,
     cluster: &Cluster,
     secret_key: &SecretKey,
-    addresses: &[SocketAddr],
+    addresses: &[Vec<SocketAddr>],
 ) -> Result<SystemHost, StartupError> {
     let node = host.get_node().create_successor(cluster, secret_key, u128::from_le_bytes(draw_random_bytes()?))?;
     Ok(host.create_successor(&node, host.get_network().open_successor(&node, addresses)?)?)
@@ -93,6 +93,7 @@ impl OpenNode {
         raise_descriptor_limit();
         let nonce_seed = u128::from_le_bytes(draw_random_bytes()?);
         let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
+        node.network_count = addresses.len();
         let network = Network::open(&node, addresses)?;
         let (checkpoint_path, mut stored) = (CheckpointFile::get_path(data_directory), StoredState::default());
         let periods_path = SavedPeriods::get_path(data_directory);

@@ -71,7 +71,7 @@ impl Hosts {
         let open_sockets = move || {
             move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
             let addresses = [1, 2, 3, 4, 5, 6].map(|number| SocketAddr::from(([192, 0, 2, number], 7000)));
-            Network::open(&create_node(node_id), &addresses).unwrap()
+            Network::open(&create_node(node_id), &[addresses.into()]).unwrap()
         };
         let _guard = SOCKET_LOCK.write();
         std::thread::spawn(open_sockets).join().unwrap()
@@ -206,7 +206,7 @@ fn a_busy_worker_leaves_an_inherited_real_time_policy_that_would_be_throttled() 
 fn a_link_without_an_address_receives_nothing() {
     let (local, mut addresses) = (get_loopback_address(7000), [SocketAddr::from(([0; 4], 1)); 6]);
     addresses[usize::from(SENDER)] = local;
-    let network = Network::open(&create_node(SENDER), &addresses).unwrap();
+    let network = Network::open(&create_node(SENDER), &[addresses.into()]).unwrap();
     let [stranger, peer] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     let receive_sizes = || {
         Vec::from_iter(
@@ -223,7 +223,7 @@ fn a_link_without_an_address_receives_nothing() {
     send_bytes(&stranger, b"stranger");
     assert!(receive_sizes().is_empty());
     send_bytes(&stranger, b"stranger");
-    (1..6).for_each(|node_id| network.move_peer(node_id, peer.local_addr().unwrap()).unwrap());
+    (1..6).for_each(|node_id| network.move_peer(node_id, 0, peer.local_addr().unwrap()).unwrap());
     send_bytes(&peer, b"peer");
     assert_eq!(receive_sizes(), [4]);
 }
@@ -233,7 +233,11 @@ fn a_link_without_an_address_receives_nothing() {
 fn a_shard_of_another_generation_has_no_unsent_datagrams() {
     let addresses = [7300, 7301, 7302, 7303, 7304, 7305].map(get_loopback_address);
     let _guard = SOCKET_LOCK.write();
-    assert!(!Network::open(&create_node(SENDER), &addresses).unwrap().has_unsent_datagrams(1, HEALTHY_PEER));
+    assert!(!Network::open(&create_node(SENDER), &[addresses.into()]).unwrap().has_unsent_datagrams(
+        1,
+        HEALTHY_PEER,
+        0
+    ));
 }
 
 struct ClosureWorker<F>(F);
@@ -252,7 +256,7 @@ fn start_sleeping_workers(port: u16, workers: Vec<Box<dyn Worker>>) -> (Runtime,
     addresses[usize::from(HEALTHY_PEER)] = peer.local_addr().unwrap();
     peer.connect(addresses[usize::from(SENDER)]).unwrap();
     let rings = RecordRings::create(&node.cluster, SENDER).unwrap();
-    let host = SystemHost::new(&node, Network::open(&node, &addresses).unwrap(), rings).unwrap();
+    let host = SystemHost::new(&node, Network::open(&node, &[addresses.into()]).unwrap(), rings).unwrap();
     let scheduling = Scheduling { polling: Polling::Sleep, cores: Vec::new(), is_real_time: false };
     (Runtime::start_workers(&host, workers, &scheduling).unwrap(), peer)
 }

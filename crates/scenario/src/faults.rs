@@ -64,6 +64,7 @@ pub struct FaultTable {
     from: Option<Vec<String>>,
     to: Option<Vec<String>>,
     sides: Option<Vec<Vec<String>>>,
+    network: Option<usize>,
     loss: Option<f64>,
     delay_us: Option<f64>,
     jitter_us: Option<f64>,
@@ -176,14 +177,26 @@ impl Scenario {
             |value: &mut Option<i64>| check_range("interval_periods", value.take().unwrap_or(1), 1..=1 << 40);
         Ok(vec![match table.kind {
             KindName::Partition => return self.convert_sides(table.sides.take().ok_or("the key sides is missing")?),
-            KindName::Link => FaultKind::Link(Link {
-                senders: self.convert_nodes("from", table.from.take())?,
-                recipients: self.convert_nodes("to", table.to.take())?,
-                loss: take_share("loss", &mut table.loss)?,
-                delay: take_delay("delay_us", &mut table.delay_us)?,
-                jitter: take_delay("jitter_us", &mut table.jitter_us)?,
-                duplicate: take_share("duplicate", &mut table.duplicate)?,
-            }),
+            KindName::Link => {
+                let link = Link {
+                    senders: self.convert_nodes("from", table.from.take())?,
+                    recipients: self.convert_nodes("to", table.to.take())?,
+                    loss: take_share("loss", &mut table.loss)?,
+                    delay: take_delay("delay_us", &mut table.delay_us)?,
+                    jitter: take_delay("jitter_us", &mut table.jitter_us)?,
+                    duplicate: take_share("duplicate", &mut table.duplicate)?,
+                    is_implied: false,
+                };
+                match check_optional("network", table.network.take(), 0..=self.network_count - 1)? {
+                    Some(network) if self.network_count > 1 => {
+                        if table.loops.is_some() {
+                            return Err(format!("network = {network} affects all loops, so remove the key loops"));
+                        }
+                        FaultKind::NetworkLink(network, link)
+                    }
+                    _ => FaultKind::Link(link),
+                }
+            }
             KindName::Restart => FaultKind::Restart(table.disk.take().unwrap_or_default()),
             KindName::ClockOffset => {
                 let offset_us = table.offset_us.take().ok_or("the key offset_us is missing")?;

@@ -63,6 +63,7 @@ struct ScenarioTable {
     host_slowdown: f64,
     replica_node_count: usize,
     device_count: usize,
+    network_count: usize,
     sensor_node_count: usize,
     actuator_node_count: usize,
     worker_count: Option<usize>,
@@ -109,6 +110,7 @@ impl Default for ScenarioTable {
             host_slowdown: 1.0,
             replica_node_count: 4,
             device_count: 1,
+            network_count: 1,
             sensor_node_count: 1,
             actuator_node_count: 1,
             worker_count: None,
@@ -234,6 +236,7 @@ impl Scenario {
             host_slowdown: check_range("host_slowdown", table.host_slowdown, 0.1..=100.0)?,
             replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
             device_count: check_range("device_count", table.device_count, 1..=table.loop_count.min(DEVICE_COUNT_MAX))?,
+            network_count: check_range("network_count", table.network_count, 1..=quorumloop_engine::NETWORK_COUNT_MAX)?,
             sensor_node_count: check_range("sensor_node_count", table.sensor_node_count, 1..=2)?,
             actuator_node_count: check_range("actuator_node_count", table.actuator_node_count, 1..=2)?,
             worker_count: check_optional("worker_count", table.worker_count, 1..=64)?,
@@ -302,6 +305,7 @@ impl Scenario {
             scenario.faults.extend(faults);
         }
         scenario.faults.sort_by_key(|fault| fault.interval.start);
+        crate::networks::add_implied_faults(&mut scenario.faults)?;
         end_faults_at_restarts(&mut scenario.faults);
         Ok(scenario)
     }

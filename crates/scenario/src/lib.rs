@@ -7,6 +7,7 @@ mod faults;
 mod file;
 mod loops;
 mod names;
+mod networks;
 mod random_faults;
 mod ranges;
 mod revision;
@@ -64,6 +65,8 @@ pub struct Scenario {
     pub replica_node_count: usize,
     /// Pairs of a sensor node and an actuator node, among which the loops are divided evenly.
     pub device_count: usize,
+    /// With 2, each datagram is sent on both.
+    pub network_count: usize,
     /// Per device: 1, or 2 for a redundant pair.
     pub sensor_node_count: usize,
     pub actuator_node_count: usize,
@@ -143,6 +146,8 @@ pub enum FaultKind {
     },
     /// A partition is given as links with a loss of 1.
     Link(Link),
+    /// As [`Self::Link`], on one of two networks. It excuses no miss; see [`Link::is_implied`].
+    NetworkLink(usize, Link),
     ClockOffset(Time),
     CorruptState {
         interval_periods: Option<i64>,
@@ -298,6 +303,8 @@ pub struct Link {
     pub delay: Time,
     pub jitter: Time,
     pub duplicate: f64,
+    /// It is not injected, but tells the checker what two [`FaultKind::NetworkLink`] faults do together.
+    pub is_implied: bool,
 }
 
 impl FaultKind {
@@ -323,7 +330,7 @@ impl FaultKind {
             Crash | Restart(_) | Pause | Link(_) | ClockOffset(_) | FullDisk | SlowDisk(_) | DivergentSensor { .. } => {
                 false
             }
-            CorruptState { .. } | PanicStep | FailStep(_) | Stall { .. } => false,
+            CorruptState { .. } | PanicStep | FailStep(_) | Stall { .. } | NetworkLink(..) => false,
         }
     }
 
@@ -333,7 +340,7 @@ impl FaultKind {
             Self::Restart(_) => "restart",
             Self::Pause => "pause",
             Self::Stall { .. } => "stall",
-            Self::Link(_) => "link",
+            Self::Link(_) | Self::NetworkLink(..) => "link",
             Self::ClockOffset(_) => "clock_offset",
             Self::CorruptState { .. } => "corrupt_state",
             Self::PanicStep => "panic_step",

@@ -217,6 +217,13 @@ pub fn get_sequence_number(datagram: &[u8]) -> u32 {
     u32::from_le_bytes(*datagram[HEADER_SIZE - NONCE_SIZE..].first_chunk().expect("it has a header"))
 }
 
+/// Returns the nonce of a `datagram` that [`parse_datagram`] has accepted.
+#[inline]
+pub fn get_nonce(datagram: &[u8]) -> u128 {
+    let bytes = datagram[..HEADER_SIZE].last_chunk().expect("it has a header");
+    u128::from_le_bytes(*bytes) >> (u128::BITS as usize - 8 * NONCE_SIZE)
+}
+
 /// Splits a datagram without authenticating it.
 #[inline]
 pub fn parse_datagram(datagram: &[u8]) -> Result<(Header, Kind, &[u8]), DecodeError> {

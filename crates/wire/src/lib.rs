@@ -30,8 +30,8 @@ pub use checkpoint::{Certificate, Checkpoint, CheckpointId};
 pub use clock::ClockMessage;
 pub use codec::{DecodeError, NUMBER_MAX, Reader, decode_floats, encode_floats};
 pub use datagram::{
-    DATAGRAM_SIZE_MAX, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, PAYLOAD_SIZE_MAX, get_sequence_number,
-    open_datagram, parse_datagram,
+    DATAGRAM_SIZE_MAX, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, PAYLOAD_SIZE_MAX, get_nonce,
+    get_sequence_number, open_datagram, parse_datagram,
 };
 pub use digest::Digest;
 pub use frame_hash::{hash_frame, truncate_digest, truncate_frame_digest};

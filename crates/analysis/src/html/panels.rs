@@ -90,7 +90,11 @@ pub fn draw_panels(setup: &Setup, report: &Report, time_series: &TimeSeries) -> 
 fn get_fault_class(kind: &FaultKind) -> &'static str {
     match kind {
         FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => "stop",
-        FaultKind::Link(_) | FaultKind::ClockOffset(_) | FaultKind::FullDisk | FaultKind::SlowDisk(_) => "environment",
+        FaultKind::Link(_)
+        | FaultKind::NetworkLink(..)
+        | FaultKind::ClockOffset(_)
+        | FaultKind::FullDisk
+        | FaultKind::SlowDisk(_) => "environment",
         FaultKind::Stall { .. } => "environment",
         _ => "byzantine",
     }

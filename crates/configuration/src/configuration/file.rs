@@ -122,6 +122,7 @@ pub struct SiteTable {
 pub struct NodeTable {
     pub name: String,
     pub address: Address,
+    pub second_address: Option<Address>,
     #[serde(deserialize_with = "deserialize_public_key")]
     pub public_key: PublicKey,
     pub sources: Option<Vec<String>>,

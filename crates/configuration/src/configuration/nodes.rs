@@ -22,6 +22,8 @@ pub struct NodeConfiguration {
     pub kind: NodeKind,
     /// The node uses UDP ports from this one up, one per shard, and this TCP port for management.
     pub address: Address,
+    /// The same on a second network. Either all nodes have one, or none.
+    pub second_address: Option<Address>,
     /// The key by which its peers authenticate it.
     pub public_key: PublicKey,
     /// Where it serves metrics, if that is not the default address.
@@ -36,18 +38,26 @@ pub struct NodeConfiguration {
     pub device: Option<toml::Table>,
 }
 
+impl NodeConfiguration {
+    /// Returns the node's address on each network.
+    pub fn list_addresses(&self) -> impl Iterator<Item = &Address> + Clone {
+        std::iter::once(&self.address).chain(&self.second_address)
+    }
+}
+
 /// Returns all nodes of the file, with the ids of generation 0.
 pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
     table.check_table_counts()?;
     let convert_node = |(id, (kind, table)): (NodeId, (NodeKind, &NodeTable))| {
         check_node(kind, table).with_context(|| format!("{kind} {:?}", table.name))?;
         let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
-        let device = table.device.clone();
+        let (device, second_address) = (table.device.clone(), table.second_address.clone());
         Ok(NodeConfiguration {
             id,
             name,
             kind,
             address,
+            second_address,
             public_key,
             metrics_address,
             worker_count,
@@ -57,6 +67,7 @@ pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
         })
     };
     let nodes = (0..).zip(table.list_node_tables()).map(convert_node).collect::<Result<Vec<_>>>()?;
+    check_network_counts(&nodes)?;
     check_identities(&nodes, &table.operator_public_key).map(|()| nodes)
 }
 
@@ -86,6 +97,11 @@ fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
         kind != NodeKind::Replica || table.device.is_none(),
         "only a sensor or an actuator node has the key `device`"
     );
+    ensure!(
+        table.second_address.as_ref().is_none_or(|second| second.host != table.address.host),
+        "address and second_address both have the host {}, expected one on each network",
+        table.address.host
+    );
     ensure!(table.sources.as_ref().is_none_or(|names| !names.is_empty()), "sources is empty");
     let core_count = table.cores.len();
     let worker_count = table.worker_count.unwrap_or(core_count.max(1));
@@ -94,6 +110,16 @@ fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
         [0, worker_count].contains(&core_count),
         "cores has {core_count} entries, but worker_count is {worker_count}"
     );
+    Ok(())
+}
+
+/// A node without a second address would make the first switch a single point of failure again.
+fn check_network_counts(nodes: &[NodeConfiguration]) -> Result<()> {
+    let find_name =
+        |has_second| nodes.iter().find(|node| node.second_address.is_some() == has_second).map(|node| &node.name);
+    if let (Some(name), Some(other)) = (find_name(true), find_name(false)) {
+        bail!("{name} has a second_address, but {other} has none: give all nodes one, or none");
+    }
     Ok(())
 }
 
@@ -112,18 +138,18 @@ fn check_identities(nodes: &[NodeConfiguration], operator_public_key: &PublicKey
 pub fn check_ports(nodes: &[NodeConfiguration], cluster: &Cluster) -> Result<()> {
     // One port per shard, and one for probes.
     let count_ports = |node: &NodeConfiguration| cluster.count_ports_of(node.id) + 1;
-    let mut ranges: Vec<_> =
-        nodes.iter().map(|node| (node, usize::from(node.address.port) + count_ports(node) - 1)).collect();
-    ranges.sort_by_key(|(node, _)| &node.address);
-    for (index, &(NodeConfiguration { name, address, .. }, last_port)) in ranges.iter().enumerate() {
+    let addresses = nodes.iter().flat_map(|node| node.list_addresses().map(move |address| (node, address)));
+    let mut ranges: Vec<_> = addresses
+        .map(|(node, address)| (&node.name, address, usize::from(address.port) + count_ports(node) - 1))
+        .collect();
+    ranges.sort_by_key(|&(_, address, _)| address);
+    for (index, &(name, address, last_port)) in ranges.iter().enumerate() {
         ensure!(last_port <= u16::MAX.into(), "{name} at {address} needs the ports up to {last_port}, above 65535");
-        if let Some((next, _)) = ranges.get(index + 1).filter(|(next, _)| next.address.host == address.host) {
-            ensure!(next.address != *address, "{name} and {} have the same address {address}", next.name);
+        if let Some(&(next_name, next_address, _)) = ranges.get(index + 1).filter(|next| next.1.host == address.host) {
+            ensure!(next_address != address, "{name} and {next_name} have the same address {address}");
             ensure!(
-                usize::from(next.address.port) > last_port,
-                "{name} at {address} needs the ports up to {last_port}, which overlap {} at {}",
-                next.name,
-                next.address
+                usize::from(next_address.port) > last_port,
+                "{name} at {address} needs the ports up to {last_port}, which overlap {next_name} at {next_address}"
             );
         }
     }

@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use toml::{Table, Value};
 
 /// The keys of a node's table that the other nodes either apply while running or do not use.
-const PEER_KEYS: [&str; 7] = ["address", "public_key", "metrics_address", "worker_count", "polling", "cores", "device"];
+const PEER_KEYS: [&str; 8] =
+    ["address", "second_address", "public_key", "metrics_address", "worker_count", "polling", "cores", "device"];
 /// The keys of the root table and of a site's table whose values are in the descriptors.
 const PLANNED_KEYS: [&str; 7] =
     ["applied", "controller", "period_us", "delay_bound_us", "sensor_delay_us", "loops", "loop_count"];
@@ -198,7 +199,11 @@ impl SettingsFile {
         if let Some(table) = remainder.get_mut("ride_through") {
             *table = Value::try_from(table.clone().try_into::<RideThroughSettings>()?)?;
         }
-        let addresses: Vec<_> = node_tables.values().filter_map(|table| table.get("address").cloned()).collect();
+        let addresses: Vec<_> = node_tables
+            .values()
+            .flat_map(|table| ["address", "second_address"].map(|key| table.get(key).cloned()))
+            .flatten()
+            .collect();
         let lists = [
             ("set of parameters", Some(take_parameters(&mut remainder))),
             ("list of replicas", remainder.remove("replica")),

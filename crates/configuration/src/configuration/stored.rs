@@ -63,6 +63,7 @@ impl AppliedFile {
     pub fn has_node(&self, node: &NodeConfiguration) -> Result<bool> {
         let is_same = |table: &NodeTable| {
             (&table.name, table.public_key, &table.address) == (&node.name, node.public_key, &node.address)
+                && table.second_address == node.second_address
         };
         let has_table =
             RootTable::parse_text(&self.text)?.list_node_tables().into_iter().any(|(_, table)| is_same(table));

@@ -1,7 +1,7 @@
 //! Takes a running node to another generation of the configuration, or says why that needs a restart.
 
 use super::running_node::{Exit, RunningNode};
-use crate::preflight::probe::{get_probe_address, start_responder};
+use crate::preflight::probe::start_responder;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_configuration::apply::{ChangeAction, Transition};
 use quorumloop_configuration::settings::SettingsFile;
@@ -9,7 +9,6 @@ use quorumloop_configuration::stored::AppliedFile;
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_engine::{Shard, Worker};
 use quorumloop_node::{SystemHost, open_successor};
-use std::net::UdpSocket;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
@@ -66,14 +65,17 @@ impl RunningNode<'_> {
     /// Fails if another process has one of the UDP ports that the node needs in `new`.
     fn check_ports(&self, new: &Configuration) -> Result<()> {
         let (old, node_id) = (&self.peers.configuration, self.peers.node_id);
-        let address = self.peers.get_address(node_id);
+        let addresses = self.peers.list_node_addresses(node_id);
         let list_offsets = |configuration: &Configuration| {
             let offsets = configuration.cluster.get_shards_of(node_id).map(|shard| shard.port_offsets[&node_id]);
             Vec::from_iter(offsets.chain([configuration.cluster.count_ports_of(node_id) as u16]))
         };
         let own_offsets = list_offsets(old);
-        for port in list_offsets(new).into_iter().filter(|it| !own_offsets.contains(it)).map(|it| address.port() + it) {
-            UdpSocket::bind((address.ip(), port)).with_context(|| format!("cannot use the UDP port {port}"))?;
+        for offset in list_offsets(new).into_iter().filter(|it| !own_offsets.contains(it)) {
+            for (ip, port) in addresses.iter().map(|address| (address.ip(), address.port() + offset)) {
+                let result = quorumloop_node::bind_udp_socket((ip, port).into(), addresses.len() > 1);
+                result.with_context(|| format!("cannot use the UDP port {port}"))?;
+            }
         }
         Ok(())
     }
@@ -90,7 +92,7 @@ impl RunningNode<'_> {
         new.check_descriptors()?;
         let new_node = new.get_node(node_id);
         ensure!(new_node.kind == node.kind, "it runs as a {}, and the file has it as a {}", node.kind, new_node.kind);
-        if new_node.address == node.address && node_id == node.id {
+        if new_node.list_addresses().eq(node.list_addresses()) && node_id == node.id {
             self.check_ports(&new)?;
         }
         let list_names = |configuration: &Configuration| {
@@ -155,8 +157,7 @@ impl RunningNode<'_> {
             // The responder or the next change may need the port of a shard that has stopped.
             former_host.release_resources(HOST_RELEASE_TIMEOUT);
         }
-        let address = get_probe_address(&current, current.get_node(node_id), self.peers.get_address(node_id).ip());
-        let responder = start_responder(address, self.peers.create_host_filter());
+        let responder = start_responder(&self.peers.list_probe_addresses(node_id), self.peers.create_host_filter());
         self.responder = responder.inspect_err(|error| tracing::warn!("{error:#}")).ok();
         result.inspect(|()| tracing::info!("runs generation {} of the configuration", new.plan.generation))
     }

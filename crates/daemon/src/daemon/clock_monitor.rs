@@ -18,7 +18,8 @@ const PROBE_COUNT: usize = 3;
 struct Target {
     node_id: NodeId,
     name: String,
-    address: SocketAddr,
+    /// By network.
+    addresses: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,13 +58,17 @@ impl ClockMonitor {
     pub fn start_thread(peers: &Peers, node_id: NodeId, observer: SharedObserver) -> io::Result<Self> {
         // The delay bound covers the offset and the hop.
         let limit = peers.configuration.cluster.settings.timing.delay_bound_ns / 2;
-        let (local, (requests, pending_requests)) = (peers.get_address(node_id).ip(), sync_channel::<Vec<Target>>(1));
+        let (locals, (requests, pending_requests)) =
+            (peers.list_node_addresses(node_id), sync_channel::<Vec<Target>>(1));
         std::thread::Builder::new().name("clock".into()).spawn(move || {
             let mut offsets = BTreeMap::<NodeId, Offset>::new();
             for targets in pending_requests {
                 let measure_offset = |target: &Target| {
                     let was_excessive = offsets.get(&target.node_id).is_some_and(|offset| offset.is_excessive);
-                    Some((target.node_id, evaluate_samples(&send_probes(local, target.address), limit, was_excessive)?))
+                    let paths =
+                        locals.iter().zip(&target.addresses).filter(|(_, remote)| !remote.ip().is_unspecified());
+                    let samples = Vec::from_iter(paths.flat_map(|(local, &remote)| send_probes(local.ip(), remote)));
+                    Some((target.node_id, evaluate_samples(&samples, limit, was_excessive)?))
                 };
                 offsets = targets.iter().filter_map(measure_offset).collect();
                 let mut observer = observer.lock_observer();
@@ -79,12 +84,10 @@ impl ClockMonitor {
         let cluster = &peers.configuration.cluster;
         let replicas = cluster.get_shards_of(self.node_id).take(1).flat_map(|shard| shard.replicas.iter().copied());
         let create_target = |node_id| {
-            let address = peers.get_address(node_id);
-            let port = address.port() + cluster.count_ports_of(node_id) as u16;
             let name = peers.configuration.get_node(node_id).name.clone();
-            (!address.ip().is_unspecified()).then(|| Target { node_id, name, address: (address.ip(), port).into() })
+            Target { node_id, name, addresses: peers.list_probe_addresses(node_id) }
         };
-        _ = self.requests.try_send(replicas.filter(|&id| id != self.node_id).filter_map(create_target).collect());
+        _ = self.requests.try_send(replicas.filter(|&id| id != self.node_id).map(create_target).collect());
     }
 }
 

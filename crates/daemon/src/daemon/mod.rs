@@ -12,6 +12,7 @@ mod device_health;
 mod directory_lock;
 mod failure;
 mod last_run;
+mod network_monitor;
 mod orderly_stop;
 mod partner;
 mod peers;
@@ -30,21 +31,21 @@ pub use failure::{DeviceSettingsError, StartCancelled, TransientError};
 pub(crate) use scheduling::plan_workers;
 
 use crate::metrics::{format_metrics, serve_metrics};
-use crate::preflight::probe::{Responder, get_probe_address, start_responder};
+use crate::preflight::probe::{Responder, start_responder};
 use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, anyhow, ensure};
 use clock_monitor::ClockMonitor;
 use directory_lock::DirectoryLock;
 use failure::{classify_read_error, classify_startup_error, classify_system_error};
 use last_run::RunLog;
-use peers::Peers;
+use peers::{Peers, resolve_own_address};
 use quorumloop_alarm::AlarmKind;
 use quorumloop_client::dispatch::list_commands;
 use quorumloop_client::report::{NodeReport, ReportRequest};
 use quorumloop_client::{ServiceContext, start_replica_services};
 use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_configuration::management::Handlers;
-use quorumloop_configuration::server::bind_listener;
+use quorumloop_configuration::server::bind_listeners;
 use quorumloop_configuration::settings::SettingsFile;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::{PlantSettings, Registry};
@@ -96,8 +97,8 @@ pub struct Daemon {
     pub device_health: DeviceHealth,
     open_node: OpenNode,
     scheduling: Scheduling,
-    management_listener: TcpListener,
-    metrics_listener: TcpListener,
+    management_listeners: Vec<TcpListener>,
+    metrics_listeners: Vec<TcpListener>,
     peers: Peers,
     reloader: Reloader,
     data_directory: PathBuf,
@@ -143,17 +144,16 @@ impl Daemon {
         let data_directory = &options.data_directory.clone().unwrap_or(configuration.data_directory.join(&node.name));
         let directory_lock = DirectoryLock::lock_directory(data_directory)?;
         let peers = Peers::resolve_addresses(&configuration, &node, data_directory, || signals.is_stopping())?;
-        let address = peers.get_address(node.id);
-        let metrics_address = match &node.metrics_address {
-            Some(configured) => peers.resolve_own_address(configured, || signals.is_stopping())?,
-            // A central server can reach the node's own address.
-            None => SocketAddr::new(address.ip(), address.port() + 1),
+        let own_addresses = peers.list_node_addresses(node.id);
+        let metrics_addresses = match &node.metrics_address {
+            Some(configured) => vec![resolve_own_address(configured, false, || signals.is_stopping())?],
+            // A central server can reach the node's own addresses.
+            None => own_addresses.iter().map(|address| SocketAddr::new(address.ip(), address.port() + 1)).collect(),
         };
-        let management_listener = bind_listener(address, "management").map_err(classify_system_error)?;
-        let metrics_listener = bind_listener(metrics_address, "metrics").map_err(classify_system_error)?;
-        let responder =
-            start_responder(get_probe_address(&configuration, &node, address.ip()), peers.create_host_filter())
-                .map_err(classify_system_error)?;
+        let management_listeners = bind_listeners(&own_addresses, "management").map_err(classify_system_error)?;
+        let metrics_listeners = bind_listeners(&metrics_addresses, "metrics").map_err(classify_system_error)?;
+        let responder = start_responder(&peers.list_probe_addresses(node.id), peers.create_host_filter())
+            .map_err(classify_system_error)?;
 
         let core_count = count_cores();
         let (worker_count, scheduling) = plan_workers(&configuration, &node, core_count);
@@ -184,8 +184,8 @@ impl Daemon {
             handlers: Handlers::default(),
             open_node,
             scheduling,
-            management_listener,
-            metrics_listener,
+            management_listeners,
+            metrics_listeners,
             peers,
             data_directory: data_directory.clone(),
             _directory_lock: directory_lock,
@@ -409,11 +409,11 @@ impl Daemon {
         let store = self.reloader.store.clone();
         catch_up::start_thread(node.id, current_configuration.clone(), store.clone(), execute_change.clone())?;
         store.add_handlers(&mut handlers, current_host.clone(), current_configuration, execute_change);
-        handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
+        handlers.start_serving_on(self.management_listeners, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
-        let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
+        let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listeners[0].local_addr()?);
         let configuration = telemetry.configuration.clone();
-        serve_metrics(self.metrics_listener, move || {
+        serve_metrics(self.metrics_listeners, move || {
             format_metrics(&configuration.lock(), &node, &observer.create_report_with_samples())
         })?;
         tracing::info!(worker_count, %metrics_address, "{name} is running at {address} with {}", runtime.policy);

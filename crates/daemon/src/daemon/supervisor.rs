@@ -4,6 +4,7 @@ use super::alarms::{AlarmLog, RaisedAlarm};
 use super::changes::ChangeRequest;
 use super::clock_monitor::ClockMonitor;
 use super::device_health::DeviceHealth;
+use super::network_monitor::NetworkMonitor;
 use super::running_node::RunningNode;
 use crate::observer::Observer;
 use quorumloop_configuration::apply::{ChangeAction, Transition};
@@ -67,6 +68,7 @@ pub fn supervise_node(
     signals: &Signals,
 ) {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
+    let mut network_monitor = NetworkMonitor::default();
     let (mut probed_at, mut is_starting) = (Instant::now(), true);
     let timing = node.peers.configuration.cluster.settings.timing;
     // Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
@@ -90,6 +92,11 @@ pub fn supervise_node(
             if let Some(devices) = role.find_actuator_devices() {
                 devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);
             }
+            network_monitor.update_observer(
+                host.get_node(),
+                &peers.configuration,
+                &mut telemetry.observer.lock_observer(),
+            );
             let report = telemetry.observer.create_report();
             let raised = alarm_log.log_changes(&peers.configuration, peers.node_id, &report);
             let recurrence = alarm_log.log_recurrences(host.get_node().command_mailbox.read_condition_recurrences());

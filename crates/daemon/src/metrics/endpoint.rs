@@ -12,11 +12,11 @@ const REQUEST_SIZE_MAX: usize = 8192;
 
 /// Answers `GET /metrics` until the process exits.
 pub fn serve_metrics(
-    listener: TcpListener,
+    listeners: Vec<TcpListener>,
     format_body: impl Fn() -> String + Send + Sync + 'static,
 ) -> io::Result<()> {
     let format_body = serialize_calls("exposition", move |()| format_body())?;
-    start_server("metrics", listener, move |connection| {
+    start_server("metrics", listeners, move |connection| {
         let answer_request = |request: Request<_>| {
             let (status, body) = match (request.method(), request.uri().path()) {
                 (&Method::GET, "/metrics") => (StatusCode::OK, format_body(())),
@@ -47,7 +47,7 @@ mod tests {
     fn each_request_gets_its_status_and_an_incomplete_one_times_out() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        serve_metrics(listener, || "x".repeat(100_000)).unwrap();
+        serve_metrics(vec![listener], || "x".repeat(100_000)).unwrap();
         let send_request = |request: &str| {
             let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
             stream.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();

@@ -9,16 +9,16 @@ pub use probe::{LinkMeasurements, ProbeSample};
 
 use crate::daemon::plan_workers;
 use crate::unit_costs::measure_signing;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use findings::create_finding;
 use probe::{Prober, get_probe_address, start_responder};
 use quorumloop_configuration::parallel::map_in_parallel;
-use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
+use quorumloop_configuration::{Address, Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::{ClosedLoop, INITIALIZATION_TIMEOUT, PlantSettings, Program, Step, StepError};
 use quorumloop_engine::Timing;
 use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};
 use quorumloop_wire::Time;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -179,6 +179,22 @@ fn connect_prober(local: IpAddr, remote: SocketAddr) -> Result<Prober> {
     Ok(prober)
 }
 
+/// The kernel chooses the interface by the destination alone, so both networks could share one without any other sign.
+fn check_route(locals: &[SocketAddr], network: usize, remote: SocketAddr) -> Result<()> {
+    let Some(other) = locals.get(network ^ 1).filter(|_| !remote.ip().is_loopback()) else { return Ok(()) };
+    let unspecified = if remote.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((unspecified, 0))?;
+    socket.connect(remote).with_context(|| format!("cannot reach {remote}"))?;
+    let source = socket.local_addr()?.ip();
+    ensure!(
+        source != other.ip(),
+        "the route to {} leaves from {source}, which is on network {}",
+        remote.ip(),
+        network ^ 1
+    );
+    Ok(())
+}
+
 fn check_link(
     timing: Timing,
     peer_name: &str,
@@ -210,13 +226,16 @@ pub fn run_preflight(
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
     configuration.check_loops()?;
-    let resolve_probe_address = |node: &NodeConfiguration| {
-        node.address.resolve_host().map(|address| get_probe_address(configuration, node, address.ip()))
+    let resolve_probe_address = |node: &NodeConfiguration, address: &Address| {
+        address.resolve_host().map(|address| get_probe_address(configuration, node.id, address))
     };
-    let (local, peers) = (resolve_probe_address(node)?, Vec::from_iter(configuration.get_peers(node.id)));
-    let remotes = map_in_parallel(&peers, usize::MAX, |peer| resolve_probe_address(peer));
+    let locals =
+        node.list_addresses().map(|address| resolve_probe_address(node, address)).collect::<Result<Vec<_>>>()?;
+    let peers = configuration.get_peers(node.id);
+    let paths = Vec::from_iter(peers.flat_map(|peer| peer.list_addresses().enumerate().map(move |path| (peer, path))));
+    let remotes = map_in_parallel(&paths, usize::MAX, |(peer, (_, address))| resolve_probe_address(peer, address));
     let peer_ips: Vec<_> = remotes.iter().flatten().map(SocketAddr::ip).collect();
-    let answered_at = match start_responder(local, move |ip| peer_ips.contains(&ip)).map(|it| it.answered_at) {
+    let answered_at = match start_responder(&locals, move |ip| peer_ips.contains(&ip)).map(|it| it.answered_at) {
         // The node is running, and answers the probes itself.
         Err(error)
             if error
@@ -227,10 +246,14 @@ pub fn run_preflight(
         }
         result => Some(result?),
     };
-    let (timing, interval) = (configuration.cluster.settings.timing, PROBE_INTERVAL * peers.len().div_ceil(8) as u32);
-    let probers = remotes.into_iter().map(|remote| connect_prober(local.ip(), remote?));
-    let links = map_in_parallel(&Vec::from_iter(peers.iter().zip(probers)), usize::MAX, |(peer, prober)| {
-        check_link(timing, &peer.name, prober, |prober| measure_link(prober, options, interval))
+    let (timing, interval) = (configuration.cluster.settings.timing, PROBE_INTERVAL * paths.len().div_ceil(8) as u32);
+    let probers = paths.iter().zip(remotes).map(|(&(peer, (network, _)), remote)| {
+        let name = if locals.len() > 1 { format!("{} on network {network}", peer.name) } else { peer.name.clone() };
+        let check_remote = |remote| check_route(&locals, network, remote).map(|()| remote);
+        (name, remote.and_then(check_remote).and_then(|remote| connect_prober(locals[network].ip(), remote)))
+    });
+    let links = map_in_parallel(&Vec::from_iter(probers), usize::MAX, |(name, prober)| {
+        check_link(timing, name, prober, |prober| measure_link(prober, options, interval))
     });
     let (worker_count, scheduling) = plan_workers(configuration, node, count_cores());
     let mut findings = setup::check_setup(configuration, node, &scheduling);

@@ -4,9 +4,9 @@
 //! goes only to the configured hosts. Probes are not authenticated: they inform a person, and no node acts on them.
 
 use anyhow::{Context, Result};
-use quorumloop_configuration::{Configuration, NodeConfiguration};
-use quorumloop_node::read_system_clock;
-use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
+use quorumloop_configuration::Configuration;
+use quorumloop_node::{bind_udp_socket, read_system_clock};
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Time};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use std::collections::BTreeMap;
 use std::io;
@@ -58,51 +58,62 @@ fn receive_probe(socket: &UdpSocket) -> io::Result<(Option<Words>, SocketAddr)> 
     Ok(((size == DATAGRAM_SIZE_MAX).then_some(words), sender))
 }
 
-/// The UDP port after those of the node's shards.
-pub fn get_probe_address(configuration: &Configuration, node: &NodeConfiguration, ip: IpAddr) -> SocketAddr {
-    SocketAddr::new(ip, node.address.port + configuration.cluster.count_ports_of(node.id) as u16)
+/// The UDP port after those of the node's shards, which start at `address`.
+pub fn get_probe_address(configuration: &Configuration, node_id: NodeId, address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip(), address.port() + configuration.cluster.count_ports_of(node_id) as u16)
 }
 
 pub struct Responder {
     /// The monotonic time of the last probe.
     pub answered_at: Arc<AtomicI64>,
-    socket: Arc<UdpSocket>,
     is_stopping: Arc<AtomicBool>,
-    thread: JoinHandle<()>,
+    /// One for each network.
+    threads: Vec<(Arc<UdpSocket>, JoinHandle<()>)>,
 }
 
 impl Responder {
-    /// Returns once its port is free.
+    /// Returns once its ports are free.
     pub fn stop_thread(self) {
         self.is_stopping.store(true, SeqCst);
-        // It fails for a socket that is not connected, but still ends the wait for a datagram.
-        _ = rustix::net::shutdown(&*self.socket, rustix::net::Shutdown::Read);
-        _ = self.thread.join();
+        for (socket, thread) in self.threads {
+            // It fails for a socket that is not connected, but still ends the wait for a datagram.
+            _ = rustix::net::shutdown(&*socket, rustix::net::Shutdown::Read);
+            _ = thread.join();
+        }
     }
 }
 
 /// Answers the probes of the hosts that `is_allowed`, until it is stopped or the process exits.
-pub fn start_responder(address: SocketAddr, is_allowed: impl Fn(IpAddr) -> bool + Send + 'static) -> Result<Responder> {
-    let socket =
-        UdpSocket::bind(address).with_context(|| format!("cannot use the UDP address {address} for probes"))?;
-    let (socket, answered_at, is_stopping) =
-        (Arc::new(socket), Arc::<AtomicI64>::default(), Arc::<AtomicBool>::default());
-    let shared = (socket.clone(), answered_at.clone(), is_stopping.clone());
-    let thread = std::thread::Builder::new().name("probes".into()).spawn(move || {
-        let (socket, published, is_stopping) = shared;
-        while !is_stopping.load(SeqCst) {
-            if let Ok((Some([REQUEST, sent_at, purpose]), sender)) = receive_probe(&socket)
-                && is_allowed(sender.ip())
-            {
-                let clock = read_system_clock();
-                _ = socket.send_to(&encode_probe([ANSWER, sent_at, clock.now]), sender);
-                if purpose != CLOCK_PROBE {
-                    published.store(clock.monotonic, Relaxed);
+pub fn start_responder(
+    addresses: &[SocketAddr],
+    is_allowed: impl Fn(IpAddr) -> bool + Send + Sync + 'static,
+) -> Result<Responder> {
+    let bind_socket = |&address: &SocketAddr| {
+        let socket = bind_udp_socket(address, addresses.len() > 1).map(Arc::new);
+        socket.with_context(|| format!("cannot use the UDP address {address} for probes"))
+    };
+    let sockets = addresses.iter().map(bind_socket).collect::<Result<Vec<_>>>()?;
+    let (answered_at, is_stopping) = (Arc::<AtomicI64>::default(), Arc::<AtomicBool>::default());
+    let (is_allowed, mut threads) = (Arc::new(is_allowed), Vec::new());
+    for socket in sockets {
+        let shared = (socket.clone(), answered_at.clone(), is_stopping.clone(), is_allowed.clone());
+        let thread = std::thread::Builder::new().name("probes".into()).spawn(move || {
+            let (socket, published, is_stopping, is_allowed) = shared;
+            while !is_stopping.load(SeqCst) {
+                if let Ok((Some([REQUEST, sent_at, purpose]), sender)) = receive_probe(&socket)
+                    && is_allowed(sender.ip())
+                {
+                    let clock = read_system_clock();
+                    _ = socket.send_to(&encode_probe([ANSWER, sent_at, clock.now]), sender);
+                    if purpose != CLOCK_PROBE {
+                        published.store(clock.monotonic, Relaxed);
+                    }
                 }
             }
-        }
-    })?;
-    Ok(Responder { answered_at, socket, is_stopping, thread })
+        })?;
+        threads.push((socket, thread));
+    }
+    Ok(Responder { answered_at, is_stopping, threads })
 }
 
 /// `sent_times` identify the probes, in order. `samples` has the answered ones, by that time.

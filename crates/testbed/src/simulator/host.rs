@@ -3,7 +3,9 @@
 use super::Delivery;
 use super::costs::Costs;
 use quorumloop_controller::{Program, Step, StepContext, StepError, StepLimits};
-use quorumloop_engine::{Clock, Host, LinkSet, Poll, Reception, Work, Worker};
+use quorumloop_engine::{
+    ALL_NETWORKS, Clock, Host, LinkSet, NETWORK_COUNT_MAX, NetworkSet, Poll, Reception, Work, Worker,
+};
 use quorumloop_faults::origin::get_scenario_time;
 use quorumloop_faults::step_failure::DelayedResult;
 use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
@@ -25,8 +27,11 @@ const FRAMING_SIZE: Time = 66;
 #[derive(Clone, Default)]
 pub struct Socket {
     pub peer: NodeId,
-    queue: VecDeque<Vec<u8>>,
-    queued_size: usize,
+    /// By network.
+    queues: [VecDeque<Vec<u8>>; NETWORK_COUNT_MAX],
+    queued_sizes: [usize; NETWORK_COUNT_MAX],
+    /// The network that the next read tries first.
+    next_network: usize,
     /// The time at which the last datagram that was sent leaves the uplink.
     drained_at: Time,
 }
@@ -36,11 +41,20 @@ impl Socket {
         Self { peer, ..Self::default() }
     }
 
-    pub fn push_datagrams(&mut self, datagrams: Vec<u8>) {
-        if self.queued_size < SOCKET_BUFFER_SIZE {
-            self.queued_size += datagrams.len().max(DATAGRAM_SIZE_MAX);
-            self.queue.push_back(datagrams);
+    pub fn push_datagrams(&mut self, network: usize, datagrams: Vec<u8>) {
+        if self.queued_sizes[network] < SOCKET_BUFFER_SIZE {
+            self.queued_sizes[network] += datagrams.len().max(DATAGRAM_SIZE_MAX);
+            self.queues[network].push_back(datagrams);
         }
+    }
+
+    fn pop_datagrams(&mut self, networks: NetworkSet) -> Option<(usize, Vec<u8>)> {
+        let has_input = |&network: &usize| networks >> network & 1 == 1 && self.queued_sizes[network] > 0;
+        let network = [self.next_network, self.next_network ^ 1].into_iter().find(has_input)?;
+        let datagrams = self.queues[network].pop_front()?;
+        self.queued_sizes[network] -= datagrams.len().max(DATAGRAM_SIZE_MAX);
+        self.next_network = network ^ 1;
+        Some((network, datagrams))
     }
 }
 
@@ -48,10 +62,11 @@ pub struct Transmission {
     pub sent_at: Time,
     pub shard: ShardId,
     pub peer: NodeId,
+    pub network: usize,
     pub datagrams: Vec<u8>,
 }
 
-/// One direction of a machine's link of limited speed, which all its datagrams cross in order.
+/// One direction of a machine's link of limited speed, which all its datagrams of network 0 cross in order.
 #[derive(Clone, Copy)]
 pub struct SlowLink {
     megabits_per_second: Time,
@@ -177,27 +192,45 @@ impl Host for VirtualHost<'_> {
 
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         let sockets = self.peripherals.sockets[usize::from(shard)].iter().enumerate();
-        sockets.map(|(index, socket)| LinkSet::from(!socket.queue.is_empty()) << index).sum()
+        sockets.map(|(index, socket)| LinkSet::from(socket.queued_sizes != [0; _]) << index).sum()
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
-        let socket = self.find_socket(shard, peer)?;
-        let datagrams = socket.queue.pop_front()?;
-        socket.queued_size -= datagrams.len().max(DATAGRAM_SIZE_MAX);
+        Some(self.receive_from_networks(shard, peer, ALL_NETWORKS, buffer)?.1)
+    }
+
+    fn receive_from_networks(
+        &mut self,
+        shard: ShardId,
+        peer: NodeId,
+        networks: NetworkSet,
+        buffer: &mut [u8],
+    ) -> Option<(usize, Reception)> {
+        let (network, datagrams) = self.find_socket(shard, peer)?.pop_datagrams(networks)?;
         buffer[..datagrams.len()].copy_from_slice(&datagrams);
         self.now += self.costs.receive_call + self.costs.datagram * count_datagrams(datagrams.len());
-        Some(Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX })
+        Some((network, Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX }))
     }
 
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
+        (0..self.scenario.network_count).for_each(|network| self.send_on_network(shard, peer, network, datagrams));
+    }
+
+    fn send_on_network(&mut self, shard: ShardId, peer: NodeId, network: usize, datagrams: &[u8]) {
         for datagrams in datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX) {
             self.now += self.costs.send_call + self.costs.datagram * count_datagrams(datagrams.len());
             let mut sent_at = self.now;
-            if let Some(uplink) = &mut self.peripherals.uplink {
+            if let Some(uplink) = self.peripherals.uplink.as_mut().filter(|_| network == 0) {
                 sent_at = uplink.queue_datagrams(datagrams, sent_at);
                 self.find_socket(shard, peer).into_iter().for_each(|socket| socket.drained_at = sent_at);
             }
-            self.effects.transmissions.push(Transmission { sent_at, shard, peer, datagrams: datagrams.into() });
+            self.effects.transmissions.push(Transmission {
+                sent_at,
+                shard,
+                peer,
+                network,
+                datagrams: datagrams.into(),
+            });
         }
     }
 

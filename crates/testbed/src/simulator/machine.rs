@@ -143,7 +143,7 @@ impl Process {
         let mut sockets = self.peripherals.sockets.get_mut(shard_index).into_iter().flatten();
         // The sender may run another generation.
         let Some(socket) = sockets.find(|socket| socket.peer == sender) else { return };
-        socket.push_datagrams(transmission.datagrams);
+        socket.push_datagrams(transmission.network, transmission.datagrams);
         match &mut self.workers[self.usual_workers[shard_index]] {
             worker if worker.busy_until <= now => worker.schedule_poll(now, event_count),
             _ => self.wake_workers(now, event_count),
@@ -161,9 +161,12 @@ impl Process {
         if !progress.is_stalled && get_scenario_time(window.origin, now) >= 0 {
             effects.busy_time = worker.busy_until - now;
         }
-        while let Some(Delayed { due_at, shard, peer, datagrams }) = injector.delay_queue.pop_due(Time::MAX - 1) {
+        while let Some(Delayed { due_at, shard, peer, network, datagrams }) =
+            injector.delay_queue.pop_due(Time::MAX - 1)
+        {
             let parts = datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX);
-            let transmissions = parts.map(|part| Transmission { sent_at: due_at, shard, peer, datagrams: part.into() });
+            let transmissions =
+                parts.map(|part| Transmission { sent_at: due_at, shard, peer, network, datagrams: part.into() });
             effects.delayed_transmissions.extend(transmissions);
         }
         worker.schedule_poll(if let Some(Poll::Idle { wake_at, .. }) = poll { wake_at } else { now }, event_count);

@@ -81,8 +81,8 @@ pub struct Simulator {
     /// The writes that workers have requested, by the time at which they finish.
     requested_saves: BTreeSet<(Time, NodeId)>,
     machines: Vec<Machine>,
-    /// The last arrival on each link, since only injected jitter reorders datagrams.
-    last_arrivals: HashMap<(NodeId, NodeId, ShardId), Time>,
+    /// The last arrival on each link and network, since only injected jitter reorders datagrams.
+    last_arrivals: HashMap<(NodeId, NodeId, ShardId, usize), Time>,
     origin: Arc<OnceLock<Time>>,
     start_detector: StartDetector,
     /// The workers' total busy time from time 0.
@@ -280,6 +280,7 @@ impl Simulator {
         let cluster = self.cluster_overrides.get(&node_id).cloned();
         let cluster = cluster.map_or_else(|| setup.create_cluster(machine.disk.generation), Ok)?;
         let mut node = Node::new(cluster, node_id, secret_key, worker_count, self.random.u128(..))?;
+        node.network_count = setup.scenario.network_count;
         node.saved_timelines =
             machine.disk.read_timelines(setup.scenario.timing, self.booting_nodes.contains(&node_id)).into();
         let injector = Injector::new(&node, &setup.scenario, origin.clone(), true);

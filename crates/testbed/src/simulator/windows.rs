@@ -68,7 +68,7 @@ impl Simulator {
         self.busy_time += effects.busy_time;
         self.requested_saves.extend(effects.save_requested_at.map(|requested_at| (requested_at + SAVE_TIME, node)));
         for transmission in effects.transmissions {
-            let link = (node, transmission.peer, transmission.shard);
+            let link = (node, transmission.peer, transmission.shard, transmission.network);
             let earliest_arrival = self.last_arrivals.get(&link).copied().unwrap_or(0);
             let last_arrival = self.schedule_arrivals(node, transmission, earliest_arrival);
             self.last_arrivals.insert(link, last_arrival);
@@ -95,9 +95,12 @@ impl Simulator {
 
     /// Returns the time at which the last datagram arrives.
     fn schedule_arrivals(&mut self, sender: NodeId, transmission: Transmission, earliest_arrival: Time) -> Time {
-        let Transmission { sent_at, peer, ref datagrams, .. } = transmission;
-        let forwarded_at =
-            self.downlinks.get_mut(&peer).map_or(sent_at, |link| link.queue_datagrams(datagrams, sent_at));
+        let Transmission { sent_at, peer, network, ref datagrams, .. } = transmission;
+        let forwarded_at = self
+            .downlinks
+            .get_mut(&peer)
+            .filter(|_| network == 0)
+            .map_or(sent_at, |link| link.queue_datagrams(datagrams, sent_at));
         let first_arrival = forwarded_at + self.random.i64(SIMULATED_HOP_TIME);
         let arrivals = &mut self.machines[usize::from(transmission.peer)].arrivals;
         let mut insert_arrival = |at: Time, part| {

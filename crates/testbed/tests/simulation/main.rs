@@ -24,6 +24,7 @@ mod late_loops;
 mod lies;
 mod loop_time;
 mod moving_faults;
+mod networks;
 mod outages;
 mod overload;
 mod random_faults;

@@ -1,0 +1,180 @@
+//! Merges the datagrams that one link receives on two networks, and counts what each network delivers.
+//!
+//! The sender seals a datagram once, so both copies have one nonce. `journal/two-networks.md` has the alternatives.
+
+use quorumloop_wire::{NodeId, Time};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicI32, AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+
+pub const NETWORK_COUNT_MAX: usize = 2;
+
+/// Bit `i` represents network `i`.
+pub type NetworkSet = u8;
+pub const ALL_NETWORKS: NetworkSet = (1 << NETWORK_COUNT_MAX) - 1;
+
+/// A datagram that this many later ones have overtaken is discarded, whether or not its other copy has arrived.
+const SLOT_COUNT: usize = 256;
+/// A nonce that is further behind its slot's is of another sequence, such as that of a restarted sender.
+const LAG_MAX: u64 = 1 << 24;
+/// The datagrams that a network may deliver without a use, before it is read only in idle time.
+const CREDIT_MAX: i32 = 32;
+/// The kernel coalesces at most this many datagrams in one read.
+const CREDIT_MIN: i32 = -128;
+/// Each first copy pays for its second copy, and as much again, so that a network regains its credit.
+const FIRST_COPY_CREDIT: i32 = 2;
+
+/// The authenticated datagrams that one network has delivered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ArrivalCounts {
+    /// Before the other network.
+    pub first_count: u64,
+    /// At most the delay bound after their first copy.
+    pub timely_count: u64,
+    pub late_count: u64,
+}
+
+impl ArrivalCounts {
+    pub fn get_copy_count(&self) -> u64 {
+        self.timely_count + self.late_count
+    }
+}
+
+/// By network, the fields of [`ArrivalCounts`].
+type PeerCounters = [[AtomicU64; 3]; NETWORK_COUNT_MAX];
+
+/// The arrivals from each peer of a node, in all shards and generations.
+#[derive(Default)]
+pub struct NetworkCounters(Mutex<BTreeMap<NodeId, Arc<PeerCounters>>>);
+
+impl NetworkCounters {
+    /// It is empty if the node has one network.
+    pub fn read_counts(&self) -> BTreeMap<NodeId, [ArrivalCounts; NETWORK_COUNT_MAX]> {
+        let read_network = |counters: &[AtomicU64; 3]| {
+            let [first_count, timely_count, late_count] = counters.each_ref().map(|counter| counter.load(Relaxed));
+            ArrivalCounts { first_count, timely_count, late_count }
+        };
+        let peers = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        peers.iter().map(|(&peer, counters)| (peer, counters.each_ref().map(read_network))).collect()
+    }
+}
+
+#[derive(Default)]
+struct Slot {
+    number: AtomicU64,
+    /// Monotonic.
+    read_at: AtomicI64,
+}
+
+pub struct NetworkPair {
+    slots: [Slot; SLOT_COUNT],
+    /// By network. A switch that floods or repeats datagrams uses up its credit, and not the link's share.
+    credits: [AtomicI32; NETWORK_COUNT_MAX],
+    delay_bound: Time,
+    counters: Arc<PeerCounters>,
+}
+
+impl NetworkPair {
+    pub fn new(counters: &NetworkCounters, peer: NodeId, delay_bound: Time) -> Self {
+        Self {
+            slots: std::array::from_fn(|_| Slot::default()),
+            credits: [CREDIT_MAX; _].map(AtomicI32::new),
+            delay_bound,
+            counters: counters.0.lock().unwrap_or_else(PoisonError::into_inner).entry(peer).or_default().clone(),
+        }
+    }
+
+    /// Returns true if the authenticated datagram with `nonce` is to be served, and adds it to `counts`.
+    #[inline]
+    pub fn accept_copy(&self, nonce: u128, now: Time, counts: &mut ArrivalCounts) -> bool {
+        // A sender's sequences differ only in the upper bits.
+        let number = (nonce as u64).wrapping_add(((nonce >> 64) as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let slot = &self.slots[number as usize % SLOT_COUNT];
+        let is_new = |last: u64| last.wrapping_sub(number) > LAG_MAX;
+        match slot.number.fetch_update(Relaxed, Relaxed, |last| is_new(last).then_some(number)) {
+            Ok(_) => {
+                slot.read_at.store(now, Relaxed);
+                counts.first_count += 1;
+                return true;
+            }
+            Err(last) if last == number && now - slot.read_at.load(Relaxed) <= self.delay_bound => {
+                counts.timely_count += 1
+            }
+            Err(_) => counts.late_count += 1,
+        }
+        false
+    }
+
+    /// Returns the networks that have credit. If neither has, the link is read and charged as one with a single network.
+    #[inline]
+    pub fn select_networks(&self) -> NetworkSet {
+        self.credits.iter().rfold(0, |networks, credit| networks << 1 | NetworkSet::from(credit.load(Relaxed) > 0))
+    }
+
+    /// Notes a read of `datagram_count` datagrams from `network`, of which `counts` has the authenticated ones.
+    #[inline]
+    pub fn note_read(&self, network: usize, datagram_count: usize, counts: ArrivalCounts) {
+        let ArrivalCounts { first_count, timely_count, late_count } = counts;
+        for (counter, count) in self.counters[network].iter().zip([first_count, timely_count, late_count]) {
+            if count > 0 {
+                counter.fetch_add(count, Relaxed);
+            }
+        }
+        for (index, credit) in self.credits.iter().enumerate() {
+            let cost = if index == network { datagram_count as i32 - first_count as i32 } else { 0 };
+            let (balance, gain) = (credit.load(Relaxed), FIRST_COPY_CREDIT * first_count as i32);
+            // Concurrent reads may go uncounted. The second copies of one large read must not use up the credit.
+            credit.store((balance + gain - cost).clamp(CREDIT_MIN, CREDIT_MAX.max(balance).max(gain)), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SEED: u128 = 0x1234_5678_ffff_ffff_ffff_ff00;
+
+    fn create_pair() -> NetworkPair {
+        NetworkPair::new(&NetworkCounters::default(), 0, 200)
+    }
+
+    fn count_arrivals(pair: &NetworkPair, nonces: impl Iterator<Item = u128>, now: Time) -> [u64; 3] {
+        let mut counts = ArrivalCounts::default();
+        let served_count = nonces.filter(|&nonce| pair.accept_copy(nonce, now, &mut counts)).count();
+        assert_eq!(served_count as u64, counts.first_count);
+        [counts.first_count, counts.timely_count, counts.late_count]
+    }
+
+    #[test]
+    fn a_second_copy_is_discarded_however_late_it_is() {
+        let pair = create_pair();
+        assert_eq!(count_arrivals(&pair, (0..100).filter(|index| index % 10 != 0), 0), [90, 0, 0]);
+        assert_eq!(count_arrivals(&pair, 0..100, 200), [10, 90, 0]);
+        assert_eq!(count_arrivals(&pair, 0..100, 401), [0, 0, 100]);
+        assert_eq!(count_arrivals(&pair, 100..10_000, 500), [9900, 0, 0]);
+        assert_eq!(count_arrivals(&pair, 0..5000, 500), [0, 0, 5000]);
+    }
+
+    #[test]
+    fn the_datagrams_of_another_sequence_are_served() {
+        let pair = create_pair();
+        for start in [SEED, SEED + (1 << 64), SEED - (1 << 30), 0] {
+            assert_eq!(count_arrivals(&pair, start..start + 1000, 0), [1000, 0, 0]);
+        }
+    }
+
+    #[test]
+    fn a_network_that_floods_loses_its_credit_and_regains_it() {
+        let (pair, first_copies) = (create_pair(), |first_count| ArrivalCounts { first_count, ..Default::default() });
+        for datagram_count in [1, 44, 64, 1] {
+            pair.note_read(0, datagram_count, first_copies(datagram_count as u64));
+            pair.note_read(1, datagram_count, ArrivalCounts::default());
+            assert_eq!(pair.select_networks(), ALL_NETWORKS);
+        }
+        (0..100).for_each(|_| pair.note_read(1, 64, ArrivalCounts::default()));
+        assert_eq!(pair.select_networks(), 1);
+        (0..65).for_each(|_| pair.note_read(0, 1, first_copies(1)));
+        assert_eq!(pair.select_networks(), ALL_NETWORKS);
+    }
+}
