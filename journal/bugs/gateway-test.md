@@ -14,7 +14,7 @@ tripped. The site returned to 500 kW.
 **Rejected.** Holding the value until an application: the steps would see a stale value for as long as an actuator node is down. Counting withheld
 feedback as a miss: the end of local control would replay every alarm of the maintenance.
 
-**Cost.** A step can see an alarm twice, such as one during an actuator node's restart. Two cases remain as a known issue.
+**Cost.** A step can see an alarm twice, such as one during an actuator node's restart. Two cases remained, and [receipts](../receipts.md) have replaced this fix.
 
 **Test.** `a_sensor_device_is_told_of_reported_misses_and_of_a_silent_actuator_node`, and the tests of both gateways with `missed_periods` in their names.
 

@@ -372,9 +372,7 @@ impl ActuatorService {
             held.reset_latch();
         }
         if device.is_output_confirmed() {
-            let unpaired_kind =
-                if kind == ReportKind::Missed { ReportKind::UnpairedMiss } else { ReportKind::Unpaired };
-            let source = if paired_period.is_some() { kind } else { unpaired_kind } as usize;
+            let source = if paired_period.is_some() { kind } else { ReportKind::Unpaired } as usize;
             let setpoints = device.get_clamped_setpoints().unwrap_or(held.get_values());
             self.push_feedback(
                 (loop_id, period, source),

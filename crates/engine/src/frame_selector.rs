@@ -11,6 +11,30 @@ use std::ops::Range;
 /// The second node is preferred after this many periods with frames of only that node, so that no period waits for the cutoff.
 const SILENT_PERIOD_COUNT: Period = 2;
 
+/// The last two periods in which a node has done something.
+#[derive(Clone, Copy, Default)]
+struct RecentPeriods([Period; 2]);
+
+impl RecentPeriods {
+    fn add_period(&mut self, period: Period) {
+        if self.0[0] != period {
+            self.0 = [period, self.0[0]];
+        }
+    }
+
+    /// `period` itself does not count, because that would depend on the order of arrival.
+    fn has_period_near(self, period: Period) -> bool {
+        self.0.into_iter().any(|other| (1..=SILENT_PERIOD_COUNT as u64).contains(&other.abs_diff(period)))
+    }
+}
+
+/// Of one node for one source.
+#[derive(Clone, Copy, Default)]
+struct Activity {
+    frames: RecentPeriods,
+    receipt_requests: RecentPeriods,
+}
+
 /// The frames of one period. Each set is by source.
 #[derive(educe::Educe, Default)]
 #[educe(Clone)]
@@ -32,8 +56,8 @@ pub struct FrameSelector {
     /// By source, within one loop's row. Empty if no source of the shard has two nodes.
     frame_ranges: Vec<Range<usize>>,
     row_size: usize,
-    /// By device, source and node: the last two periods for which that node has sent a frame.
-    recent_periods: Vec<[[[Period; 2]; 2]; SOURCE_COUNT_MAX]>,
+    /// By device, source and node.
+    activities: Vec<[[Activity; 2]; SOURCE_COUNT_MAX]>,
     /// For the current period and the next, by their parity.
     periods: [PeriodFrames; 2],
 }
@@ -56,8 +80,21 @@ impl FrameSelector {
             first_loop_id: shard.loops.start,
             frame_ranges,
             row_size,
-            recent_periods: vec![Default::default(); if has_pair { shard.devices.len() } else { 0 }],
+            activities: vec![Default::default(); if has_pair { shard.devices.len() } else { 0 }],
             periods: std::array::from_fn(|_| PeriodFrames { readings: readings(), ..PeriodFrames::default() }),
+        }
+    }
+
+    /// A node that asks for receipts has an alarm, which the other may not have read. `sender` must supply `source` for `device`.
+    pub fn note_receipt_request(
+        &mut self,
+        (device_index, device): (usize, &Device),
+        sender: NodeId,
+        source: usize,
+        period: Period,
+    ) {
+        if let Some(second) = device.find_second_sensor(source) {
+            self.activities[device_index][source][usize::from(sender == second)].receipt_requests.add_period(period);
         }
     }
 
@@ -87,17 +124,16 @@ impl FrameSelector {
         let Sample { loop_id, period, source, values } = frame;
         let (range, current_period) = (&self.frame_ranges[source], self.timing.get_period(clock.now));
         // Old frames count too, so that a replica that has stalled prefers the same node as its peers.
-        let recent_periods = &mut self.recent_periods[device_index][source];
-        let [last_period, _] = recent_periods[usize::from(is_from_second)];
-        if last_period != period {
-            recent_periods[usize::from(is_from_second)] = [period, last_period];
-        }
+        let activities = &mut self.activities[device_index][source];
+        activities[usize::from(is_from_second)].frames.add_period(period);
         // The replica refuses such a frame, or has passed its cutoff.
         if values.len() != range.len() || !(current_period..=current_period + 1).contains(&period) {
             return Some(frame);
         }
-        let is_near = |other: Period| (1..=SILENT_PERIOD_COUNT as u64).contains(&other.abs_diff(period));
-        let is_second_preferred = recent_periods.map(|periods| periods.into_iter().any(is_near)) == [false, true];
+        let [first_rank, second_rank] = activities.map(|activity| {
+            [activity.frames, activity.receipt_requests].map(|periods| periods.has_period_near(period))
+        });
+        let is_second_preferred = second_rank > first_rank;
         let is_preferred = is_from_second == is_second_preferred;
 
         let (frames, index) = (&mut self.periods[period as usize % 2], (loop_id - self.first_loop_id) as usize);
@@ -139,6 +175,39 @@ impl FrameSelector {
                     });
                 }
                 frames.selected[source] |= frames.held[source];
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_second_node_is_preferred_while_only_it_asks_for_receipts() {
+        let timing = Timing::new(2_000_000, 200_000);
+        let device = Device { second_sources: vec![Some(1)], ..Device::new(0..1, vec![0], 2) };
+        for senders in [[0, 1], [1, 0]] {
+            let mut selector = FrameSelector {
+                timing,
+                first_loop_id: 0,
+                frame_ranges: Vec::from_iter(std::iter::once(0..4)),
+                row_size: 4,
+                activities: vec![Default::default()],
+                periods: std::array::from_fn(|_| PeriodFrames { readings: vec![0; 4], ..PeriodFrames::default() }),
+            };
+            let cases: [(&[NodeId], u8); _] = [(&[1], 0), (&[0, 1], 1), (&[1], 0), (&[], 0), (&[], 1), (&[], 0)];
+            for (period, (requesting_nodes, expected)) in (100..).zip(cases) {
+                let clock = Clock { now: timing.get_tick(period), monotonic: 0 };
+                let selected = senders.map(|sender| {
+                    if requesting_nodes.contains(&sender) {
+                        selector.note_receipt_request((0, &device), sender, 0, period);
+                    }
+                    let frame = Sample { loop_id: 0, period, source: 0, values: &[sender as u8, 0, 0, 0] };
+                    selector.select_frame((0, &device), sender, frame, clock).map(|frame| frame.values[0])
+                });
+                assert_eq!(Vec::from_iter(selected.into_iter().flatten()), [expected], "period={period}");
             }
         }
     }

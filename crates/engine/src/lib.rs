@@ -28,6 +28,7 @@ mod pair_feedback;
 mod parallel;
 mod placement;
 mod published_timeline;
+mod receipts;
 mod record;
 mod replica;
 mod reply_pacer;

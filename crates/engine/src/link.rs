@@ -484,7 +484,7 @@ impl Inbox {
             self.caused_at[link_index] = self.caused_at[link_index].min(NEVER_LATE_TIME);
         }
         // No deadline depends on these kinds, so their delay explains no miss.
-        if !matches!(kind, Kind::Feedback | Kind::Simulated | Kind::EarlyOutputs | Kind::Clock) {
+        if !matches!(kind, Kind::Feedback | Kind::Simulated | Kind::EarlyOutputs | Kind::Clock | Kind::Receipts) {
             // Frames name their tick as the cause, but their hop starts after the sensor delay.
             let delay = if kind == Kind::Frames { node.cluster.settings.timing.sensor_delay_ns } else { 0 };
             self.caused_at[link_index] = self.caused_at[link_index].min(header.caused_at.saturating_add(delay));

@@ -22,8 +22,6 @@ pub enum ReportKind {
     Missed,
     /// The replicas have agreed on the unknown-state setpoints, and the node has kept its own.
     Refused,
-    /// From a node that has no partner, and has had no agreed setpoints for the period.
-    UnpairedMiss,
 }
 
 struct NodeReport {
@@ -33,7 +31,6 @@ struct NodeReport {
     last_applied_period: Option<Period>,
     /// The node has applied or refused the unknown-state setpoints.
     shows_lost_state: bool,
-    is_miss: bool,
     values: Vec<f32>,
 }
 
@@ -60,7 +57,6 @@ impl PairFeedback {
             received_at: started_at,
             last_applied_period: None,
             shows_lost_state: false,
-            is_miss: false,
             values: program.get_default_setpoints(),
         };
         Self {
@@ -80,11 +76,10 @@ impl PairFeedback {
         outputs: &mut [f32],
     ) -> Result<(), DropReason> {
         use ReportKind::*;
-        let kind =
-            *[Unpaired, Applied, Missed, Refused, UnpairedMiss].get(sample.source).ok_or(DropReason::Malformed)?;
+        let kind = *[Unpaired, Applied, Missed, Refused].get(sample.source).ok_or(DropReason::Malformed)?;
         let (values, suffix) = sample.values.split_at_checked(size_of_val(outputs)).ok_or(DropReason::Malformed)?;
         let last_applied_period = match (kind, suffix.try_into()) {
-            (Unpaired | UnpairedMiss, _) if suffix.is_empty() => None,
+            (Unpaired, _) if suffix.is_empty() => None,
             (Applied, _) if suffix.is_empty() => Some(sample.period),
             (Missed | Refused, Ok(bytes)) => Some(Period::from_le_bytes(bytes)).filter(|&period| period != 0),
             _ => return Err(DropReason::Malformed),
@@ -96,7 +91,6 @@ impl PairFeedback {
         report.values.iter_mut().zip(decode_floats(values)).for_each(|(stored, value)| *stored = value);
         let is_unknown = program.get_unknown_state_setpoints() == Some(&report.values);
         report.shows_lost_state = kind == Refused || kind == Applied && is_unknown;
-        report.is_miss = matches!(kind, Missed | UnpairedMiss);
         (report.received_at, report.last_applied_period) = (clock.monotonic, last_applied_period);
         self.known_period = self.known_period.max(last_applied_period);
         if kind != Applied {
@@ -109,12 +103,6 @@ impl PairFeedback {
 
     pub fn has_recent_report(&self, period: Period) -> bool {
         self.reports.iter().any(|report| report.age.has_recent_report(period))
-    }
-
-    /// True if there is a recent report, and each is a miss.
-    pub fn has_only_misses(&self, period: Period) -> bool {
-        let recent = self.reports.iter().filter(|report| report.age.has_recent_report(period));
-        recent.map(|report| report.is_miss).min() == Some(true)
     }
 
     /// Runs the equipment's watchdog on `outputs`.

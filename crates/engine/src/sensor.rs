@@ -4,14 +4,17 @@ use crate::device_kind::DeviceKind;
 use crate::feedback::FeedbackAge;
 use crate::lane::Lane;
 use crate::link::Datagram;
-use crate::pair_feedback::{PairFeedback, ReportKind};
+use crate::pair_feedback::PairFeedback;
+use crate::receipts::ReceiptTally;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::push_announcement;
 use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::{DropReason, Host, LoopSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;
 use quorumloop_protocol::{Clock, FRAME_PERIODS, Timing};
-use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Period, Reader, ReplicaSet, Sample, Time, decode_floats};
+use quorumloop_wire::{
+    DatagramBuffer, Kind, LoopId, PAYLOAD_SIZE_MAX, Period, Reader, ReplicaSet, Sample, Time, decode_floats,
+};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -21,9 +24,13 @@ pub trait SensorDevice: Send {
     /// finite is invalid. `applied` holds the setpoints that the actuator last reported, or what the equipment makes of
     /// two actuator nodes. Returns false to send nothing.
     fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool;
-    /// Called before `read_channels` while the last readings may have reached no step: the newest report is a miss, or
-    /// no actuator node is heard. Send a short event again once these calls have ended.
-    fn signal_miss(&mut self) {}
+    /// Called after `read_channels`. Return true while the device waits for proof that a step has consumed a reading.
+    fn needs_receipt(&self) -> bool {
+        false
+    }
+    /// Two replicas report that the step of `period` has consumed these readings of one source, which may be a second sensor node's.
+    /// `find_reading` takes a channel's index, and returns `None` for a channel of another source.
+    fn store_receipt(&mut self, _period: Period, _find_reading: &dyn Fn(usize) -> Option<f32>) {}
 }
 
 /// Takes the place of a masked loop's device. It has no size, so a worker can box it without allocating.
@@ -38,9 +45,7 @@ impl SensorDevice for NoDevice {
 struct Loop {
     device: Box<dyn SensorDevice>,
     feedback_age: FeedbackAge,
-    /// Of the report that `feedback_age` has accepted last.
-    is_miss: bool,
-    /// Replaces `feedback_age` and `is_miss` if the site has two actuator nodes.
+    /// Replaces `feedback_age` if the site has two actuator nodes.
     pair: Option<Box<PairFeedback>>,
     /// The loop's part of `channels` holds the readings of the sampled period.
     has_readings: bool,
@@ -51,12 +56,6 @@ impl Loop {
     #[inline]
     fn is_silent(&self, period: Period) -> bool {
         !self.pair.as_ref().map_or(self.feedback_age.has_recent_report(period), |pair| pair.has_recent_report(period))
-    }
-
-    #[inline]
-    fn has_only_misses(&self, period: Period) -> bool {
-        let is_miss = self.is_miss && self.feedback_age.has_recent_report(period);
-        self.pair.as_ref().map_or(is_miss, |pair| pair.has_only_misses(period))
     }
 }
 
@@ -74,8 +73,10 @@ struct SensorShard {
     /// Monotonic. A frame with an unconfirmed time may have been taken for any earlier tick.
     reserved_until: Time,
     feedback_kind: Kind,
-    /// The period in which the last feedback datagram arrived, even an empty one.
-    feedback_period: Period,
+    /// Those whose device has asked for a receipt in the sampled period.
+    requesting_loops: LoopSet,
+    /// For each loop, one per frame of the plan.
+    receipt_tallies: Vec<ReceiptTally>,
     masked_loops: LoopSet,
 }
 
@@ -101,6 +102,11 @@ impl FramePlan {
         let runs = channel_indexes.chunk_by(|index, next_index| index + 1 == *next_index);
         let channel_ranges = runs.map(|run| run[0]..run[0] + run.len()).collect();
         Self { source, reading_count: channel_indexes.len(), channel_ranges }
+    }
+
+    fn find_reading(&self, readings: &[u8], channel_index: usize) -> Option<f32> {
+        let position = self.channel_ranges.iter().cloned().flatten().position(|index| index == channel_index)?;
+        decode_floats(readings).nth(position)
     }
 
     #[inline]
@@ -130,6 +136,7 @@ impl SamplingPlan {
 
 struct SensorService {
     frames: DatagramBuffer,
+    receipt_requests: DatagramBuffer,
     clock_outbox: ClockOutbox,
 }
 
@@ -144,7 +151,6 @@ pub fn create_sensor_workers(
         let create_loop = |loop_id| Loop {
             device: if shard.masked_loops.contains(&loop_id) { Box::new(NoDevice) } else { create_device(loop_id) },
             feedback_age: FeedbackAge::default(),
-            is_miss: false,
             pair: shard.devices[0].second_actuator.map(|_| PairFeedback::new(program, wall.monotonic).into()),
             has_readings: false,
         };
@@ -154,12 +160,13 @@ pub fn create_sensor_workers(
             loops: shard.loops.clone().map(create_loop).collect(),
             applied: program.get_default_setpoints().repeat(shard.loops.len()),
             channels: vec![0.0; sampling_plan.channel_count * shard.loops.len()],
+            receipt_tallies: (0..sampling_plan.frames.len() * shard.loops.len()).map(|_| Default::default()).collect(),
             sampling_plan,
             started_at: wall.monotonic,
             reserved_until: Time::MIN,
             sampled_period: timing.get_period(wall.now),
             feedback_kind: node.device_kind.get_feedback_kind(),
-            feedback_period: Period::MIN,
+            requesting_loops: LoopSet::EMPTY,
             masked_loops: LoopSet::EMPTY,
         };
         Lane::new(&node, shard, state)
@@ -167,6 +174,9 @@ pub fn create_sensor_workers(
     let lanes = node.get_new_shards().map(create_lane).collect();
     create_workers(node, lanes, |_| SensorService {
         frames: DatagramBuffer::new(SHARD_SIZE_MAX),
+        receipt_requests: DatagramBuffer::new(
+            SHARD_SIZE_MAX.div_ceil(PAYLOAD_SIZE_MAX / (Sample::HEADER_SIZE + size_of::<f32>())),
+        ),
         clock_outbox: ClockOutbox::new(),
     })
 }
@@ -179,7 +189,10 @@ impl SensorShard {
         (period, clock): (Period, Clock),
     ) -> Result<(), DropReason> {
         match (datagram.kind, lane.links[datagram.link_index].role) {
-            (kind, Role::Actuator) if kind == self.feedback_kind => self.feedback_period = period,
+            (kind, Role::Actuator) if kind == self.feedback_kind => {}
+            (Kind::Receipts, Role::Replica(replica)) => {
+                return self.store_receipts(lane, replica, datagram.payload, period);
+            }
             (Kind::Feedback | Kind::Simulated, Role::Actuator) => return Err(DropReason::DevicesDiffer),
             _ => return Err(DropReason::Malformed),
         }
@@ -201,7 +214,6 @@ impl SensorShard {
             }
             match self.loops[loop_index].feedback_age.accept_report(sample.period, period) {
                 Ok(true) => {
-                    self.loops[loop_index].is_miss = sample.source == ReportKind::UnpairedMiss as usize;
                     applied.iter_mut().zip(decode_floats(sample.values)).for_each(|(applied, value)| *applied = value)
                 }
                 Ok(false) => {}
@@ -210,6 +222,36 @@ impl SensorShard {
             }
         }
         result
+    }
+
+    #[cold]
+    fn store_receipts(
+        &mut self,
+        lane: &Lane<Self>,
+        replica: usize,
+        payload: &[u8],
+        period: Period,
+    ) -> Result<(), DropReason> {
+        let (reader, plans) = (&mut Reader::new(payload), &self.sampling_plan.frames);
+        while !reader.is_empty() {
+            let receipt = Sample::decode(reader)?;
+            let loop_index = lane.shard.find_loop_index(receipt.loop_id).ok_or(DropReason::OutOfRange)?;
+            let plan_index =
+                plans.iter().position(|plan| plan.source == receipt.source).ok_or(DropReason::Malformed)?;
+            let tally = &mut self.receipt_tallies[loop_index * plans.len() + plan_index];
+            if self.requesting_loops.contains(loop_index) && tally.store_receipt(replica, &receipt, period) {
+                let find_reading = |channel_index| plans[plan_index].find_reading(receipt.values, channel_index);
+                self.loops[loop_index].device.store_receipt(receipt.period, &find_reading);
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_receipt_requests(&self, shard: &Shard, buffer: &mut DatagramBuffer) {
+        for loop_index in self.requesting_loops {
+            let key = (shard.loops.start + loop_index as LoopId, self.sampled_period, 0);
+            Sample::encode_in_buffer(buffer, Kind::Receipts, key, 1, |values| values.fill([0; _]));
+        }
     }
 
     /// True if the frames of the monotonic time `tick` cannot be the second ones for a period. Replicas can take a frame with an
@@ -230,13 +272,10 @@ impl SensorShard {
         let loops = self.loops.iter().zip(self.applied.chunks_exact(self.sampling_plan.setpoint_count));
         let silent_loops = loops.filter(|(state, _)| state.is_silent(period));
         program.prepare_safe_setpoints(silent_loops.map(|(_, applied)| applied));
-        let is_isolated = !(period - FRAME_PERIODS..=period).contains(&self.feedback_period);
+        self.requesting_loops = LoopSet::EMPTY;
         let applied = self.applied.chunks_exact_mut(self.sampling_plan.setpoint_count);
         let channels = self.channels.chunks_exact_mut(self.sampling_plan.channel_count);
-        for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {
-            if is_isolated || state.has_only_misses(period) {
-                state.device.signal_miss();
-            }
+        for (loop_index, ((state, applied), channels)) in self.loops.iter_mut().zip(applied).zip(channels).enumerate() {
             let is_silent = state.is_silent(period);
             let feedback = match &mut state.pair {
                 Some(pair) => {
@@ -253,6 +292,9 @@ impl SensorShard {
             state.has_readings = state.device.read_channels(period, applied, channels)
                 && may_send
                 && (!is_silent || node.device_kind != DeviceKind::Simulated);
+            if state.device.needs_receipt() {
+                self.requesting_loops.add_member(loop_index);
+            }
             for &(channel, setpoint) in &self.sampling_plan.feedback_channels {
                 channels[channel] = feedback.map_or(f32::NAN, |values| values[setpoint]);
             }
@@ -332,6 +374,7 @@ impl Service for SensorService {
             state.encode_frames(&lane.shard, &mut self.frames, |sample| {
                 block.push_record(&Record::Frame { sample, recipients })
             });
+            state.encode_receipt_requests(&lane.shard, &mut self.receipt_requests);
             // A repeat must reach the replicas before they declare the frames absent, at S + Δ.
             let timeout = (timing.sensor_delay_ns + timing.delay_bound_ns) * 5 / 8;
             assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
@@ -341,6 +384,7 @@ impl Service for SensorService {
         lane.record_block(block, host);
         drop(state);
         sender.send_buffer(node, lane, &mut self.frames, timing.get_tick(period), host, |role| role != Role::Actuator);
+        sender.send_buffer(node, lane, &mut self.receipt_requests, clock.now, host, |role| role != Role::Actuator);
         if node.device_kind == DeviceKind::Simulated && is_new_period {
             push_announcement(&mut self.frames, period);
             sender.send_buffer(node, lane, &mut self.frames, clock.now, host, |role| role == Role::Actuator);

@@ -204,7 +204,7 @@ fn split_payload(
             }
             groups.finish_group(|group| output.push_message(kind, group));
         }
-        Kind::Frames | Kind::Feedback | Kind::Simulated => decode_samples(payload)
+        Kind::Frames | Kind::Feedback | Kind::Simulated | Kind::Receipts => decode_samples(payload)
             .filter(|sample| is_selected(sample.loop_id))
             .for_each(|sample| sample.encode(&mut bytes)),
         // It concerns the whole shard, so only a fault of all loops affects it.

@@ -32,13 +32,17 @@ impl SensorDevice for BusSensor {
             channels.fill(f32::NAN);
         }
         let now = read_system_clock().monotonic;
-        self.inlets.iter_mut().for_each(|inlet| inlet.write_readings(now, channels));
+        self.inlets.iter_mut().for_each(|inlet| inlet.write_readings(period, now, channels));
         true
     }
 
-    fn signal_miss(&mut self) {
-        self.other_sensor.iter_mut().for_each(|sensor| sensor.signal_miss());
-        self.inlets.iter_mut().for_each(Inlet::signal_miss);
+    fn needs_receipt(&self) -> bool {
+        self.other_sensor.iter().any(|sensor| sensor.needs_receipt()) || self.inlets.iter().any(Inlet::needs_receipt)
+    }
+
+    fn store_receipt(&mut self, period: Period, find_reading: &dyn Fn(usize) -> Option<f32>) {
+        self.other_sensor.iter_mut().for_each(|sensor| sensor.store_receipt(period, find_reading));
+        self.inlets.iter_mut().for_each(|inlet| inlet.store_receipt(period, find_reading));
     }
 }
 

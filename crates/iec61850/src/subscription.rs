@@ -6,7 +6,7 @@ use crate::tables::Publisher;
 use anyhow::{Context, Result};
 use iec61850_rs::proto::ethernet::Frame;
 use quorumloop_gateway::{ChannelMapping, EventReceiver, EventSender, create_event_queue};
-use quorumloop_wire::Time;
+use quorumloop_wire::{Period, Time};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use triple_buffer::triple_buffer;
@@ -145,18 +145,27 @@ pub fn get_stream_key(frame: &Frame) -> StreamKey {
 }
 
 impl Inlet {
-    /// See [`EventReceiver::signal_miss`].
-    pub fn signal_miss(&mut self) {
-        self.channels.iter_mut().filter_map(|(_, events)| events.as_mut()).for_each(EventReceiver::signal_miss);
+    pub fn needs_receipt(&self) -> bool {
+        self.channels.iter().filter_map(|(_, events)| events.as_ref()).any(EventReceiver::needs_receipt)
+    }
+
+    pub fn store_receipt(&mut self, period: Period, find_reading: &dyn Fn(usize) -> Option<f32>) {
+        for (channel_index, events) in &mut self.channels {
+            if let Some(events) = events
+                && let Some(value) = find_reading(*channel_index)
+            {
+                events.store_receipt(period, value);
+            }
+        }
     }
 
     /// Call it once per period. It writes only its own channels.
-    pub fn write_readings(&mut self, now: Time, channels: &mut [f32]) {
+    pub fn write_readings(&mut self, period: Period, now: Time, channels: &mut [f32]) {
         // An event is sent before its reading, so this order cannot pass on a reading ahead of an earlier event.
         let readings = self.readings.read();
         for ((channel_index, events), &value) in self.channels.iter_mut().zip(&readings.values) {
             let value = if now < readings.expires_at { value } else { f32::NAN };
-            channels[*channel_index] = events.as_mut().and_then(EventReceiver::take_event).unwrap_or(value);
+            channels[*channel_index] = events.as_mut().and_then(|events| events.take_event(period)).unwrap_or(value);
         }
     }
 }

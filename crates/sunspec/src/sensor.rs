@@ -7,6 +7,7 @@
 use crate::scheduler::CycleGuard;
 use quorumloop_engine::SensorDevice;
 use quorumloop_gateway::{EventReceiver, EventSender, REPEAT_COUNT_MAX, create_event_queue};
+use quorumloop_wire::Period;
 use std::time::Duration;
 use tokio::time::Instant;
 use triple_buffer::{Input, Output, triple_buffer};
@@ -71,11 +72,11 @@ impl GatewaySensor {
 }
 
 impl SensorDevice for GatewaySensor {
-    fn read_channels(&mut self, _period: i64, _applied: &[f32], channels: &mut [f32]) -> bool {
+    fn read_channels(&mut self, period: Period, _applied: &[f32], channels: &mut [f32]) -> bool {
         channels.fill(f32::NAN);
         let now = Instant::now();
         for inlet in &mut self.inlets {
-            let event = inlet.events.as_mut().and_then(EventReceiver::take_event);
+            let event = inlet.events.as_mut().and_then(|events| events.take_event(period));
             let Inlet { channel_index, age_limit, readings, repeat_count, .. } = inlet;
             *repeat_count = if readings.update() { 0 } else { repeat_count.saturating_add(1) };
             if let Some(value) = event {
@@ -90,8 +91,18 @@ impl SensorDevice for GatewaySensor {
         true
     }
 
-    fn signal_miss(&mut self) {
-        self.inlets.iter_mut().filter_map(|inlet| inlet.events.as_mut()).for_each(EventReceiver::signal_miss);
+    fn needs_receipt(&self) -> bool {
+        self.inlets.iter().filter_map(|inlet| inlet.events.as_ref()).any(EventReceiver::needs_receipt)
+    }
+
+    fn store_receipt(&mut self, period: Period, find_reading: &dyn Fn(usize) -> Option<f32>) {
+        for inlet in &mut self.inlets {
+            if let Some(events) = &mut inlet.events
+                && let Some(value) = find_reading(inlet.channel_index)
+            {
+                events.store_receipt(period, value);
+            }
+        }
     }
 }
 
@@ -118,21 +129,22 @@ mod tests {
     }
 
     #[test]
-    fn alarms_in_missed_periods_are_sent_again_once_after_the_misses() {
+    fn alarms_that_no_step_has_consumed_are_sent_again_once_steps_run() {
         let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(1)), [0.0]);
         let mut sender = sensor.add_inlet(0, Duration::from_secs(3600), Some(3.0));
         for value in [7.0, 1.0] {
             sender.send_reading(Reading { value, polled_at: Instant::now() });
         }
-        for has_miss in [true, false] {
-            for expected in [7.0, 7.0, 7.0, 1.0, 1.0, 1.0, 3.0, 3.0, 3.0, 3.0] {
+        for (first_period, has_steps) in [(0, false), (10, true)] {
+            for (period, expected) in (first_period..).zip([7.0, 7.0, 7.0, 1.0, 1.0, 1.0, 3.0, 3.0, 3.0, 3.0]) {
                 sender.send_reading(Reading { value: 3.0, polled_at: Instant::now() });
-                if has_miss {
-                    sensor.signal_miss();
+                if has_steps {
+                    sensor.store_receipt(period - 1, &|_| Some(channels[0]));
                 }
-                sensor.read_channels(0, &[], &mut channels);
-                assert_eq!(channels, [expected], "has_miss={has_miss}");
+                sensor.read_channels(period, &[], &mut channels);
+                assert_eq!(channels, [expected], "period={period}");
             }
+            assert_eq!(sensor.needs_receipt(), !has_steps);
         }
     }
 

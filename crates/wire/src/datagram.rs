@@ -32,6 +32,8 @@ pub enum Kind {
     Simulated = 7,
     /// A [`ClockMessage`](crate::ClockMessage) to or from a replica node.
     Clock = 8,
+    /// [`Sample`](crate::Sample)s: from a replica, the frames of a loop's last step; from a sensor node, requests for them.
+    Receipts = 9,
 }
 
 impl Kind {
@@ -49,6 +51,7 @@ impl Kind {
             Self::EarlyOutputs,
             Self::Simulated,
             Self::Clock,
+            Self::Receipts,
         ];
         let kind = kinds.into_iter().find(|&kind| kind as u8 == value);
         kind.ok_or(DecodeError::InvalidField { name: "kind", value: value.into() })

@@ -16,7 +16,7 @@ pub struct Sample<'a> {
 
 impl<'a> Sample<'a> {
     /// Bytes before the values.
-    const HEADER_SIZE: usize = 15;
+    pub const HEADER_SIZE: usize = 15;
 
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {

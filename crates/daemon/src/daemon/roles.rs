@@ -25,8 +25,12 @@ impl SensorDevice for OwnedSensor {
         self.0.as_mut().is_some_and(|device| device.read_channels(period, applied, channels))
     }
 
-    fn signal_miss(&mut self) {
-        self.0.iter_mut().for_each(|device| device.signal_miss());
+    fn needs_receipt(&self) -> bool {
+        self.0.as_ref().is_some_and(|device| device.needs_receipt())
+    }
+
+    fn store_receipt(&mut self, period: Period, find_reading: &dyn Fn(usize) -> Option<f32>) {
+        self.0.iter_mut().for_each(|device| device.store_receipt(period, find_reading));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::lane::Lane;
 use crate::link::Sender;
+use crate::receipts::ReceiptOutbox;
 use crate::{Host, Node};
 use quorumloop_protocol::{Settings, allocate_vector};
 use quorumloop_wire::{
@@ -20,6 +21,7 @@ pub struct Outbox {
     /// The buffers hold a vote that a peer's decision may be waiting for.
     pub is_urgent: bool,
     pub scratch: Vec<u8>,
+    pub receipts: ReceiptOutbox,
 }
 
 fn push_group(buffers: &mut [DatagramBuffer], sender: usize, recipients: ReplicaSet, group: &[u8]) {
@@ -37,6 +39,7 @@ impl Outbox {
             sender: 0,
             is_urgent: false,
             scratch: allocate_vector(PAYLOAD_SIZE_MAX),
+            receipts: ReceiptOutbox::new(settings, shard_size),
         }
     }
 
@@ -52,6 +55,7 @@ impl Outbox {
     pub fn clear(&mut self) {
         self.finish_group();
         self.buffers.iter_mut().for_each(DatagramBuffer::clear);
+        self.receipts.clear();
     }
 
     pub fn count_datagrams(&mut self, peer: usize) -> usize {
@@ -98,5 +102,6 @@ impl Outbox {
         {
             sender.send_on_links(node, lane, buffer, caused_at, host, 1 << link_index);
         }
+        self.receipts.send_receipts((node, lane), sender, caused_at, host);
     }
 }

@@ -6,6 +6,7 @@ use quorumloop_engine::*;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, Period, SecretKey, ShardId, Time};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// The replicas are the nodes 0 to 3.
 pub const SENSORS: NodeId = 4;
@@ -147,13 +148,37 @@ impl Host for TestHost<'_> {
     }
 }
 
-struct PlantSensors(Box<dyn Plant>);
+#[derive(Default)]
+pub struct ReceiptCounter {
+    pub is_requesting: AtomicBool,
+    /// Of the receipts for channel 0.
+    pub count: AtomicUsize,
+}
+
+struct PlantSensors {
+    plant: Box<dyn Plant>,
+    receipts: Arc<ReceiptCounter>,
+    /// Of channel 0, by period.
+    recent_readings: [f32; 8],
+}
 
 impl SensorDevice for PlantSensors {
-    fn read_channels(&mut self, _: Period, applied: &[f32], channels: &mut [f32]) -> bool {
-        self.0.advance(TIMING.period_ns as f64 / 1e9, applied);
-        self.0.sample(channels);
+    fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool {
+        self.plant.advance(TIMING.period_ns as f64 / 1e9, applied);
+        self.plant.sample(channels);
+        self.recent_readings[period as usize % 8] = channels[0];
         true
+    }
+
+    fn needs_receipt(&self) -> bool {
+        self.receipts.is_requesting.load(Relaxed)
+    }
+
+    fn store_receipt(&mut self, period: Period, find_reading: &dyn Fn(usize) -> Option<f32>) {
+        if let Some(reading) = find_reading(0) {
+            assert_eq!(reading, self.recent_readings[period as usize % 8]);
+            self.receipts.count.fetch_add(1, Relaxed);
+        }
     }
 }
 
@@ -174,6 +199,7 @@ pub struct TestCluster {
     world: World,
     /// The part of `stored_count` of the second worker. Without a stall, that worker only replays visits.
     pub replayed_count: usize,
+    pub receipts: Arc<ReceiptCounter>,
 }
 
 fn create_secret_key(node_id: NodeId) -> SecretKey {
@@ -212,6 +238,7 @@ impl TestCluster {
             nodes: HashMap::new(),
             world,
             replayed_count: 0,
+            receipts: Arc::default(),
         };
         (0..=ACTUATOR).for_each(|node_id| nodes.restart_node(node_id));
         nodes
@@ -252,11 +279,8 @@ impl TestCluster {
         let (shard, world, faults) = (&self.cluster.shards[0], &mut self.world, &Faults::default());
         let host = &mut TestHost { node_id, shard, world, faults, stall: None };
         let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
-            Box::new(PlantSensors(self.registration.create_plant(&PlantSettings {
-                loop_id,
-                seed: 1,
-                noise_scale: 1.0,
-            })))
+            let plant = self.registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale: 1.0 });
+            Box::new(PlantSensors { plant, receipts: self.receipts.clone(), recent_readings: [0.0; 8] })
         };
         match node_id {
             SENSORS => create_sensor_workers(node, host.read_clock(), create_sensors),

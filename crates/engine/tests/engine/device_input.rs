@@ -189,47 +189,6 @@ fn a_repeated_or_delayed_report_does_not_stand_for_a_silent_actuator() {
     assert_eq!(read_feedback(|period| vec![period - 100]), [safe_setpoint; 20]);
 }
 
-struct MissCounter(Arc<Mutex<usize>>);
-
-impl SensorDevice for MissCounter {
-    fn read_channels(&mut self, _: Period, _: &[f32], _: &mut [f32]) -> bool {
-        true
-    }
-
-    fn signal_miss(&mut self) {
-        *self.0.lock().unwrap() += 1;
-    }
-}
-
-#[test]
-fn a_sensor_device_is_told_of_reported_misses_and_of_a_silent_actuator_node() {
-    let (cluster, miss_count) = (create_cluster(1), Arc::new(Mutex::new(0)));
-    let (actuator, host) = (create_node(&cluster, ACTUATOR), &mut QueueHost::new(&cluster, SENSORS));
-    let create_device = |_| Box::new(MissCounter(miss_count.clone())) as _;
-    let worker =
-        &mut *create_sensor_workers(create_node(&cluster, SENSORS), host.read_clock(), create_device).remove(0);
-    // Whether a datagram is sent, the source of its sample, and the calls in the last 4 of 10 periods.
-    let cases = [(true, Some(0), 0), (true, Some(4), 4), (true, None, 0), (false, None, 4), (true, Some(0), 0)];
-    for ((is_sent, source, expected), first_period) in cases.into_iter().zip((FIRST_PERIOD..).step_by(10)) {
-        for period in first_period..first_period + 10 {
-            if period == first_period + 6 {
-                *miss_count.lock().unwrap() = 0;
-            }
-            host.poll_until_idle(worker, TIMING.get_tick(period));
-            let mut buffer = DatagramBuffer::new(1);
-            if let Some(source) = source {
-                let (key, count) = ((0, period, source), cluster.settings.setpoint_count);
-                Sample::encode_in_buffer(&mut buffer, Kind::Feedback, key, count, |values| values.fill([0; 4]));
-            } else if is_sent {
-                buffer.push_datagram(Kind::Feedback, &[]);
-            }
-            host.push_datagrams(ACTUATOR, &seal_buffer(buffer, &actuator, SENSORS));
-            host.poll_until_idle(worker, TIMING.get_tick(period) + 500_000);
-        }
-        assert_eq!(*miss_count.lock().unwrap(), expected, "is_sent={is_sent}, source={source:?}");
-    }
-}
-
 struct ApplicationCounter(Arc<Mutex<usize>>);
 
 impl ActuatorDevice for ApplicationCounter {

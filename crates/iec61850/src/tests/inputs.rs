@@ -62,7 +62,7 @@ impl Fixture {
     /// Reads one period.
     fn read_channels<const N: usize>(&mut self, indexes: [usize; N]) -> [Option<f32>; N] {
         let mut channels = [f32::NAN; COUNT];
-        let allocations = allocation_counter::measure(|| self.inlet.write_readings(self.now, &mut channels));
+        let allocations = allocation_counter::measure(|| self.inlet.write_readings(0, self.now, &mut channels));
         assert_eq!(allocations.count_total, 0);
         indexes.map(|index| Some(channels[index]).filter(|value| !value.is_nan()))
     }
@@ -210,14 +210,15 @@ fn a_replay_from_before_a_restart_or_a_clock_step_replaces_no_value_and_renews_n
 }
 
 #[test]
-fn an_alarm_in_missed_periods_is_sent_again_after_the_misses() {
+fn an_alarm_that_no_step_has_consumed_is_sent_again_once_steps_run() {
     let mut fixture = create_running_inverter();
     fixture.send_state(|message| message.all_data[4] = Value::Boolean(true));
     fixture.send_state(|_| {});
     for _ in 0..10 {
-        fixture.inlet.signal_miss();
         fixture.read_status();
     }
+    assert!(fixture.inlet.needs_receipt());
+    fixture.inlet.store_receipt(10, &|index| (index == SWITCH_STATUS).then_some(3.0));
     assert_eq!([(); 4].map(|()| fixture.read_status()[0]), [7.0, 7.0, 7.0, 3.0].map(Some));
 }
 

@@ -7,7 +7,7 @@ use crate::{
     Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet, StepFailure,
     StepJob,
 };
-use quorumloop_wire::{CheckpointId, Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
+use quorumloop_wire::{CheckpointId, Epoch, Input, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +32,12 @@ impl Replica {
     /// The state after the loop's last executed slot.
     pub fn get_state(&self, index: usize) -> &[u8] {
         self.executor.get_state(index)
+    }
+
+    /// Returns the input of the loop's last executed slot, unless the state is from a certificate.
+    pub fn find_executed_input(&self, index: usize) -> Option<Input<'_>> {
+        let slot = self.executor.loops[index].position.slot;
+        self.log.find_entry(index, slot).map(|_| self.log.get_input(index, slot))
     }
 
     /// The loops for which [`Self::claim_step`] has a step of at least `priority_min`.

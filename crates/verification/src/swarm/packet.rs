@@ -145,7 +145,9 @@ impl fmt::Debug for Packet {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "from={} ", self.sender)?;
         match self.kind {
-            Kind::Frames | Kind::Feedback | Kind::Simulated => return self.decode_sample().fmt(formatter),
+            Kind::Frames | Kind::Feedback | Kind::Simulated | Kind::Receipts => {
+                return self.decode_sample().fmt(formatter);
+            }
             Kind::Checkpoints => return self.decode_checkpoint().fmt(formatter),
             Kind::Outputs | Kind::EarlyOutputs => return self.decode_vote().fmt(formatter),
             Kind::Clock => return ClockMessage::parse(&self.bytes).fmt(formatter),

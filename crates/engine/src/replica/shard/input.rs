@@ -73,6 +73,7 @@ impl ReplicaShard {
                     (Kind::Frames, Role::Sensor) => {
                         self.store_frames((lane, link), payload, is_shifted, clock, effects)
                     }
+                    (Kind::Receipts, Role::Sensor) => self.answer_receipt_requests(lane, link_index, payload, effects),
                     _ => read_payload(lane, link, payload, |_| Err(DropReason::Malformed)),
                 };
                 host.note_work(Work::Messages(message_count));
@@ -142,6 +143,34 @@ impl ReplicaShard {
                 }
             },
         )
+    }
+
+    /// Returns the number of requests.
+    #[cold]
+    fn answer_receipt_requests(
+        &mut self,
+        lane: &Lane<()>,
+        link_index: usize,
+        payload: &[u8],
+        effects: &mut VisitEffects,
+    ) -> usize {
+        let link = &lane.links[link_index];
+        let device = &lane.shard.devices[link.device_index];
+        read_payload(lane, link, payload, |reader| {
+            let Sample { loop_id, period, .. } = Sample::decode(reader)?;
+            if !device.loops.contains(&loop_id) {
+                return Err(DropReason::Malformed);
+            }
+            let input = self.replica.find_executed_input((loop_id - self.first_loop_id) as usize);
+            for source in (0..SOURCE_COUNT_MAX).filter(|&source| device.is_supplier(source, link.peer)) {
+                self.frame_selector.note_receipt_request((link.device_index, device), link.peer, source, period);
+                if let Some(input) = input.filter(|input| !input.frames[source].is_empty()) {
+                    let receipt = Sample { loop_id, period: input.period, source, values: input.frames[source] };
+                    effects.outbox.receipts.push_receipt(link_index, &receipt);
+                }
+            }
+            Ok((1, Ok(())))
+        })
     }
 
     #[inline]
