@@ -51,6 +51,21 @@ fn recovery_ballots_show_in_the_work_and_the_received_bytes() {
 }
 
 #[test]
+fn the_phases_show_the_steps_of_a_replica_and_the_sends_of_a_sensor_node() {
+    let workspace = Workspace::new(0, &[]);
+    let output = workspace.run_binary(&format!("{LIGHT_BENCHMARK} --duration-s 2 --phases loops/20"), 0);
+    assert!(output.contains("loops/20: us from the tick at 50/90/99/100%: Observation"), "{output}");
+    let text = std::fs::read_to_string(workspace.get_path().join("output/loops-20-1/phases.json")).unwrap();
+    let phases: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let get_percent = |process: &str, activity: &str| phases["activity_percent"][process][activity].as_f64().unwrap();
+    assert!(get_percent("replica0", "steps") > 0.0 && get_percent("sensors", "sending") > 0.0, "{text}");
+    assert_eq!(get_percent("sensors", "steps"), 0.0, "{text}");
+    let [observed_us, applied_us] =
+        ["observation", "application"].map(|stage| phases["stage_end_us"][stage]["p50"].as_u64());
+    assert!(Some(0) < observed_us && observed_us < applied_us, "{text}");
+}
+
+#[test]
 #[ignore = "needs root, for network namespaces"]
 fn nodes_in_their_own_network_namespaces_apply_setpoints() {
     let workspace = Workspace::new(0, &[]);

@@ -49,6 +49,12 @@ pub struct Report {
     pub healthy_stale_ppm: f64,
     pub latency_us: Latency,
     pub stage_latency_us: BTreeMap<Stage, Latency>,
+    /// From the tick to the end of each stage, over the loop periods of each correct replica, and over the applications.
+    #[serde(default)]
+    pub stage_end_us: BTreeMap<Stage, Quantiles>,
+    /// The 1% of the first 32,768 periods whose last application came latest, the latest first.
+    #[serde(default)]
+    pub slowest_periods: Vec<SlowPeriod>,
     pub rejoin_periods_max: i64,
     /// Rejoins of one replica of one loop that took over 50 periods, for any cause.
     #[serde(default)]
@@ -103,6 +109,20 @@ pub struct Latency {
     pub p999: u64,
     pub p9999: u64,
     pub max: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quantiles {
+    pub p50: u64,
+    pub p90: u64,
+    pub p99: u64,
+    pub max: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowPeriod {
+    pub period: Period,
+    pub latency_us: u64,
 }
 
 /// Covers the time from the first start to the last end of the `[[load]]` tables that have both.

@@ -2,6 +2,7 @@
 
 mod cases;
 mod interference;
+mod phases;
 mod probe;
 mod row;
 mod sweep;
@@ -12,6 +13,7 @@ pub use sweep::draw_sweeps;
 
 use anyhow::{Context, Result, ensure};
 use cases::Machine;
+use phases::Phases;
 use quorumloop_analysis::report::{Report, Stage};
 use quorumloop_controller::Registry;
 use quorumloop_launcher::{MemorySeries, Plan, RunResult, list_allowed_cores, restrict_thread, run_scenario};
@@ -26,6 +28,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 pub const TABLE_HEADER: &str = "\
 | Case | Missed ppm | In a row | Stale ppm | Late % | p50 | p99 | Stages p50 | Rejoin | Work | Median | At ballots | At pauses | Liar, sensors, actuators, checker | Mbit/s | MB | Cores | Stolen % | Probe ppm | Misses in probe stalls |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+const PHASES_FILE_NAME: &str = "phases.json";
 /// The memory of a run is summarized by its peak in each of this many equal intervals.
 const MEMORY_INTERVAL_COUNT: usize = 6;
 
@@ -60,12 +63,14 @@ pub fn find_missing_requirement(case: &Case) -> Option<String> {
     }
 }
 
-/// Runs `scenario`, which `case` has formatted, on the machine of `case`.
+/// Runs `scenario`, which `case` has formatted, on the machine of `case`. With `measures_phases`, the notes and a file in
+/// `directory` say where the time goes.
 pub fn measure_case(
     case: &Case,
     scenario: &Scenario,
     registry: &Registry,
     directory: &Path,
+    measures_phases: bool,
     is_interrupted: &AtomicBool,
 ) -> Result<Measurement> {
     let requirement = find_missing_requirement(case);
@@ -77,6 +82,7 @@ pub fn measure_case(
             restrict_thread(&cores[cores.len() - count..])?;
         }
         let mut plan = Plan { reports_scheduling: false, monitors_cores: false, ..Plan::new(scenario) };
+        plan.measures_activity = measures_phases;
         plan.has_namespaces = case.machine == Machine::Namespaces;
         plan.is_real_time &= !matches!(case.machine, Machine::Cores(_));
         measure_scenario(scenario, plan, registry, directory, is_interrupted)
@@ -97,7 +103,15 @@ pub fn measure_case(
         result.unwrap_or_else(|panic| resume_unwind(panic))
     })?;
     let row = Row::new(&case.name, scenario, &result, count_written_bytes() - written_byte_count);
-    Ok(Measurement { row, notes: format_notes(&case.name, scenario, &result), report: result.report, probe })
+    let mut notes = format_notes(&case.name, scenario, &result);
+    if measures_phases {
+        let (phases, path) =
+            (Phases::new(scenario, &result.report, &result.resources.activities), directory.join(PHASES_FILE_NAME));
+        std::fs::write(&path, serde_json::to_vec(&phases)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        notes.push(format!("{}: {phases}", case.name));
+    }
+    Ok(Measurement { row, notes, report: result.report, probe })
 }
 
 fn measure_scenario(

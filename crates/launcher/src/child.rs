@@ -1,5 +1,6 @@
 //! The main function of a node process that the launcher started.
 
+use crate::activity::{ActivityMeters, ActivityTarget};
 use crate::hosting::ProcessPlan;
 use crate::meters::{MeterTarget, Meters};
 use crate::namespaces::enter_namespace;
@@ -43,6 +44,7 @@ pub(crate) struct Launch {
     pub process: ProcessPlan,
     pub process_index: usize,
     pub meters_descriptor: RawFd,
+    pub activity_descriptor: Option<RawFd>,
     /// For each of its nodes: the key, the record rings and, if the plan has them, the network namespace.
     pub secret_keys: Vec<[u8; 32]>,
     pub rings_descriptors: Vec<RawFd>,
@@ -118,6 +120,15 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     };
     let nodes = (0..process.node_ids.len()).map(|index| assemble_node(&launch, &setup, index, &meter));
     let mut nodes = nodes.collect::<Result<Vec<_>>>()?;
+    if let Some(descriptor) = launch.activity_descriptor {
+        let meters = Arc::new(ActivityMeters::open(launch.open_descriptor(descriptor, true)?)?);
+        let replica_nodes = get_replica_node(0)..get_replica_node(setup.scenario.replica_node_count);
+        let target =
+            ActivityTarget { meters, process_index: launch.process_index, period_ns: meter.period_ns, replica_nodes };
+        for (_, workers, _) in &mut nodes {
+            *workers = workers.drain(..).map(|worker| target.wrap_worker(worker)).collect();
+        }
+    }
     let (host, mut published_count) = (nodes[0].0.host.clone(), 0);
     let scheduling =
         Scheduling { polling: process.polling, cores: launch.cores.clone(), is_real_time: plan.is_real_time };

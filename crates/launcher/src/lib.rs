@@ -1,5 +1,6 @@
 //! Runs a scenario on this machine: in one process per replica and a few for the devices, on real UDP sockets, with the recording checked as it goes.
 
+mod activity;
 mod child;
 mod collector;
 mod cores;
@@ -14,11 +15,13 @@ mod scoped_thread;
 mod stall_monitor;
 mod workload;
 
+pub use activity::{Activity, ActivityTimes, INTERVAL_COUNT, ProcessActivity};
 pub use child::{CHILD_COMMAND, run_child};
 pub use cores::{list_allowed_cores, restrict_thread};
 pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, format_default_scenario, get_default_loop_count};
 pub use resources::{MemorySeries, Resources};
 
+use activity::ActivityMeters;
 use anyhow::{Context, Result};
 use child::{Launch, ORIGIN_WORD};
 use collector::Collector;
@@ -104,6 +107,7 @@ pub fn run_scenario(
     let namespaces = plan.has_namespaces.then(|| Namespaces::create(scenario));
     let (namespaces, meters) = (namespaces.transpose()?, Meters::create(process_plans.len())?);
     let addresses = namespaces.as_ref().map_or(choose_addresses(scenario)?, |all| all.addresses.clone());
+    let activity = plan.measures_activity.then(|| ActivityMeters::create(process_plans.len())).transpose()?;
     let memory = MemorySeries::new(scenario, process_plans.iter().map(|process| process.name.clone()));
     let create_process = |(index, process): (usize, hosting::ProcessPlan)| {
         let indexes = process.node_ids.iter().map(|&node_id| usize::from(node_id));
@@ -114,6 +118,7 @@ pub fn run_scenario(
             secret_keys: indexes.clone().map(|index| secret_keys[index].0).collect(),
             process_index: index,
             meters_descriptor: meters.file.as_raw_fd(),
+            activity_descriptor: activity.as_ref().map(|activity| activity.file.as_raw_fd()),
             rings_descriptors: indexes.clone().map(|index| rings[index].get_file().as_raw_fd()).collect(),
             namespace_descriptors: indexes
                 .flat_map(|index| Some(namespaces.as_ref()?.files[index].as_raw_fd()))
@@ -150,6 +155,7 @@ pub fn run_scenario(
             sample_at: 0,
             origin: None,
             memory,
+            activity,
         };
         let result = supervisor.run_timeline(&rings, &meters, &is_ready);
         is_finished.store(true, Relaxed);
@@ -225,6 +231,7 @@ struct Supervisor<'a> {
     /// The monotonic time of time 0, once it is set.
     origin: Option<Time>,
     memory: MemorySeries,
+    activity: Option<ActivityMeters>,
 }
 
 fn read_monotonic_time() -> Time {
@@ -255,6 +262,7 @@ impl Supervisor<'_> {
         self.origin = Some(origin);
         rings.iter().for_each(|rings| rings.get_mailbox()[ORIGIN_WORD].store(origin as u64, Relaxed));
         meters.set_first_period(first_period);
+        self.activity.iter().for_each(|activity| activity.set_first_period(first_period));
         self.send_entry(Entry::Start { first_period });
         self.wait_until(origin - START_NOTICE / 4)?;
         for process in &mut self.processes {
@@ -286,7 +294,17 @@ impl Supervisor<'_> {
         let stolen_ratio = MachineTime::read_from_kernel().get_stolen_ratio(machine_time);
         // All at once, or the survivors would record the others' absence.
         self.processes.iter_mut().for_each(NodeProcess::kill_process);
-        Ok(Resources { work_core_counts, period_work_us, received_bytes_per_s, stolen_ratio, memory: self.memory })
+        let (activities, memory) = (self.read_activities(), self.memory);
+        Ok(Resources { work_core_counts, period_work_us, received_bytes_per_s, stolen_ratio, memory, activities })
+    }
+
+    fn read_activities(&self) -> Vec<ProcessActivity> {
+        let read_activity = |(index, name): (usize, &String)| {
+            let [intervals, periods] =
+                self.activity.as_ref()?.read_rows(index, self.scenario.get_period_count() as usize);
+            Some(ProcessActivity { name: name.clone(), intervals, periods })
+        };
+        self.memory.process_names[..self.processes.len()].iter().enumerate().filter_map(read_activity).collect()
     }
 
     fn send_entry(&self, entry: Entry<'static>) {

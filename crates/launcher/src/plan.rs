@@ -43,6 +43,8 @@ pub struct Plan {
     pub monitors_cores: bool,
     /// Print the scheduling policy in effect to standard error.
     pub reports_scheduling: bool,
+    /// The workers measure what they do at each time of a period, which takes two clock readings per system call.
+    pub measures_activity: bool,
 }
 
 /// The loops of the built-in scenario that `core_count` cores can run in time.
@@ -156,6 +158,7 @@ impl Plan {
             has_namespaces: false,
             monitors_cores: polling != Polling::Busy,
             reports_scheduling: true,
+            measures_activity: false,
         }
     }
 }

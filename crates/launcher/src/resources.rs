@@ -1,5 +1,6 @@
 //! What a run uses of this machine: CPU time, and memory over time.
 
+use crate::activity::ProcessActivity;
 use anyhow::{Context, Result};
 use quorumloop_node::ProcessUsage;
 use quorumloop_scenario::Scenario;
@@ -22,6 +23,8 @@ pub struct Resources {
     /// The share of the machine's CPU time in which a hypervisor ran something else.
     pub stolen_ratio: f64,
     pub memory: MemorySeries,
+    /// By process of the nodes; empty unless the plan measures it.
+    pub activities: Vec<ProcessActivity>,
 }
 
 /// The resident size of each process over time.

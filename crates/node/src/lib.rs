@@ -42,6 +42,7 @@ pub use saving::{PERIOD_SAVE_INTERVAL, SAVE_DURATION_MAX, STOP_TIMEOUT};
 pub use saving_thread::{SavingThread, StopSignal};
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError, open_successor, raise_descriptor_limit, reserve_descriptors};
+pub use stolen_time::{StolenTimeMeter, read_thread_cpu_time};
 pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};
 pub use stored_state::{StateLoss, StoredState, describe_conversion_failure, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;

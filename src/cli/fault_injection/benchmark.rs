@@ -29,6 +29,9 @@ pub struct BenchmarkArguments {
     /// Also write each run's figures to this file, which `plot` reads
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
+    /// Also print when each stage of a period ends, what the workers do until then, and why the slowest periods are slow
+    #[arg(long)]
+    phases: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -80,7 +83,7 @@ pub fn run_benchmark(arguments: BenchmarkArguments, registry: &Registry) -> Resu
     for (number, case) in (1..=arguments.run_count).flat_map(|number| cases.iter().map(move |case| (number, case))) {
         let scenario = arguments.create_scenario(case, number, registry)?;
         let run_directory = directory.join(format!("{}-{number}", case.name.replace('/', "-")));
-        let measurement = measure_case(case, &scenario, registry, &run_directory, &is_interrupted)?;
+        let measurement = measure_case(case, &scenario, registry, &run_directory, arguments.phases, &is_interrupted)?;
         if is_interrupted.load(Relaxed) {
             break;
         }

@@ -299,6 +299,7 @@ impl History {
             statistics.stale_input_count += u64::from(is_stale);
             statistics.healthy_stale_input_count += u64::from(is_stale && self.has_healthy_sensors);
             statistics.latency.add_samples(latency, 1);
+            statistics.note_period_latency(vote.period - context.periods.start, latency);
             if let Some(delay) = voters.iter().filter_map(|replica| slot.output_delays[replica]).max() {
                 statistics.stage_latencies[Stage::Application as usize]
                     .add_samples(latency - Time::from(delay.get()), 1);

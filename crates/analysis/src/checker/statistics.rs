@@ -6,7 +6,7 @@ use crate::html::TimeSeries;
 use crate::manifest::Setup;
 use crate::report::{
     Alarms, Attribution, ChangeReport, Discontinuity, EXAMPLE_COUNT_MAX, HostStalls, Latency, MissCause, MissedPeriod,
-    Report, Stage, TimedLoad, Violation, get_miss_interval_ms,
+    Quantiles, Report, SlowPeriod, Stage, TimedLoad, Violation, get_miss_interval_ms,
 };
 use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
@@ -24,6 +24,7 @@ pub struct Progress {
 }
 
 const MISSED_PERIOD_COUNT_MAX: usize = 2000;
+const TIMED_PERIOD_COUNT_MAX: usize = 1 << 15;
 
 /// In microseconds.
 pub struct Durations {
@@ -65,6 +66,11 @@ impl Durations {
         Latency { p50, p99, p999, p9999, max: self.histogram.max() }
     }
 
+    fn get_quantiles(&self) -> Quantiles {
+        let [p50, p90, p99] = [0.5, 0.9, 0.99].map(|quantile| self.histogram.value_at_quantile(quantile));
+        Quantiles { p50, p90, p99, max: self.histogram.max() }
+    }
+
     fn get_buckets(&self, width_us: u64) -> BTreeMap<u64, u64> {
         let mut buckets = BTreeMap::new();
         let values = self.histogram.iter_recorded();
@@ -84,6 +90,10 @@ pub struct Statistics {
     pub time_series: Option<TimeSeries>,
     pub latency: Durations,
     pub stage_latencies: [Durations; Stage::ALL.len()],
+    /// From the tick, for each stage before the application.
+    pub stage_end_times: [Durations; Stage::Application as usize],
+    /// By period: the latency of its last application, or 0.
+    period_latencies: Vec<Time>,
     pub applied_count: u64,
     pub unrecorded_count: u64,
     /// The loop periods whose numbers an earlier timeline had used.
@@ -149,6 +159,26 @@ impl Statistics {
         self.time_series.iter_mut().for_each(|series| series.count_unrecorded_periods(periods.clone(), loop_count));
     }
 
+    #[inline]
+    pub fn note_period_latency(&mut self, period: Period, latency: Time) {
+        let index = period as usize;
+        if index < TIMED_PERIOD_COUNT_MAX {
+            if index >= self.period_latencies.len() {
+                self.period_latencies.resize(index + 1, 0);
+            }
+            self.period_latencies[index] = self.period_latencies[index].max(latency);
+        }
+    }
+
+    fn list_slowest_periods(&self) -> Vec<SlowPeriod> {
+        let periods = (0..).zip(&self.period_latencies).filter(|&(_, &latency)| latency > 0);
+        let mut periods =
+            Vec::from_iter(periods.map(|(period, &latency)| SlowPeriod { period, latency_us: latency as u64 / 1000 }));
+        periods.sort_by_key(|slow| std::cmp::Reverse(slow.latency_us));
+        periods.truncate(periods.len().div_ceil(100));
+        periods
+    }
+
     pub fn count_missed_period(&mut self, period: Period, scenario: &Scenario, loop_count: u64) {
         add_counts(&mut self.missed_periods, [(period, loop_count)]);
         if self.missed_periods.len() > MISSED_PERIOD_COUNT_MAX {
@@ -196,6 +226,8 @@ impl Statistics {
         self.time_series.iter_mut().zip(other.time_series).for_each(|(sum, part)| sum.merge_series(part));
         self.latency.merge_latencies(other.latency);
         self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge_latencies(part));
+        self.stage_end_times.iter_mut().zip(other.stage_end_times).for_each(|(sum, part)| sum.merge_latencies(part));
+        (0..).zip(other.period_latencies).for_each(|(period, latency)| self.note_period_latency(period, latency));
         self.applied_count += other.applied_count;
         self.unrecorded_count += other.unrecorded_count;
         self.reused_period_count += other.reused_period_count;
@@ -235,6 +267,10 @@ impl Statistics {
 
     pub fn create_report(mut self, setup: &Setup, coverage: &Coverage) -> Report {
         self.stage_latencies.iter_mut().chain([&mut self.latency]).for_each(Durations::flush_run);
+        self.stage_end_times.iter_mut().for_each(Durations::flush_run);
+        let end_times = self.stage_end_times.iter().chain([&self.latency]).map(Durations::get_quantiles);
+        let (stage_end_us, slowest_periods) =
+            (Stage::ALL.into_iter().zip(end_times).collect(), self.list_slowest_periods());
         let (periods, usage) = (coverage.get_checked_periods(), coverage.usage.unwrap_or_default());
         let (loop_count, period_count) = (setup.scenario.loop_count, periods.end - periods.start);
         let loop_period_count =
@@ -270,6 +306,8 @@ impl Statistics {
             stage_latency_us: Stage::ALL
                 .map(|stage| (stage, self.stage_latencies[stage as usize].get_latency()))
                 .into(),
+            stage_end_us,
+            slowest_periods,
             rejoin_periods_max: self.rejoin_periods_max,
             slow_rejoin_count: self.slow_rejoin_count,
             candidate_count_max: self.candidate_count_max,

@@ -95,7 +95,10 @@ impl ShardChecker {
         statistics.decision_count += count;
         statistics.eager_hit_count += count * u64::from(run.was_candidate);
         let get_durations = || get_stage_durations(milestones, self.timing.get_tick(period), executed_at);
+        let mut end_time = 0;
         for (stage, duration) in get_durations() {
+            end_time += duration;
+            statistics.stage_end_times[stage as usize].add_samples(end_time, count);
             statistics.stage_latencies[stage as usize].add_samples(duration, count);
         }
         if executed_at <= self.timing.get_hop_time(period + 1, -1) {
