@@ -9,6 +9,7 @@ use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::unused_votes::UnusedVotes;
 use crate::vote_verifier::{SharedLane, VoteVerifier};
+use crate::voters::Voters;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_protocol::{Action, Actuator, Clock, LoopSet, Timeline, Timing, allocate_vector};
@@ -86,6 +87,7 @@ struct ActuatorShard {
     unused_votes: UnusedVotes,
     /// They have no device any more, and nothing is done or recorded for them.
     masked_loops: LoopSet,
+    voters: Voters,
 }
 
 struct ActuatorService {
@@ -107,8 +109,9 @@ pub fn create_actuator_workers(
     mut create_device: impl FnMut(LoopId) -> Box<dyn ActuatorDevice>,
 ) -> Vec<Box<dyn Worker>> {
     let cluster = &node.cluster;
+    let replicas = node.get_shards().flat_map(|shard| &shard.replicas);
+    replicas.for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
     let create_lane = |shard: &Shard| {
-        shard.replicas.iter().for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
         let timeline = LaneTimeline::new(&node, shard, clock);
         let clock = timeline.timeline.convert_clock(clock);
         let loops = shard.loops.clone().map(|loop_id| {
@@ -135,6 +138,7 @@ pub fn create_actuator_workers(
                 timer_offset,
                 unused_votes,
                 masked_loops: LoopSet::EMPTY,
+                voters: Voters::new(shard),
             },
         )
     };
@@ -195,7 +199,10 @@ impl ActuatorService {
         let WorkerContext { pool, inbox, sender, block, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return };
-        let ActuatorShard { loops, timeline, timer_offset, unused_votes, masked_loops } = &mut *state;
+        let ActuatorShard { loops, timeline, timer_offset, unused_votes, masked_loops, voters } = &mut *state;
+        for replica in voters.follow_members(&lane.shard).iter() {
+            loops.iter_mut().for_each(|state| state.actuator.discard_votes(replica));
+        }
         for loop_index in pool.masked_loops[lane_index] - *masked_loops {
             loops[loop_index].device = Box::new(NoDevice);
             self.shared[lane_index].demand.mask_loop(loop_index);
@@ -215,7 +222,9 @@ impl ActuatorService {
             self.record_surplus_votes(lane, inbox, block, admit_unused);
         }
         let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period, clock.monotonic);
-        let is_verified = |datagram: &Datagram| self.verified.contains(&datagram.index);
+        let is_verified = |datagram: &Datagram| {
+            self.verified.contains(&datagram.index) && voters.has_voter(&lane.links[datagram.link_index])
+        };
         let mut ready_loops = if is_due { LoopSet::ALL } else { LoopSet::EMPTY };
         inbox.serve_datagrams(lane, host, is_verified, |datagram, host| {
             let state = (&mut loops[..], &mut ready_loops, &mut *timeline);
@@ -274,7 +283,7 @@ impl ActuatorService {
                 }
                 return;
             }
-            let origin = (&lane.shard, &*self.shared[lane_index], link);
+            let origin = (&lane.shard, &*self.shared[lane_index], &**link);
             match self.verifier.verify_batch(&pool.node, origin, datagram, period, host) {
                 Ok(is_verified) => self.verified.extend(is_verified.then_some(datagram.index)),
                 Err(reason) => lane.count_drops(link, reason, 1),

@@ -4,11 +4,12 @@
 //! since the replica's start. After that, a replaced key is worthless.
 
 use crate::roots::RootCache;
-use crate::{Cluster, DropReason, Node};
+use crate::{Cluster, DropReason, Node, Shard};
 use arrayvec::ArrayVec;
 use quorumloop_controller::ConversionError;
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Digest, Keyring, LoopId, MerkleTree, NodeId, REPLICA_COUNT, ReplicaSet, Root,
+    Certificate, Checkpoint, CheckpointId, Digest, Keyring, LoopId, MerkleTree, NodeId, REPLICA_COUNT, ReplicaSet,
+    Root, VerifyingKey,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -50,15 +51,48 @@ impl CertificateOpener {
         state: &mut [u8],
         may_verify: &mut dyn FnMut() -> bool,
     ) -> Result<(Checkpoint, ReplicaSet), OpenError> {
+        self.open_from_source(node, (loop_id, bytes), state, may_verify, false)
+    }
+
+    /// As [`Self::open_certificate`], for one from a peer. A `RESET` then needs 3 present members, because a former one may
+    /// have signed it after the present ones had confirmed a command.
+    pub fn open_offered_certificate(
+        &mut self,
+        node: &Node,
+        loop_id: LoopId,
+        bytes: &[u8],
+        state: &mut [u8],
+        may_verify: &mut dyn FnMut() -> bool,
+    ) -> Result<(Checkpoint, ReplicaSet), OpenError> {
+        self.open_from_source(node, (loop_id, bytes), state, may_verify, true)
+    }
+
+    fn open_from_source(
+        &mut self,
+        node: &Node,
+        (loop_id, bytes): (LoopId, &[u8]),
+        state: &mut [u8],
+        may_verify: &mut dyn FnMut() -> bool,
+        is_offered: bool,
+    ) -> Result<(Checkpoint, ReplicaSet), OpenError> {
         let (cluster, certificate) = (&*node.cluster, &Certificate::parse(bytes).map_err(DropReason::from)?);
         let shard = cluster.find_shard(loop_id).ok_or(DropReason::OutOfRange)?;
-        let Err(mut reason) =
-            self.verify_present_certificate(cluster, &node.keyring, loop_id, bytes, certificate, may_verify)
-        else {
+        let (is_settled, accepts_former_members) =
+            (node.start_conditions.is_settled(loop_id), !(is_offered && certificate.checkpoint.is_reset()));
+        let mut result =
+            self.verify_present_certificate(cluster, &node.keyring, loop_id, bytes, certificate, may_verify);
+        if result == Err(DropReason::InvalidSignature) && shard.replacement.is_some() {
+            // A correct peer can hold a certificate that needs the outgoing member's signature.
+            let is_valid = accepts_former_members
+                && !is_settled
+                && self.is_of_former_members((cluster, shard), &node.keyring, certificate, may_verify);
+            result = if is_valid { Ok(()) } else { Err(DropReason::OutOfRange) };
+        }
+        let Err(mut reason) = result else {
             state.copy_from_slice(certificate.state);
             return Ok((certificate.checkpoint, certificate.get_signers()));
         };
-        let Some(handover) = node.handover.as_deref().filter(|_| !node.start_conditions.is_settled(loop_id)) else {
+        let Some(handover) = node.handover.as_deref().filter(|_| !is_settled) else {
             return Err(reason.into());
         };
         let is_signed = |node_id, root: &Root| {
@@ -71,7 +105,10 @@ impl CertificateOpener {
                 continue;
             }
             let (replicas, roots) = (predecessor.layout.get_replicas(loop_id), &mut self.former_roots);
-            if verify_quorum(certificate, replicas, is_signed, roots, &mut self.tree, may_verify).is_err() {
+            let has_former_member = replicas.iter().any(|node_id| !shard.replicas.contains(node_id));
+            if has_former_member && !accepts_former_members
+                || verify_quorum(certificate, replicas, is_signed, roots, &mut self.tree, may_verify).is_err()
+            {
                 // A correct peer can hold a certificate with a former key that this replica has never had.
                 reason = DropReason::OutOfRange;
                 continue;
@@ -97,13 +134,42 @@ impl CertificateOpener {
 
     /// True if `bytes` can be opened without a predecessor or a former key.
     pub fn is_of_present_layout(&mut self, node: &Node, loop_id: LoopId, bytes: &[u8]) -> bool {
-        self.is_certified(&node.cluster, &node.keyring, loop_id, bytes)
+        Certificate::parse(bytes).is_ok_and(|certificate| {
+            let (cluster, keyring) = (&node.cluster, &node.keyring);
+            self.verify_present_certificate(cluster, keyring, loop_id, bytes, &certificate, &mut || true).is_ok()
+        })
     }
 
-    /// As [`Self::is_of_present_layout`], for a client. `keyring` has the keys of the loop's replicas.
+    /// As [`Self::is_of_present_layout`], for a client, which also accepts the outgoing member of a replacement. `keyring` has
+    /// the keys of the loop's replicas.
     pub fn is_certified(&mut self, cluster: &Cluster, keyring: &Keyring, loop_id: LoopId, bytes: &[u8]) -> bool {
-        Certificate::parse(bytes).is_ok_and(|certificate| {
-            self.verify_present_certificate(cluster, keyring, loop_id, bytes, &certificate, &mut || true).is_ok()
+        let (Ok(certificate), Some(shard)) = (&Certificate::parse(bytes), cluster.find_shard(loop_id)) else {
+            return false;
+        };
+        match self.verify_present_certificate(cluster, keyring, loop_id, bytes, certificate, &mut || true) {
+            Err(DropReason::InvalidSignature) => {
+                self.is_of_former_members((cluster, shard), keyring, certificate, &mut || true)
+            }
+            result => result.is_ok(),
+        }
+    }
+
+    /// True if `shard` has a replacement, and a quorum of the members before it has signed `certificate`.
+    #[cold]
+    fn is_of_former_members(
+        &mut self,
+        (cluster, shard): (&Cluster, &Shard),
+        keyring: &Keyring,
+        certificate: &Certificate,
+        may_verify: &mut dyn FnMut() -> bool,
+    ) -> bool {
+        let is_signed = |node_id, root: &Root| match shard.replicas.contains(&node_id) {
+            true => root.verify_signature(&cluster.id, node_id, keyring.get_verifying_key(node_id)),
+            false => VerifyingKey::new(node_id, &cluster.public_keys[usize::from(node_id)])
+                .is_ok_and(|key| root.verify_signature(&cluster.id, node_id, &key)),
+        };
+        shard.find_former_members().is_some_and(|members| {
+            verify_quorum(certificate, &members, is_signed, &mut self.former_roots, &mut self.tree, may_verify).is_ok()
         })
     }
 

@@ -162,7 +162,8 @@ impl Cluster {
             nodes.chain([device.loops.start.into(), device.loops.end.into()])
         });
         let names = shard.loops.clone().map(|loop_id| self.get_bound_name(loop_id).compute_binding(0, 0) as i64);
-        let placement = shard.replicas.iter().map(|&id| i64::from(id)).chain(devices).chain(names);
+        let replicas = shard.first_replicas.as_ref().unwrap_or(&shard.replicas);
+        let placement = replicas.iter().map(|&id| i64::from(id)).chain(devices).chain(names);
         let parameter_hashes =
             shard.loops.clone().flat_map(|loop_id| self.program.get_profile(loop_id).parameter_set.get_hash());
         Fingerprint {
@@ -240,7 +241,8 @@ impl Cluster {
 
     /// The number of UDP ports that the shards of `node_id` span, from the port of its address.
     pub fn count_ports_of(&self, node_id: NodeId) -> usize {
-        self.get_shards_of(node_id).map(|shard| usize::from(shard.port_offsets[&node_id]) + 1).max().unwrap_or(0)
+        let offsets = self.shards.iter().filter_map(|shard| shard.port_offsets.get(&node_id));
+        offsets.max().map_or(0, |&offset| usize::from(offset) + 1)
     }
 
     /// The number of loops in which `node_id` has a role, masked ones included.
@@ -251,7 +253,7 @@ impl Cluster {
     /// The shards in which `node_id` has a role. Their positions in this sequence are the node's lane indexes. For a
     /// sensor or actuator node, each has only that node's device and its loops.
     pub fn get_shards_of(&self, node_id: NodeId) -> impl Iterator<Item = &Shard> + Clone {
-        let replicated = self.shards.iter().filter(move |shard| shard.replicas.contains(&node_id));
+        let replicated = self.shards.iter().filter(move |shard| shard.has_member(node_id));
         replicated.chain(self.device_shards.iter().filter(move |shard| shard.find_device_index(node_id).is_some()))
     }
 

@@ -15,6 +15,9 @@ use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 
+/// Above what the former workers can still send on a link that a successor has replaced.
+const SUCCESSOR_NONCE_DISTANCE: u64 = 1 << 32;
+
 pub struct Link {
     pub peer: NodeId,
     pub role: Role,
@@ -42,16 +45,30 @@ pub struct InputClaim {
 }
 
 pub struct Lane<State> {
-    /// As it was when the lane was created. Only its masked and renamed loops can have changed since.
+    /// As it was when the lane was created. Its loops can have been masked or renamed since, and its replacement can have advanced.
     pub shard: Shard,
     /// The sensor nodes, the replicas, then the actuator nodes in the order of their devices.
-    pub links: Vec<Link>,
+    pub links: Vec<Arc<Link>>,
+    pub timeline: Arc<PublishedTimeline>,
+    core: Arc<LaneCore<State>>,
+}
+
+impl<State> std::ops::Deref for Lane<State> {
+    type Target = LaneCore<State>;
+
+    #[inline(always)]
+    fn deref(&self) -> &Self::Target {
+        &self.core
+    }
+}
+
+/// What a lane shares with its [successor](Lane::create_successor).
+pub struct LaneCore<State> {
     /// By device: the links to its actuator nodes.
     actuator_links: Vec<LinkSet>,
     pub queue: FairQueue,
     /// That of the node which has created the lane, so that a successor continues its nonces.
     pub nonce_seed: u128,
-    pub timeline: Arc<PublishedTimeline>,
     state: CachePadded<SpinMutex<State>>,
     /// See [`Self::try_claim_input`].
     claimed_until: CachePadded<AtomicI64>,
@@ -120,19 +137,16 @@ impl<State> Lane<State> {
     pub fn new(node: &Node, shard: &Shard, state: State) -> Self {
         let period_ns = node.cluster.settings.timing.period_ns;
         let links: Vec<_> =
-            shard.get_peers(node.get_id()).into_iter().map(|peer| Link::new(node, shard, peer)).collect();
+            shard.get_peers(node.get_id()).into_iter().map(|peer| Arc::new(Link::new(node, shard, peer))).collect();
         let datagram_rates: Vec<_> = links.iter().map(|link| find_datagram_rate(node, shard, link)).collect();
         let mut actuator_links = vec![0; shard.devices.len()];
         for (index, link) in links.iter().enumerate().filter(|(_, link)| link.role == Role::Actuator) {
             actuator_links[link.device_index] |= 1 << index;
         }
-        Self {
-            shard: shard.clone(),
+        let core = LaneCore {
             nonce_seed: node.nonce_seed,
             actuator_links,
             queue: FairQueue::new(node.cluster.settings.timing, &datagram_rates),
-            links,
-            timeline: node.timelines[usize::from(shard.id)].clone(),
             state: SpinMutex::new(state).into(),
             claimed_until: AtomicI64::new(Time::MIN).into(),
             wake_at: AtomicI64::new(Time::MIN),
@@ -143,7 +157,29 @@ impl<State> Lane<State> {
             busy_duration: AtomicI64::new(0),
             stall_duration: AtomicI64::new(0),
             has_drops: AtomicBool::new(false),
-        }
+        };
+        Self { shard: shard.clone(), links, timeline: node.timelines[usize::from(shard.id)].clone(), core: core.into() }
+    }
+
+    /// Returns a lane with the same state if `shard` has other members. The links of the remaining ones are shared.
+    pub(crate) fn create_successor(&self, node: &Node, shard: &Shard) -> Option<Self> {
+        let select_link = |(former, peer): (&Arc<Link>, NodeId)| {
+            // A peer that returns to this link gets the same key again, so the nonces must not start anew.
+            let sent_count = (former.sent_count.load(Relaxed) + SUCCESSOR_NONCE_DISTANCE).into();
+            if former.peer == peer {
+                former.clone()
+            } else {
+                Link { sent_count, ..Link::new(node, shard, peer) }.into()
+            }
+        };
+        (shard.member_generation != self.shard.member_generation || shard.replicas != self.shard.replicas).then(|| {
+            Self {
+                shard: shard.clone(),
+                links: self.links.iter().zip(shard.get_peers(node.get_id())).map(select_link).collect(),
+                timeline: self.timeline.clone(),
+                core: self.core.clone(),
+            }
+        })
     }
 
     /// Returns the links whose role `is_selected`.
@@ -157,7 +193,7 @@ impl<State> Lane<State> {
     pub fn get_replica_links(&self) -> impl Iterator<Item = (usize, usize, &Link)> + Clone {
         let links = self.links.iter().enumerate();
         links.filter_map(
-            |(index, link)| if let Role::Replica(peer) = link.role { Some((index, peer, link)) } else { None },
+            |(index, link)| if let Role::Replica(peer) = link.role { Some((index, peer, &**link)) } else { None },
         )
     }
 

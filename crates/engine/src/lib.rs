@@ -30,6 +30,7 @@ mod placement;
 mod published_timeline;
 mod receipts;
 mod record;
+mod replacement;
 mod replica;
 mod reply_pacer;
 mod roots;
@@ -45,6 +46,7 @@ mod unused_votes;
 mod visit_log;
 mod vote_demand;
 mod vote_verifier;
+mod voters;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use certificates::{CertificateOpener, OpenError};
@@ -60,8 +62,8 @@ pub use loop_names::{LOOP_ID_END_MAX, LoopName, LoopRun, Sites};
 pub use network_pair::{ALL_NETWORKS, ArrivalCounts, NETWORK_COUNT_MAX, NetworkCounters, NetworkSet};
 pub use node::Node;
 pub use placement::{
-    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, assign_ports, place_devices,
-    place_loops, split_evenly,
+    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Replacement, Role, Shard, assign_ports,
+    place_devices, place_loops, split_evenly,
 };
 pub use published_timeline::{PublishedTimeline, TimelineEntry};
 pub use quorumloop_protocol::{
@@ -72,6 +74,7 @@ pub use record::{
     ApplicationRow, ApplicationRun, Block, BlockWriter, Decision, DecisionRun, DropReason, FrameRun, Item, Record,
     hash_state,
 };
+pub use replacement::{Acknowledgement, JoinEvidence, JoinObstacle};
 pub use replica::{classify_step_error, count_standby_workers, create_replica_workers};
 pub use samples::{SampleBuffer, SampleHeader, SamplePlan, SampleQueues, is_sample_period};
 pub use sensor::{SensorDevice, create_sensor_workers};

@@ -431,8 +431,11 @@ impl Inbox {
         {
             return Ok(());
         }
-        if link.interface_hash.is_some_and(|hash| hash != header.fingerprint.get_interface_hash()) {
-            return Err(DropReason::InterfaceDiffers);
+        if link
+            .interface_hash
+            .is_some_and(|hash| lane.shard.bind_hash(hash, kind) != header.fingerprint.get_interface_hash())
+        {
+            return Err(if kind == Kind::EarlyOutputs { DropReason::OutOfRange } else { DropReason::InterfaceDiffers });
         }
         if (header.sender, header.shard) != (link.peer, lane.shard.id)
             || self.read_counts[link_index] > VISIT_PAYLOAD_COUNT_MAX
@@ -526,7 +529,7 @@ fn is_outdated(timing: Timing, (header, kind, payload): (&Header, Kind, &[u8]), 
 /// Returns each of `links` with its index.
 #[inline]
 pub fn select_links<State>(lane: &Lane<State>, links: LinkSet) -> impl Iterator<Item = (usize, &Link)> + Clone {
-    list_links(links).map_while(|index| Some((index, lane.links.get(index)?)))
+    list_links(links).map_while(|index| Some((index, &**lane.links.get(index)?)))
 }
 
 /// Returns the first of `links` after `last_index`, or else the first. `links` must not be empty.
@@ -605,7 +608,9 @@ impl Sender {
                     (Fingerprint::from_challenge(challenges.get_peer_challenge(replica)), caused_at)
                 }
                 (hash, ..) => {
-                    (lane.timeline.get_fingerprint(hash.expect("a device node's link has a hash")), caused_at)
+                    let hash = hash.expect("a device node's link has a hash");
+                    let kind = buffer.get_payloads().next().map_or(Kind::Clock, |(kind, _)| kind);
+                    (lane.timeline.get_fingerprint(lane.shard.bind_hash(hash, kind)), caused_at)
                 }
             };
             let header = Header { sender, shard, fingerprint, caused_at, is_shifted };

@@ -33,7 +33,7 @@ pub struct Device {
 }
 
 /// Consecutive loops on the same replicas. They share a clock, datagrams, signatures and, within a node, a lock.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
     pub id: ShardId,
     pub loops: Range<LoopId>,
@@ -55,6 +55,29 @@ pub struct Shard {
     /// bound to the former name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub renamed_loops: BTreeMap<LoopId, String>,
+    /// The generation of the configuration in which the last replacement of a member started, or 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub member_generation: u32,
+    /// `replicas` before the first replacement. The fingerprint has those, so that the remaining members stay connected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_replicas: Option<Vec<NodeId>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replacement: Option<Replacement>,
+}
+
+/// A replacement that has not ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// In [`Shard::replicas`], which has the incoming member.
+    pub index: usize,
+    pub outgoing: NodeId,
+    /// The former members have acknowledged the replacement, and the incoming one has their certificates on its disk. It does
+    /// not run the shard before.
+    pub is_admitted: bool,
+}
+
+fn is_zero(value: &u32) -> bool {
+    *value == 0
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,8 +134,7 @@ impl Shard {
     /// Returns a shard of generation 0, without ports. `devices` must not be empty.
     pub fn new(id: ShardId, replicas: Vec<NodeId>, devices: Vec<Device>) -> Self {
         let loops = devices[0].loops.start..devices[devices.len() - 1].loops.end;
-        let (port_offsets, masked_loops, renamed_loops) = Default::default();
-        Self { id, loops, replicas, devices, generation: 0, port_offsets, masked_loops, renamed_loops }
+        Self { id, loops, replicas, devices, ..Self::default() }
     }
 
     /// The loops that are not masked, in ascending order.
@@ -156,11 +178,10 @@ impl Shard {
     pub fn select_device(&self, device: &Device) -> Self {
         let nodes = self.replicas.iter().copied().chain(device.get_nodes());
         Self {
-            id: self.id,
             loops: device.loops.clone(),
             replicas: self.replicas.clone(),
             devices: vec![device.clone()],
-            generation: self.generation,
+            first_replicas: self.first_replicas.clone(),
             port_offsets: nodes.filter_map(|node_id| Some((node_id, *self.port_offsets.get(&node_id)?))).collect(),
             masked_loops: self.masked_loops.range(device.loops.clone()).copied().collect(),
             renamed_loops: self
@@ -168,6 +189,7 @@ impl Shard {
                 .range(device.loops.clone())
                 .map(|(&id, name)| (id, name.clone()))
                 .collect(),
+            ..*self
         }
     }
 
@@ -209,6 +231,7 @@ impl Shard {
             |start, Device { loops, .. }: &Device| (loops.start == start && !loops.is_empty()).then_some(loops.end);
         (1..=SHARD_SIZE_MAX).contains(&self.loops.len())
             && self.masked_loops.iter().chain(self.renamed_loops.keys()).all(|loop_id| self.loops.contains(loop_id))
+            && self.replacement.is_none_or(|it| it.index < self.replicas.len() && usize::from(it.outgoing) < node_count)
             && self.devices.len() <= DEVICE_COUNT_MAX
             && self.devices.iter().all(|device| [0, device.sources.len()].contains(&device.second_sources.len()))
             && nodes.len() - self.replicas.len() <= DEVICE_NODE_COUNT_MAX

@@ -186,7 +186,8 @@ pub fn create_workers<S: Service>(
     let create_lease = |_| Lease { expires_at: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
     let lease_duration = S::get_lease_duration(node.cluster.settings.timing);
     let list_masked = |shard: &Shard| shard.masked_loops.iter().filter_map(|&id| shard.find_loop_index(id)).collect();
-    let (lanes, masked_loops) = (node.share_parts(new_lanes), node.get_shards().map(list_masked).collect());
+    let lanes = node.share_revised_parts(new_lanes, |lane, shard| lane.create_successor(&node, shard));
+    let masked_loops = node.get_shards().map(list_masked).collect();
     let leases = (0..node.worker_count).map(create_lease).collect();
     let pool = Arc::new(WorkerPool { leases, node, lanes, masked_loops });
     let create_worker = |&index: &usize| -> Box<dyn Worker> {

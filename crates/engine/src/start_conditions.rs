@@ -1,9 +1,9 @@
 //! What a replica node's ordinary threads require of, and know about, each loop's first start in this process.
 
 use crate::Shard;
-use quorumloop_wire::{Checkpoint, LoopId};
+use quorumloop_wire::{Checkpoint, LoopId, Period};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 #[derive(Default)]
 struct StartCondition {
@@ -11,28 +11,48 @@ struct StartCondition {
     /// The last state that the replica would have proposed was the initial one, against `needs_stored_state`.
     is_blocked: AtomicBool,
     has_started: AtomicBool,
-    is_settled: AtomicBool,
+    /// That of the checkpoint from which the replica last joined.
+    start_period: AtomicI64,
+    /// 1 plus the [`Shard::member_generation`] in which it was last settled, or 0.
+    settled_mark: AtomicU64,
 }
 
-/// The first loop id of each of the node's shards in ascending order, and the conditions of its loops.
-pub struct StartConditions(Vec<(LoopId, Arc<[StartCondition]>)>);
+struct ShardConditions {
+    first_loop_id: LoopId,
+    /// What [`StartCondition::settled_mark`] is under the shard's present members.
+    settled_mark: u64,
+    conditions: Arc<[StartCondition]>,
+}
+
+/// The node's shards are in loop order.
+pub struct StartConditions(Vec<ShardConditions>);
 
 impl StartConditions {
     pub(crate) fn new<'a>(shards: impl Iterator<Item = &'a Shard>) -> Self {
-        let create_entry =
-            |shard: &Shard| (shard.loops.start, shard.loops.clone().map(|_| Default::default()).collect());
+        let create_entry = |shard: &Shard| ShardConditions {
+            first_loop_id: shard.loops.start,
+            settled_mark: 1 + u64::from(shard.member_generation),
+            conditions: shard.loops.clone().map(|_| Default::default()).collect(),
+        };
         Self(shards.map(create_entry).collect())
     }
 
     /// Returns the shards of `fresh`, with the conditions of those that `self` has.
     pub(crate) fn create_successor(&self, fresh: &Self) -> Self {
-        let find_entry = |first_loop_id| self.0.binary_search_by_key(&first_loop_id, |entry| entry.0).ok();
-        Self(fresh.0.iter().map(|entry| find_entry(entry.0).map_or(entry, |index| &self.0[index]).clone()).collect())
+        let inherit_entry = |entry: &ShardConditions| {
+            let index = self.0.binary_search_by_key(&entry.first_loop_id, |former| former.first_loop_id);
+            ShardConditions { conditions: index.map_or(entry, |index| &self.0[index]).conditions.clone(), ..*entry }
+        };
+        Self(fresh.0.iter().map(inherit_entry).collect())
     }
 
     /// Panics unless the node has the loop.
+    fn get_shard(&self, loop_id: LoopId) -> &ShardConditions {
+        &self.0[self.0.partition_point(|entry| entry.first_loop_id <= loop_id) - 1]
+    }
+
     fn get_condition(&self, loop_id: LoopId) -> &StartCondition {
-        let (first_loop_id, conditions) = &self.0[self.0.partition_point(|entry| entry.0 <= loop_id) - 1];
+        let ShardConditions { first_loop_id, conditions, .. } = self.get_shard(loop_id);
         &conditions[(loop_id - first_loop_id) as usize]
     }
 
@@ -51,18 +71,25 @@ impl StartConditions {
         !self.has_started(loop_id) && self.get_condition(loop_id).is_blocked.load(Relaxed)
     }
 
-    /// True once the disk has a certificate that the loop has signed under the present layout since this process started.
+    /// True once the disk has a certificate that the loop has signed under the present layout and members since this process started.
     pub fn is_settled(&self, loop_id: LoopId) -> bool {
-        self.get_condition(loop_id).is_settled.load(Relaxed)
+        self.get_condition(loop_id).settled_mark.load(Relaxed) == self.get_shard(loop_id).settled_mark
     }
 
     /// From now on, only certificates of the present layout and keys are valid for `loop_id`.
     pub fn note_settled(&self, loop_id: LoopId) {
-        self.get_condition(loop_id).is_settled.store(true, Relaxed);
+        self.get_condition(loop_id).settled_mark.store(self.get_shard(loop_id).settled_mark, Relaxed);
     }
 
-    pub(crate) fn note_start(&self, loop_id: LoopId) {
-        self.get_condition(loop_id).has_started.store(true, Relaxed);
+    pub(crate) fn note_start(&self, loop_id: LoopId, checkpoint_period: Period) {
+        self.get_condition(loop_id).start_period.store(checkpoint_period, SeqCst);
+        self.get_condition(loop_id).has_started.store(true, SeqCst);
+    }
+
+    /// True if the replica has joined the loop from a checkpoint before `period`.
+    pub(crate) fn has_started_before(&self, loop_id: LoopId, period: Period) -> bool {
+        let condition = self.get_condition(loop_id);
+        condition.has_started.load(SeqCst) && condition.start_period.load(SeqCst) < period
     }
 
     /// Returns true if the replica may propose an epoch that starts from `base`. The initial state has period 0.

@@ -31,15 +31,10 @@ impl Cluster {
         });
         let has_same_bindings = shard.loops.clone().all(|id| self.get_loop_binding(id) == next.get_loop_binding(id));
         let differences = [
-            ("members", former.replicas != shard.replicas),
             ("loops", former.loops != shard.loops || !former.masked_loops.is_subset(&shard.masked_loops)),
             ("sensor or actuator nodes", former.devices != shard.devices),
             ("parameters", !former_hashes.eq(hashes)),
-            (
-                "descriptors",
-                (former.generation, &former.port_offsets) != (shard.generation, &shard.port_offsets)
-                    || !has_same_bindings,
-            ),
+            ("descriptors", former.generation != shard.generation || !has_same_bindings),
         ];
         differences.into_iter().find_map(|(name, differs)| differs.then_some(name))
     }
@@ -52,13 +47,20 @@ impl Cluster {
         for shard in next.get_shards_of(node_id) {
             let name = next.describe_shard(shard);
             if let Some(former) = self.get_shards_of(node_id).find(|former| former.id == shard.id) {
-                match self.find_shard_change(former, next, shard) {
+                let keeps_role = |id| {
+                    shard.find_role(id).is_none_or(|role| {
+                        former.find_role(id) == Some(role) && former.port_offsets[&id] == shard.port_offsets[&id]
+                    })
+                };
+                let member_change = (!former.get_nodes().all(keeps_role)).then_some("members");
+                match self.find_shard_change(former, next, shard).or(member_change) {
                     Some(change) => return Some(format!("{name} gets other {change}")),
                     None => continue,
                 }
             }
             let has_predecessor = next.predecessors.iter().any(|other| other.select_loops(&shard.loops).is_some());
-            if has_predecessor || shard.loops.clone().any(|loop_id| self.find_shard(loop_id).is_some()) {
+            let has_run = has_predecessor || shard.loops.clone().any(|loop_id| self.find_shard(loop_id).is_some());
+            if has_run && shard.find_incoming() != Some(node_id) {
                 return Some(format!("{name} takes over loops that have run"));
             }
             if shard.replicas.contains(&node_id)
@@ -71,6 +73,7 @@ impl Cluster {
         }
         let is_moved = |shard: &&Shard| {
             next.get_shards_of(node_id).all(|other| other.id != shard.id)
+                && !shard.replicas.contains(&node_id)
                 && shard.loops.clone().any(|loop_id| next.find_shard(loop_id).is_some())
         };
         self.get_shards_of(node_id).find(is_moved).map(|shard| format!("{} moves", self.describe_shard(shard)))
@@ -118,6 +121,12 @@ impl Node {
         })
     }
 
+    /// Call it once no worker of the predecessor runs any more. The node then has no contact with a replaced member.
+    pub fn finish_succession(&self) {
+        self.command_mailbox.publish_member_generations();
+        self.runtimes.note_retirement();
+    }
+
     /// The shards whose runtimes this node does not share with a predecessor.
     pub fn get_new_shards(&self) -> impl Iterator<Item = &Shard> + Clone {
         self.get_shards().filter(|shard| !self.runtimes.is_inherited(shard.id))
@@ -129,8 +138,19 @@ impl Node {
         &self,
         new_parts: impl IntoIterator<Item = Part>,
     ) -> Vec<Arc<Part>> {
+        self.share_revised_parts(new_parts, |_, _| None)
+    }
+
+    /// As [`Self::share_parts`]. `revise_part` can return another part in place of the predecessor's.
+    pub(crate) fn share_revised_parts<Part: Send + Sync + 'static>(
+        &self,
+        new_parts: impl IntoIterator<Item = Part>,
+        revise_part: impl Fn(&Part, &Shard) -> Option<Part>,
+    ) -> Vec<Arc<Part>> {
         let mut new_parts = new_parts.into_iter();
         let create_part = &mut || new_parts.next().expect("there is a part for each new shard");
-        self.get_shards().map(|shard| self.runtimes.share_part(shard.id, &mut *create_part)).collect()
+        let share_part =
+            |shard: &Shard| self.runtimes.share_part(shard.id, &mut *create_part, |it| revise_part(it, shard));
+        self.get_shards().map(share_part).collect()
     }
 }

@@ -175,6 +175,7 @@ impl Runtime {
             replacement.offer_worker(worker, host.clone_for_worker(index));
         }
         self.replacements.iter().for_each(|replacement| replacement.wait_for_retirement());
+        node.finish_succession();
     }
 
     /// Passes the newest certificates and periods to `write` periodically, after a command, and once more on shutdown.

@@ -2,7 +2,7 @@
 
 use crate::durable_files::create_write_timeout;
 use crate::{CheckpointFile, CheckpointStore, CurrentHost, SAVE_INTERVAL, SavedPeriods, read_system_clock};
-use quorumloop_engine::{CertificateOpener, Node, Shard};
+use quorumloop_engine::{CertificateOpener, Node, Predecessor, Shard};
 use quorumloop_wire::{Certificate, Checkpoint, LoopId, Period, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -81,9 +81,27 @@ impl HandoverTracker {
         Self { unsettled_loops, unwritten_loops: BTreeSet::new(), revocation_periods: BTreeMap::new() }
     }
 
+    /// Keeps the former members of `shard` in `file`, because its certificates may need the outgoing one's signature.
+    fn note_replacement(&mut self, node: &Node, shard: &Shard, file: &mut CheckpointFile) {
+        let layout = file.layout.as_ref().and_then(|layout| layout.select_loops(&shard.loops));
+        let members = layout.iter().flat_map(|layout| layout.get_replicas(shard.loops.start));
+        let outgoing_ids = Vec::from_iter(members.filter(|node_id| !shard.replicas.contains(node_id)));
+        file.former_keys.extend(file.signing_keys.iter().filter(|(node_id, _)| outgoing_ids.contains(&node_id)));
+        file.predecessors.extend(layout.map(|layout| Predecessor { layout, retention: None }));
+        self.unsettled_loops.extend(shard.loops.clone().map(|loop_id| (loop_id, find_checkpoint(file, loop_id))));
+        self.unwritten_loops.retain(|loop_id| !shard.loops.contains(loop_id));
+        self.revocation_periods.insert(shard.id, read_period(node, shard) + 1);
+    }
+
     /// Makes `file` that of `node`, which succeeds `former`.
     fn follow_successor(&mut self, former: &Node, node: &Node, file: &mut CheckpointFile) {
         let loops = BTreeSet::from_iter(node.get_shards().flat_map(|shard| shard.loops.clone()));
+        for shard in node.get_shards().filter(|shard| node.runtimes.is_inherited(shard.id)) {
+            let former_shard = former.get_shards().find(|former_shard| former_shard.id == shard.id);
+            if former_shard.is_some_and(|former_shard| former_shard.member_generation != shard.member_generation) {
+                self.note_replacement(node, shard, file);
+            }
+        }
         (file.generation, file.layout) = (node.cluster.generation, Some(node.cluster.get_layout()));
         file.certificates.retain(|loop_id, _| loops.contains(loop_id));
         file.initial_starts.retain(|loop_id, _| loops.contains(loop_id));
@@ -95,7 +113,7 @@ impl HandoverTracker {
         file.signing_keys.extend(keys.into_iter().filter(|(node_id, _)| !former_ids.contains(node_id)));
         self.unsettled_loops.retain(|loop_id, _| loops.contains(loop_id));
         self.unwritten_loops.retain(|loop_id| loops.contains(loop_id));
-        let new_loops = loops.into_iter().filter(|&loop_id| former.cluster.find_shard(loop_id).is_none());
+        let new_loops = loops.into_iter().filter(|loop_id| former.get_shards().all(|it| !it.loops.contains(loop_id)));
         self.unsettled_loops.extend(new_loops.map(|loop_id| (loop_id, None)));
     }
 
@@ -128,6 +146,7 @@ impl HandoverTracker {
             let is_new =
                 |checkpoint: Checkpoint| Some(checkpoint) != *loaded && Some(&checkpoint.period) > revocation_period;
             find_checkpoint(file, loop_id).is_some_and(is_new)
+                && !node.is_handed_certificate(loop_id, &file.certificates[&loop_id])
                 && opener.is_of_present_layout(node, loop_id, &file.certificates[&loop_id])
         };
         self.unwritten_loops.extend(self.unsettled_loops.extract_if(.., is_settled).map(|(loop_id, _)| loop_id));
@@ -219,7 +238,7 @@ pub(crate) fn save_certificates(
         }
         if !has_unsaved_changes {
             handover.note_saved_file(node);
-            node.command_mailbox.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
+            node.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
         }
     }
     Ok(())

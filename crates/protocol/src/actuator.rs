@@ -71,6 +71,12 @@ impl Actuator {
         Ok(is_open && times.contains(&clock.now) && tally.store_vote(replica, vote))
     }
 
+    /// Call it when another node has got the index `replica`.
+    pub fn discard_votes(&mut self, replica: usize) {
+        self.tallies.iter_mut().for_each(|tally| tally.discard_votes(replica));
+        self.suspects = self.suspects.remove_replica(replica);
+    }
+
     /// If this is false, [`Self::poll_action`] applies nothing, so its clock reading need not be fresh.
     #[inline]
     pub fn has_quorum(&self) -> bool {

@@ -109,6 +109,14 @@ impl Tally {
         is_first
     }
 
+    pub fn discard_votes(&mut self, replica: usize) {
+        self.final_votes.positions[replica] = None;
+        self.early_votes.iter_mut().for_each(|votes| votes.positions[replica] = None);
+        let voters = self.final_voters.remove_replica(replica);
+        self.final_voters = if voters.len() >= self.final_quorum { voters } else { ReplicaSet::EMPTY };
+        self.has_quorum = self.find_quorum().is_some();
+    }
+
     /// True if [`Self::find_quorum`] succeeds.
     #[inline]
     pub fn has_quorum(&self) -> bool {

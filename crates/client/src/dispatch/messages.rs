@@ -67,6 +67,8 @@ pub(super) struct EncodedView {
     saved: Vec<u8>,
     is_saved: bool,
     is_epoch_start: bool,
+    #[serde(default)]
+    member_generation: u32,
 }
 
 /// One replica's claim about a loop's commands.
@@ -80,6 +82,8 @@ pub(super) struct LoopView {
     pub saved: Option<Box<CommandState>>,
     /// An epoch starts from `certified`, which still names the previous one.
     pub is_epoch_start: bool,
+    /// See [`CommandStatus::member_generation`].
+    pub member_generation: u32,
 }
 
 /// Returns the newest of `views` that at least `count` of them equal.
@@ -101,7 +105,7 @@ pub(super) fn find_shared_view<'a>(
 }
 
 impl EncodedView {
-    pub fn new(CommandStatus { certified, saved_bytes, .. }: &CommandStatus) -> Option<Self> {
+    pub fn new(CommandStatus { certified, saved_bytes, member_generation, .. }: &CommandStatus) -> Option<Self> {
         let trim_zeros =
             |bytes: &[u8]| bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)].to_vec();
         let is_saved = *saved_bytes == certified.bytes;
@@ -113,6 +117,7 @@ impl EncodedView {
             saved: if is_saved { Vec::new() } else { trim_zeros(saved_bytes) },
             is_saved,
             is_epoch_start: certified.is_epoch_start,
+            member_generation: *member_generation,
         })
     }
 
@@ -125,6 +130,7 @@ impl EncodedView {
         Some(LoopView {
             period: self.period,
             is_epoch_start: self.is_epoch_start,
+            member_generation: self.member_generation,
             time: LoopTime::read_from_bytes(&self.time).ok()?,
             certified: decode_commands(self.certified)?,
             saved: if self.is_saved { None } else { Some(decode_commands(self.saved)?.into()) },

@@ -47,6 +47,8 @@ struct ReplicaView {
     has_lost_response: bool,
     verdict: Option<Verdict>,
     saved_effect: Option<Effect>,
+    /// In which it has last reported `saved_effect`.
+    member_generation: u32,
 }
 
 impl ReplicaView {
@@ -169,7 +171,9 @@ impl Tracker {
         let distance = due_at.iter().map(|&instant| instant.max(now) - instant.min(now)).min().unwrap_or_default();
         let interval =
             (distance.max(to_duration(self.timing.period_ns)) / 4).clamp(POLL_INTERVALS[0], POLL_INTERVALS[1]);
-        let is_saved = view.saved_effect.is_some() && view.verdict == view.saved_effect.map(Verdict::Accepted);
+        let is_saved = view.saved_effect.is_some()
+            && view.verdict == view.saved_effect.map(Verdict::Accepted)
+            && self.views.iter().all(|other| other.member_generation <= view.member_generation);
         (self.result.is_none() && !is_saved)
             .then(|| view.polled_at.map_or(due_at[0], |at| due_at[0].max(at + interval)))
     }
@@ -192,9 +196,9 @@ impl Tracker {
             let has_effect = matches!(view.verdict, Some(Verdict::Accepted(effect)) if effect != Effect::Pending);
             view.verdict = if verdict == Verdict::Unknown && has_effect { view.verdict } else { Some(verdict) };
             let saved_effect = state.saved.as_deref().unwrap_or(&state.certified).find_effect(command.id);
-            view.saved_effect = saved_effect
-                .filter(|&effect| effect != Effect::Pending || distant_period.is_some())
-                .or(view.saved_effect);
+            if let Some(effect) = saved_effect.filter(|&effect| effect != Effect::Pending || distant_period.is_some()) {
+                (view.saved_effect, view.member_generation) = (Some(effect), state.member_generation);
+            }
         }
         (view.state, view.failure, view.polled_at) = (state.map(Box::new), None, Some(now));
     }
@@ -345,7 +349,9 @@ impl Tracker {
             Some(Verdict::Accepted(effect)) => Some(*effect),
             _ => None,
         });
-        let saved_effect = find_shared_value(self.views.iter().filter_map(|view| view.saved_effect), QUORUM_SIZE);
+        // An incoming member has only what 3 of the former ones had saved before they acknowledged its replacement.
+        let reports = self.views.iter().filter_map(|view| Some((view.saved_effect?, view.member_generation)));
+        let saved_effect = find_shared_value(reports, QUORUM_SIZE).map(|(effect, _)| effect);
         let distant_period = self.attempt.as_ref()?.distant_period;
         let final_effects = effects.clone().filter(|&effect| effect != Effect::Pending || distant_period.is_some());
         let save_timeout = SAVE_TIMEOUT + to_duration(self.timing.get_tick(CERTIFICATE_PERIOD_COUNT));

@@ -1,7 +1,7 @@
 //! What a node's workers and its ordinary threads know together about each loop's commands.
 
 use crate::constants::SUBMITTED_COMMAND_COUNT_MAX;
-use crate::{Cluster, Role, Shard};
+use crate::{Cluster, Shard};
 use quorumloop_controller::commands::{
     Command, CommandState, NO_SIGNER, RowDemand, Schedule, SignerId, Verdict, get_state_size,
 };
@@ -45,6 +45,8 @@ pub struct CommandStatus {
     pub certified: CommandSnapshot,
     /// The command part of the certified state that is on the replica's disk.
     pub saved_bytes: Vec<u8>,
+    /// The [`Shard::member_generation`] in which the replica runs. Only 3 reports of one confirm a command.
+    pub member_generation: u32,
 }
 
 impl CommandStatus {
@@ -119,7 +121,7 @@ impl ShardMailbox {
         let create_status = |_| {
             let certified =
                 CommandSnapshot { bytes: Vec::with_capacity(get_state_size(field_count)), ..Default::default() };
-            Mutex::new(CommandStatus { certified, ..Default::default() })
+            Mutex::new(CommandStatus { certified, member_generation: shard.member_generation, ..Default::default() })
         };
         Self {
             loops: shard.loops.clone(),
@@ -150,7 +152,7 @@ pub struct CommandMailbox {
 
 impl CommandMailbox {
     pub(crate) fn new(cluster: &Arc<Cluster>, node_id: NodeId) -> Self {
-        let shards = cluster.shards.iter().filter(|shard| matches!(shard.find_role(node_id), Some(Role::Replica(_))));
+        let shards = cluster.shards.iter().filter(|shard| shard.has_member(node_id));
         let field_count = cluster.program.get_description().command_fields.len();
         Self {
             cluster: cluster.clone(),
@@ -166,6 +168,13 @@ impl CommandMailbox {
             self.find_shard(shard.loops.start).into_iter().for_each(|(former, _)| *shard = former.clone());
         }
         successor
+    }
+
+    pub(crate) fn publish_member_generations(&self) {
+        for shard in &self.shards {
+            let generation = self.cluster.find_shard(shard.loops.start).map_or(0, |shard| shard.member_generation);
+            (0..shard.loops.len()).for_each(|index| shard.lock_status(index).member_generation = generation);
+        }
     }
 
     /// As [`Self::find_shard`], unless the loop is masked.
@@ -263,8 +272,8 @@ impl CommandMailbox {
         }
     }
 
-    /// Call it after each completed write. `find_certificate` returns a loop's certificate as the disk now holds it.
-    pub fn note_saved_certificates<'a>(&self, find_certificate: impl Fn(LoopId) -> Option<&'a [u8]>) {
+    /// See [`Node::note_saved_certificates`](crate::Node::note_saved_certificates).
+    pub(crate) fn note_saved_certificates<'a>(&self, find_certificate: impl Fn(LoopId) -> Option<&'a [u8]>) {
         for shard in &self.shards {
             for (index, loop_id) in shard.loops.clone().enumerate() {
                 let Some(saved) = find_certificate(loop_id).and_then(|bytes| self.find_commands(loop_id, bytes)) else {

@@ -138,7 +138,7 @@ impl Effects for VisitEffects<'_> {
                 ..describe_execution(execution, &mut self.outbox.scratch)
             }),
             Event::Rejoined { checkpoint_period, signers } => {
-                self.start_conditions.note_start(loop_id);
+                self.start_conditions.note_start(loop_id, checkpoint_period);
                 Record::Rejoined { loop_id, checkpoint_period, signers }
             }
             Event::Restarted(cause) => Record::Restarted { loop_id, cause },

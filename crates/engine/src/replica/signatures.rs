@@ -242,7 +242,7 @@ impl Verifier {
                 true
             };
             let bytes = &self.certificate_bytes[received.bytes.clone()];
-            match self.opener.open_certificate(node, loop_id, bytes, state, may_verify) {
+            match self.opener.open_offered_certificate(node, loop_id, bytes, state, may_verify) {
                 Ok(opened) => received.opened = Some(opened),
                 Err(OpenError::Invalid(reason)) => lane.count_drops(link, reason, 1),
                 Err(OpenError::NotConverted(..)) => lane.count_drops(link, DropReason::OutOfRange, 1),

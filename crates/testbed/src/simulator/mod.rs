@@ -311,7 +311,7 @@ impl Simulator {
             disk.save_timelines(if fault.is_none() { &process.node.timelines } else { &[] }, self.now);
             let decode_file = |bytes| CheckpointFile::decode(bytes, &self.setup.cluster.id).ok();
             let saved = LazyCell::new(|| disk.contents.as_deref().and_then(decode_file).unwrap_or_default());
-            process.node.command_mailbox.note_saved_certificates(|loop_id| saved.find_certificate(loop_id));
+            process.node.note_saved_certificates(|loop_id| saved.find_certificate(loop_id));
         }
         if disk.has_alarm && !had_alarm {
             sink(Entry::Process { node, change: ProcessChange::DiskAlarm, at: self.now + CLOCK_OFFSET })?;

@@ -13,6 +13,7 @@ fn create_view(certified: &CommandState, saved: &CommandState, period: Period) -
     Some(LoopView {
         period,
         is_epoch_start: false,
+        member_generation: 0,
         time: LoopTime::default(),
         certified: certified.clone(),
         saved: Some(saved.clone().into()),
