@@ -79,6 +79,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [sunspec-field-equipment](sunspec-field-equipment.md): the gateway never undoes a local action, and rides through short errors.
 - [sunspec-commissioning](sunspec-commissioning.md): the gateway uses only commissioned equipment, and only `arm` enables or closes.
 - [receipts](receipts.md): a gateway keeps an alarm until 2 replicas report the step that has consumed it.
+- [iec104](iec104.md): a gateway to control centres, whose commands expire with the connection and never override an operator.
 - [iec61850](iec61850.md): GOOSE and Sampled Values, pinned by declaration, and misses counted in a capture at the equipment.
 - [traces](traces.md): the trace importer refuses what is ambiguous.
 - [trace-channels](trace-channels.md): a trace can feed any controller, and can be a COMTRADE record.

@@ -51,6 +51,12 @@ pub fn read_operator_configuration(path: &std::path::Path, registry: &Registry) 
 
 impl OperatorArguments {
     pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
+        let configuration = self.read_configuration(registry)?;
+        self.read_key(&configuration).map(|key| (configuration, key))
+    }
+
+    /// Returns the one that the nodes run.
+    pub fn read_configuration(&self, registry: &Registry) -> Result<Configuration> {
         let path = &self.configuration.path;
         // An edit that awaits `apply` must not block a trip.
         let mut configuration = read_operator_configuration(path, registry).or_else(|error| {
@@ -65,7 +71,7 @@ impl OperatorArguments {
             );
             configuration = running;
         }
-        self.read_key(&configuration).map(|key| (configuration, key))
+        Ok(configuration)
     }
 
     pub fn read_key(&self, configuration: &Configuration) -> Result<SecretKey> {

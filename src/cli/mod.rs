@@ -14,6 +14,7 @@ mod dispatch_output;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
 mod fleet;
+mod iec104;
 mod iec61850;
 mod incidents;
 mod init;
@@ -103,6 +104,8 @@ enum Command {
     CheckIec61850(iec61850::CheckArguments),
     /// Print the SCL file that describes an actuator node's GOOSE to an engineering tool
     ExportScl(iec61850::ExportArguments),
+    /// Serve control centres over IEC 60870-5-104: take their setpoints, and report measurements and alarms
+    Iec104(iec104::GatewayArguments),
     /// Wait until a time service has synchronized this host's clock; exit with 1 after the timeout
     WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node, site and loop; exit with 1 unless all is well
@@ -158,6 +161,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Arm(arguments) => sunspec::run_arm(arguments, registry),
         Command::CheckIec61850(arguments) => iec61850::run_check(arguments, registry),
         Command::ExportScl(arguments) => iec61850::export_scl(arguments, registry),
+        Command::Iec104(arguments) => iec104::run_command(arguments, registry),
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => status::show_status(arguments, registry),
         Command::Telemetry(arguments) => telemetry::export_telemetry(arguments, registry),

@@ -13,7 +13,7 @@ const CLOSING_DELAY: Time = SECOND / 2;
 /// A minute of both tiers. While the disk fails, older batches are dropped.
 const UNSAVED_BATCH_COUNT_MAX: usize = 12;
 /// The replicas' reports overlap in one of these, although they are created at different times.
-const RECENT_SAMPLE_COUNT: usize = 3;
+pub const RECENT_SAMPLE_COUNT: usize = 3;
 /// A loop without a newer sample has stopped.
 const RECENT_DURATION: Time = 4 * SECOND;
 
@@ -21,6 +21,8 @@ const RECENT_DURATION: Time = 4 * SECOND;
 #[derive(Clone, Debug, PartialEq)]
 pub struct RecentSample {
     pub period: Period,
+    /// UTC minus the timeline, if the loop knows it.
+    pub utc_offset: Option<Time>,
     pub values: Vec<f32>,
     /// On the monotonic clock.
     received_at: Time,
@@ -100,7 +102,7 @@ impl Collector {
             let samples = self.recent_samples.entry(loop_id).or_default();
             if samples.iter().all(|sample| sample.period != period) {
                 samples.drain(..samples.len().saturating_sub(RECENT_SAMPLE_COUNT - 1));
-                samples.push_back(RecentSample { period, values: values.into(), received_at: now });
+                samples.push_back(RecentSample { period, utc_offset, values: values.into(), received_at: now });
             }
         }
     }

@@ -22,9 +22,12 @@ pub use quorumloop_configuration::RunningController;
 pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, ScheduleReport, list_commands};
 pub use request::{Activation, Command, DEFAULT_DELAY, Request, Sequence};
 pub(crate) use service::add_handlers;
-pub use session::{DispatchReport, dispatch_command, dispatch_commands, dispatch_delayed_commands};
+pub use session::{
+    DispatchReport, dispatch_command, dispatch_commands, dispatch_delayed_commands, dispatch_derived_commands,
+};
 pub(crate) use states::LoopStates;
 pub use targets::describe_loops;
+pub use tracker::ValueFunction;
 
 use quorumloop_wire::Time;
 use std::time::Duration;

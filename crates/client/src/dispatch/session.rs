@@ -4,7 +4,7 @@
 use super::clock::find_shard;
 use super::messages::{BATCH_SIZE_MAX, EncodedView, ReadRequest, Submission, SubmitRequest, get_signed_bytes};
 use super::request::SigningTime;
-use super::tracker::{Failure, Tracker};
+use super::tracker::{Failure, Tracker, ValueFunction};
 use super::{BATCHING_TIMEOUT, DispatchResult, LoopClocks, Outcome, REQUEST_TIMEOUT, Request, RunningController};
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
@@ -94,6 +94,30 @@ pub fn dispatch_delayed_commands(
     requests: Vec<(LoopId, Request)>,
     issued_at: Option<Time>,
 ) -> Result<DispatchReport> {
+    run_session(configuration, key, requests, issued_at, Vec::new())
+}
+
+/// Sends `command` to each of `loops`, with the values that its function computes, which must not latch. The function is called
+/// again if another command comes first.
+pub fn dispatch_derived_commands(
+    configuration: &Configuration,
+    key: &SecretKey,
+    command: &super::Command,
+    loops: Vec<(LoopId, ValueFunction)>,
+) -> Result<DispatchReport> {
+    let create_request = |(loop_id, function)| ((loop_id, Request::Command(command.clone())), function);
+    let (requests, value_functions) = loops.into_iter().map(create_request).unzip();
+    run_session(configuration, key, requests, None, value_functions)
+}
+
+/// `value_functions` is empty, or has one per request.
+fn run_session(
+    configuration: &Configuration,
+    key: &SecretKey,
+    requests: Vec<(LoopId, Request)>,
+    issued_at: Option<Time>,
+    value_functions: Vec<ValueFunction>,
+) -> Result<DispatchReport> {
     let (started_at, cluster, public_key) = (Instant::now(), &configuration.cluster, key.derive_public_key());
     let loop_ids = Vec::from_iter(requests.iter().map(|request| request.0));
     let first_id = create_request_id(issued_at.unwrap_or(read_system_clock().now))?;
@@ -126,6 +150,7 @@ pub fn dispatch_delayed_commands(
         (tracker.latching_flags, tracker.issued_at) = (latching_flags, issued_at);
         trackers.push(tracker);
     }
+    trackers.iter_mut().zip(value_functions).for_each(|(tracker, function)| tracker.value_function = Some(function));
     let clocks = LoopClocks::new(configuration);
     let session = Arc::new(Session {
         configuration: clocks.configuration.clone(),

@@ -11,6 +11,7 @@ use quorumloop_configuration::management::LOOKUP_TIMEOUT;
 use quorumloop_controller::commands::{
     self, Action, Command, CommandState, Effect, SignerId, StepTime, Verdict, count_valid_periods,
 };
+use quorumloop_controller::{CommandValues, LoopTime};
 use quorumloop_engine::Timing;
 use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, Time, WEAK_QUORUM_SIZE};
 use std::time::{Duration, Instant};
@@ -93,6 +94,9 @@ struct Attempt {
     save_deadline: Option<Instant>,
 }
 
+/// Computes a command's values from the state that it replaces. An error refuses the command.
+pub type ValueFunction = Box<dyn Fn(&CommandState, &LoopTime) -> anyhow::Result<CommandValues> + Send>;
+
 /// One request on its way.
 pub(super) struct Tracker {
     request: Request,
@@ -103,6 +107,8 @@ pub(super) struct Tracker {
     pub latching_flags: [bool; 2],
     /// On this host's clock, if the request may have waited for its site since then.
     pub issued_at: Option<Time>,
+    /// It gives each attempt its values.
+    pub value_function: Option<ValueFunction>,
     /// The last state that was read has a command or a schedule with the request's values.
     has_equal_command: bool,
     /// The replicas have corrected `latching_flags`.
@@ -135,6 +141,7 @@ impl Tracker {
             id,
             latching_flags: [false; 2],
             issued_at: None,
+            value_function: None,
             has_equal_command: false,
             has_reported_flags: false,
             sequence: None,
@@ -238,6 +245,12 @@ impl Tracker {
         let Some(LoopView { certified: mut state, time: mut loop_time, .. }) = self.find_base(time.now).cloned() else {
             return;
         };
+        if let (Some(compute_values), Request::Command(command)) = (&self.value_function, &mut self.request) {
+            match compute_values(&state, &loop_time) {
+                Ok(values) => command.values = values,
+                Err(error) => return self.finish(Outcome::Refused { replies: vec![format!("{error:#}")] }),
+            }
+        }
         // A tripped loop takes only latching values, and the replicas say so if these are none.
         self.latching_flags[0] |= state.is_tripped && is_other_build && !self.has_reported_flags;
         let Plan { first_period, action, timing_result } =

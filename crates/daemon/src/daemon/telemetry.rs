@@ -12,7 +12,7 @@ use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::encode_entry;
-use quorumloop_history::{History, HistoryThreads};
+use quorumloop_history::{History, HistoryThreads, RecentSamplesRequest};
 use quorumloop_node::{STOP_TIMEOUT, SystemHost, read_system_clock};
 use quorumloop_recorder::{
     NoticeExchange, Recorder, RecorderInput, RecordingClock, Trigger, TriggerDetector, get_cold_start_duration_max,
@@ -345,6 +345,8 @@ impl Telemetry {
     pub fn add_handlers(&self, handlers: &mut Handlers) -> io::Result<()> {
         self.notices.add_handlers(handlers);
         if let Some(history) = self.observer.history.clone() {
+            let recent = history.clone();
+            handlers.add_handler(move |request: RecentSamplesRequest| request.create_response(&recent));
             handlers.add_handler(serialize_calls("export", move |request| history.answer_request(&request))?);
         }
         Ok(())
