@@ -63,6 +63,8 @@ mod operator_keys;
 mod parameters;
 #[path = "deployment/procedures.rs"]
 mod procedures;
+#[path = "deployment/programs.rs"]
+mod programs;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
 #[path = "deployment/recorded_changes.rs"]

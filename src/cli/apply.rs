@@ -1,10 +1,11 @@
 //! The commands `apply`, `restore` and `create-key`.
 
 use super::deployment::ConfigurationArguments;
+use super::file_parameters::follow_file;
 use super::output::OutputArguments;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use quorumloop_configuration::apply::{ApplyOptions, ApplyOutcome, RevisionOptions, apply_file};
+use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions, apply_file};
 use quorumloop_configuration::create_node_key;
 use quorumloop_configuration::keys::format_public_key;
 use quorumloop_controller::{Registry, Retention};
@@ -129,8 +130,11 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         check_gateways: Some(crate::devices::check_gateways),
     };
     let mut output = arguments.output.start_output();
-    let outcome @ ApplyOutcome { is_complete, .. } =
-        apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
+    let mut outcome = apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
+    if !options.is_dry_run && !options.defers_activation && options.backup_directory.is_none() {
+        outcome.is_complete &= follow_file(&arguments.configuration.path, options.key_path, registry, &mut output)?;
+    }
+    let is_complete = outcome.is_complete;
     output.print_result("", serde_json::to_value(outcome)?);
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

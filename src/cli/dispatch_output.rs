@@ -3,7 +3,7 @@
 use quorumloop_client::dispatch::{DispatchResult, Outcome, Request, describe_loops};
 use quorumloop_configuration::Configuration;
 use quorumloop_wire::LoopId;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{Write, stderr, stdout};
 
@@ -19,8 +19,24 @@ pub fn describe_request(request: &Request) -> &'static str {
         Request::CancelPending => "The cancellation of pending commands",
         Request::SetTime { .. } => "The new time",
         Request::LoadSchedule { .. } => "The schedule",
+        Request::Switch { .. } => "The change",
         Request::ClearSchedule => "The removal of the schedule",
     }
+}
+
+pub fn create_json_results(
+    configuration: &Configuration,
+    results: &[(LoopId, DispatchResult)],
+    errors: &[String],
+    is_confirmed: bool,
+) -> Value {
+    let create_entry = |(loop_id, result): &(LoopId, DispatchResult)| {
+        let mut entry = json!(result);
+        (entry["loop"], entry["name"]) = (json!(loop_id), json!(configuration.get_loop_name(*loop_id).to_string()));
+        entry
+    };
+    let loops = Vec::from_iter(results.iter().map(create_entry));
+    json!({ "is_confirmed": is_confirmed, "loops": loops, "errors": errors })
 }
 
 /// `results` are in ascending order of their loops. `json_confirmation` selects JSON, and says whether all went well.
@@ -32,13 +48,7 @@ pub fn print_results(
     json_confirmation: Option<bool>,
 ) {
     if let Some(is_confirmed) = json_confirmation {
-        let create_entry = |(loop_id, result): &(LoopId, DispatchResult)| {
-            let mut entry = json!(result);
-            (entry["loop"], entry["name"]) = (json!(loop_id), json!(configuration.get_loop_name(*loop_id).to_string()));
-            entry
-        };
-        let loops = Vec::from_iter(results.iter().map(create_entry));
-        return print_line(&json!({ "is_confirmed": is_confirmed, "loops": loops, "errors": errors }).to_string());
+        return print_line(&create_json_results(configuration, results, errors, is_confirmed).to_string());
     }
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     results.iter().for_each(|(loop_id, result)| groups.entry(result).or_default().push(*loop_id));

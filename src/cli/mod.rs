@@ -13,6 +13,7 @@ mod dispatch;
 mod dispatch_output;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
+mod file_parameters;
 mod fleet;
 mod iec104;
 mod iec61850;
@@ -23,6 +24,7 @@ mod loop_selection;
 mod memory_limit;
 mod operations;
 mod output;
+mod programs;
 mod progress_bar;
 mod recordings;
 mod replay;
@@ -87,6 +89,12 @@ enum Command {
     /// Load, show or clear the schedule that loops follow while no command is in force
     #[command(subcommand)]
     Schedule(schedule::ScheduleCommand),
+    /// Change parameters of running loops in one period
+    Set(programs::SetArguments),
+    /// Switch running loops to another controller, with their state, commands and trips
+    Deploy(programs::DeployArguments),
+    /// Return running loops to the controller and the parameters from before their last change
+    Rollback(programs::RollbackArguments),
     /// Add, revoke or list named operator keys
     #[command(subcommand)]
     Key(keys::KeyCommand),
@@ -151,6 +159,9 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
         Command::Trip(arguments) => dispatch::run_trip(arguments, registry),
         Command::Schedule(command) => schedule::run_command(command, registry),
+        Command::Set(arguments) => programs::run_set(arguments, registry),
+        Command::Deploy(arguments) => programs::run_deploy(arguments, registry),
+        Command::Rollback(arguments) => programs::run_rollback(arguments, registry),
         Command::Key(command) => keys::run_command(command, registry),
         Command::Audit(arguments) => audit::print_audit_log(arguments, registry),
         Command::SetTime(arguments) => clock::run_set_time(arguments, registry),

@@ -55,3 +55,13 @@ fn the_steps_of_version_6_are_reexecuted() {
         assert!(replay.contains(&format!(" {step_count} steps reproduced bit for bit, 0 differ")), "{name}: {replay}");
     }
 }
+
+#[test]
+fn the_steps_of_version_7_are_reexecuted_with_their_states_and_parameters() {
+    let directory = &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/commit-8940238b");
+    let replay = run_binary(directory, "replay simulation --loop 0", 0);
+    assert!(
+        replay.contains(" 40 steps reproduced bit for bit, 0 differ") && !replay.contains("has changed"),
+        "{replay}"
+    );
+}

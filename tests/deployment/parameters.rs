@@ -6,7 +6,7 @@ use rustix::process::Signal;
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
 
 impl Site {
-    fn wait_for_setpoint(&self, loop_id: u32, name: &str, expected: f64) {
+    pub(crate) fn wait_for_setpoint(&self, loop_id: u32, name: &str, expected: f64) {
         let labels = [format!(r#"loop="site0/{loop_id}""#), format!(r#"setpoint="{name}""#)];
         wait_until(&format!("{name} of loop {loop_id} is {expected}"), || {
             let metrics = self.scrape_metrics(6);
@@ -20,7 +20,7 @@ impl Site {
 }
 
 #[test]
-fn each_loop_follows_its_rating_and_a_restart_with_another_keeps_commands_and_trips() {
+fn each_loop_follows_its_rating_and_an_edit_of_it_keeps_commands_and_trips() {
     let mut site = Site::new(2);
     site.set_parameters("rated_power_kw = 4200, dispatch_ramp_pu_per_s = 2");
     site.edit_configuration("[[site]]\n", "[[site]]\nloop_parameters.1.rated_power_kw = 1000\n");
@@ -33,11 +33,11 @@ fn each_loop_follows_its_rating_and_a_restart_with_another_keeps_commands_and_tr
     site.run_command("dispatch --loop 1 active_power_kw=0 reactive_power_kvar=0 mode=3", 0);
 
     site.edit_configuration("rated_power_kw = 4200", "rated_power_kw = 3000");
-    site.stop_node("replica0", Signal::TERM);
-    site.start_node("replica0");
-    site.wait_for_log("replica0", "its controller differs, or its parameters");
     REPLICA_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
     REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
+    // The state names the parameters, so only `apply` changes them.
+    site.wait_for_status("with rated_power_kw=4200; the file's edited parameters need `quorumloop apply`");
+    site.run_command("apply", 0);
     site.wait_for_setpoint(0, "active_power", 3000.0);
     site.wait_for_setpoint(1, "mode", 3.0);
     let status =

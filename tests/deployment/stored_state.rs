@@ -1,6 +1,9 @@
 //! Real processes on the files that version 0.1.0 wrote, and after changes of the configuration.
 
 #[cfg(target_arch = "x86_64")]
+#[path = "commit_8940238b.rs"]
+mod commit_8940238b;
+#[cfg(target_arch = "x86_64")]
 #[path = "commit_f191e5d.rs"]
 mod commit_f191e5d;
 #[path = "release_0_2_0.rs"]

@@ -100,6 +100,10 @@ pub fn select_recorded_controller(
     records_version: u32,
 ) -> Result<(Registration, ControllerMatch)> {
     let mut registration = select_named_controller(registry, &description.name)?.clone();
+    let select_layout = |program: Program| {
+        if records_version < recording::PROGRAM_VERSION { program.with_version_4_layout() } else { program }
+    };
+    registration.program = select_layout(registration.program);
     let (fingerprint, is_current) =
         (u64::from_be_bytes(fingerprint), records_version >= recording::STATE_LAYOUT_VERSION);
     if is_current && registration.program.get_fingerprint() == fingerprint {
@@ -114,6 +118,6 @@ pub fn select_recorded_controller(
     }
     let unknown_state_setpoints = registration.program.get_unknown_state_setpoints().map(Vec::from);
     registration.program =
-        Program::new(DescribedController { description: description.clone(), unknown_state_setpoints })?;
+        select_layout(Program::new(DescribedController { description: description.clone(), unknown_state_setpoints })?);
     Ok((registration, if is_current { ControllerMatch::Changed } else { ControllerMatch::FormerRelease }))
 }

@@ -1,6 +1,6 @@
 //! The operator's client, which works through the management channel.
 //!
-//! [`dispatch`] sends commands, [`schedule`] loads schedules, which are [`artifacts`], and [`audit`] reads the log of both.
+//! [`dispatch`] sends commands, [`schedule`] and [`programs`] load [`artifacts`], and [`audit`] reads the log of all these.
 //! [`start_replica_services`] starts their other side. [`status`] judges the fleet from each node's [`report`].
 
 pub mod artifacts;
@@ -9,6 +9,8 @@ pub mod audit;
 #[warn(missing_docs)]
 pub mod dispatch;
 pub mod fleet;
+#[warn(missing_docs)]
+pub mod programs;
 mod replica_services;
 pub mod report;
 mod running_configuration;

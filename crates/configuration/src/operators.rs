@@ -26,15 +26,20 @@ pub enum Permission {
     SetTime,
     /// `arm`.
     Arm,
+    /// `set`, and a `rollback` that keeps the controller.
+    Set,
+    /// `deploy`, and a `rollback` to another controller.
+    Deploy,
 }
 
 impl Permission {
     /// Every variant.
-    pub const ALL: [Self; 6] = [Self::Dispatch, Self::Schedule, Self::Trip, Self::Reset, Self::SetTime, Self::Arm];
+    pub const ALL: [Self; 8] =
+        [Self::Dispatch, Self::Schedule, Self::Trip, Self::Reset, Self::SetTime, Self::Arm, Self::Set, Self::Deploy];
 
     /// Returns its name in the configuration file.
     pub fn get_name(self) -> &'static str {
-        ["dispatch", "schedule", "trip", "reset", "set-time", "arm"][self as usize]
+        ["dispatch", "schedule", "trip", "reset", "set-time", "arm", "set", "deploy"][self as usize]
     }
 }
 

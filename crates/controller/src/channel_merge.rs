@@ -27,7 +27,7 @@ impl<'a> HeldChannels<'a> {
 }
 
 /// Consecutive readings of one frame that go to consecutive channels, each of which has no other source.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Segment<const LENGTH: usize> {
     /// These three are small, so that no sum of them needs a check for overflow.
     source_index: u8,
@@ -88,7 +88,7 @@ impl<const LENGTH: usize> Segment<LENGTH> {
 }
 
 /// A channel with several sources.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct SharedChannel {
     channel_index: usize,
     plausible_range: RangeInclusive<f32>,
@@ -97,7 +97,7 @@ struct SharedChannel {
 }
 
 /// The mapping from frames to channels, precomputed as segments so that the merge vectorizes.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct MergePlan {
     frame_sizes: [usize; SOURCE_COUNT_MAX],
     long_segments: Vec<Segment<8>>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zerocopy::FromBytes;
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, clear_zero_sign};
-use crate::commands::{self, Selection, StepTime, advance_commands};
+use crate::commands::{self, PROGRAM_SIZE, Selection, StepTime, advance_commands};
 use crate::erased_controller::ErasedController;
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval, is_awaiting_retry};
 use crate::panics::catch_panic;
@@ -18,6 +18,8 @@ use crate::{
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
 pub const BINDING_SIZE: usize = size_of::<u64>();
+/// The zeros after a configured controller's own state. The state of a deployed controller can be larger by this much.
+pub const SPARE_SIZE: usize = 64;
 pub const TIME_SIZE: usize = size_of::<LoopTime>();
 
 /// In these first periods of an epoch, a tripped loop does not call its controller. A step that crashes or hangs leaves no
@@ -48,15 +50,19 @@ pub struct ControlLaw {
     pub value_names: ValueNames,
     /// By channel: whether it is used. A running node so calls no controller code for that.
     pub channel_uses: Vec<bool>,
+    /// Of the controller's own state.
+    pub controller_size: usize,
     /// Where the time part of the state starts, which the command part follows.
     pub time_offset: usize,
+    /// Where the command part has the reference to the loop's program. A state of checkpoint version 4 has its binding there.
+    pub program_offset: usize,
     pub state_size: usize,
 }
 
 impl ControlLaw {
     pub fn new(description: Description, controller: Box<dyn ErasedController>) -> Result<Self, DescriptionError> {
         let time_offset = (controller.get_state_size())
-            .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
+            .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + SPARE_SIZE + FAILED_STEPS_SIZE);
         let state_size = time_offset
             .saturating_add(TIME_SIZE + commands::get_state_size(description.command_fields.len()) + BINDING_SIZE);
         let plausible_ranges: Vec<_> =
@@ -95,6 +101,8 @@ impl ControlLaw {
             value_names: ValueNames::new(controller.get_value_names(), &description)
                 .map_err(|reason| DescriptionError { controller_name: description.name.clone(), reason })?,
             channel_uses: (0..description.channels.len()).map(|index| controller.is_channel_used(index)).collect(),
+            controller_size: controller.get_state_size(),
+            program_offset: state_size - BINDING_SIZE - PROGRAM_SIZE,
             controller: controller.into(),
             parameters,
             description,
@@ -114,14 +122,36 @@ impl ControlLaw {
         self.time_offset + TIME_SIZE..self.state_size - BINDING_SIZE
     }
 
+    /// Returns the hash of the program that `state` names, unless it has no room for one.
+    #[inline]
+    pub fn find_program_hash<'a>(&self, state: &'a [u8]) -> Option<&'a [u8; 32]> {
+        state[self.program_offset..].first_chunk()
+    }
+
+    /// Returns the most bytes that a controller's own state can have.
+    pub fn get_controller_capacity(&self) -> usize {
+        self.time_offset - FAILED_STEPS_SIZE - self.description.channels.len() * CHANNEL_STATE_SIZE
+    }
+
+    /// `profile` is that of [`Step::profile`](crate::Step::profile).
+    #[inline]
+    pub fn select_profile<'a>(
+        &'a self,
+        context: &StepContext,
+        profile: &'a Option<Arc<LoopProfile>>,
+    ) -> &'a LoopProfile {
+        profile.as_ref().unwrap_or_else(|| self.profiles.get_profile(context.loop_id))
+    }
+
     pub fn execute_step(
         &self,
+        profile: &LoopProfile,
         context: &StepContext,
         frames: &[&[u8]],
         state: &mut [u8],
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
-        self.execute_step_with(context, frames, state, setpoints, |state, input, setpoints| {
+        self.execute_step_with(profile, context, frames, state, setpoints, |state, input, setpoints| {
             self.controller.step(state, input, setpoints)
         })
     }
@@ -130,19 +160,25 @@ impl ControlLaw {
     #[inline]
     pub fn execute_step_with(
         &self,
+        profile: &LoopProfile,
         context: &StepContext,
         frames: &[&[u8]],
         state: &mut [u8],
         setpoints: &mut [f32],
         call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
     ) -> Result<(), StepError> {
-        let selection = self.select_command(context, frames, state);
+        let selection = self.select_command(profile, context, frames, state);
         let is_skipped =
             selection.is_tripped && context.period.saturating_sub(selection.epoch) < TRIP_ONLY_PERIOD_COUNT;
-        let result = self.advance_state(context, frames, &selection, state, setpoints, |state, input, setpoints| {
-            // The controller sees a skipped step as it sees a failed one.
-            if is_skipped { Err(StepError::Panic { message: String::new() }) } else { call(state, input, setpoints) }
-        });
+        let result =
+            self.advance_state((profile, &selection), context, frames, state, setpoints, |state, input, setpoints| {
+                // The controller sees a skipped step as it sees a failed one.
+                if is_skipped {
+                    Err(StepError::Panic { message: String::new() })
+                } else {
+                    call(state, input, setpoints)
+                }
+            });
         let outputs_trip = match result {
             Ok(()) => selection.values.is_none(),
             Err(
@@ -152,7 +188,7 @@ impl ControlLaw {
                 | StepError::OutOfFuel,
             ) => true,
             // These depend on the host, so no result may follow from them.
-            Err(StepError::Crash { .. } | StepError::Timeout) => false,
+            Err(StepError::Crash { .. } | StepError::Timeout | StepError::MissingArtifact) => false,
         };
         if selection.is_tripped && outputs_trip {
             setpoints.copy_from_slice(&self.trip_setpoints);
@@ -163,15 +199,18 @@ impl ControlLaw {
 
     /// Advances the time and the commands in `state`, with the command among `frames`.
     #[inline(always)]
-    fn select_command(&self, context: &StepContext, frames: &[&[u8]], state: &mut [u8]) -> Selection {
+    fn select_command(
+        &self,
+        profile: &LoopProfile,
+        context: &StepContext,
+        frames: &[&[u8]],
+        state: &mut [u8],
+    ) -> Selection {
         let StepContext { period, period_ns, is_state_lost, .. } = *context;
-        let parts = &mut state[self.time_offset..self.state_size - BINDING_SIZE];
+        let parts = &mut state[self.time_offset..self.program_offset];
         let (time, command_bytes) = LoopTime::mut_from_prefix(parts).expect("the state has a time part");
         time.advance(period, period_ns, is_state_lost);
-        let (fields, frame) = (
-            &self.profiles.get_profile(context.loop_id).command_fields,
-            frames.get(COMMAND_SOURCE).copied().unwrap_or_default(),
-        );
+        let (fields, frame) = (&profile.command_fields, frames.get(COMMAND_SOURCE).copied().unwrap_or_default());
         advance_commands(command_bytes, fields, frame, time, StepTime { period, period_ns }, is_state_lost)
     }
 
@@ -199,20 +238,21 @@ impl ControlLaw {
         setpoints: &mut [f32],
         call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
     ) -> Result<(), StepError> {
-        let Selection { epoch, has_had_command, .. } = self.select_command(context, &[], state);
-        let values = command.and_then(|values| self.profiles.get_profile(context.loop_id).clamp_command(values));
+        let profile = self.profiles.get_profile(context.loop_id);
+        let Selection { epoch, has_had_command, .. } = self.select_command(profile, context, &[], state);
+        let values = command.and_then(|values| profile.clamp_command(values));
         let selection =
             Selection { has_had_command: has_had_command || values.is_some(), values, epoch, is_tripped: false };
-        self.advance_state(context, frames, &selection, state, setpoints, call)
+        self.advance_state((profile, &selection), context, frames, state, setpoints, call)
     }
 
     /// Merges `frames` into `state`, passes the controller's part and its input to `call`, and notes a failure.
     #[inline(always)]
     fn advance_state(
         &self,
+        (profile, selection): (&LoopProfile, &Selection),
         context: &StepContext,
         frames: &[&[u8]],
-        selection: &Selection,
         state: &mut [u8],
         setpoints: &mut [f32],
         call: impl FnOnce(&mut [u8], &Input, &mut [f32]) -> Result<(), StepError>,
@@ -221,7 +261,6 @@ impl ControlLaw {
         let elapsed_periods = context.get_elapsed_periods();
         let (mut held, controller_state, failed_steps) = self.split_state(state);
         let added_age = if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) };
-        let profile = self.profiles.get_profile(loop_id);
         profile.merge_plan.merge_frames(frames, added_age, &mut held);
         if period.saturating_sub(selection.epoch) < FEEDBACK_AGE_MAX {
             self.dated_channels.iter().for_each(|&index| held.ages[index].set(AGE_UNKNOWN));
@@ -269,7 +308,7 @@ impl ControlLaw {
         assert_eq!(state.len(), self.state_size, "state length differs from Program::get_state_size");
         let (rest, failed_steps) = state[..self.time_offset].split_last_chunk_mut().expect("the size is checked");
         let (held, controller_state) = HeldChannels::split_state(rest, self.description.channels.len());
-        (held, controller_state, failed_steps)
+        (held, &mut controller_state[..self.controller_size], failed_steps)
     }
 }
 

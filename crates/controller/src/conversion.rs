@@ -93,6 +93,11 @@ pub enum ConversionError {
     /// The stored bytes end too early.
     #[error("the stored state is too short for the controller's channels and commands")]
     Truncated,
+    /// The state is that of a controller which a command has deployed.
+    #[error(
+        "the loop runs a deployed controller that is not the file's; name it as controller_library, or run `quorumloop rollback --to-file`"
+    )]
+    DeployedController,
     /// The command fields have changed.
     #[error("the stored commands have other fields")]
     CommandFields,

@@ -52,6 +52,10 @@ pub(crate) trait ErasedController: Send + Sync {
     }
     /// Leaves `state` unchanged unless it returns true.
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool;
+    /// As [`Self::convert_state`], while a worker waits.
+    fn convert_running_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        self.convert_state(stored, state)
+    }
     /// Reserves more address space around the buffers that steps on the calling thread write to.
     fn widen_guards(&self) {}
 }

@@ -36,6 +36,14 @@ pub(crate) fn is_awaiting_retry(
             || context.period.div_euclid(RETRY_PERIOD_COUNT) == context.previous_period.div_euclid(RETRY_PERIOD_COUNT))
 }
 
+/// Returns the bytes with which the next step calls the controller, even if the last one has run out of fuel.
+pub(crate) fn cancel_retry_delay(failed_steps: [u8; FAILED_STEPS_SIZE]) -> [u8; FAILED_STEPS_SIZE] {
+    decode_failure(failed_steps).0.to_le_bytes()
+}
+
+/// With these bytes, the controller's next step has `is_state_lost` set.
+pub(crate) const LOST_STATE_BYTES: [u8; FAILED_STEPS_SIZE] = STATE_LOST.to_le_bytes();
+
 /// What has happened since the controller's state was last advanced.
 #[derive(Clone, Copy)]
 pub(crate) struct StepInterval {

@@ -25,6 +25,7 @@ mod panics;
 mod parameters;
 mod profile_builder;
 mod program;
+mod program_artifact;
 mod registry;
 mod revision;
 mod ride_through;
@@ -38,7 +39,7 @@ pub use commands::{COMMAND_SOURCE, CommandError, CommandFrame, CommandValues};
 pub use control_law::FEEDBACK_AGE_MAX;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention};
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
-pub use library::LibraryError;
+pub use library::{LIBRARY_MAGIC, LibraryError, MODULE_MAGIC};
 pub use loop_time::{
     CLOCK_TOLERANCE, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX, UtcInterval,
 };
@@ -47,7 +48,8 @@ pub use module::ModuleCache;
 pub use module_interface::{ModuleHash, ModuleProbe};
 pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues};
 pub use profile_builder::ProfileBuilder;
-pub use program::{Column, Program, StoredParts};
+pub use program::{Column, LoopProgram, Program, StoredParts, SwitchError};
+pub use program_artifact::{LoopSetup, PROGRAM_MAGIC, ProgramArtifact};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};

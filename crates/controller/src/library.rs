@@ -6,7 +6,10 @@ use std::path::{Path, PathBuf};
 
 use crate::{Registration, Registry};
 
-const MODULE_MAGIC: &[u8] = b"\0asm";
+/// The first bytes of a WebAssembly module.
+pub const MODULE_MAGIC: &[u8] = b"\0asm";
+/// The first bytes of a shared library.
+pub const LIBRARY_MAGIC: &[u8] = b"\x7fELF";
 /// Above the limit on a module's size, so that the loader can refuse a larger file before it has been read.
 const MODULE_READ_SIZE_MAX: u64 = (4 << 20) + 1;
 
@@ -60,6 +63,18 @@ impl Registration {
             (image, false) => unsafe { crate::c_library::load_registration(image) },
         };
         result.map_err(|reason| create_error(reason, None))
+    }
+
+    /// As [`Self::load_library`], for the contents of such a file.
+    ///
+    /// # Safety
+    /// Unless `bytes` start with [`MODULE_MAGIC`], they run as native code. So the user must have supplied them, or their hash.
+    pub unsafe fn load_artifact(bytes: &[u8]) -> Result<Self, String> {
+        match bytes.starts_with(MODULE_MAGIC) {
+            true => load_module(bytes),
+            // SAFETY: the caller vouches for the library.
+            false => unsafe { crate::c_library::load_registration(bytes.into()) },
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 
 use crate::channel_merge::MergePlan;
 use crate::erased_controller::are_finite;
-use crate::{CommandField, CommandValues, Condition, Description, Parameter, math};
+use crate::{ArtifactHash, CommandField, CommandValues, Condition, Description, Parameter, math};
 
 /// A table `parameters` of a configuration or a scenario: values by name.
 pub type ParameterValues = BTreeMap<String, f64>;
@@ -18,7 +18,7 @@ pub type ParameterValues = BTreeMap<String, f64>;
 #[error("{0}")]
 pub struct ParameterError(pub(crate) String);
 
-/// One value for each parameter of a controller. It is immutable, and named by the SHA-256 of its encoding.
+/// One value for each parameter of a controller. Sets are compared by the SHA-256 of their encoding.
 ///
 /// ```text
 /// encoding = "quorumloop-parameters-1\n" + for each parameter, in the declared order: its name + 0 + little-endian f64
@@ -47,13 +47,24 @@ impl ParameterSet {
             }
             values[index] = value;
         }
+        Ok(Self::from_values(declared, values))
+    }
+
+    /// `values` are in the order of `declared`, and within their ranges.
+    pub(crate) fn from_values(declared: &[Parameter], mut values: Vec<f64>) -> Self {
         let mut hasher = Sha256::new_with_prefix("quorumloop-parameters-1\n");
         for (parameter, value) in declared.iter().zip(&mut values) {
             // Equal sets must have equal hashes, so -0.0 becomes 0.0.
             *value += 0.0;
             hasher.update([parameter.name.as_bytes(), &[0], &value.to_le_bytes()].concat());
         }
-        Ok(Self { values, hash: hasher.finalize().into() })
+        Self { values, hash: hasher.finalize().into() }
+    }
+
+    /// Returns the values that differ from their defaults in `declared`.
+    pub(crate) fn list_changed_values(&self, declared: &[Parameter]) -> ParameterValues {
+        let changed = declared.iter().zip(&self.values).filter(|(parameter, value)| parameter.default != **value);
+        changed.map(|(parameter, &value)| (parameter.name.clone(), value)).collect()
     }
 
     /// Returns the values in the declared order.
@@ -69,7 +80,7 @@ impl ParameterSet {
 }
 
 /// A [`ParameterSet`] that the controller has accepted, with the limits that it has derived from it. Loops can share one.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LoopProfile {
     /// What the loop's steps get.
     pub parameter_set: ParameterSet,
@@ -79,6 +90,8 @@ pub struct LoopProfile {
     pub plausible_ranges: Vec<RangeInclusive<f32>>,
     /// By channel.
     pub age_limits_ms: Vec<u32>,
+    /// A state with these parameters names this [`ProgramArtifact`](crate::ProgramArtifact).
+    pub program_hash: ArtifactHash,
     pub(crate) merge_plan: MergePlan,
 }
 
@@ -93,6 +106,7 @@ impl LoopProfile {
         Self {
             parameter_set: ParameterSet::new(parameters, &[]).expect("only a table can be refused"),
             command_fields: description.command_fields.clone(),
+            program_hash: ArtifactHash::default(),
             merge_plan: MergePlan::new(description, &plausible_ranges),
             plausible_ranges,
             age_limits_ms,
@@ -114,7 +128,9 @@ impl LoopProfile {
 #[derive(Clone)]
 pub(crate) struct LoopProfiles {
     pub declared: Arc<LoopProfile>,
-    /// By loop id. Any other loop has `declared`.
+    /// That of the default parameters, whose limits can differ from the declared ones.
+    pub fallback: Arc<LoopProfile>,
+    /// By loop id. Any other loop has `fallback`.
     pub by_loop: Vec<Arc<LoopProfile>>,
     /// That of the first loop. If all loops have it, a step process never sees other parameters.
     pub warm_up: Arc<LoopProfile>,
@@ -123,12 +139,12 @@ pub(crate) struct LoopProfiles {
 impl LoopProfiles {
     pub fn new(declared: LoopProfile) -> Self {
         let declared = Arc::new(declared);
-        Self { warm_up: declared.clone(), declared, by_loop: Vec::new() }
+        Self { warm_up: declared.clone(), fallback: declared.clone(), declared, by_loop: Vec::new() }
     }
 
     #[inline]
-    pub fn get_profile(&self, loop_id: u32) -> &LoopProfile {
-        self.by_loop.get(loop_id as usize).unwrap_or(&self.declared)
+    pub fn get_profile(&self, loop_id: u32) -> &Arc<LoopProfile> {
+        self.by_loop.get(loop_id as usize).unwrap_or(&self.fallback)
     }
 }
 

@@ -8,7 +8,9 @@ use crate::channel_merge::MergePlan;
 use crate::control_law::ControlLaw;
 use crate::panics::{catch_panic, silence_panics};
 use crate::parameters::{LoopProfiles, insert_parameters};
-use crate::{LoopLimits, LoopProfile, Parameter, ParameterError, ParameterSet, ParameterValues, Program};
+use crate::{
+    LoopLimits, LoopProfile, Parameter, ParameterError, ParameterSet, ParameterValues, Program, ProgramArtifact,
+};
 
 impl Program {
     /// See [`Controller::get_parameters`](crate::Controller::get_parameters).
@@ -19,18 +21,21 @@ impl Program {
     /// Returns the parameters of `loop_id`, and its limits.
     #[inline]
     pub fn get_profile(&self, loop_id: u32) -> &LoopProfile {
-        self.law.profiles.get_profile(loop_id)
+        self.get_shared_profile(loop_id)
+    }
+
+    /// Returns the artifact that names the configured parameters of `loop_id`.
+    pub fn create_configured_artifact(&self, loop_id: u32) -> ProgramArtifact {
+        ProgramArtifact::from_file(self.get_profile(loop_id).parameter_set.list_changed_values(&self.law.parameters))
     }
 
     /// Returns the parameters that differ from their defaults, with the loops among `loop_ids` that have those values.
     pub fn list_parameter_values(&self, loop_ids: impl Iterator<Item = u32>) -> Vec<(ParameterValues, Vec<u32>)> {
         let mut groups = BTreeMap::new();
         for loop_id in loop_ids {
-            let ParameterSet { values, hash } = &self.get_profile(loop_id).parameter_set;
-            let changed =
-                self.law.parameters.iter().zip(values).filter(|(parameter, value)| parameter.default != **value);
-            let changed = changed.map(|(parameter, &value)| (parameter.name.clone(), value));
-            groups.entry(hash).or_insert_with(|| (ParameterValues::from_iter(changed), Vec::new())).1.push(loop_id);
+            let set = &self.get_profile(loop_id).parameter_set;
+            let create_group = || (set.list_changed_values(&self.law.parameters), Vec::new());
+            groups.entry(set.hash).or_insert_with(create_group).1.push(loop_id);
         }
         groups.into_values().filter(|(values, _)| !values.is_empty()).collect()
     }
@@ -42,7 +47,7 @@ pub struct ProfileBuilder<'a> {
     period_ns: i64,
     /// By the hash of the set, so that the controller validates each set once.
     profiles: BTreeMap<[u8; 32], Arc<LoopProfile>>,
-    by_loop: Vec<Arc<LoopProfile>>,
+    by_loop: Vec<Option<Arc<LoopProfile>>>,
     first_loop_id: Option<u32>,
 }
 
@@ -92,13 +97,13 @@ impl<'a> ProfileBuilder<'a> {
             Entry::Vacant(entry) => entry.insert(Self::create_profile(law, parameter_set, self.period_ns)?),
         };
         let length = loop_ids.iter().map(|&loop_id| loop_id as usize + 1).fold(self.by_loop.len(), usize::max);
-        self.by_loop.resize(length, law.profiles.declared.clone());
-        loop_ids.iter().for_each(|&loop_id| self.by_loop[loop_id as usize] = profile.clone());
+        self.by_loop.resize(length, None);
+        loop_ids.iter().for_each(|&loop_id| self.by_loop[loop_id as usize] = Some(profile.clone()));
         self.first_loop_id = loop_ids.iter().copied().chain(self.first_loop_id).min();
         Ok(())
     }
 
-    fn create_profile(
+    pub(crate) fn create_profile(
         law: &ControlLaw,
         parameter_set: ParameterSet,
         period_ns: i64,
@@ -126,23 +131,31 @@ impl<'a> ProfileBuilder<'a> {
         }
         let merge_plan = MergePlan::new(&description, &plausible_ranges);
         let command_fields = description.command_fields;
-        Ok(LoopProfile { parameter_set, command_fields, plausible_ranges, age_limits_ms, merge_plan }.into())
+        let program_hash =
+            ProgramArtifact::from_file(parameter_set.list_changed_values(&law.parameters)).compute_hash();
+        Ok(LoopProfile { parameter_set, command_fields, plausible_ranges, age_limits_ms, program_hash, merge_plan }
+            .into())
     }
 
     /// Returns the program with these parameters. Its fingerprint is the same, so stored states and commands stay valid.
     pub fn build_program(self) -> Program {
-        let Self { program, profiles, by_loop, first_loop_id, .. } = self;
+        let Self { program, period_ns, profiles, by_loop, first_loop_id } = self;
         let (law, declared) = (&*program.law, program.law.profiles.declared.clone());
-        if law.profiles.by_loop.is_empty() && profiles.values().all(|profile| Arc::ptr_eq(profile, &declared)) {
+        let fallback = Self::create_profile(law, declared.parameter_set.clone(), period_ns).unwrap_or(declared.clone());
+        let is_declared = |profile: &Arc<LoopProfile>| Arc::ptr_eq(profile, &declared);
+        if law.profiles.by_loop.is_empty()
+            && profiles.values().chain([&fallback, &law.profiles.fallback]).all(is_declared)
+        {
             return program.clone();
         }
+        let by_loop = Vec::from_iter(by_loop.into_iter().map(|profile| profile.unwrap_or_else(|| fallback.clone())));
         let profiles = Vec::from_iter(profiles.values().map(|profile| &**profile));
         let conditions =
             law.conditions.with_texts(insert_parameters(law.controller.get_conditions(), &law.parameters, &profiles));
-        let warm_up = first_loop_id.map_or(&declared, |loop_id| &by_loop[loop_id as usize]).clone();
+        let warm_up = first_loop_id.map_or(&fallback, |loop_id| &by_loop[loop_id as usize]).clone();
         program.with_law(ControlLaw {
             conditions,
-            profiles: LoopProfiles { declared, by_loop, warm_up },
+            profiles: LoopProfiles { declared, fallback, by_loop, warm_up },
             ..law.clone()
         })
     }

@@ -7,9 +7,15 @@ mod conversion;
 mod loop_checks;
 mod module;
 mod revision;
+mod staging;
+mod switching;
+mod table;
 
 pub use columns::Column;
 pub use conversion::StoredParts;
+pub use staging::SwitchError;
+pub use table::LoopProgram;
+use table::ProgramTable;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -19,8 +25,8 @@ use std::sync::{Arc, Once};
 use arrayvec::ArrayVec;
 
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::commands::{CommandState, get_frame_size};
-use crate::control_law::{BINDING_SIZE, ControlLaw};
+use crate::commands::{CommandState, PROGRAM_SIZE, ProgramOrigin, ProgramReference, get_frame_size};
+use crate::control_law::{BINDING_SIZE, ControlLaw, SPARE_SIZE};
 use crate::erased_controller::{ErasedController, NativeController};
 use crate::isolation::{Function, Isolation, Isolations};
 use crate::module_interface::Module;
@@ -36,7 +42,8 @@ const DEFAULT_PERIOD_NS: i64 = 2_000_000;
 /// A validated controller with run-time sizes. Clones share one controller.
 ///
 /// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
-/// channel, the controller's own state, 4 bytes about failed steps, the time, the commands, then the binding.
+/// channel, the controller's own state with spare bytes, 4 bytes about failed steps, the time, the commands, then the binding.
+/// The commands name the loop's controller and parameters. See [`find_loop_program`](Self::find_loop_program).
 /// Methods panic if a state or setpoint slice has the wrong length.
 #[derive(Clone)]
 pub struct Program {
@@ -53,6 +60,10 @@ pub struct Program {
     /// By loop id: what a loop starts with instead of the controller's initial state.
     start_states: Arc<BTreeMap<u32, Vec<u8>>>,
     is_isolated: bool,
+    /// What the loops can switch to.
+    pub(crate) table: Arc<ProgramTable>,
+    /// Present in a program from that table.
+    pub(crate) variant: Option<Arc<table::Variant>>,
 }
 
 /// By loop id. A loop without one has the binding 0.
@@ -92,6 +103,8 @@ impl Program {
             bindings: Bindings::default(),
             initial_trips: Arc::default(),
             start_states: Arc::default(),
+            table: Arc::default(),
+            variant: None,
         })
     }
 
@@ -99,7 +112,21 @@ impl Program {
     pub(crate) fn with_law(&self, law: ControlLaw) -> Self {
         let (law, isolations) = (Arc::new(law), Arc::new(Isolations::default()));
         let isolation = isolations.get_isolation(&law, self.isolation.factory.period_ns);
-        Self { law, isolation, isolations, ..self.clone() }
+        Self { law, isolation, isolations, table: Arc::default(), ..self.clone() }
+    }
+
+    /// Returns the program for the states of checkpoint version 4, which have no spare bytes and name no program.
+    pub fn with_version_4_layout(&self) -> Self {
+        if self.law.program_offset + BINDING_SIZE == self.law.state_size {
+            return self.clone();
+        }
+        let ControlLaw { time_offset, program_offset, state_size, .. } = *self.law;
+        self.with_law(ControlLaw {
+            time_offset: time_offset - SPARE_SIZE,
+            program_offset: program_offset - SPARE_SIZE,
+            state_size: state_size - SPARE_SIZE - PROGRAM_SIZE,
+            ..ControlLaw::clone(&self.law)
+        })
     }
 
     /// Returns the program that a node executes in step processes if `is_isolated`, and otherwise on its workers.
@@ -111,16 +138,14 @@ impl Program {
         Self { is_isolated: is_isolated && self.get_module_hash().is_none(), ..self.clone() }
     }
 
-    /// True if the step processes of this program give `loop_ids` the parameters that they have in `other`.
-    pub fn can_share_processes(&self, other: &Self, mut loop_ids: impl Iterator<Item = u32>) -> bool {
-        !self.is_isolated
-            || loop_ids.all(|id| self.get_profile(id).parameter_set == other.get_profile(id).parameter_set)
-    }
-
     /// Returns this program with the step processes of `running`, since a process with threads and keys must fork no others.
-    /// See [`can_share_processes`](Self::can_share_processes).
+    /// Both then have the same artifacts, and can execute the states of each other's parameters.
     pub fn with_processes_of(&self, running: &Self) -> Self {
-        Self { isolation: running.isolation.clone(), isolations: running.isolations.clone(), ..self.clone() }
+        let (isolation, isolations, table) =
+            (running.isolation.clone(), running.isolations.clone(), running.table.clone());
+        let successor = Self { isolation, isolations, table, ..self.clone() };
+        successor.exchange_configured_programs(running);
+        successor
     }
 
     /// See [`with_isolation`](Self::with_isolation).
@@ -166,7 +191,7 @@ impl Program {
 
     /// See [`Controller::get_conditions`].
     pub fn get_conditions(&self) -> &Conditions {
-        &self.law.conditions
+        self.variant.as_ref().map_or(&self.law.conditions, |variant| &variant.conditions)
     }
 
     /// See [`Controller::is_channel_used`].
@@ -246,6 +271,11 @@ impl Program {
             Some(start_state) => {
                 state.copy_from_slice(start_state);
                 self.write_binding(loop_id, state);
+                let commands = self.get_command_state(state);
+                if commands.program.origin == ProgramOrigin::File {
+                    let program = self.get_configured_reference(loop_id);
+                    CommandState { program, ..commands }.encode(&mut state[self.law.get_command_range()]);
+                }
             }
             None => self.write_declared_state(loop_id, state),
         }
@@ -255,15 +285,23 @@ impl Program {
         state[self.law.state_size - BINDING_SIZE..].copy_from_slice(&self.get_binding(loop_id).to_le_bytes());
     }
 
+    fn get_configured_reference(&self, loop_id: u32) -> ProgramReference {
+        ProgramReference { hash: self.get_profile(loop_id).program_hash, ..Default::default() }
+    }
+
     /// As [`Self::write_initial_state`], whatever [`Self::with_start_states`] has set.
     fn write_declared_state(&self, loop_id: u32, state: &mut [u8]) {
         state.fill(0);
         self.write_binding(loop_id, state);
-        if self.initial_trips.contains(&loop_id) {
-            let commands =
-                CommandState { is_tripped: true, has_had_command: true, trip_count: 1, ..Default::default() };
-            commands.encode(&mut state[self.law.get_command_range()]);
-        }
+        let (is_tripped, program) = (self.initial_trips.contains(&loop_id), self.get_configured_reference(loop_id));
+        let commands = CommandState {
+            is_tripped,
+            has_had_command: is_tripped,
+            trip_count: is_tripped.into(),
+            program,
+            ..Default::default()
+        };
+        commands.encode(&mut state[self.law.get_command_range()]);
         let (held, controller_state, _) = self.law.split_state(state);
         held.ages.fill(AGE_UNKNOWN.into());
         match self.initial_state {
@@ -286,10 +324,14 @@ impl Program {
         state: &mut [u8],
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
-        self.law.execute_step(context, frames, state, setpoints)
+        let program = self.prepare_step(context, frames, state)?;
+        match program.find_refusal() {
+            Some(error) => program.execute_failed_step(context, frames, state, setpoints, error),
+            None => program.law.execute_step(program.get_profile(context.loop_id), context, frames, state, setpoints),
+        }
     }
 
-    /// Like [`execute_step`](Self::execute_step), with `command` in place of the one in `state`. A command that does
+    /// Like [`execute_step`](Self::execute_step), with this program and `command` in place of those in `state`. A command that does
     /// not have one number per declared field is ignored, and any other is clamped to the loop's ranges.
     pub fn execute_step_with_command(
         &self,
@@ -311,7 +353,9 @@ impl Program {
         setpoints: &mut [f32],
         error: StepError,
     ) -> Result<(), StepError> {
-        self.law.execute_step_with(context, frames, state, setpoints, |_, _, _| Err(error))
+        let program = self.prepare_step(context, frames, state)?;
+        let profile = program.get_profile(context.loop_id);
+        program.law.execute_step_with(profile, context, frames, state, setpoints, |_, _, _| Err(error))
     }
 
     /// Replaces `held`, the setpoints last applied or held, with those to hold in a missed period. If the controller

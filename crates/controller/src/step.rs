@@ -1,6 +1,8 @@
 //! One step of a batch, and how it continues if it outlasts its time slice. Times are in nanoseconds.
 
-use crate::COMMAND_SOURCE;
+use std::sync::Arc;
+
+use crate::{COMMAND_SOURCE, LoopProfile};
 
 /// Identifies the step to execute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,6 +63,9 @@ pub enum StepError {
     /// The step was ended because it ran for too long.
     #[error("the step did not return within its timeout")]
     Timeout,
+    /// The state or the command names a program that this process does not have.
+    #[error("the artifact with the loop's controller and parameters is missing")]
+    MissingArtifact,
 }
 
 /// The arguments of [`Program::execute_step`](crate::Program::execute_step), and what became of them.
@@ -81,6 +86,8 @@ pub struct Step<'a> {
     pub suspension: Option<Box<dyn Suspension>>,
     /// The batch has ended without this step, whose state, setpoints and result are invalid. See [`StepLimits::batch_duration`].
     pub is_deferred: bool,
+    /// The parameters that the state names, if they are not those which the executing law has for the loop.
+    pub(crate) profile: Option<Arc<LoopProfile>>,
 }
 
 impl<'a> Step<'a> {
@@ -92,7 +99,8 @@ impl<'a> Step<'a> {
         state: &'a mut [u8],
         setpoints: &'a mut [f32],
     ) -> Self {
-        Self { context, frames, state, setpoints, result: Ok(()), duration: None, suspension: None, is_deferred: false }
+        let (result, duration, suspension, profile) = (Ok(()), None, None, None);
+        Self { context, frames, state, setpoints, result, duration, suspension, is_deferred: false, profile }
     }
 }
 

@@ -79,6 +79,20 @@ impl Program {
         }
     }
 
+    /// Returns whether a miss gives the same setpoints under `other`, for each probe of each setpoint.
+    pub(crate) fn has_same_safe_setpoints(&self, other: &Self) -> bool {
+        let probes = (0..self.law.safe_values.len()).flat_map(|index| PROBE_VALUES.map(|value| (index, value)));
+        probes.into_iter().all(|(index, value)| {
+            let [own, others] = [self, other].map(|program| {
+                let mut held = self.get_default_setpoints();
+                held[index] = value;
+                program.write_safe_setpoints(&mut held);
+                held
+            });
+            own == others
+        })
+    }
+
     /// Returns whether misses leave setpoint `index` constant at another value than the safe one, for any probe.
     fn is_setpoint_kept(&self, index: usize) -> bool {
         let safe_value = self.law.safe_values[index];

@@ -199,10 +199,9 @@ pub(crate) fn iterate_first_steps(law: &ControlLaw, warm_up: WarmUp) -> impl Ite
     })
 }
 
-/// Executes the synthetic steps in this process with the parameters of `loop_id`, and returns a hash of their results.
-pub(crate) fn hash_synthetic_steps(law: &ControlLaw, loop_id: u32, period_ns: i64) -> u64 {
-    let mut synthetic_loop =
-        SyntheticLoop { profile: law.profiles.get_profile(loop_id), ..SyntheticLoop::new(law, period_ns) };
+/// Executes the synthetic steps in this process with `profile`, and returns a hash of their results.
+pub(crate) fn hash_synthetic_steps(law: &ControlLaw, profile: &LoopProfile, period_ns: i64) -> u64 {
+    let mut synthetic_loop = SyntheticLoop { profile, ..SyntheticLoop::new(law, period_ns) };
     (0..STEP_COUNT).fold(0, |hash, index| {
         synthetic_loop.advance_loop(index, |state, input, setpoints| {
             match law.controller.step(state, input, setpoints) {

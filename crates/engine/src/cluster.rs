@@ -4,7 +4,7 @@ use crate::{DEVICE_COUNT_MAX, LOOP_ID_END_MAX, Predecessor, SHARD_SIZE_MAX, Shar
 use quorumloop_controller::{ParameterValues, Program, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
 use quorumloop_wire::{ClusterId, Fingerprint, KeyError, LoopId, NodeId, PublicKey, REPLICA_COUNT, ShardId, Time};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClusterError {
@@ -164,10 +164,9 @@ impl Cluster {
         let names = shard.loops.clone().map(|loop_id| self.get_bound_name(loop_id).compute_binding(0, 0) as i64);
         let replicas = shard.first_replicas.as_ref().unwrap_or(&shard.replicas);
         let placement = replicas.iter().map(|&id| i64::from(id)).chain(devices).chain(names);
-        let parameter_hashes =
-            shard.loops.clone().flat_map(|loop_id| self.program.get_profile(loop_id).parameter_set.get_hash());
         Fingerprint {
-            controller: xxh3_64_with_seed(&Vec::from_iter(parameter_hashes), self.program.get_code_hash()) as u32,
+            // Each loop's state names its parameters, so the configured ones may differ.
+            controller: hash_numbers([self.program.get_code_hash() as i64, self.settings.state_size as i64]) as u32,
             timing: hash_numbers([timing.period_ns, timing.delay_bound_ns, timing.sensor_delay_ns]) as u16,
             placement: hash_numbers(placement.chain([shard.generation.into()])) as u16,
         }

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// The version of the checkpoint file, and of the arrangement of a loop's state in it.
-pub const CHECKPOINT_VERSION: u32 = 4;
+pub const CHECKPOINT_VERSION: u32 = 5;
+/// The first version with the present format of that file, and with loop ids that never change.
+pub const STABLE_ID_VERSION: u32 = 4;
 
 /// The settings under which the certificates of some loops are signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +68,7 @@ impl Layout {
         let has_id = certificate.checkpoint.loop_id == loop_id;
         // A later loop can have a removed one's name. Only earlier releases have given a loop another id.
         let has_binding = |binding: u64| {
-            certificate.state.ends_with(&binding.to_le_bytes()) && (has_id || self.version < CHECKPOINT_VERSION)
+            certificate.state.ends_with(&binding.to_le_bytes()) && (has_id || self.version < STABLE_ID_VERSION)
         };
         certificate.state.len() == self.state_size && self.find_binding(name).map_or(has_id, has_binding)
     }

@@ -57,7 +57,7 @@ pub use device_kind::DeviceKind;
 pub use handover::{Handover, SigningKeys, StateConverter};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use interface::compute_interface_hash;
-pub use layout::{CHECKPOINT_VERSION, Layout, Predecessor};
+pub use layout::{CHECKPOINT_VERSION, Layout, Predecessor, STABLE_ID_VERSION};
 pub use loop_names::{LOOP_ID_END_MAX, LoopName, LoopRun, Sites};
 pub use network_pair::{ALL_NETWORKS, ArrivalCounts, NETWORK_COUNT_MAX, NetworkCounters, NetworkSet};
 pub use node::Node;

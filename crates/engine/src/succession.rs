@@ -26,14 +26,10 @@ impl Cluster {
 
     /// Says what differs in the runtime of `former`, which is `shard` in `next`.
     fn find_shard_change(&self, former: &Shard, next: &Self, shard: &Shard) -> Option<&'static str> {
-        let [former_hashes, hashes] = [self, next].map(|cluster| {
-            shard.loops.clone().map(|loop_id| cluster.program.get_profile(loop_id).parameter_set.get_hash())
-        });
         let has_same_bindings = shard.loops.clone().all(|id| self.get_loop_binding(id) == next.get_loop_binding(id));
         let differences = [
             ("loops", former.loops != shard.loops || !former.masked_loops.is_subset(&shard.masked_loops)),
             ("sensor or actuator nodes", former.devices != shard.devices),
-            ("parameters", !former_hashes.eq(hashes)),
             ("descriptors", former.generation != shard.generation || !has_same_bindings),
         ];
         differences.into_iter().find_map(|(name, differs)| differs.then_some(name))
@@ -62,13 +58,6 @@ impl Cluster {
             let has_run = has_predecessor || shard.loops.clone().any(|loop_id| self.find_shard(loop_id).is_some());
             if has_run && shard.find_incoming() != Some(node_id) {
                 return Some(format!("{name} takes over loops that have run"));
-            }
-            if shard.replicas.contains(&node_id)
-                && !self.program.can_share_processes(&next.program, shard.loops.clone())
-            {
-                return Some(format!(
-                    "{name} has parameters, which a native controller's processes get only at the start"
-                ));
             }
         }
         let is_moved = |shard: &&Shard| {

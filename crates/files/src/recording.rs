@@ -12,9 +12,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
-pub const VERSION: u32 = 7;
-/// The first version whose records have the present layouts of states and command frames.
+pub const VERSION: u32 = 8;
+/// The first version whose records have the present layout of command frames, and states that can be re-executed.
 pub const STATE_LAYOUT_VERSION: u32 = 6;
+/// The first version whose states name their program. Earlier ones are those of checkpoint version 4.
+pub const PROGRAM_VERSION: u32 = 8;
 /// The first version that has [`Entry::Generation`].
 pub const GENERATION_VERSION: u32 = 7;
 /// Earlier versions have the encoded entries as they are. Versions 2, 4, 5 and 7 only add types of records.

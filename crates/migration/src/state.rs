@@ -29,6 +29,11 @@ pub fn convert_state(
     if version == CHECKPOINT_VERSION {
         return program.convert_state(conversion, certificate.state, state);
     }
+    if version == 4 {
+        let revision = conversion.stored_controller.revision.as_ref().unwrap_or(program.get_revision());
+        let stored = revision.extend_version_4_state(certificate.state).ok_or(ConversionError::Truncated)?;
+        return program.convert_state(conversion, &stored, state);
+    }
     let present = &program.get_identity();
     let stored_controller =
         if is_former_identity(program, conversion.stored_controller) { present } else { conversion.stored_controller };
@@ -64,5 +69,5 @@ fn split_state<'a>(
     let mut commands =
         convert_commands(&rest[failed_steps_size..][..command_size], field_count, period, period_ns, is_latching)?;
     commands.advance_to(&time, period);
-    Some(StoredParts { channels, controller, time, commands })
+    Some(StoredParts { channels, controller, controller_area: controller, time, commands })
 }

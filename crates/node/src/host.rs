@@ -91,7 +91,7 @@ fn get_certificate_size_max(node: &Node) -> usize {
 /// Only a replica has some.
 fn create_step_runners(node: &Node) -> io::Result<Vec<StepRunner>> {
     let runner_count = list_replicated_loops(node).next().map_or(0, |_| node.worker_count);
-    (0..runner_count).map(|_| StepRunner::new(&node.cluster.program)).collect()
+    (0..runner_count).map(|index| Ok(StepRunner::new(&node.cluster.program)?.with_worker_index(index))).collect()
 }
 
 impl SystemHost {

@@ -1,6 +1,6 @@
 //! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
 
-use quorumloop_engine::{CHECKPOINT_VERSION, Layout, Predecessor, SigningKeys};
+use quorumloop_engine::{CHECKPOINT_VERSION, Layout, Predecessor, STABLE_ID_VERSION, SigningKeys};
 use quorumloop_migration::MigrationError;
 use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, Reader, Time};
 use serde::{Deserialize, Serialize};
@@ -108,10 +108,10 @@ impl CheckpointFile {
         Ok((version, reader.get_remainder()))
     }
 
-    /// Takes only the present version.
+    /// Takes only the versions that have the present format. The file's layout has the version of its states.
     pub fn decode(bytes: &[u8], cluster_id: &ClusterId) -> Result<Self, StorageError> {
         let (version, body) = Self::open_envelope(bytes, cluster_id)?;
-        if version != CHECKPOINT_VERSION {
+        if version < STABLE_ID_VERSION {
             return Err(StorageError::Refused(format!(
                 "its format version is {version}, and no replica has converted it"
             )));

@@ -5,7 +5,8 @@ use crate::checkpoint_writer::{Preparation, read_saved_generation};
 use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError};
 use quorumloop_controller::{ControllerRevision, ConversionError};
 use quorumloop_engine::{
-    CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, SigningKeys, Sites,
+    CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, STABLE_ID_VERSION,
+    SigningKeys, Sites,
 };
 use quorumloop_migration::{ReleaseContext, check_data_directory, convert_state, read_checkpoints};
 use quorumloop_wire::LoopId;
@@ -64,7 +65,7 @@ fn decode_file(
     context: ReleaseContext,
 ) -> Result<CheckpointFile, StorageError> {
     let (version, body) = CheckpointFile::open_envelope(bytes, &node.cluster.id)?;
-    if version == CHECKPOINT_VERSION {
+    if version >= STABLE_ID_VERSION {
         let file = CheckpointFile::decode(bytes, &node.cluster.id)?;
         return file.layout.is_some().then_some(file).ok_or(StorageError::Corrupt);
     }
@@ -124,7 +125,7 @@ fn check_succession(file: &CheckpointFile, saved_generation: u32, cluster: &Clus
     let Some(change) = layout.and_then(|layout| find_moved_id(layout, &file.signing_keys, cluster)) else {
         return Ok(());
     };
-    let remedy = match file.layout.as_ref().is_some_and(|layout| layout.version < CHECKPOINT_VERSION) {
+    let remedy = match file.layout.as_ref().is_some_and(|layout| layout.version < STABLE_ID_VERSION) {
         true => {
             "An earlier release wrote this file, so start all nodes with the former settings first. Then edit the file again and"
         }
@@ -150,7 +151,7 @@ pub fn describe_conversion_failure(
     }
     causes.push(format!("{error} (in {})", cluster.get_loop_name(loop_id)));
     let remedy = match error {
-        _ if layout.version < CHECKPOINT_VERSION => {
+        _ if layout.version < STABLE_ID_VERSION => {
             "An earlier release stored that state, so start all nodes with its controller and period first. If its \
              controller_library had to be rebuilt, run `quorumloop apply --keep everything --from FILE`, where FILE is the \
              former configuration and names the former library"
@@ -158,6 +159,9 @@ pub fn describe_conversion_failure(
         ConversionError::NotConverted => {
             "Restore those settings, or run `quorumloop apply --keep commands`, which gives the controller its initial \
              state. `--keep everything` also keeps the controller's state, which is right only if that has kept its meaning"
+        }
+        ConversionError::DeployedController => {
+            "Otherwise run `quorumloop apply --keep commands`, which gives the file's controller its initial state"
         }
         ConversionError::StateSize { .. } => {
             "Restore those settings, or run `quorumloop apply --keep commands`, which gives the controller its initial state"

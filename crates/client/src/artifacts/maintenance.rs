@@ -1,17 +1,21 @@
 //! Gives a replica each artifact that its loops' states name, and deletes those that it no longer needs.
 
-use super::{ArtifactStore, fetch_artifact};
+use super::{ArtifactStore, fetch_artifact, list_dependencies};
 use crate::ServiceContext;
 use anyhow::Result;
 use quorumloop_alarm::AlarmKind;
-use quorumloop_controller::ArtifactHash;
-use quorumloop_controller::commands::CommandState;
-use quorumloop_wire::NodeId;
+use quorumloop_controller::commands::{Action, CommandState};
+use quorumloop_controller::{ArtifactHash, ProgramArtifact};
+use quorumloop_node::CheckpointFile;
+use quorumloop_wire::{Certificate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+/// A step that lacks an artifact ends this wait.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// It limits the work that a faulty replica's candidates can cause in that way.
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// Between attempts to get a missing artifact.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Between checks that the file of a needed artifact is intact.
@@ -25,6 +29,7 @@ struct Progress {
     next_attempt_at: Instant,
     failure_count: usize,
     failure: String,
+    dependencies: Vec<ArtifactHash>,
 }
 
 struct Maintenance {
@@ -35,8 +40,22 @@ struct Maintenance {
     alarm_cause: Option<String>,
 }
 
-/// The thread runs until the process exits.
+/// Artifacts, each with the peers that can have it.
+type Sources = BTreeMap<ArtifactHash, BTreeSet<NodeId>>;
+
+/// Lists what the states in the checkpoint file name, if those need no conversion. The mailbox has the others.
+fn list_stored_artifacts(context: &ServiceContext) -> Vec<ArtifactHash> {
+    let (cluster, path) = ((context.read_node)().cluster, CheckpointFile::get_path(&context.data_directory));
+    let file = std::fs::read(path).ok().and_then(|bytes| CheckpointFile::decode(&bytes, &cluster.id).ok());
+    let states = file.iter().flat_map(|file| &file.certificates).filter_map(|(&loop_id, bytes)| {
+        Certificate::parse_state(bytes).ok().filter(|state| cluster.has_current_binding(loop_id, state))
+    });
+    states.flat_map(|state| cluster.program.get_command_state(state).list_artifacts()).collect()
+}
+
+/// Compiles what the stored states name, so that the first steps find it. The thread runs until the process exits.
 pub(super) fn start_maintenance(store: Arc<ArtifactStore>, context: ServiceContext) -> Result<()> {
+    let node = (context.read_node)();
     let mut maintenance = Maintenance {
         store,
         context,
@@ -44,56 +63,93 @@ pub(super) fn start_maintenance(store: Arc<ArtifactStore>, context: ServiceConte
         next_collection_at: Instant::now(),
         alarm_cause: None,
     };
-    std::thread::Builder::new().name("artifacts".into()).spawn(move || {
+    let hashes = maintenance.list_named_artifacts().0.into_keys().chain(list_stored_artifacts(&maintenance.context));
+    BTreeSet::from_iter(hashes).into_iter().for_each(|hash| _ = maintenance.store.load_artifact(hash));
+    let handle = std::thread::Builder::new().name("artifacts".into()).spawn(move || {
         loop {
             maintenance.update_artifacts();
-            std::thread::sleep(POLL_INTERVAL);
+            std::thread::sleep(POLL_INTERVAL_MIN);
+            std::thread::park_timeout(POLL_INTERVAL);
         }
     })?;
+    node.cluster.program.set_artifact_supplier(handle.thread().clone());
     Ok(())
 }
 
 impl Maintenance {
-    /// Returns the artifacts that the certified and the saved states name, each with the replicas of those loops. The flag
+    /// Returns the artifacts that the certified and the saved states name, and the programs of the submitted switches. The flag
     /// says that every loop has a certified state.
-    fn list_needed_artifacts(&self) -> (BTreeMap<ArtifactHash, BTreeSet<NodeId>>, bool) {
-        let (node, mut needed, mut is_complete) = ((self.context.read_node)(), BTreeMap::<_, BTreeSet<_>>::new(), true);
+    fn list_named_artifacts(&self) -> (Sources, bool) {
+        let (node, mut named, mut is_complete) = ((self.context.read_node)(), Sources::new(), true);
         for shard in node.get_shards() {
             for status in shard.loops.clone().filter_map(|loop_id| node.command_mailbox.read_status(loop_id)) {
                 is_complete &= !status.certified.bytes.is_empty();
                 let states = [&status.certified.bytes, &status.saved_bytes].map(|bytes| CommandState::decode(bytes));
-                for hash in states.iter().flatten().flat_map(CommandState::list_artifacts) {
-                    needed.entry(hash).or_default().extend(shard.replicas.iter().filter(|&&id| id != node.get_id()));
+                let switches = status.submitted.iter().filter_map(|command| match command.action {
+                    Action::Switch(hash) => Some(hash),
+                    _ => None,
+                });
+                for hash in states.iter().flatten().flat_map(CommandState::list_artifacts).chain(switches) {
+                    named.entry(hash).or_default().extend(shard.replicas.iter().filter(|&&id| id != node.get_id()));
                 }
             }
         }
-        (needed, is_complete)
+        (named, is_complete)
     }
 
-    /// Ensures that the artifact is compiled and on the disk. The workers get it even if the disk fails.
-    fn obtain_artifact(&self, hash: ArtifactHash, peers: &BTreeSet<NodeId>) -> Result<()> {
-        if self.store.read_file(hash).is_ok() {
-            return self.store.load_artifact(hash).map(drop);
+    /// Returns the artifact from the disk, from the configuration or from a peer. The flag says that the disk has it.
+    fn read_artifact(&self, hash: ArtifactHash, peers: &BTreeSet<NodeId>) -> Result<(Vec<u8>, bool)> {
+        if let Ok(bytes) = self.store.read_file(hash) {
+            return Ok((bytes, true));
+        }
+        let cluster = (self.context.read_node)().cluster;
+        let mut programs = cluster.get_loops().filter_map(|id| Some((id, cluster.program.find_program(id, hash)?)));
+        if let Some((loop_id, program)) = programs.next() {
+            return Ok((program.get_artifact(loop_id).encode(), false));
         }
         let bytes = fetch_artifact(&(self.context.read_configuration)(), &Vec::from_iter(peers.iter().copied()), hash)?;
-        self.store.publish_artifact(hash, &self.store.compile_artifact(hash, &bytes)?);
-        self.store.write_file(hash, &bytes, true)?;
         tracing::info!("fetched the artifact {hash:.12} from a peer");
-        Ok(())
+        Ok((bytes, false))
+    }
+
+    /// Ensures that the artifact is compiled, and on the disk with its `dependencies`. The workers get it even if the disk fails.
+    fn obtain_artifact(
+        &self,
+        hash: ArtifactHash,
+        peers: &BTreeSet<NodeId>,
+        dependencies: &mut Vec<ArtifactHash>,
+    ) -> Result<()> {
+        let (bytes, is_saved) = self.read_artifact(hash, peers)?;
+        *dependencies = list_dependencies(&bytes);
+        let mut files = BTreeMap::new();
+        if let Some(controller_hash) = ProgramArtifact::decode(&bytes).and_then(|artifact| artifact.setup.controller) {
+            let file = self.read_artifact(controller_hash, peers)?;
+            self.store.compile_artifact(controller_hash, &file.0)?;
+            files.insert(controller_hash, file);
+        }
+        self.store.compile_artifact(hash, &bytes)?;
+        files.insert(hash, (bytes, is_saved));
+        [hash].iter().chain(&*dependencies).try_for_each(|&hash| {
+            match files.remove(&hash).map_or_else(|| self.read_artifact(hash, peers), Ok)? {
+                (bytes, false) => self.store.write_file(hash, &bytes, true),
+                (_, true) => Ok(()),
+            }
+        })
     }
 
     fn update_artifacts(&mut self) {
-        let ((needed, is_complete), now) = (self.list_needed_artifacts(), Instant::now());
-        self.progress.retain(|hash, _| needed.contains_key(hash));
-        for (&hash, peers) in &needed {
+        let ((named, is_complete), now) = (self.list_named_artifacts(), Instant::now());
+        self.progress.retain(|hash, _| named.contains_key(hash));
+        for (&hash, peers) in &named {
             let previous = self.progress.get(&hash);
             if previous.is_none_or(|progress| now >= progress.next_attempt_at) {
-                let (interval, failure_count, failure) = match self.obtain_artifact(hash, peers) {
+                let mut dependencies = previous.map_or(Vec::new(), |progress| progress.dependencies.clone());
+                let (interval, failure_count, failure) = match self.obtain_artifact(hash, peers, &mut dependencies) {
                     Ok(()) => (CHECK_INTERVAL, 0, String::new()),
                     Err(error) => (RETRY_INTERVAL, previous.map_or(0, |it| it.failure_count) + 1, format!("{error:#}")),
                 };
-                self.progress
-                    .insert(hash, Progress { next_attempt_at: Instant::now() + interval, failure_count, failure });
+                let next_attempt_at = Instant::now() + interval;
+                self.progress.insert(hash, Progress { next_attempt_at, failure_count, failure, dependencies });
             }
         }
         let failed = self.progress.values().find(|progress| progress.failure_count > SILENT_FAILURE_COUNT);
@@ -101,9 +157,10 @@ impl Maintenance {
         if std::mem::replace(&mut self.alarm_cause, cause.clone()) != cause {
             (self.context.set_alarm)(AlarmKind::ArtifactMissing, cause);
         }
-        let needed = needed.into_keys().collect();
+        let mut needed = named.into_keys().collect();
         self.store.drop_unused_artifacts(&needed);
         if is_complete && now >= self.next_collection_at {
+            needed.extend(self.progress.values().flat_map(|progress| &progress.dependencies));
             self.store.collect_files(&needed);
             self.next_collection_at = now + COLLECTION_INTERVAL;
         }

@@ -1,8 +1,8 @@
-//! The requests for artifacts on the management channel. Both move one chunk, which fits the channel's size limits.
+//! The requests for artifacts on the management channel. Uploads and fetches move one chunk, which fits the channel's size limits.
 
 use quorumloop_configuration::management::Request;
-use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::SignerId;
+use quorumloop_controller::{ArtifactHash, CommandField};
 use quorumloop_wire::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -52,3 +52,19 @@ impl Request for FetchRequest {
 /// Only the last one is shorter than [`FETCH_CHUNK_SIZE`].
 #[derive(Serialize, Deserialize)]
 pub(super) struct Chunk(#[serde(with = "hex")] pub Vec<u8>);
+
+/// Asks what the controller of each of these programs declares. It needs no key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DescribeRequest(pub Vec<ArtifactHash>);
+
+impl Request for DescribeRequest {
+    const NAME: &'static str = "describe_programs";
+    /// `None` for a program that the replica has not compiled.
+    type Response = Vec<Option<ProgramDescription>>;
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ProgramDescription {
+    /// With the ranges that follow from the parameters.
+    pub command_fields: Vec<CommandField>,
+}

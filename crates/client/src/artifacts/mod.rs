@@ -1,17 +1,23 @@
-//! Artifacts: immutable data that commands name by its SHA-256, such as schedules. The crate's README has the rules.
+//! Artifacts: immutable data that commands name by its SHA-256, which are schedules, controllers and programs. The crate's README has the rules.
 //!
 //! An operator uploads one to the replicas before a command names it. A replica keeps it in `artifacts/HASH` in its data
 //! directory, and fetches from its peers whatever its loops' states name and it lacks.
 
+mod kinds;
 mod maintenance;
 mod messages;
 mod service;
 mod store;
 mod transfer;
 
+pub use kinds::list_dependencies;
+pub(crate) use kinds::{Artifact, get_program_permission};
+pub(crate) use messages::{DescribeRequest, ProgramDescription};
 pub(crate) use service::start_service;
-pub(crate) use store::{Artifact, ArtifactStore};
+pub(crate) use store::ArtifactStore;
 pub use transfer::{UPLOAD_QUORUM_DELAY, fetch_artifact, upload_artifact, upload_to_shards};
 
 /// That of the largest controller module.
-const ARTIFACT_SIZE_MAX: usize = 4 << 20;
+pub const ARTIFACT_SIZE_MAX: usize = 4 << 20;
+/// The most programs in a [`DescribeRequest`].
+pub(crate) const DESCRIPTION_COUNT_MAX: usize = 512;

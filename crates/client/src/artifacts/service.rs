@@ -1,8 +1,9 @@
 //! A replica's handlers for artifacts.
 
+use super::kinds::Kind;
 use super::maintenance::start_maintenance;
-use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UploadRequest};
-use super::{ARTIFACT_SIZE_MAX, ArtifactStore};
+use super::messages::{Chunk, DescribeRequest, FETCH_CHUNK_SIZE, FetchRequest, ProgramDescription, UploadRequest};
+use super::{ARTIFACT_SIZE_MAX, Artifact, ArtifactStore, DESCRIPTION_COUNT_MAX};
 use crate::ServiceContext;
 use crate::service_context::wait_for_disk;
 use anyhow::{Context, Result, ensure};
@@ -56,6 +57,7 @@ pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -
         let _turn = wait_for_disk(&turn)?;
         Ok(Chunk(fetch_store.read_chunk(hash, offset, FETCH_CHUNK_SIZE)?))
     });
+    let read_node = context.read_node.clone();
     let (upload_store, context, uploads) = (store.clone(), context.clone(), Mutex::<Uploads>::default());
     handlers.add_handler(move |request: UploadRequest| {
         let (configuration, hash) = ((context.read_configuration)(), request.hash);
@@ -64,11 +66,24 @@ pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -
             .filter(|operator| operator.has_signed(&signed_bytes, &request.signature))
             .context("the signature does not verify: this replica does not accept the key, or cluster_id differs")?;
         let Some(bytes) = uploads.lock().add_chunk(request)? else { return Ok(false) };
-        let artifact = upload_store.compile_artifact(hash, &bytes)?;
-        operator.check_permission(artifact.get_permission(), None)?;
+        Kind::detect_kind(&bytes)?.check_permission(operator)?;
+        if let Artifact::Program(program) = upload_store.compile_artifact(hash, &bytes)? {
+            program.check_parameters()?;
+        }
         upload_store.write_file(hash, &bytes, false)?;
-        upload_store.publish_artifact(hash, &artifact);
         Ok(true)
+    });
+    handlers.add_handler(move |DescribeRequest(hashes)| {
+        let (node, hash_count) = (read_node(), hashes.len());
+        ensure!(
+            hash_count <= DESCRIPTION_COUNT_MAX,
+            "the request has {hash_count} programs, expected at most {DESCRIPTION_COUNT_MAX}"
+        );
+        let describe_program = |hash| {
+            let program = node.cluster.program.find_added_program(hash)?;
+            Some(ProgramDescription { command_fields: program.get_command_fields(0).into() })
+        };
+        Ok(hashes.into_iter().map(describe_program).collect())
     });
     Ok(store)
 }

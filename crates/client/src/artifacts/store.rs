@@ -1,15 +1,17 @@
 //! A replica's artifacts: the files, and what has been compiled from them.
 
-use super::ARTIFACT_SIZE_MAX;
+use super::kinds::Kind;
+use super::{ARTIFACT_SIZE_MAX, Artifact};
 use crate::ServiceContext;
+use crate::programs::describe_switch;
 use crate::service_context::wait_for_disk;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use quorumloop_configuration::operators::Permission;
-use quorumloop_controller::ArtifactHash;
-use quorumloop_controller::commands::{SCHEDULE_MAGIC, Schedule};
+use quorumloop_controller::commands::{Action, Schedule};
+use quorumloop_controller::{ArtifactHash, Registration};
 use quorumloop_engine::Node;
 use quorumloop_node::{create_directory_durably, write_atomically};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirEntry, File};
 use std::io::{Read, Seek, SeekFrom};
@@ -21,76 +23,108 @@ use std::time::{Duration, Instant, SystemTime};
 const RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// What no state names stays compiled for this long, so that the command which follows an upload finds it.
 const COMPILED_RETENTION: Duration = Duration::from_secs(120);
+/// Each compiled controller has instances or processes for every worker. Unused ones beyond this count stay only for
+/// [`EXCESS_RETENTION`], which still covers an upload that waits for its fourth replica.
+const UNUSED_CONTROLLER_COUNT_MAX: usize = 3;
+const EXCESS_RETENTION: Duration = Duration::from_secs(15);
 /// Uploads beyond this are refused.
 const DIRECTORY_SIZE_MAX: u64 = 1 << 30;
 const BLOCK_SIZE: u64 = 4096;
-
-/// An artifact that has been checked against the controller, in the form in which the workers use it. Its first bytes give
-/// its kind.
-#[derive(Clone)]
-pub(crate) enum Artifact {
-    Schedule(Arc<Schedule>),
-}
-
-impl Artifact {
-    fn compile(bytes: &[u8], node: &Node) -> Result<Self> {
-        ensure!(bytes.starts_with(SCHEDULE_MAGIC), "the artifact is of no known kind");
-        let schedule = Schedule::decode(bytes)?;
-        node.cluster.program.check_schedule_fields(&schedule)?;
-        Ok(Self::Schedule(schedule.into()))
-    }
-
-    /// Returns what a key needs to upload it.
-    pub fn get_permission(&self) -> Permission {
-        match self {
-            Self::Schedule(_) => Permission::Schedule,
-        }
-    }
-}
 
 pub(crate) struct ArtifactStore {
     directory: PathBuf,
     read_node: Arc<dyn Fn() -> Node + Send + Sync>,
     /// With the time of the last use.
     compiled: Mutex<BTreeMap<ArtifactHash, (Artifact, Instant)>>,
+    /// Held while a controller is compiled.
+    controller_turn: Mutex<()>,
     /// The bytes in the directory, once they have been counted. It is held during each write and deletion.
     used_size: Mutex<Option<u64>>,
 }
 
 impl ArtifactStore {
     pub fn new(ServiceContext { data_directory, read_node, .. }: &ServiceContext) -> Self {
-        let (compiled, used_size) = Default::default();
-        Self { directory: data_directory.join("artifacts"), read_node: read_node.clone(), compiled, used_size }
+        let (compiled, controller_turn, used_size) = Default::default();
+        Self {
+            directory: data_directory.join("artifacts"),
+            read_node: read_node.clone(),
+            compiled,
+            controller_turn,
+            used_size,
+        }
     }
 
     fn get_path(&self, hash: ArtifactHash) -> PathBuf {
         self.directory.join(hash.to_string())
     }
 
-    /// Checks that `bytes` are the artifact `hash`, and one that this replica can use.
-    pub(super) fn compile_artifact(&self, hash: ArtifactHash, bytes: &[u8]) -> Result<Artifact> {
-        ensure!(ArtifactHash::compute(bytes) == hash, "the bytes do not have the SHA-256 {hash}");
-        Artifact::compile(bytes, &(self.read_node)())
+    /// Returns the compiled artifact, and counts that as a use.
+    fn find_compiled_artifact(&self, hash: ArtifactHash) -> Option<Artifact> {
+        let (node, mut compiled) = ((self.read_node)(), self.compiled.lock());
+        // A change of the configuration adds programs without the store.
+        let find_added = || node.cluster.program.find_added_program(hash).map(Artifact::Program);
+        let artifact = compiled.get(&hash).map(|(artifact, _)| artifact.clone()).or_else(find_added)?;
+        compiled.insert(hash, (artifact.clone(), Instant::now()));
+        Some(artifact)
     }
 
-    /// Hands `artifact` to the workers.
-    pub(super) fn publish_artifact(&self, hash: ArtifactHash, artifact: &Artifact) {
-        let mut compiled = self.compiled.lock();
-        match artifact {
-            Artifact::Schedule(schedule) => (self.read_node)().command_mailbox.add_schedule(hash, schedule.clone()),
+    /// Checks that `bytes` are the artifact `hash`, and one that this replica can use, and hands it to the workers. A controller's
+    /// code runs, so a key that may deploy it, or a certified state, must have named `hash`.
+    pub(super) fn compile_artifact(&self, hash: ArtifactHash, bytes: &[u8]) -> Result<Artifact> {
+        ensure!(ArtifactHash::compute(bytes) == hash, "the bytes do not have the SHA-256 {hash}");
+        let kind = Kind::detect_kind(bytes)?;
+        let _turn = matches!(kind, Kind::Module | Kind::Library).then(|| self.controller_turn.lock());
+        if let Some(artifact) = self.find_compiled_artifact(hash) {
+            return Ok(artifact);
         }
-        compiled.insert(hash, (artifact.clone(), Instant::now()));
+        let node = (self.read_node)();
+        let program = &node.cluster.program;
+        let artifact = match kind {
+            Kind::Schedule => {
+                let schedule = Arc::new(Schedule::decode(bytes)?);
+                program.check_schedule_fields(&schedule)?;
+                node.command_mailbox.add_schedule(hash, schedule.clone());
+                Artifact::Schedule(schedule)
+            }
+            Kind::Module | Kind::Library => {
+                // SAFETY: the caller vouches for `hash`.
+                #[expect(unsafe_code, reason = "this is the C boundary")]
+                let registration = unsafe { Registration::load_artifact(bytes) }.map_err(anyhow::Error::msg)?;
+                program.add_controller(hash, &registration.program, node.worker_count)?;
+                Artifact::Controller
+            }
+            Kind::Program(artifact) => {
+                if let Some(controller_hash) = artifact.setup.controller {
+                    self.load_controller(controller_hash)?;
+                }
+                Artifact::Program(program.add_named_program(&artifact)?)
+            }
+        };
+        self.compiled.lock().insert(hash, (artifact.clone(), Instant::now()));
+        Ok(artifact)
+    }
+
+    /// It follows no chain of programs, whatever `hash` names.
+    fn load_controller(&self, hash: ArtifactHash) -> Result<()> {
+        if self.find_compiled_artifact(hash).is_none() {
+            let bytes = self.read_file(hash)?;
+            ensure!(matches!(Kind::detect_kind(&bytes)?, Kind::Module | Kind::Library), "{hash:.12} is no controller");
+            self.compile_artifact(hash, &bytes)?;
+        }
+        Ok(())
     }
 
     /// Returns the artifact from memory, or else from its file.
     pub fn load_artifact(&self, hash: ArtifactHash) -> Result<Artifact> {
-        if let Some((artifact, used_at)) = self.compiled.lock().get_mut(&hash) {
-            *used_at = Instant::now();
-            return Ok(artifact.clone());
+        self.find_compiled_artifact(hash).map_or_else(|| self.compile_artifact(hash, &self.read_file(hash)?), Ok)
+    }
+
+    /// Returns the text for the audit log, which is the same on all replicas that have the program `hash`.
+    pub fn describe_switch(&self, hash: ArtifactHash) -> String {
+        match self.find_compiled_artifact(hash) {
+            Some(Artifact::Program(program)) => describe_switch(&program),
+            _ => Action::Switch(hash).to_string(),
         }
-        let artifact = self.compile_artifact(hash, &self.read_file(hash)?)?;
-        self.publish_artifact(hash, &artifact);
-        Ok(artifact)
     }
 
     /// Returns the contents of the artifact's file, unless they are corrupt.
@@ -132,15 +166,35 @@ impl ArtifactStore {
         self.directory.read_dir().into_iter().flatten().flatten()
     }
 
-    /// Frees the memory of the artifacts that nothing has used recently.
+    /// Frees the memory and the processes of the artifacts that nothing has used recently. The workers need `needed`.
     pub(super) fn drop_unused_artifacts(&self, needed: &BTreeSet<ArtifactHash>) {
-        self.compiled.lock().retain(|hash, (artifact, used_at)| {
-            let is_kept = needed.contains(hash) || used_at.elapsed() < COMPILED_RETENTION;
-            match artifact {
-                Artifact::Schedule(_) if !is_kept => (self.read_node)().command_mailbox.remove_schedule(hash),
-                Artifact::Schedule(_) => {}
+        let (node, mut compiled) = ((self.read_node)(), self.compiled.lock());
+        let mut unused = Vec::from_iter(compiled.iter().filter(|(hash, _)| !needed.contains(hash)));
+        unused.sort_by_key(|(_, (_, used_at))| Reverse(*used_at));
+        let (mut dropped, mut controller_count) = (BTreeSet::new(), 0);
+        for (&hash, (artifact, used_at)) in unused {
+            let has_controller = match artifact {
+                Artifact::Program(program) => program.get_artifact(0).setup.controller.is_some(),
+                Artifact::Controller => true,
+                Artifact::Schedule(_) => false,
+            };
+            controller_count += usize::from(matches!(artifact, Artifact::Controller));
+            let is_excess = has_controller && controller_count >= UNUSED_CONTROLLER_COUNT_MAX;
+            if used_at.elapsed() >= if is_excess { EXCESS_RETENTION } else { COMPILED_RETENTION } {
+                dropped.insert(hash);
             }
-            is_kept
+        }
+        for hash in &dropped {
+            if let Some((Artifact::Schedule(_), _)) = compiled.remove(hash) {
+                node.command_mailbox.remove_schedule(hash);
+            }
+        }
+        node.cluster.program.retain_artifacts(|hash| {
+            let added = node.cluster.program.find_added_program(hash).filter(|_| !dropped.contains(&hash));
+            added
+                .into_iter()
+                .for_each(|program| _ = compiled.entry(hash).or_insert((Artifact::Program(program), Instant::now())));
+            compiled.contains_key(&hash)
         });
     }
 

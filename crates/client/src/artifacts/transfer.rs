@@ -6,10 +6,11 @@ use anyhow::{Result, bail, ensure};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::repeat_request_while_busy;
 use quorumloop_configuration::operators::get_signer_id;
-use quorumloop_controller::ArtifactHash;
+use quorumloop_controller::{ArtifactHash, MODULE_MAGIC};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{Keyring, NodeId, QUORUM_SIZE, REPLICA_COUNT, SecretKey, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
@@ -20,7 +21,16 @@ pub const UPLOAD_QUORUM_DELAY: Duration = Duration::from_secs(10);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The last chunk also waits for the compilation and the disk.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(8);
+/// Replicas that are still compiling a controller are waited for this long, until 3 have saved it.
+const COMPILATION_TIMEOUT: Duration = Duration::from_secs(130);
 const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq)]
+enum FailureKind {
+    Refusal,
+    Timeout,
+    Connection,
+}
 
 fn fetch_from_node(configuration: &Configuration, node_id: NodeId, hash: ArtifactHash) -> Result<Vec<u8>> {
     let (node, mut bytes) = (configuration.get_node(node_id), Vec::new());
@@ -100,29 +110,40 @@ pub fn upload_to_shards(
                 queue.retain(|&hash, bytes| {
                     let result = upload_artifact(&configuration, &key, node_id, bytes);
                     let failure = result.as_ref().err().map(|error| describe_failure(&configuration, node_id, error));
-                    let is_refusal = result.as_ref().is_err_and(|error| !error.is::<std::io::Error>());
-                    is_awaited &= sender.send(((node_id, hash), failure.map(|text| (text, is_refusal)))).is_ok();
+                    let kind = match result.as_ref().err().and_then(|error| error.downcast_ref()).map(io::Error::kind) {
+                        None => FailureKind::Refusal,
+                        Some(io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock) => FailureKind::Timeout,
+                        Some(_) => FailureKind::Connection,
+                    };
+                    is_awaited &= sender.send(((node_id, hash), failure.map(|text| (text, kind)))).is_ok();
                     is_awaited && result.is_err()
                 });
                 std::thread::sleep(UPLOAD_RETRY_INTERVAL);
             }
         })?;
     }
-    // A failure has its text, and whether the replica has refused the artifact.
-    let (mut answers, mut note_delay) = (BTreeMap::<_, Option<(String, bool)>>::new(), Some(note_delay));
+    let (mut answers, mut note_delay) = (BTreeMap::<_, Option<(String, FailureKind)>>::new(), Some(note_delay));
     let mut open_indexes = Vec::from_iter(0..uploads.len());
-    while !open_indexes.is_empty()
-        && let Ok((upload, failure)) = results.recv_timeout(deadline.saturating_duration_since(Instant::now()))
-    {
-        answers.insert(upload, failure);
+    while !open_indexes.is_empty() {
+        let (wait_time, is_late) = (deadline.saturating_duration_since(Instant::now()), Instant::now() >= deadline);
+        if let Ok((upload, failure)) =
+            results.recv_timeout(if is_late { UPLOAD_RETRY_INTERVAL / 10 } else { wait_time })
+        {
+            answers.insert(upload, failure);
+        }
         open_indexes.retain(|&index| {
             let known = uploads[index].1.replicas.iter().filter_map(|&node_id| answers.get(&(node_id, hashes[index])));
             let saved_count = known.clone().filter(|failure| failure.is_none()).count();
             if let Some((text, _)) = known.clone().flatten().next().filter(|_| saved_count == QUORUM_SIZE) {
                 note_delay.take().into_iter().for_each(|note_delay| note_delay(text));
             }
+            // A replica that compiles lets the request time out, whereas one that is down refuses the connection.
+            let may_be_compiling = uploads[index].0.starts_with(MODULE_MAGIC)
+                && deadline.elapsed() < COMPILATION_TIMEOUT
+                && known.clone().flatten().filter(|(_, kind)| *kind != FailureKind::Timeout).count() < WEAK_QUORUM_SIZE;
             saved_count < REPLICA_COUNT
-                && known.flatten().filter(|(_, is_refusal)| *is_refusal).count() < WEAK_QUORUM_SIZE
+                && (Instant::now() < deadline || saved_count < QUORUM_SIZE && may_be_compiling)
+                && known.flatten().filter(|(_, kind)| *kind == FailureKind::Refusal).count() < WEAK_QUORUM_SIZE
         });
     }
     let create_result = |((_, shard), &hash): (&(_, &Shard), _)| {

@@ -18,7 +18,7 @@ pub enum AuditResult {
         /// Why.
         reason: String,
     },
-    /// The equipment has not done what the actuator node asked.
+    /// The equipment has not done what the actuator node asked, or a controller has not converted the state.
     Failed {
         /// Why.
         reason: String,

@@ -6,6 +6,7 @@ use super::files::LogFiles;
 use super::record::{Record, create_ranges};
 use super::repair::start_repair;
 use crate::ServiceContext;
+use crate::dispatch::CONVERSION_FAILURE;
 use anyhow::Result;
 use parking_lot::Mutex;
 use quorumloop_alarm::AlarmKind;
@@ -227,6 +228,7 @@ impl Writer {
                 Verdict::Accepted(Effect::InEffect(period)) => AuditResult::InEffect { period },
                 Verdict::Accepted(Effect::Expired) => AuditResult::Expired,
                 Verdict::Accepted(Effect::Removed) => AuditResult::Cancelled,
+                Verdict::Accepted(Effect::Failed) => AuditResult::Failed { reason: CONVERSION_FAILURE.into() },
                 Verdict::Conflict | Verdict::Lapsed => AuditResult::Lapsed,
                 Verdict::Unknown => AuditResult::Unknown,
             };

@@ -7,7 +7,7 @@ use quorumloop_controller::{Program, ValueNames};
 use quorumloop_engine::Cluster;
 use quorumloop_wire::Period;
 
-/// Returns `None` for the kinds that only replicas create.
+/// Returns `None` for the kinds that only replicas create. The artifact of a switch says what that needs.
 pub(super) fn list_permissions(command: &Command) -> Option<Vec<Permission>> {
     Some(match command.action {
         Action::Set(_) if command.is_immediate_trip() => vec![Permission::Trip],
@@ -19,7 +19,7 @@ pub(super) fn list_permissions(command: &Command) -> Option<Vec<Permission>> {
         Action::Reset => vec![Permission::Reset],
         Action::SetTime(_) => vec![Permission::SetTime],
         Action::LoadSchedule { .. } | Action::ClearSchedule => vec![Permission::Schedule],
-        Action::Revoke(_) | Action::TimeOffer(_) | Action::ScheduleRows(_) => return None,
+        Action::Switch(_) | Action::Revoke(_) | Action::TimeOffer(_) | Action::ScheduleRows(_) => return None,
     })
 }
 

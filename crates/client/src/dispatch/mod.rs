@@ -32,6 +32,11 @@ pub use tracker::ValueFunction;
 use quorumloop_wire::Time;
 use std::time::Duration;
 
+/// What [`Effect::Failed`](quorumloop_controller::commands::Effect::Failed) means to an operator.
+pub(crate) const CONVERSION_FAILURE: &str = "the new controller has not converted the loop's state, so the former one keeps \
+    running. Implement convert_state, or pass `--keep everything` if the state has kept its size and meaning, or \
+    `--keep commands` to start from the initial state";
+
 /// How long after its submission a command may start, unless it names its time. The client waits for such a start.
 const LEAD_TIME_MAX_S: Time = 60;
 /// The same for one that names its time.

@@ -1,6 +1,7 @@
 //! Each loop's commands, as a replica reports them to `status`.
 
 use super::service::read_loop_time;
+use crate::programs::ProgramReport;
 use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::{CommandState, Entry};
 use quorumloop_engine::Node;
@@ -77,16 +78,29 @@ pub struct CommandReport {
     /// The loop's current period, if a command has a start or an expiry ahead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub period: Option<Period>,
+    /// Present if the controller or a parameter is not the configured one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub program: Option<ProgramReport>,
 }
 
 /// Returns an entry for each of the replica node's loops that has had a command.
 pub fn list_commands(node: &Node) -> BTreeMap<LoopId, CommandReport> {
-    let timing = node.cluster.settings.timing;
+    let (timing, configured, mut programs) = (node.cluster.settings.timing, &node.cluster.program, BTreeMap::new());
     let create_entry = |loop_id| {
         let status = node.command_mailbox.read_status(loop_id)?;
         let (state, time) = (status.certified.decode_commands()?, status.certified.time);
-        // No command has caused the trip of an initial state.
-        let change_period = state.find_last_change().map(|(period, _)| period).or(state.is_tripped.then_some(0))?;
+        let compare_programs = || {
+            ProgramReport::compare_programs(
+                &*configured.find_program(loop_id, state.program.hash)?,
+                configured,
+                loop_id,
+            )
+        };
+        let hashes = (state.program.hash, configured.get_profile(loop_id).program_hash);
+        let program = programs.entry(hashes).or_insert_with(compare_programs).clone();
+        // No command has caused the trip or the program of an initial state.
+        let initial_period = (state.is_tripped || program.is_some()).then_some(0);
+        let change_period = state.find_last_change().map(|(period, _)| period).or(initial_period)?;
         let find_period =
             |utc: Option<Time>| Some(timing.get_period(utc? - time.find_offset()? + timing.period_ns - 1));
         let in_force = state.find_entry_in_force(time.get_interval()).map(|entry| CommandInForce {
@@ -114,7 +128,7 @@ pub fn list_commands(node: &Node) -> BTreeMap<LoopId, CommandReport> {
         let is_saved = CommandState::decode(&status.saved_bytes)
             .is_some_and(|saved| saved.get_base().version == state.get_base().version);
         let period = state.find_next_change().map(|_| timing.get_period(read_loop_time(node, loop_id)));
-        Some((loop_id, CommandReport { commands, is_saved, period }))
+        Some((loop_id, CommandReport { commands, is_saved, period, program }))
     };
     node.get_shards().flat_map(|shard| shard.loops.clone()).filter_map(create_entry).collect()
 }

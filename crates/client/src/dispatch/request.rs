@@ -34,6 +34,13 @@ pub enum Request {
     },
     /// Remove the schedule.
     ClearSchedule,
+    /// Execute a program that the replicas have. [`change_programs`](crate::programs::change_programs) uploads it and asks this.
+    Switch {
+        /// Of its artifact.
+        hash: ArtifactHash,
+        /// The program that the loop must still have, because the new one is derived from it.
+        previous: ArtifactHash,
+    },
     /// Tell a loop whose time is unknown that it was `utc` at `instant`.
     SetTime {
         /// Nanoseconds since 1970.
@@ -169,6 +176,7 @@ impl Request {
         let action = match *self {
             Self::Command(ref command) => return command.plan_attempt(time, offset, latching_flags, sequence),
             Self::Trip => Action::Trip,
+            Self::Switch { hash, .. } => Action::Switch(hash),
             Self::Reset => Action::Reset,
             Self::CancelPending => Action::CancelPending,
             Self::ClearSchedule => Action::ClearSchedule,

@@ -7,16 +7,16 @@ use super::messages::{
 };
 use super::{LEAD_DAY_COUNT_MAX, LEAD_TIME_MAX_S, REQUEST_TIMEOUT, to_time};
 use crate::ServiceContext;
-use crate::artifacts::{Artifact, ArtifactStore};
+use crate::artifacts::{Artifact, ArtifactStore, get_program_permission};
 use crate::audit::{AuditRecorder, ReceivedCommand};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::FairMutex;
 use quorumloop_alarm::format_loops;
 use quorumloop_configuration::management::Handlers;
-use quorumloop_configuration::operators::Operator;
+use quorumloop_configuration::operators::{Operator, Permission};
 use quorumloop_configuration::{Configuration, RunningController};
-use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::{Action, Command, count_valid_periods, get_frame_size};
+use quorumloop_controller::{ArtifactHash, LoopProgram, Program};
 use quorumloop_engine::{Node, Shard, Timing};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, Time};
@@ -112,7 +112,13 @@ impl Service {
         };
         drop(turn);
         let node = &(self.context.read_node)();
-        let mut intake = Intake { node, operator, artifacts: &self.artifacts, schedule_results: BTreeMap::new() };
+        let mut intake = Intake {
+            node,
+            operator,
+            artifacts: &self.artifacts,
+            schedule_results: BTreeMap::new(),
+            switch_results: BTreeMap::new(),
+        };
         let (mut accepted_loops, mut received) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let submit_command = |submission: &Submission| {
             let (loop_id, cluster) = (submission.loop_id, &node.cluster);
@@ -133,7 +139,10 @@ impl Service {
                 let refusal = result.as_ref().err().map(|refusal| refusal.reason.clone());
                 received.push(ReceivedCommand {
                     loop_id,
-                    action: describe_action(cluster, &command).into(),
+                    action: match command.action {
+                        Action::Switch(hash) => self.artifacts.describe_switch(hash).into(),
+                        _ => describe_action(cluster, &command).into(),
+                    },
                     command,
                     refusal,
                 });
@@ -162,31 +171,40 @@ struct Intake<'a> {
     node: &'a Node,
     operator: &'a Operator,
     artifacts: &'a ArtifactStore,
-    /// By the schedule and the hash of a loop's parameters.
-    schedule_results: BTreeMap<(ArtifactHash, [u8; 32]), Result<(), Refusal>>,
+    /// By the schedule and a loop's program.
+    schedule_results: BTreeMap<(ArtifactHash, ArtifactHash), Result<(), Refusal>>,
+    /// By the new program and the fingerprint of a loop's controller.
+    switch_results: BTreeMap<(ArtifactHash, u64), Result<Permission, Refusal>>,
 }
 
-impl Intake<'_> {
+impl<'a> Intake<'a> {
     /// Returns false if the replica already had the command.
     fn submit_command(&mut self, submission: &Submission, command: &Command) -> Result<bool, Refusal> {
         let (cluster, loop_id) = (&self.node.cluster, submission.loop_id);
         self.check_loop(submission).map_err(|error| create_refusal(&error, false))?;
         self.validate_command(submission, command).map_err(|error| create_refusal(&error, true))?;
+        let program = &*self.select_program(loop_id, command).map_err(|error| create_refusal(&error, false))?;
+        program
+            .validate_submission(loop_id, command)
+            .map_err(|error| self.create_value_refusal(loop_id, command, error.into()))?;
         let mut latching_flags = [false; 2];
         for (is_latching, target) in latching_flags.iter_mut().zip(command.list_targets()) {
-            *is_latching = cluster.program.is_latching_command(&target.values);
+            *is_latching = program.is_latching_command(&target.values);
         }
         if command.list_targets().zip(latching_flags).any(|(target, is_latching)| target.is_latching != is_latching) {
             let reason = "the frame and the controller differ in which values latch".into();
             return Err(Refusal { reason, is_invalid: true, latching_flags: Some(latching_flags) });
         }
-        let permissions = list_permissions(command).context("only replicas create this kind");
+        let permissions = match command.action {
+            Action::Switch(hash) => Ok(vec![self.validate_switch(program, loop_id, hash)?]),
+            _ => list_permissions(command).context("only replicas create this kind"),
+        };
         let site_id = Some(cluster.get_loop_name(loop_id).site_id);
         (permissions.map_err(|error| create_refusal(&error, true))?.into_iter())
             .try_for_each(|permission| self.operator.check_permission(permission, site_id))
             .map_err(|error| create_refusal(&error, false))?;
         if let Action::LoadSchedule { hash, .. } = command.action {
-            self.validate_schedule(loop_id, hash)?;
+            self.validate_schedule(program, loop_id, hash)?;
         }
         let timing = cluster.settings.timing;
         let period = timing.get_period(read_loop_time(self.node, loop_id));
@@ -216,7 +234,7 @@ impl Intake<'_> {
     }
 
     /// Makes the checks whose result depends only on what is signed.
-    fn validate_command(&self, Submission { loop_id, frame, .. }: &Submission, command: &Command) -> Result<()> {
+    fn validate_command(&self, Submission { frame, .. }: &Submission, command: &Command) -> Result<()> {
         let (cluster, signer) = (&self.node.cluster, self.operator.get_signer_id());
         let size = get_frame_size(cluster.program.get_description().command_fields.len());
         ensure!(frame.len() == size, "the frame has {} bytes, expected {size}", frame.len());
@@ -225,18 +243,54 @@ impl Intake<'_> {
         let period_count_max = count_valid_periods(command.is_immediate_trip(), cluster.settings.timing.period_ns);
         let period_span = command.periods.end() - command.periods.start();
         ensure!(period_span < period_count_max, "the command is valid for over {period_count_max} periods");
-        Ok(cluster.program.validate_submission(*loop_id, command)?)
+        Ok(())
+    }
+
+    /// Returns the program whose ranges and declarations hold for `command`. A missing artifact keeps out no command without values.
+    fn select_program(&self, loop_id: LoopId, command: &Command) -> Result<LoopProgram<'a>> {
+        let has_values = matches!(command.action, Action::Set(_) | Action::LoadSchedule { .. } | Action::Switch(_));
+        (self.node.find_loop_program(loop_id))
+            .or((!has_values).then_some(LoopProgram::Configured(&self.node.cluster.program)))
+            .context("this replica lacks the artifact with the loop's controller and parameters")
+    }
+
+    /// The ranges follow the loop's parameters. So every replica refuses the values only if this one has the sender's state.
+    fn create_value_refusal(&self, loop_id: LoopId, command: &Command, error: anyhow::Error) -> Refusal {
+        let commands = self.node.command_mailbox.read_status(loop_id).and_then(|it| it.certified.decode_commands());
+        create_refusal(&error, commands.map(|it| it.get_base().version) == command.base.map(|base| base.version))
+    }
+
+    /// Returns the permission that the switch from `former` to the program `hash` needs.
+    fn validate_switch(
+        &mut self,
+        former: &Program,
+        loop_id: LoopId,
+        hash: ArtifactHash,
+    ) -> Result<Permission, Refusal> {
+        let validate_program = || {
+            let Artifact::Program(program) = self.artifacts.load_artifact(hash)? else {
+                bail!("the artifact {hash:.12} is no program")
+            };
+            program.check_parameters()?;
+            program.check_conversion(former, loop_id)?;
+            Ok(get_program_permission(&program.get_artifact(loop_id)))
+        };
+        let entry = self.switch_results.entry((hash, former.get_fingerprint()));
+        entry.or_insert_with(|| validate_program().map_err(|error| create_refusal(&error, false))).clone()
     }
 
     /// A decided frame comes from a correct replica, so one that has passed this check has every loaded schedule.
-    fn validate_schedule(&mut self, loop_id: LoopId, hash: ArtifactHash) -> Result<(), Refusal> {
-        let (program, artifacts) = (&self.node.cluster.program, self.artifacts);
+    fn validate_schedule(&mut self, program: &Program, loop_id: LoopId, hash: ArtifactHash) -> Result<(), Refusal> {
+        let artifacts = self.artifacts;
         let validate_rows = || {
             let Artifact::Schedule(schedule) =
-                artifacts.load_artifact(hash).map_err(|error| create_refusal(&error, false))?;
+                artifacts.load_artifact(hash).map_err(|error| create_refusal(&error, false))?
+            else {
+                return Err(create_refusal(&anyhow!("the artifact {hash:.12} is no schedule"), true));
+            };
             program.validate_schedule(loop_id, &schedule).map_err(|error| create_refusal(&error.into(), true))
         };
-        let key = (hash, program.get_profile(loop_id).parameter_set.get_hash());
+        let key = (hash, program.get_profile(loop_id).program_hash);
         self.schedule_results.entry(key).or_insert_with(validate_rows).clone()
     }
 }

@@ -6,8 +6,8 @@ use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT};
 use anyhow::Result;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::repeat_request_while_busy;
-use quorumloop_controller::LoopTime;
 use quorumloop_controller::commands::CommandState;
+use quorumloop_controller::{ArtifactHash, LoopTime};
 use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -83,6 +83,13 @@ impl LoopStates {
     fn find_view(&self, loop_id: LoopId, count: usize) -> Option<&LoopView> {
         let replicas = self.get_replicas(loop_id).iter();
         find_shared_view(replicas.filter_map(|node_id| self.answers.get(node_id)?.as_ref().ok()?.get(&loop_id)), count)
+    }
+
+    /// Counts the replicas whose disks name the program `hash` for the loop.
+    pub fn count_saved_programs(&self, loop_id: LoopId, hash: ArtifactHash) -> usize {
+        let replicas = self.get_replicas(loop_id).iter();
+        let views = replicas.filter_map(|node_id| self.answers.get(node_id)?.as_ref().ok()?.get(&loop_id));
+        views.filter(|view| view.saved.as_deref().unwrap_or(&view.certified).program.hash == hash).count()
     }
 
     /// Returns the newest state on which 2 replicas agree, or what each replica said.

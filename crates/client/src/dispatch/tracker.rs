@@ -263,6 +263,8 @@ impl Tracker {
         let mut command = Command { id: self.id, signer, base: Some(state.get_base()), periods: 0..=0, action };
         let valid_period_count = count_valid_periods(command.is_immediate_trip(), period_ns);
         command.periods = first_period..=first_period + valid_period_count - 1;
+        let has_new_program =
+            matches!(self.request, Request::Switch { previous, .. } if previous != state.program.hash);
         let has_new_trip = *self.first_trip_count.get_or_insert(state.trip_count) != state.trip_count;
         let has_new_schedule = matches!(self.request, Request::LoadSchedule { previous, .. }
             if previous != state.schedule.as_ref().map(|schedule| schedule.hash));
@@ -292,6 +294,7 @@ impl Tracker {
             (Err(refusal), _) => refusal.to_string(),
             _ if has_new_trip && !command.is_immediate_trip() => "an operator's trip has intervened".into(),
             _ if has_new_schedule => "another command has changed the schedule meanwhile".into(),
+            _ if has_new_program => "another command has changed the controller or the parameters meanwhile".into(),
             (_, Err(error)) => error.to_string(),
             (Ok(()), Ok(())) => {
                 let get_instant = |period| time.now + to_duration(self.timing.get_tick(period) - time.loop_time);
@@ -377,6 +380,7 @@ impl Tracker {
                 Effect::InEffect(period) => Outcome::Unsaved { period, replies: self.list_replies() },
                 Effect::Expired => Outcome::Expired,
                 Effect::Removed => Outcome::Cancelled,
+                Effect::Failed => Outcome::Refused { replies: vec![super::CONVERSION_FAILURE.into()] },
                 Effect::Pending => match distant_period.filter(|_| saved_effect.is_some()) {
                     Some(period) => Outcome::Scheduled { period },
                     None => Outcome::Pending { replies: self.list_replies() },

@@ -5,6 +5,7 @@ mod commands;
 mod loop_table;
 mod loops;
 mod pairs;
+mod programs;
 mod stop_hazard;
 mod table;
 mod verdict;
@@ -12,6 +13,7 @@ mod verdict;
 pub use commands::{AgreedCommands, CommandGroup, CommandState, PendingState, ScheduleState};
 pub(crate) use loop_table::format_values;
 pub use loops::LoopStatus;
+pub use programs::ProgramGroup;
 pub(crate) use table::write_first_rows;
 pub use table::write_table;
 pub use verdict::State;
@@ -42,6 +44,8 @@ pub struct FleetStatus {
     pub sites: Vec<SiteStatus>,
     /// Empty if the controller takes no commands.
     pub commands: Vec<CommandGroup>,
+    /// The other loops run the configured controller with the configured parameters.
+    pub programs: Vec<ProgramGroup>,
     /// Loops for which 2 or more replicas have raised the stall alarm.
     pub stalled_loops: Vec<LoopId>,
     /// Loops that 2 or more replicas have recently started from the initial state, and that have had no command since.
@@ -143,6 +147,7 @@ impl FleetStatus {
             nodes,
             sites,
             commands,
+            programs: programs::group_programs(configuration, &reports),
             tripped_loops,
             stalled_loops,
             initial_state_loops: find_confirmed_loops(&reports, |report| &report.initial_state_loops),

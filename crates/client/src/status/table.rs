@@ -1,5 +1,6 @@
 //! The fleet's status as text.
 
+use super::programs::write_programs;
 use super::{FleetStatus, NodeStatus, SiteStatus, State};
 use crate::report::RECENT_DURATION_S;
 use quorumloop_alarm::format_loops;
@@ -100,6 +101,7 @@ impl Display for FleetStatus {
         write_first_rows(formatter, header, sites.into_iter().map(format_site), row_count_max)?;
         writeln!(formatter)?;
         self.write_loop_table(formatter, row_count_max)?;
+        write_programs(formatter, &self.programs, row_count_max)?;
         if self.sites.iter().any(|site| !site.alarms.is_empty()) {
             writeln!(formatter)?;
             let rows = self

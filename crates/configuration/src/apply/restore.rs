@@ -128,13 +128,14 @@ pub fn insert_backup(
                     new_names.extend(sites.find_name(loop_id).map(|name| name.to_string()));
                 }
             }
-            let CommandState { trip_count, last_sequence, .. } = program.get_command_state(&state);
+            let CommandState { trip_count, last_sequence, program: reference, .. } = program.get_command_state(&state);
             let commands = CommandState {
                 is_tripped: true,
                 has_had_command: true,
                 trip_count: trip_count.saturating_add(1),
                 last_sequence,
                 first_version: draw_nonzero_number()?,
+                program: reference,
                 ..CommandState::default()
             };
             program.write_commands(&LoopTime::default(), &commands, &mut state);

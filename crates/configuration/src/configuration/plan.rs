@@ -2,7 +2,7 @@
 
 use super::start_state::StartState;
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::{ControllerIdentity, Program};
+use quorumloop_controller::{ControllerIdentity, ControllerRevision, Program};
 use quorumloop_engine::{CHECKPOINT_VERSION, Layout, Predecessor, Shard, Sites, Timing, hash_state};
 use quorumloop_wire::{ClusterId, Digest, Keyring, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,21 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    /// The nodes of this release run a descriptor of checkpoint version 4 with states of the present version. Their files name the
+    /// layout of any older certificate.
+    fn upgrade_states(&mut self) -> Result<()> {
+        let Some(revision) = self.program.controller.revision.filter(|_| self.program.checkpoint_version == 4) else {
+            return Ok(());
+        };
+        for start_state in self.start_states.values_mut() {
+            let state = revision.extend_version_4_state(&start_state.decompress_state(self.program.state_size)?);
+            *start_state = StartState::compress_state(&state.context("a start state is too short")?)?;
+        }
+        self.program.checkpoint_version = CHECKPOINT_VERSION;
+        self.program.state_size = self.program.state_size.saturating_add(ControllerRevision::VERSION_5_GROWTH);
+        Ok(())
+    }
+
     /// Returns the present names of the loops that are not masked.
     pub fn list_sites(&self) -> Sites {
         self.sites.list_present_names([&self.shard].into_iter())
@@ -195,6 +210,7 @@ impl AppliedTable {
             let PlanHeader { mut plan, descriptors_digest } = serde_json::from_str(&self.plan.json)?;
             ensure!(descriptors_digest == digest_descriptors(&self.shard), "its descriptors are not those of its plan");
             plan.descriptors = self.shard.iter().map(|it| serde_json::from_str(&it.json)).collect::<Result<_, _>>()?;
+            plan.descriptors.iter_mut().try_for_each(Descriptor::upgrade_states)?;
             plan.check_descriptors().map(|()| plan)
         };
         parse_tables().context("the table `applied` is damaged, so delete it and run `quorumloop apply --supersede`")

@@ -1,7 +1,7 @@
 //! The bytes of a [`CommandState`], and the step's path through them.
 //!
 //! A header is followed by the started entries, the pending ones, and zeros for unused ones. A schedule takes the
-//! bytes of the last two. All zeros is the default state.
+//! bytes of the last two. The reference to the loop's program ends the part. All zeros is the default state.
 //!
 //! A step without a frame, a start or an expiry reads only the header's first fields and the values in force.
 
@@ -13,8 +13,8 @@ use super::schedule::find_row_index;
 use super::state::SCHEDULE_ENTRY_COUNT;
 use super::values::{decode_values, encode_value_pair};
 use super::{
-    Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, RowDemand,
-    ScheduleState, StepTime, Target,
+    Action, Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, ProgramOrigin, ProgramReference,
+    RECEIPT_COUNT_MAX, Receipt, RowDemand, ScheduleState, StepTime, Target,
 };
 use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, CommandField, LoopTime};
 
@@ -50,6 +50,39 @@ struct StoredReceipt {
 const PENDING: i64 = i64::MIN;
 const EXPIRED: i64 = i64::MIN + 1;
 const REMOVED: i64 = i64::MIN + 2;
+const FAILED: i64 = i64::MIN + 3;
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredProgram {
+    hash: [u8; 32],
+    /// One of the following, or the fingerprint of a deployed controller.
+    origin: U64,
+}
+
+const FROM_FILE: u64 = 0;
+const WITH_PARAMETERS: u64 = 1;
+/// The bytes of a [`ProgramReference`]. The functions that a step calls get the command part without them.
+pub(crate) const PROGRAM_SIZE: usize = size_of::<StoredProgram>();
+
+fn decode_program(bytes: &[u8]) -> ProgramReference {
+    let Ok(StoredProgram { hash, origin }) = StoredProgram::read_from_bytes(bytes) else { return Default::default() };
+    let origin = match origin.get() {
+        FROM_FILE => ProgramOrigin::File,
+        WITH_PARAMETERS => ProgramOrigin::Parameters,
+        fingerprint => ProgramOrigin::Controller(fingerprint),
+    };
+    ProgramReference { hash: ArtifactHash(hash), origin }
+}
+
+fn encode_program(ProgramReference { hash, origin }: ProgramReference, bytes: &mut [u8]) {
+    let origin = match origin {
+        ProgramOrigin::File => FROM_FILE,
+        ProgramOrigin::Parameters => WITH_PARAMETERS,
+        ProgramOrigin::Controller(fingerprint) => fingerprint,
+    };
+    _ = StoredProgram { hash: hash.0, origin: origin.into() }.write_to(bytes);
+}
 
 /// It follows the entry's values and fallback values.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -71,7 +104,7 @@ const IS_FALLBACK_LATCHING: u8 = 4;
 const IS_FALLBACK: u8 = 8;
 const PRECEDES_SCHEDULE: u8 = 16;
 
-/// It ends the command part, after the values of its two rows.
+/// It ends the entries, after the values of its two rows.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct ScheduleTrailer {
@@ -124,12 +157,15 @@ const fn get_entry_size(field_count: usize) -> usize {
 
 /// Returns the size of the command part for a controller with `field_count` command fields. One with none has no entries.
 pub const fn get_state_size(field_count: usize) -> usize {
-    size_of::<Header>() + if field_count == 0 { 0 } else { ENTRY_COUNT_MAX * get_entry_size(field_count) }
+    size_of::<Header>()
+        + PROGRAM_SIZE
+        + if field_count == 0 { 0 } else { ENTRY_COUNT_MAX * get_entry_size(field_count) }
 }
 
-/// The inverse of [`get_state_size`].
-fn find_field_count(state_size: usize) -> Option<usize> {
-    (0..=COMMAND_FIELD_COUNT_MAX).find(|&field_count| get_state_size(field_count) == state_size)
+/// The inverse of [`get_state_size`], also for a `size` without the program. The second number is the offset of that.
+fn find_field_count(size: usize) -> Option<(usize, usize)> {
+    let mut offsets = (0..=COMMAND_FIELD_COUNT_MAX).map(|count| (count, get_state_size(count) - PROGRAM_SIZE));
+    offsets.find(|&(_, offset)| [offset, offset + PROGRAM_SIZE].contains(&size))
 }
 
 fn decode_entry(bytes: &[u8], is_pending: bool) -> Option<Entry> {
@@ -178,7 +214,9 @@ impl CommandState {
 
     /// Returns `None` unless `bytes` is the command part for some number of fields, that the rules can have produced.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (field_count, (header, entries)) = (find_field_count(bytes.len())?, Header::ref_from_prefix(bytes).ok()?);
+        let (field_count, program_offset) = find_field_count(bytes.len())?;
+        let (bytes, program) = bytes.split_at(program_offset);
+        let (header, entries) = Header::ref_from_prefix(bytes).ok()?;
         let (started_count, entry_size) = (usize::from(header.started_count), get_entry_size(field_count));
         let entries = entries.get(..(started_count + usize::from(header.pending_count)) * entry_size)?;
         let (started, pending) = entries.split_at(started_count * entry_size);
@@ -188,6 +226,7 @@ impl CommandState {
                 PENDING => Effect::Pending,
                 EXPIRED => Effect::Expired,
                 REMOVED => Effect::Removed,
+                FAILED => Effect::Failed,
                 period => Effect::InEffect(period),
             },
         };
@@ -209,6 +248,7 @@ impl CommandState {
             }),
             first_version: header.first_version.get(),
             receipts: header.receipts.get(..header.receipt_count.into())?.iter().map(decode_receipt).collect(),
+            program: decode_program(program),
         };
         let is_nested = state.started.is_sorted_by(|newer, older| newer.get_end() < older.get_end());
         (is_nested && state.started.len().max(1) + state.pending.len() <= state.get_entry_limit()).then_some(state)
@@ -216,7 +256,10 @@ impl CommandState {
 
     /// Overwrites `bytes`. Panics unless its size is [`get_state_size`] of some number of fields, with room for the entries.
     pub fn encode(&self, bytes: &mut [u8]) {
-        let field_count = find_field_count(bytes.len()).expect("bytes has the size of a command part");
+        let (field_count, program_offset) =
+            find_field_count(bytes.len()).expect("bytes has the size of a command part");
+        let (bytes, program) = bytes.split_at_mut(program_offset);
+        encode_program(self.program, program);
         bytes.zero();
         let (header, entries) = Header::mut_from_prefix(bytes).expect("the size is checked");
         for (stored, &Receipt { id, effect }) in header.receipts.iter_mut().zip(&self.receipts) {
@@ -224,6 +267,7 @@ impl CommandState {
                 Effect::Pending => PENDING,
                 Effect::Expired => EXPIRED,
                 Effect::Removed => REMOVED,
+                Effect::Failed => FAILED,
                 Effect::InEffect(period) => period,
             };
             *stored = StoredReceipt { id: id.into(), effect: effect.into() };
@@ -305,7 +349,9 @@ pub(crate) fn advance_commands(
 #[cold]
 fn apply_rules(bytes: &mut [u8], fields: &[CommandField], frame: &[u8], time: &mut LoopTime, step: StepTime) {
     let Some(mut state) = CommandState::decode(bytes) else { return };
-    let command = Command::decode(frame).filter(|command| command.validate(fields).is_ok());
+    // A switch takes effect before the step, because it decides which controller executes that.
+    let is_valid = |command: &Command| command.validate(fields).is_ok() && !matches!(command.action, Action::Switch(_));
+    let command = Command::decode(frame).filter(is_valid);
     if command.is_none_or(|command| state.apply_command(&command, time, step).is_err()) {
         state.advance_to(time, step.period);
     }

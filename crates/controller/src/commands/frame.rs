@@ -73,6 +73,8 @@ pub enum Action {
     },
     /// Removes the schedule.
     ClearSchedule,
+    /// Makes the loop execute the [`ProgramArtifact`](crate::ProgramArtifact) with this hash, from the step that accepts it.
+    Switch(ArtifactHash),
     /// From replicas that have the schedule which the command with the frame's id has loaded. It has no base or receipt.
     ScheduleRows(RowWindow),
     /// From replicas whose clocks are synchronized. The loop's time interprets it, and it has no base or receipt.
@@ -92,6 +94,7 @@ impl fmt::Display for Action {
             Self::Revoke(_) => "revoke",
             Self::LoadSchedule { hash, .. } => return write!(formatter, "schedule load {hash:.12}"),
             Self::ClearSchedule => "schedule clear",
+            Self::Switch(hash) => return write!(formatter, "switch to program {hash:.12}"),
             Self::ScheduleRows(window) => return write!(formatter, "schedule rows={:?}", window.values),
             Self::TimeOffer(_) => "time-offer",
         })
@@ -180,6 +183,7 @@ const TIME_OFFER: u8 = 7;
 const LOAD_SCHEDULE: u8 = 8;
 const CLEAR_SCHEDULE: u8 = 9;
 const SCHEDULE_ROWS: u8 = 10;
+const SWITCH: u8 = 11;
 
 const HAS_BASE: u8 = 1;
 const IS_LATCHING: u8 = 2;
@@ -208,6 +212,12 @@ impl Command {
     /// Returns the frame with which a replica offers `window` of the schedule that the command `id` has loaded.
     pub fn from_rows(id: u64, window: RowWindow) -> Self {
         Self { id, signer: NO_SIGNER, base: None, periods: 0..=0, action: Action::ScheduleRows(window) }
+    }
+
+    /// True if `frame` has the kind of an [`Action::Switch`].
+    #[inline]
+    pub(crate) fn is_switch_frame(frame: &[u8]) -> bool {
+        frame.first() == Some(&SWITCH)
     }
 
     /// True if it starts an operator's trip in the step that accepts it.
@@ -255,6 +265,10 @@ impl Command {
                 LOAD_SCHEDULE
             }
             Action::ClearSchedule => CLEAR_SCHEDULE,
+            Action::Switch(hash) => {
+                body = transmute!(hash.0);
+                SWITCH
+            }
             Action::ScheduleRows(RowWindow { times, values }) => {
                 times.map(I64::new).write_to_prefix(body.as_mut_bytes()).expect("the times fit the body");
                 encode_value_pair(values.each_ref().map(Option::as_ref), numbers);
@@ -310,6 +324,7 @@ impl Command {
                 utc: Some(I64::read_from_prefix(numbers).ok()?.0.get()).filter(|&utc| utc != 0),
             },
             CLEAR_SCHEDULE => Action::ClearSchedule,
+            SWITCH => Action::Switch(ArtifactHash(header.body)),
             SCHEDULE_ROWS => {
                 Action::ScheduleRows(decode_window(FromBytes::read_from_prefix(&header.body).ok()?.0, numbers))
             }

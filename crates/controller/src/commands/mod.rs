@@ -10,13 +10,15 @@ mod validation;
 mod values;
 
 pub use encoding::get_state_size;
-pub(crate) use encoding::{Selection, advance_commands, find_row_demand};
+pub(crate) use encoding::{PROGRAM_SIZE, Selection, advance_commands, find_row_demand};
 pub use frame::{Action, Base, Command, CommandFrame, SequenceRule, Setting, SignerIds, Target, get_frame_size};
 pub use rules::{Refusal, StepTime};
 pub use schedule::{
     ROW_COUNT_MAX, ROW_INTERVAL_MIN, Row, RowDemand, RowWindow, SCHEDULE_MAGIC, Schedule, ScheduleError, ScheduleState,
 };
-pub use state::{CommandState, ENTRY_COUNT_MAX, Effect, Entry, RECEIPT_COUNT_MAX, Receipt, Verdict};
+pub use state::{
+    CommandState, ENTRY_COUNT_MAX, Effect, Entry, ProgramOrigin, ProgramReference, RECEIPT_COUNT_MAX, Receipt, Verdict,
+};
 pub use validation::CommandError;
 pub(crate) use validation::validate_values;
 pub use values::{CommandValues, NO_SIGNER, SignerId};

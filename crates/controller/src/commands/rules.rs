@@ -76,7 +76,7 @@ impl CommandState {
     }
 
     /// Checks that this is a state that `command` may change, in a period that it names.
-    fn check_base(&self, command: &Command, period: i64) -> Result<(), Refusal> {
+    pub(crate) fn check_base(&self, command: &Command, period: i64) -> Result<(), Refusal> {
         let is_current = match command.base {
             // Neither other commands nor new epochs can keep out a trip.
             Some(base) if command.is_immediate_trip() => {
@@ -123,6 +123,8 @@ impl CommandState {
             }
             &Action::LoadSchedule { hash, utc } => self.load_schedule(command, hash, utc, time, step)?,
             Action::ClearSchedule => _ = self.remove_schedule(),
+            // Only a prediction gets here. A step converts the state first, which can fail.
+            &Action::Switch(hash) => self.program.hash = hash,
             Action::ScheduleRows(window) => {
                 // A replica whose state still has another time offers the rows of that time.
                 let is_present = (window.times[0]..window.times[2]).contains(&time.get_interval().earliest);

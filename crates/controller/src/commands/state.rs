@@ -41,6 +41,29 @@ pub struct CommandState {
     pub first_version: u64,
     /// Oldest first.
     pub receipts: ArrayVec<Receipt, RECEIPT_COUNT_MAX>,
+    /// The controller and the parameters of the loop's steps.
+    pub program: ProgramReference,
+}
+
+/// What a loop's state holds of its [`ProgramArtifact`](crate::ProgramArtifact).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProgramReference {
+    /// The default stands for the configured controller with its default parameters, which needs no artifact.
+    pub hash: ArtifactHash,
+    /// What a conversion of the state must know without the artifact.
+    pub origin: ProgramOrigin,
+}
+
+/// Where a loop's controller and parameters come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ProgramOrigin {
+    /// Both come from a configuration file.
+    #[default]
+    File,
+    /// A command has changed parameters of the configured controller.
+    Parameters,
+    /// A command has deployed the controller with this fingerprint.
+    Controller(u64),
 }
 
 /// A command with values. Times are UTC in nanoseconds since 1970.
@@ -88,6 +111,8 @@ pub enum Effect {
     Expired,
     /// A trip, a cancellation or a later command removed it before any step got its values.
     Removed,
+    /// It was a switch whose controller has not converted the state, so the former program runs on.
+    Failed,
 }
 
 /// What a state proves about a command.
@@ -134,7 +159,7 @@ impl CommandState {
     }
 
     /// Consumes the present version.
-    pub(super) fn add_receipt(&mut self, receipt: Receipt, period: i64) {
+    pub(crate) fn add_receipt(&mut self, receipt: Receipt, period: i64) {
         self.change_period = period;
         if self.receipts.is_full() {
             self.first_version = derive_version(self.first_version, self.receipts.remove(0).id);
@@ -157,9 +182,10 @@ impl CommandState {
         ENTRY_COUNT_MAX - if self.schedule.is_some() { SCHEDULE_ENTRY_COUNT } else { 0 }
     }
 
-    /// Lists the artifacts that the state names.
+    /// Lists the artifacts that the state names. See also [`ProgramArtifact::list_controllers`](crate::ProgramArtifact::list_controllers).
     pub fn list_artifacts(&self) -> impl Iterator<Item = ArtifactHash> + use<> {
-        self.schedule.as_ref().map(|schedule| schedule.hash).into_iter()
+        let program_hash = Some(self.program.hash).filter(|&hash| hash != ArtifactHash::default());
+        self.schedule.as_ref().map(|schedule| schedule.hash).into_iter().chain(program_hash)
     }
 
     /// Returns when the started `entry` ends or falls back.

@@ -1,6 +1,7 @@
 //! The calls in step processes that wait for their result.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -79,6 +80,8 @@ impl ResultCache {
 /// The processes of one [`Program`](crate::Program), but those of a [`StepRunner`](crate::StepRunner).
 pub struct Isolation {
     pub factory: Arc<ProcessFactory>,
+    /// Forks processes without a warm-up, unless `factory` does.
+    pub cold_factory: Option<Arc<ProcessFactory>>,
     /// For blocking calls. A caller takes one out, so there are as many as have been used at once.
     pools: Mutex<Vec<SharedPool>>,
     results: Mutex<ResultCache>,
@@ -101,8 +104,29 @@ impl Isolations {
 
 impl Isolation {
     pub fn new(law: Arc<ControlLaw>, period_ns: i64, warms_up: bool) -> Self {
+        let cold_factory = warms_up.then(|| ProcessFactory::new(law.clone(), period_ns, false).into());
+        Self { cold_factory, ..Self::with_factory(ProcessFactory::new(law, period_ns, warms_up).into()) }
+    }
+
+    /// Returns the isolation of processes that `factory` has yet to fork.
+    pub fn with_factory(factory: Arc<ProcessFactory>) -> Self {
         let (pools, results, has_hung) = Default::default();
-        Self { factory: Arc::new(ProcessFactory::new(law, period_ns, warms_up)), pools, results, has_hung }
+        Self { factory, cold_factory: None, pools, results, has_hung }
+    }
+
+    /// Returns the isolation of new processes in which no step has run.
+    pub fn create_cold_isolation(&self) -> Self {
+        Self::with_factory(self.cold_factory.as_ref().unwrap_or(&self.factory).clone())
+    }
+
+    /// Starts the processes for `count` concurrent calls, so that none of them waits for a fork.
+    pub fn start_pools(&self, count: usize) -> io::Result<()> {
+        while lock_mutex(&self.pools).len() < count {
+            let pool = SharedPool::default();
+            lock_mutex(&pool).start_first_process(&self.factory)?;
+            lock_mutex(&self.pools).push(pool);
+        }
+        Ok(())
     }
 
     pub fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {

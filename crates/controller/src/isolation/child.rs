@@ -15,6 +15,7 @@ use zerocopy::TryFromBytes;
 
 use super::exchange::{Control, Exchange, execute_slot};
 use super::function::Function;
+use super::profile_cache::ProfileCache;
 use super::resources::{ALLOCATION_MARGIN, AllocationLimit, detect_exhaustion};
 use super::system::{FAULT_SIGNALS, read_monotonic_time};
 use crate::StepError;
@@ -55,13 +56,13 @@ pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file
     CONTROL.store(std::ptr::from_ref(exchange.get_control()).cast_mut(), Relaxed);
     mask_timer_signal(libc::SIG_BLOCK);
     install_handlers()?;
-    let allocation_limit = AllocationLimit::apply_limit();
+    let (allocation_limit, mut profiles) = (AllocationLimit::apply_limit(), ProfileCache::default());
     send(&socket, &getpid().as_raw_pid().to_ne_bytes(), SendFlags::NOSIGNAL)?;
     while retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::empty()))?.1 > 0 {
         WAIT_COUNT.store(i64::MAX, Relaxed);
         start_timer();
         mask_timer_signal(libc::SIG_UNBLOCK);
-        let result = execute_batch(law, &mut exchange);
+        let result = execute_batch(law, &mut exchange, &mut profiles);
         mask_timer_signal(libc::SIG_BLOCK);
         let answer = match (result, allocation_limit.as_ref().map_or(0, AllocationLimit::read_excess_size)) {
             (Some(false), 0) => FINISHED,
@@ -74,7 +75,7 @@ pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file
 }
 
 /// Returns true after a step that has panicked, and `None` after one that has exhausted a resource.
-fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) -> Option<bool> {
+fn execute_batch(law: &ControlLaw, exchange: &mut Exchange, profiles: &mut ProfileCache) -> Option<bool> {
     let function = [exchange.get_control().function.load(Relaxed)];
     let function = Function::try_read_from_bytes(&function).expect("the caller has stored a function");
     let (mut index, mut offset, mut started_at, mut has_panicked) = (0, 0, read_monotonic_time(), false);
@@ -82,7 +83,8 @@ fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) -> Option<bool> {
         // SAFETY: the caller does not access the slots until this process has answered.
         let slots = &mut unsafe { exchange.get_slots() }[offset..];
         offset += detect_exhaustion(|| {
-            execute_slot(slots, |step| {
+            execute_slot(slots, |step, parameter_bytes| {
+                step.profile = profiles.find_profile(law, &step.context, parameter_bytes);
                 function.call_directly(law, step);
                 has_panicked = matches!(step.result, Err(StepError::Panic { .. }));
                 let ended_at = read_monotonic_time();

@@ -1,6 +1,6 @@
 //! The memory that a step process shares with its caller: a [`Control`] block, then one slot per step.
 //!
-//! A slot is a [`SlotHeader`], the setpoints, the state, the frames and room for a panic's message. The caller derives
+//! A slot is a [`SlotHeader`], the setpoints, the state, the frames, any parameters and room for a panic's message. The caller derives
 //! every offset from its own steps, so nothing that a step writes can make it access other memory.
 
 use std::io;
@@ -50,6 +50,13 @@ struct SlotHeader {
     /// 0, or 1 more than the index of the first setpoint that is not finite.
     non_finite_position: u32,
     non_finite_value: f32,
+    /// 0 unless the step has a [`Step::profile`].
+    parameter_size: u64,
+}
+
+/// The process derives the profile from these bytes.
+fn get_parameter_bytes<'a>(step: &'a Step) -> &'a [u8] {
+    step.profile.as_ref().map_or(&[], |profile| profile.parameter_set.get_values().as_bytes())
 }
 
 /// A frame that is longer than a state is invalid anyway.
@@ -60,7 +67,8 @@ fn get_frames<'a>(step: &Step<'a>) -> [&'a [u8]; COMMAND_SOURCE + 1] {
 pub fn get_slot_size(step: &Step) -> usize {
     let data_size =
         size_of_val(step.setpoints) + step.state.len() + get_frames(step).map(<[u8]>::len).iter().sum::<usize>();
-    (size_of::<SlotHeader>() + data_size + MESSAGE_SIZE_MAX).next_multiple_of(SLOT_ALIGNMENT)
+    (size_of::<SlotHeader>() + data_size + get_parameter_bytes(step).len() + MESSAGE_SIZE_MAX)
+        .next_multiple_of(SLOT_ALIGNMENT)
 }
 
 /// Writes the arguments of as many of `steps` as fit, and returns their number.
@@ -78,9 +86,13 @@ pub fn write_arguments(mut slots: &mut [u8], steps: &[Step]) -> usize {
             setpoint_count: step.setpoints.len() as u32,
             state_size: step.state.len() as u32,
             frame_sizes: frames.map(|frame| frame.len() as u32),
+            parameter_size: get_parameter_bytes(step).len() as u64,
             ..SlotHeader::default()
         };
-        let parts = [header.as_bytes(), step.setpoints.as_bytes(), step.state].into_iter().chain(frames);
+        let parts = [header.as_bytes(), step.setpoints.as_bytes(), step.state]
+            .into_iter()
+            .chain(frames)
+            .chain([get_parameter_bytes(step)]);
         for part in parts.filter(|part| !part.is_empty()) {
             take_bytes(&mut slot, part.len()).copy_from_slice(part);
         }
@@ -92,8 +104,8 @@ fn take_bytes<'a>(bytes: &mut &'a mut [u8], size: usize) -> &'a mut [u8] {
     bytes.split_off_mut(..size).expect("the slot's size includes each part")
 }
 
-/// Passes the first slot of `slots` to `execute` as a step, stores its result, and returns the slot's size.
-pub fn execute_slot(slots: &mut [u8], execute: impl FnOnce(&mut Step)) -> usize {
+/// Passes the first slot of `slots` to `execute` as a step and its parameters, stores its result, and returns the slot's size.
+pub fn execute_slot(slots: &mut [u8], execute: impl FnOnce(&mut Step, &[u8])) -> usize {
     let (header, data) = SlotHeader::mut_from_prefix(slots).expect("a slot is aligned");
     let SlotHeader { period, previous_period, period_ns, loop_id, is_state_lost, .. } = *header;
     let context = StepContext { loop_id, period, previous_period, period_ns, is_state_lost: is_state_lost != 0 };
@@ -102,7 +114,7 @@ pub fn execute_slot(slots: &mut [u8], execute: impl FnOnce(&mut Step)) -> usize 
     let state = take_bytes(&mut data, header.state_size as usize);
     let frames = header.frame_sizes.map(|size| &*take_bytes(&mut data, size as usize));
     let mut step = Step::new(context, frames, state, setpoints);
-    execute(&mut step);
+    execute(&mut step, take_bytes(&mut data, header.parameter_size as usize));
     header.duration = step.duration.unwrap_or(0);
     match &step.result {
         Ok(()) => {}
@@ -134,7 +146,8 @@ pub fn read_results(mut slots: &[u8], steps: &mut [Step]) {
             (0, 0) => Ok(()),
             (0, position) => Err(StepError::NonFiniteSetpoint { index: position - 1, value: header.non_finite_value }),
             (size, _) => {
-                let message = &data[get_frames(step).map(<[u8]>::len).iter().sum()..][..size.min(MESSAGE_SIZE_MAX)];
+                let offset = get_frames(step).map(<[u8]>::len).iter().sum::<usize>() + get_parameter_bytes(step).len();
+                let message = &data[offset..][..size.min(MESSAGE_SIZE_MAX)];
                 Err(StepError::Panic { message: String::from_utf8_lossy(message).into_owned() })
             }
         };

@@ -28,19 +28,22 @@ pub(crate) enum Function {
     /// The first frame is the stored state. The context has its version, or -1, as the period, and its period's length as
     /// the previous period. The only setpoint becomes 1 if the state was converted.
     ConvertState,
+    /// The same, while a worker waits.
+    ConvertRunningState,
 }
 
 impl Function {
     /// True if a worker waits for the result, so that the time for which the function blocks counts towards its timeout.
     pub fn is_query(self) -> bool {
-        matches!(self, Self::SafeSetpoints | Self::IsLatchingCommand)
+        matches!(self, Self::SafeSetpoints | Self::IsLatchingCommand | Self::ConvertRunningState)
     }
 
     #[inline]
     pub fn call_directly(self, law: &ControlLaw, step: &mut Step) {
-        let (Step { context, frames, state, setpoints, .. }, controller) = (&mut *step, &law.controller);
+        let (Step { context, frames, state, setpoints, profile, .. }, controller) = (&mut *step, &law.controller);
+        let profile = law.select_profile(context, profile);
         step.result = match self {
-            Self::Step => law.execute_step(context, frames, state, setpoints),
+            Self::Step => law.execute_step(profile, context, frames, state, setpoints),
             Self::StepWithCommand => {
                 let values = frames[COMMAND_SOURCE].as_chunks().0.iter().map(|&bytes| f32::from_ne_bytes(bytes));
                 let command = Some(Values::from_iter(values)).filter(|values| !values.is_empty());
@@ -50,15 +53,19 @@ impl Function {
             Self::IsLatchingCommand => {
                 catch_panic(|| setpoints[0] = u8::from(controller.is_latching_command(setpoints)).into())
             }
-            Self::ConvertState => {
+            Self::ConvertState | Self::ConvertRunningState => {
                 let StepContext { loop_id, period, previous_period: stored_period_ns, period_ns, .. } = *context;
                 let (version, bytes) = (period.try_into().ok(), frames[0]);
                 let stored = StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
-                catch_panic(|| setpoints[0] = u8::from(controller.convert_state(&stored, state)).into())
+                let convert_state = || match self {
+                    Self::ConvertState => controller.convert_state(&stored, state),
+                    _ => controller.convert_running_state(&stored, state),
+                };
+                catch_panic(convert_state).map(|is_converted| setpoints[0] = u8::from(is_converted).into())
             }
-            Self::HashSyntheticSteps => catch_panic(|| {
-                state.copy_from_slice(hash_synthetic_steps(law, context.loop_id, context.period_ns).as_bytes())
-            }),
+            Self::HashSyntheticSteps => {
+                catch_panic(|| state.copy_from_slice(hash_synthetic_steps(law, profile, context.period_ns).as_bytes()))
+            }
             Self::TimeSyntheticSteps => {
                 time_synthetic_steps(law, context.period_ns).map(|time| state.copy_from_slice(time.as_bytes()))
             }

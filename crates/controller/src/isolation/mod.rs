@@ -14,6 +14,7 @@ mod function;
 mod guarded_region;
 mod pool;
 mod process;
+mod profile_cache;
 mod resources;
 mod step_runner;
 mod system;
@@ -25,10 +26,10 @@ pub(crate) use guarded_region::{GuardedRegion, select_guard_size};
 pub(crate) use resources::record_failed_allocation;
 pub use step_runner::StepRunner;
 pub use system::INITIALIZATION_TIMEOUT;
-pub(crate) use system::read_monotonic_time;
+pub(crate) use system::{lock_mutex, read_monotonic_time};
 #[cfg(feature = "modules")]
 pub(crate) use {
     resources::limit_allocation,
     step_runner::execute_in_sequence,
-    system::{detach_from_parent, lock_mutex, set_timeouts},
+    system::{detach_from_parent, set_timeouts},
 };

@@ -13,7 +13,7 @@ use super::function::Function;
 use super::process::{EXHAUSTION_ERROR, InterruptTarget, Process, Spare};
 use super::system::{INITIALIZATION_TIMEOUT, lock_mutex, read_monotonic_time};
 use super::zygote::ProcessFactory;
-use crate::{Preemption, Step, StepError, StepLimits, Suspension};
+use crate::{LoopProfile, Preemption, Step, StepError, StepLimits, Suspension};
 
 /// Unused processes per pool. Up to this many failures at once wait for no fork.
 const SPARE_COUNT: usize = 3;
@@ -54,9 +54,15 @@ pub struct Pool {
 impl Pool {
     /// Starts the step processes, and fails if that is impossible.
     pub fn start_processes(&mut self, factory: &ProcessFactory) -> io::Result<()> {
+        self.start_first_process(factory)?;
+        self.request_spares(factory)
+    }
+
+    /// As [`Self::start_processes`], without spares.
+    pub fn start_first_process(&mut self, factory: &ProcessFactory) -> io::Result<()> {
         let process = self.take_spare(factory, INITIALIZATION_TIMEOUT)?;
         self.return_process(process.ok_or_else(|| io::Error::other("no step process has started"))?);
-        self.request_spares(factory)
+        Ok(())
     }
 
     /// See [`StepRunner::continue_initialization`](crate::StepRunner::continue_initialization).
@@ -192,6 +198,8 @@ struct SuspendedStep {
     execution: Option<Execution>,
     /// Its process has executed nothing else. A crash in any other may be due to an earlier step's leak or damage.
     is_alone: bool,
+    /// [`Step::profile`] of the first time slice.
+    profile: Option<Arc<LoopProfile>>,
 }
 
 impl SuspendedStep {
@@ -240,6 +248,7 @@ impl SuspendedStep {
 
 impl Suspension for SuspendedStep {
     fn resume_step(mut self: Box<Self>, step: &mut Step, time_slice: i64) -> i64 {
+        step.profile.clone_from(&self.profile);
         match self.run_slice(step, time_slice) {
             Ok(true) => {}
             Ok(false) => step.suspension = Some(self),
@@ -355,9 +364,10 @@ pub fn execute_batch(
             BatchEnd::Paused(run_time) => Some(Execution::new(process, index, offset, run_time)),
             _ => None,
         };
-        let (factory, pool, timeout) = (factory.clone(), pool.clone(), limits.timeout);
+        let (factory, pool, timeout, profile) =
+            (factory.clone(), pool.clone(), limits.timeout, batch[index].profile.clone());
         batch[index].suspension =
-            Some(Box::new(SuspendedStep { factory, pool, function, timeout, execution, is_alone: false }));
+            Some(Box::new(SuspendedStep { factory, pool, function, timeout, execution, is_alone: false, profile }));
         end = start + index;
     }
 }

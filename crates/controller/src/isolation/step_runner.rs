@@ -22,6 +22,8 @@ pub struct StepRunner {
     pool: SharedPool,
     interrupt_target: Arc<InterruptTarget>,
     module_runner: Option<Arc<dyn ModuleRunner>>,
+    /// Selects the runner of a deployed controller.
+    worker_index: usize,
 }
 
 impl StepRunner {
@@ -38,12 +40,30 @@ impl StepRunner {
             program: program.clone(),
             pool: Arc::new(pool.into()),
             interrupt_target: Arc::default(),
+            worker_index: 0,
         })
     }
 
-    /// Finishes, suspends or defers each of `steps`.
+    /// Returns the runner that shares the processes and instances of deployed controllers only with those of the same `worker_index`.
+    #[must_use]
+    pub fn with_worker_index(self, worker_index: usize) -> Self {
+        Self { worker_index, ..self }
+    }
+
+    /// Finishes, suspends or defers each of `steps`, with the controller and the parameters that its state names.
     #[inline]
     pub fn execute_steps(&self, limits: &StepLimits, steps: &mut [Step]) {
+        self.program.dispatch_steps(steps, |controller, steps| {
+            let runner = controller.and_then(|controller| controller.find_runner(self.worker_index));
+            match (controller, runner) {
+                (Some(controller), None) => controller.program.finish_calls(Function::Step, limits.timeout, steps),
+                _ => runner.unwrap_or(self).execute_own_steps(limits, steps),
+            }
+        });
+    }
+
+    #[inline]
+    fn execute_own_steps(&self, limits: &StepLimits, steps: &mut [Step]) {
         if self.program.is_isolated() {
             let interrupt_target = (limits.preemption == Preemption::Interrupt).then_some(&*self.interrupt_target);
             return execute_batch(
@@ -69,12 +89,21 @@ impl StepRunner {
             Some(runner) => runner.interrupt_step(),
             None => self.interrupt_target.interrupt_process(),
         }
+        self.visit_deployed_runners(Self::interrupt_step);
+    }
+
+    fn visit_deployed_runners(&self, mut visit: impl FnMut(&Self)) {
+        let table = &self.program.table;
+        table
+            .visit_controllers(|controller| controller.find_runner(self.worker_index).into_iter().for_each(&mut visit));
     }
 
     /// Gives `time_slice` to a step that has timed out, because it may be computing a table on first use. If it returns,
     /// its process executes the later steps. Returns false if there is no such step. Call it in idle time.
     pub fn continue_initialization(&self, time_slice: i64) -> bool {
-        lock_mutex(&self.pool).continue_initialization(time_slice)
+        let mut has_step = lock_mutex(&self.pool).continue_initialization(time_slice);
+        self.visit_deployed_runners(|runner| has_step = has_step || runner.continue_initialization(time_slice));
+        has_step
     }
 }
 

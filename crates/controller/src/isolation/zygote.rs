@@ -47,7 +47,7 @@ pub fn count_threads(pid: Pid) -> usize {
 
 /// Creates the step processes of one controller.
 pub struct ProcessFactory {
-    law: Arc<ControlLaw>,
+    pub law: Arc<ControlLaw>,
     /// The period of the warm-up, and of all steps in these processes.
     pub period_ns: i64,
     warms_up: bool,

@@ -73,6 +73,21 @@ impl ModuleController {
         })
     }
 
+    fn call_conversion(&self, fuel_limit: u64, stored: &StoredState, state: &mut [u8]) -> bool {
+        let (StoredState { loop_id, version, stored_period_ns, period_ns, bytes }, layout) =
+            (*stored, &self.image.layout);
+        let (argument, data_size) = (version.unwrap_or(u32::MAX), bytes.len() as u32);
+        let header = Header { loop_id, argument, stored_period_ns, period_ns, data_size, ..layout.header };
+        bytes.len() <= DATA_SIZE_MAX
+            && unwrap_result(self.image.use_instance(|instance| {
+                layout.write_header(instance, &header);
+                layout.write_field(instance, DATA, bytes);
+                layout.write_field(instance, STATE, state);
+                let is_converted = layout.call_function(instance, Function::ConvertState, fuel_limit)? != 0;
+                Ok(is_converted.then(|| layout.read_field(instance, STATE, state)).is_some())
+            }))
+    }
+
     fn get_step_image(&self, period_ns: i64) -> io::Result<Arc<Image>> {
         let mut images = lock_mutex(&self.step_images);
         if let Some(image) = images.get(&period_ns) {
@@ -210,18 +225,11 @@ impl ErasedController for ModuleController {
     }
 
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
-        let (StoredState { loop_id, version, stored_period_ns, period_ns, bytes }, layout) =
-            (*stored, &self.image.layout);
-        let (argument, data_size) = (version.unwrap_or(u32::MAX), bytes.len() as u32);
-        let header = Header { loop_id, argument, stored_period_ns, period_ns, data_size, ..layout.header };
-        bytes.len() <= DATA_SIZE_MAX
-            && unwrap_result(self.image.use_instance(|instance| {
-                layout.write_header(instance, &header);
-                layout.write_field(instance, DATA, bytes);
-                layout.write_field(instance, STATE, state);
-                let is_converted = layout.call_function(instance, Function::ConvertState, INITIALIZATION_FUEL)? != 0;
-                Ok(is_converted.then(|| layout.read_field(instance, STATE, state)).is_some())
-            }))
+        self.call_conversion(INITIALIZATION_FUEL, stored, state)
+    }
+
+    fn convert_running_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        self.call_conversion(QUERY_FUEL, stored, state)
     }
 
     fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String> {

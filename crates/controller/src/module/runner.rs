@@ -15,7 +15,7 @@ use super::image::Image;
 use crate::control_law::ControlLaw;
 use crate::isolation::{execute_in_sequence, lock_mutex, read_monotonic_time};
 use crate::module_interface::ModuleRunner;
-use crate::{Input, Preemption, Step, StepError, StepLimits, Suspension};
+use crate::{Input, LoopProfile, Preemption, Step, StepError, StepLimits, Suspension};
 
 /// The fuel of a step's first attempt, which lasts 5 to 20 microseconds.
 const QUICK_STEP_FUEL: u64 = 1 << 16;
@@ -81,25 +81,31 @@ impl Runner {
 
     #[inline]
     fn execute_step(&self, worker: &mut Worker, limits: &StepLimits, step: &mut Step) {
-        let (shared, Step { context, frames, state, setpoints, .. }) = (&*self.shared, &mut *step);
-        let mut suspended_step = None;
+        let (shared, Step { context, frames, state, setpoints, profile, .. }) = (&*self.shared, &mut *step);
+        let (profile, mut suspended_step) = (shared.law.select_profile(context, profile), None);
         worker.saved_state.copy_from_slice(state);
-        step.result = shared.law.execute_step_with(context, frames, state, setpoints, |state, input, setpoints| {
-            if !worker.was_slow {
-                worker.instance.restore_snapshot();
-                match shared.image.layout.execute_step(&mut worker.instance, QUICK_STEP_FUEL, (state, input, setpoints))
-                {
-                    Err(StepError::OutOfFuel) => {}
-                    result => return result.map(drop),
+        step.result =
+            shared.law.execute_step_with(profile, context, frames, state, setpoints, |state, input, setpoints| {
+                if !worker.was_slow {
+                    worker.instance.restore_snapshot();
+                    match shared.image.layout.execute_step(
+                        &mut worker.instance,
+                        QUICK_STEP_FUEL,
+                        (state, input, setpoints),
+                    ) {
+                        Err(StepError::OutOfFuel) => {}
+                        result => return result.map(drop),
+                    }
                 }
-            }
-            let result = self.execute_slow_step(limits, (state, input, setpoints), &mut suspended_step);
-            worker.was_slow = !result.as_ref().is_ok_and(|&fuel| fuel <= QUICK_STEP_FUEL);
-            result.map(drop)
-        });
-        if let Some(suspended_step) = suspended_step {
+                let result = self.execute_slow_step(limits, (state, input, setpoints), &mut suspended_step);
+                worker.was_slow = !result.as_ref().is_ok_and(|&fuel| fuel <= QUICK_STEP_FUEL);
+                result.map(drop)
+            });
+        if let Some(mut suspended_step) = suspended_step {
+            suspended_step.profile = step.profile.take();
             step.state.copy_from_slice(&worker.saved_state);
-            (step.result, step.suspension) = (Ok(()), Some(suspended_step));
+            step.suspension = Some(suspended_step);
+            step.result = Ok(());
         }
     }
 
@@ -109,7 +115,7 @@ impl Runner {
         &self,
         limits: &StepLimits,
         arguments: Arguments,
-        suspended_step: &mut Option<Box<dyn Suspension>>,
+        suspended_step: &mut Option<Box<SuspendedStep>>,
     ) -> Result<u64, StepError> {
         let (started_at, call) = (read_monotonic_time(), self.shared.start_call(&arguments)?);
         let is_interrupted = || limits.preemption == Preemption::Interrupt && self.is_interrupted.load(Relaxed);
@@ -117,8 +123,12 @@ impl Runner {
             Ok(output) => self.shared.finish_call(output, arguments.0, arguments.2),
             Err(call) => {
                 let run_time = (read_monotonic_time() - started_at).min(limits.time_slice);
-                *suspended_step =
-                    Some(Box::new(SuspendedStep { shared: self.shared.clone(), call: Some(call), run_time }));
+                *suspended_step = Some(Box::new(SuspendedStep {
+                    shared: self.shared.clone(),
+                    call: Some(call),
+                    run_time,
+                    profile: None,
+                }));
                 Err(StepError::Timeout)
             }
         }
@@ -147,6 +157,8 @@ struct SuspendedStep {
     call: Option<ResumableCall>,
     /// A pause of the thread counts only up to the end of the time slice.
     run_time: i64,
+    /// [`Step::profile`] of the first time slice.
+    profile: Option<Arc<LoopProfile>>,
 }
 
 impl Suspension for SuspendedStep {
@@ -157,9 +169,11 @@ impl Suspension for SuspendedStep {
         match result {
             Ok(output) => {
                 let (shared, Step { context, frames, state, setpoints, .. }) = (&self.shared, &mut *step);
-                step.result = shared.law.execute_step_with(context, frames, state, setpoints, |state, _, setpoints| {
-                    shared.finish_call(output, state, setpoints).map(drop)
-                });
+                let profile = shared.law.select_profile(context, &self.profile);
+                step.result =
+                    shared.law.execute_step_with(profile, context, frames, state, setpoints, |state, _, setpoints| {
+                        shared.finish_call(output, state, setpoints).map(drop)
+                    });
                 step.duration = Some(self.run_time);
             }
             Err(call) => {

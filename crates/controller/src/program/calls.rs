@@ -12,7 +12,12 @@ impl Program {
     /// Returns the program for steps with a period of `period_ns`. Its step processes have seen no other period, so a
     /// step may derive a constant from it on first use.
     pub fn with_period(&self, period_ns: i64) -> Self {
-        Self { isolation: self.isolations.get_isolation(&self.law, period_ns), ..self.clone() }
+        let table = if period_ns == self.get_period_ns() { self.table.clone() } else { Default::default() };
+        Self { isolation: self.isolations.get_isolation(&self.law, period_ns), table, ..self.clone() }
+    }
+
+    pub(crate) fn get_period_ns(&self) -> i64 {
+        self.isolation.factory.period_ns
     }
 
     /// Returns the program with step processes of its own, in which no synthetic step has run.
@@ -35,18 +40,24 @@ impl Program {
     pub fn start_zygote(&self) -> io::Result<()> {
         // A node may have set its own hook since the program was created.
         wrap_panic_hook();
-        if self.is_isolated() { self.isolation.factory.start_zygote() } else { Ok(()) }
+        // Only new parameters need processes without a warm-up.
+        let cold_factory = self.isolation.cold_factory.iter().filter(|_| !self.law.parameters.is_empty());
+        let mut factories = [&self.isolation.factory].into_iter().chain(cold_factory).filter(|_| self.is_isolated());
+        factories.try_for_each(|factory| factory.start_zygote())
     }
 
     /// Call it before an `exec`, after which nothing would wait for that child process.
     pub fn stop_zygote(&self) {
-        self.isolation.factory.stop_zygote();
+        [&self.isolation.factory].into_iter().chain(&self.isolation.cold_factory).for_each(|it| it.stop_zygote());
+        self.table.visit_controllers(|controller| controller.program.stop_zygote());
     }
 
     /// Executes `steps` as a replica does, but returns only when each has finished or has used `timeout` nanoseconds of
     /// processor time. Until a step has hung, the timeout is at least 2 s, which lets one compute a table on first use.
     pub fn finish_steps(&self, timeout: i64, steps: &mut [Step]) {
-        self.finish_calls(Function::Step, timeout, steps);
+        self.dispatch_steps(steps, |controller, steps| {
+            controller.map_or(self, |controller| &controller.program).finish_calls(Function::Step, timeout, steps)
+        });
     }
 
     /// Like [`finish_steps`](Self::finish_steps) for one step, with `command` in place of the one in its state. Returns
@@ -65,7 +76,7 @@ impl Program {
         (result, if self.is_isolated() { duration.unwrap_or(0) } else { read_monotonic_time() - started_at })
     }
 
-    fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {
+    pub(crate) fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {
         if !self.is_isolated() {
             return silence_panics(|| steps.iter_mut().for_each(|step| function.call_directly(&self.law, step)));
         }
@@ -99,15 +110,28 @@ impl Program {
         u64::read_from_bytes(&hash).expect("the size matches")
     }
 
-    /// Leaves `state` unchanged unless it returns true.
-    pub(crate) fn call_convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+    /// Leaves `state` unchanged unless it returns true. `function` is one of the two conversions.
+    pub(crate) fn call_convert_state(
+        &self,
+        (function, timeout): (Function, i64),
+        stored: &StoredState,
+        state: &mut [u8],
+    ) -> Result<bool, StepError> {
         let StoredState { loop_id, version, stored_period_ns, period_ns, bytes } = *stored;
         let (period, mut is_converted) = (version.map_or(-1, i64::from), [0.0]);
         let context =
             StepContext { loop_id, period, previous_period: stored_period_ns, period_ns, is_state_lost: false };
-        let step = Step::new(context, [bytes, &[], &[], &[], &[]], state, &mut is_converted);
-        self.finish_calls(Function::ConvertState, INITIALIZATION_TIMEOUT, &mut [step]);
-        is_converted == [1.0]
+        let mut steps = [Step::new(context, [bytes, &[], &[], &[], &[]], state, &mut is_converted)];
+        match function {
+            // A worker waits, so a first hang gets no allowance.
+            Function::ConvertRunningState if self.is_isolated() => {
+                self.isolation.finish_batch(function, timeout, &mut steps)
+            }
+            _ => self.finish_calls(function, timeout, &mut steps),
+        }
+        let result = std::mem::replace(&mut steps[0].result, Ok(()));
+        drop(steps);
+        result.map(|()| is_converted == [1.0])
     }
 
     /// Makes [`write_safe_setpoints`](Self::write_safe_setpoints) quick for each of `arguments`, with one hand-over to a

@@ -87,6 +87,7 @@ impl Program {
         let mut time = self.get_loop_time(state);
         time.advance(step.period, step.period_ns, false);
         let field_count = self.law.description.command_fields.len();
-        find_row_demand(self.get_command_bytes(state), field_count, time.get_interval().earliest)
+        let bytes = &state[self.law.get_command_range().start..self.law.program_offset];
+        find_row_demand(bytes, field_count, time.get_interval().earliest)
     }
 }

@@ -4,42 +4,73 @@ use zerocopy::FromBytes;
 
 use super::Program;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::commands::{self, CommandState, Effect, Entry};
-use crate::control_law::{BINDING_SIZE, TIME_SIZE};
+use crate::commands::{self, CommandState, Effect, Entry, PROGRAM_SIZE, ProgramOrigin};
+use crate::control_law::{BINDING_SIZE, SPARE_SIZE, TIME_SIZE};
 use crate::failed_steps::FAILED_STEPS_SIZE;
-use crate::{ControllerRevision, Conversion, ConversionError, LoopTime, Retention, StoredState};
+use crate::isolation::{Function, INITIALIZATION_TIMEOUT};
+use crate::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, LoopTime, Retention, StoredState};
 
 /// The parts of a stored state that are carried over. Periods are those of the stored state.
 pub struct StoredParts<'a> {
     /// The held values and their ages.
     pub channels: &'a [u8],
-    /// The controller's own state.
+    /// The own state of the controller that was configured.
     pub controller: &'a [u8],
+    /// The same with the spare bytes, which a deployed controller may use.
+    pub controller_area: &'a [u8],
     /// What the loop knew about UTC.
     pub time: LoopTime,
     /// Its commands.
     pub commands: CommandState,
 }
 
-fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision) -> Option<StoredParts<'a>> {
-    let command_size = commands::get_state_size(shape.command_field_count.into());
+/// A state of checkpoint version 4 has neither spare bytes nor a program, and so gets 0 for both sizes.
+fn split_stored_state<'a>(
+    stored: &'a [u8],
+    shape: &ControllerRevision,
+    (spare_size, program_size): (usize, usize),
+) -> Option<StoredParts<'a>> {
+    let command_size = commands::get_state_size(shape.command_field_count.into()) - PROGRAM_SIZE + program_size;
     let (channels, rest) = stored.split_at_checked(usize::from(shape.channel_count) * CHANNEL_STATE_SIZE)?;
-    let (controller, rest) =
+    let (controller_area, rest) =
         rest.split_at(rest.len().checked_sub(FAILED_STEPS_SIZE + TIME_SIZE + command_size + BINDING_SIZE)?);
     let (time, rest) = LoopTime::read_from_prefix(&rest[FAILED_STEPS_SIZE..]).ok()?;
-    Some(StoredParts { channels, controller, time, commands: CommandState::decode(&rest[..command_size])? })
+    let controller = &controller_area[..controller_area.len().checked_sub(spare_size)?];
+    Some(StoredParts {
+        channels,
+        controller,
+        controller_area,
+        time,
+        commands: CommandState::decode(&rest[..command_size])?,
+    })
+}
+
+impl ControllerRevision {
+    /// The bytes that checkpoint version 5 has added to each state.
+    pub const VERSION_5_GROWTH: usize = SPARE_SIZE + PROGRAM_SIZE;
+
+    /// Returns `stored`, which this controller has written under checkpoint version 4, in the present layout. It names no program.
+    pub fn extend_version_4_state(&self, stored: &[u8]) -> Option<Vec<u8>> {
+        let StoredParts { channels, controller, .. } = split_stored_state(stored, self, (0, 0))?;
+        let (start, rest) = stored.split_at(channels.len() + controller.len());
+        let (middle, binding) = rest.split_at(rest.len() - BINDING_SIZE);
+        Some([start, &[0; SPARE_SIZE], middle, &[0; PROGRAM_SIZE], binding].concat())
+    }
 }
 
 impl Program {
-    /// Overwrites `state` with what `stored` means to this program.
+    /// Overwrites `state` with what `stored`, which has the layout of this program's states, means to this program.
     pub fn convert_state(
         &self,
         conversion: &Conversion,
         stored: &[u8],
         state: &mut [u8],
     ) -> Result<(), ConversionError> {
+        let spare_size = self.law.get_controller_capacity() - self.law.controller_size;
+        let sizes = (spare_size, self.law.get_command_range().end - self.law.program_offset);
         let shape = conversion.stored_controller.revision.as_ref().unwrap_or(self.get_revision());
-        self.convert_parts(conversion, split_stored_state(stored, shape).ok_or(ConversionError::Truncated)?, state)
+        let parts = split_stored_state(stored, shape, sizes).ok_or(ConversionError::Truncated)?;
+        self.convert_parts(conversion, parts, state)
     }
 
     /// As [`Self::convert_state`], for a state that the caller has split.
@@ -52,14 +83,55 @@ impl Program {
         let revision = self.get_revision();
         let shape = conversion.stored_controller.revision.as_ref().unwrap_or(revision);
         self.write_declared_state(conversion.loop_id, state);
-        if !matches!(conversion.retention, Some(Retention::Commands | Retention::Nothing)) {
-            self.convert_controller_state(conversion, parts.controller, self.law.split_state(state).1)?;
+        let is_converted = !matches!(conversion.retention, Some(Retention::Commands | Retention::Nothing));
+        let mut program = parts.commands.program;
+        if is_converted {
+            match program.origin {
+                ProgramOrigin::Controller(fingerprint) => {
+                    self.convert_deployed_state(conversion, fingerprint, parts.controller_area, state)?
+                }
+                _ => self.convert_controller_state(conversion, parts.controller, self.law.split_state(state).1)?,
+            }
             if shape.channel_hash == revision.channel_hash {
                 state[..parts.channels.len()].copy_from_slice(parts.channels);
             }
         }
         let has_same_fields = shape.command_field_hash == revision.command_field_hash;
-        self.write_commands(&parts.time, &self.convert_commands(conversion, parts.commands, has_same_fields)?, state);
+        let is_configured = match program.origin {
+            ProgramOrigin::File => true,
+            ProgramOrigin::Parameters => conversion.retention == Some(Retention::Nothing),
+            ProgramOrigin::Controller(_) => !is_converted,
+        };
+        if is_configured {
+            program = self.get_configured_reference(conversion.loop_id);
+        }
+        let commands = self.convert_commands(conversion, parts.commands, has_same_fields)?;
+        self.write_commands(&parts.time, &CommandState { program, ..commands }, state);
+        Ok(())
+    }
+
+    /// A conversion has no artifact. So the state of the deployed controller with `fingerprint` is kept only if nothing has changed
+    /// for it, or if that controller is now the configured one.
+    fn convert_deployed_state(
+        &self,
+        conversion: &Conversion,
+        fingerprint: u64,
+        stored_area: &[u8],
+        state: &mut [u8],
+    ) -> Result<(), ConversionError> {
+        let identity: &ControllerIdentity = &self.get_identity();
+        if fingerprint == self.get_fingerprint() {
+            let bytes = stored_area.get(..self.law.controller_size).ok_or(ConversionError::Truncated)?;
+            let conversion = &Conversion { stored_controller: identity, ..*conversion };
+            return self.convert_controller_state(conversion, bytes, self.law.split_state(state).1);
+        }
+        let is_unchanged = conversion.stored_controller == identity
+            && conversion.stored_period_ns == conversion.period_ns
+            && stored_area.len() == self.law.get_controller_capacity();
+        if !is_unchanged {
+            return Err(ConversionError::DeployedController);
+        }
+        state[self.get_controller_state_offset()..][..stored_area.len()].copy_from_slice(stored_area);
         Ok(())
     }
 
@@ -104,7 +176,7 @@ impl Program {
         if has_same_name && !stored_controller.revision.is_some_and(is_unchanged) {
             let version = stored_controller.revision.map(|revision| revision.version);
             let stored = &StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
-            if self.call_convert_state(stored, state) {
+            if self.call_convert_state((Function::ConvertState, INITIALIZATION_TIMEOUT), stored, state) == Ok(true) {
                 return Ok(());
             }
         }

@@ -1,10 +1,11 @@
 //! What a controller must do for the loops of a deployment or a scenario before any of them starts.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use crate::isolation::{Function, INITIALIZATION_TIMEOUT};
+use crate::isolation::{Function, INITIALIZATION_TIMEOUT, Isolation};
 use crate::panics::{catch_panic, silence_panics};
-use crate::{DescriptionError, Program, Step, StepContext};
+use crate::{DescriptionError, LoopProfile, Program, Step, StepContext};
 
 impl Program {
     /// Refuses a controller that has no initial state for one of `loop_ids`, or whose steps in one of them depend on the
@@ -38,12 +39,11 @@ impl Program {
                 .extend(extremes.into_iter().flatten().filter(|&&id| get_values(id)[index] != first_value));
         }
         let first_loop_id = *loop_ids.iter().find(|&&loop_id| get_values(loop_id) == first_values)?;
-        let used_program = (!compared_loop_ids.is_empty()).then(|| self.without_warm_up().with_isolation(true))?;
-        used_program.hash_synthetic_steps(first_loop_id)?;
-        let loop_id = compared_loop_ids.into_iter().find(|&loop_id| {
-            let programs = [&used_program, &self.without_warm_up().with_isolation(true)];
-            matches!(programs.map(|program| program.hash_synthetic_steps(loop_id)), [Some(used), Some(new)] if used != new)
-        })?;
+        let get_profile = |loop_id| self.law.profiles.get_profile(loop_id);
+        let cold_isolation = &self.without_warm_up().isolation;
+        let loop_id = compared_loop_ids
+            .into_iter()
+            .find(|&loop_id| keeps_parameters(cold_isolation, get_profile(first_loop_id), get_profile(loop_id)))?;
         let parameters = self.law.parameters.iter().zip(get_values(loop_id).iter().zip(first_values));
         let names = parameters.filter(|(_, (value, first))| value != first).map(|(parameter, _)| &*parameter.name);
         Some(format!(
@@ -53,14 +53,28 @@ impl Program {
             Vec::from_iter(names).join(", ")
         ))
     }
+}
 
-    /// Returns `None` if a step has crashed or timed out, which its synthetic input may have caused.
-    fn hash_synthetic_steps(&self, loop_id: u32) -> Option<u64> {
-        let context = StepContext { loop_id, period_ns: self.isolation.factory.period_ns, ..Default::default() };
-        let mut hash = [0; size_of::<u64>()];
-        let mut steps = [Step::new(context, Default::default(), &mut hash, &mut [])];
-        self.isolation.finish_calls(Function::HashSyntheticSteps, INITIALIZATION_TIMEOUT, &mut steps);
-        let [Step { result, .. }] = steps;
-        result.ok().map(|()| u64::from_ne_bytes(hash))
-    }
+/// True if steps with `profile` have other results in a process that has executed steps with `earlier_profile`. The processes of
+/// `isolation` may not have executed a step.
+pub(super) fn keeps_parameters(
+    isolation: &Isolation,
+    earlier_profile: &Arc<LoopProfile>,
+    profile: &Arc<LoopProfile>,
+) -> bool {
+    let [used, new] = [(); 2].map(|()| isolation.create_cold_isolation());
+    hash_synthetic_steps(&used, earlier_profile).is_some()
+        && matches!([used, new].map(|it| hash_synthetic_steps(&it, profile)), [Some(used), Some(new)] if used != new)
+}
+
+/// Returns `None` if a step has crashed or timed out, which its synthetic input may have caused.
+fn hash_synthetic_steps(isolation: &Isolation, profile: &Arc<LoopProfile>) -> Option<u64> {
+    let context = StepContext { period_ns: isolation.factory.period_ns, ..Default::default() };
+    let mut hash = [0; size_of::<u64>()];
+    let mut steps =
+        [Step { profile: Some(profile.clone()), ..Step::new(context, Default::default(), &mut hash, &mut []) }];
+    isolation.finish_calls(Function::HashSyntheticSteps, INITIALIZATION_TIMEOUT, &mut steps);
+    let is_finished = steps[0].result.is_ok();
+    drop(steps);
+    is_finished.then(|| u64::from_ne_bytes(hash))
 }

@@ -9,7 +9,8 @@ fn describe_clamped_command(node: &Node, loop_id: LoopId) -> Option<String> {
     let snapshot = node.command_mailbox.read_status(loop_id)?.certified;
     let commands = snapshot.decode_commands()?;
     let values = commands.find_values_in_force(snapshot.time.get_interval())?;
-    let mut fields = node.cluster.program.get_command_fields(loop_id).iter().zip(values);
+    let program = node.cluster.program.find_program(loop_id, commands.program.hash)?;
+    let mut fields = program.get_command_fields(loop_id).iter().zip(values);
     let (field, _) = fields.find(|(field, value)| !field.range.contains(value))?;
     let (minimum, maximum) = (field.range.start(), field.range.end());
     Some(format!("command clamped: its {} is outside the present range of {minimum} to {maximum}", field.name))
@@ -26,8 +27,9 @@ pub fn add_condition_alarms(node: &Node, mut alarms: Alarms) -> Alarms {
         if mask == 0 && clamp.is_none() {
             continue;
         }
+        let Some(program) = node.find_loop_program(loop_id) else { continue };
         for (kind, is_critical) in [(AlarmKind::ControllerFault, true), (AlarmKind::ControllerWarning, false)] {
-            let conditions = node.cluster.program.get_conditions().list_conditions(mask);
+            let conditions = program.get_conditions().list_conditions(mask);
             let texts = conditions.filter(|condition| condition.is_critical == is_critical).map(ToString::to_string);
             let texts = Vec::from_iter(texts.chain(clamp.clone().filter(|_| !is_critical)));
             alarms.set_loop_alarm(kind, loop_id, (!texts.is_empty()).then(|| texts.join("; ")));

@@ -23,7 +23,7 @@ fn the_report_of_100_000_loops_with_timed_commands_and_samples_is_fetched_and_su
     let values = vec![1000.0, 0.0, 1.0];
     let in_force = CommandInForce { sequence: 1, effect_period: period, values, expiry_period: Some(period + 1) };
     let commands = LoopCommands { change_period: period, in_force: Some(in_force), ..LoopCommands::default() };
-    let command_report = CommandReport { commands, is_saved: true, period: Some(period) };
+    let command_report = CommandReport { program: None, commands, is_saved: true, period: Some(period) };
     let commands = (0..).take(LOOP_COUNT).map(|loop_id| (loop_id, command_report.clone())).collect();
     let columns = vec![ColumnReport { name: "power".into(), unit: "kW".into(), is_additive: true }];
     let sample = LoopSample { period, state: "running".into(), values: vec![Some(2.0)], reconnection_s: None };

@@ -398,7 +398,7 @@ fn the_status_of_2000_loops_with_2000_commands_fits_a_screen_and_starts_with_the
                 expiry_period: None,
             };
             let commands = LoopCommands { in_force: Some(in_force), ..LoopCommands::default() };
-            (loop_id, CommandReport { commands, is_saved: true, period: None })
+            (loop_id, CommandReport { program: None, commands, is_saved: true, period: None })
         };
         fleet.reports[node].commands = (0..2000).map(create_report).collect();
     }

@@ -4,6 +4,7 @@
 //! A worker never waits for those threads, and while there is no command a visit reads only two fields.
 
 mod held_conditions;
+mod loop_programs;
 mod mailbox;
 mod offers;
 mod pacing;

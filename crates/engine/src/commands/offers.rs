@@ -27,6 +27,8 @@ struct LoopCommands {
     revocation_pacer: OfferPacer,
     row_pacer: OfferPacer,
     conditions: Box<HeldConditions>,
+    /// Of the controller that declares `conditions`.
+    controller_fingerprint: u64,
     /// Of the command part that the mailbox has as certified.
     certified_hash: u64,
     /// The period of the last change in that part.
@@ -86,6 +88,7 @@ impl CommandOffers {
             revocation_pacer: OfferPacer::default(),
             row_pacer: OfferPacer::default(),
             conditions: Box::new(HeldConditions::new()),
+            controller_fingerprint: 0,
             certified_hash: 0,
             certified_period: None,
             saved_command: None,
@@ -228,6 +231,15 @@ impl CommandOffers {
             if change_period.is_some() {
                 host.request_save();
             }
+        }
+        let Some(program) = program.find_loop_program(self.mailbox.loops.start + index as LoopId, state) else {
+            return true;
+        };
+        // The bits of another controller's mask have other meanings.
+        if std::mem::replace(&mut commands.controller_fingerprint, program.get_fingerprint())
+            != program.get_fingerprint()
+        {
+            *commands.conditions = HeldConditions::new();
         }
         let (mask, time) = (program.get_conditions().read_mask(state), self.cluster.settings.timing.get_tick(period));
         self.mailbox.condition_masks[index]

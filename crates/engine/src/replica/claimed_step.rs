@@ -174,6 +174,7 @@ pub fn classify_step_error(error: &StepError) -> StepFailure {
     match error {
         StepError::NonFiniteSetpoint { .. } => StepFailure::NonFiniteSetpoint,
         StepError::Panic { .. } | StepError::Trap { .. } | StepError::OutOfFuel => StepFailure::Panic,
+        StepError::MissingArtifact => StepFailure::MissingArtifact,
         StepError::Crash { .. } => StepFailure::Crash,
         StepError::Timeout => StepFailure::Timeout,
     }

@@ -1,0 +1,148 @@
+//! What an operator asks of a loop's program, and the artifact that follows from it.
+
+use anyhow::{Context, Result, ensure};
+use quorumloop_configuration::Configuration;
+use quorumloop_controller::{ArtifactHash, LoopSetup, ParameterValues, ProgramArtifact, Retention};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// New values by name. `None` is the controller's default.
+pub type ParameterEdits = BTreeMap<String, Option<f64>>;
+
+/// A change of a loop's controller or parameters. Each `retention` says what to keep if the controller converts no state.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ProgramChange {
+    /// Changes these parameters, and keeps the others.
+    Set(ParameterEdits),
+    /// Switches to another controller, which gets the loop's parameters.
+    Deploy {
+        /// The contents of a module or a shared library.
+        file: Arc<[u8]>,
+        /// As for [`Self::Set`].
+        parameters: ParameterEdits,
+        /// With `None`, the switch then fails.
+        retention: Option<Retention>,
+    },
+    /// Returns to the controller and the parameters from before the last change.
+    Rollback {
+        /// Returns to those of the configuration file instead.
+        is_to_file: bool,
+        /// With `None`, the state is kept if the last change has kept it, and otherwise only the commands are.
+        retention: Option<Retention>,
+    },
+    /// Takes the values that the configuration has edited since the loop last followed a file. `apply` ends with it.
+    FollowFile,
+}
+
+fn edit_parameters(parameters: &ParameterValues, edits: &ParameterEdits) -> ParameterValues {
+    let kept =
+        parameters.iter().filter(|(name, _)| !edits.contains_key(*name)).map(|(name, &value)| (name.clone(), value));
+    // Equal sets must have equal hashes, so -0.0 becomes 0.0.
+    kept.chain(edits.iter().filter_map(|(name, &value)| Some((name.clone(), value? + 0.0)))).collect()
+}
+
+/// Returns the edits that turn `former` into `present`.
+pub(super) fn list_edits(former: &ParameterValues, present: &ParameterValues) -> ParameterEdits {
+    let names = former.keys().chain(present.keys()).filter(|&name| former.get(name) != present.get(name));
+    names.map(|name| (name.clone(), present.get(name).copied())).collect()
+}
+
+impl ProgramChange {
+    /// A name that gets its default is in no artifact, so no replica can refuse it. Only the configured controller's are known here.
+    pub(super) fn check_removed_names(&self, present: &ProgramArtifact, configuration: &Configuration) -> Result<()> {
+        let Self::Set(edits) = self else { return Ok(()) };
+        let declared = configuration.cluster.program.get_parameters();
+        for (name, _) in
+            edits.iter().filter(|&(name, value)| value.is_none() && !present.setup.parameters.contains_key(name))
+        {
+            let is_declared = declared.iter().any(|parameter| parameter.name == *name);
+            ensure!(
+                is_declared || present.setup.controller.is_some() || configuration.has_placeholder,
+                "unknown parameter {name:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the successor of `present`, or `None` if that already is what this change asks for. `configured` has the loop's values
+    /// in the configuration, and `file_hash` is that of a deployed file.
+    pub(super) fn create_artifact(
+        &self,
+        present: &ProgramArtifact,
+        configured: &ParameterValues,
+        file_hash: Option<ArtifactHash>,
+    ) -> Result<Option<ProgramArtifact>> {
+        let edit_setup = |controller, edits: &ParameterEdits| LoopSetup {
+            controller,
+            parameters: edit_parameters(&present.setup.parameters, edits),
+        };
+        let mut artifact = match self {
+            Self::Set(edits) => present.create_successor(edit_setup(present.setup.controller, edits), None),
+            Self::Deploy { parameters, retention, .. } => {
+                present.create_successor(edit_setup(file_hash, parameters), *retention)
+            }
+            Self::Rollback { is_to_file, retention } => {
+                let setup = match is_to_file {
+                    true => LoopSetup { controller: None, parameters: present.file_parameters.clone() },
+                    false => present.previous.clone().context("the loop has had no change to roll back")?,
+                };
+                // The operator has declared that both controllers mean the same by the state.
+                let is_undone =
+                    present.previous.as_ref().is_some_and(|previous| previous.controller == setup.controller);
+                let declared = present.retention.filter(|&retention| is_undone && retention == Retention::Everything);
+                present.create_successor(setup, retention.or(declared).or(Some(Retention::Commands)))
+            }
+            Self::FollowFile => {
+                let setup = edit_setup(present.setup.controller, &list_edits(&present.file_parameters, configured));
+                ProgramArtifact { file_parameters: configured.clone(), ..present.create_successor(setup, None) }
+            }
+        };
+        artifact.retention = artifact.retention.filter(|_| artifact.changes_controller());
+        let is_changed = (&artifact.setup, &artifact.file_parameters) != (&present.setup, &present.file_parameters);
+        Ok(is_changed.then_some(artifact))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_values(pairs: &[(&str, f64)]) -> ParameterValues {
+        pairs.iter().map(|&(name, value)| (name.into(), value)).collect()
+    }
+
+    fn apply_change(
+        change: &ProgramChange,
+        present: &ProgramArtifact,
+        configured: &[(&str, f64)],
+    ) -> Option<ProgramArtifact> {
+        change.create_artifact(present, &create_values(configured), Some(ArtifactHash([7; 32]))).unwrap()
+    }
+
+    #[test]
+    fn an_edit_of_the_file_replaces_only_the_values_that_it_changes() {
+        let file = [("gain", 1.0), ("limit", 2.0), ("rating", 3.0)];
+        let set = ProgramChange::Set([("gain".into(), Some(5.0)), ("limit".into(), Some(6.0))].into());
+        let tuned = apply_change(&set, &ProgramArtifact::from_file(create_values(&file)), &file).unwrap();
+        assert_eq!([&set, &ProgramChange::FollowFile].map(|change| apply_change(change, &tuned, &file)), [None, None]);
+        let edited_file = [("gain", 1.0), ("limit", 4.0)];
+        let followed = apply_change(&ProgramChange::FollowFile, &tuned, &edited_file).unwrap();
+        assert_eq!(followed.setup.parameters, create_values(&[("gain", 5.0), ("limit", 4.0)]));
+        assert_eq!(apply_change(&ProgramChange::FollowFile, &followed, &edited_file), None);
+        let rollback = ProgramChange::Rollback { is_to_file: true, retention: None };
+        assert_eq!(apply_change(&rollback, &followed, &[]).unwrap().setup.parameters, create_values(&edited_file));
+    }
+
+    #[test]
+    fn a_rollback_keeps_an_unconverted_state_only_if_the_deployment_has_kept_it() {
+        let rollback = ProgramChange::Rollback { is_to_file: false, retention: None };
+        assert!(rollback.create_artifact(&ProgramArtifact::default(), &ParameterValues::new(), None).is_err());
+        for (retention, expected) in [(None, Retention::Commands), (Some(Retention::Everything), Retention::Everything)]
+        {
+            let deploy = ProgramChange::Deploy { file: [].into(), parameters: ParameterEdits::new(), retention };
+            let deployed = apply_change(&deploy, &ProgramArtifact::default(), &[]).unwrap();
+            let returned = apply_change(&rollback, &deployed, &[]).unwrap();
+            assert_eq!((returned.setup, returned.retention), (LoopSetup::default(), Some(expected)));
+        }
+    }
+}

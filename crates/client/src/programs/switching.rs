@@ -1,0 +1,201 @@
+//! Plans a change for each loop, uploads its artifacts, and sends the commands.
+
+use super::ProgramChange;
+use super::warnings::list_warnings;
+use crate::artifacts::{ARTIFACT_SIZE_MAX, fetch_artifact, upload_to_shards};
+use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
+use anyhow::{Context, Result, ensure};
+use quorumloop_configuration::Configuration;
+use quorumloop_controller::{ArtifactHash, LIBRARY_MAGIC, MODULE_MAGIC, ProgramArtifact};
+use quorumloop_engine::Shard;
+use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, SecretKey, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What [`change_programs`] has done.
+pub struct ChangeReport {
+    /// Has the results in the order of the loops.
+    pub dispatch: DispatchReport,
+    /// The loops that already ran what the change asks for. Their results have the period of their last command.
+    pub unchanged_loops: Vec<LoopId>,
+    /// What else the switch has meant for a loop, such as a clamped command.
+    pub warnings: Vec<(LoopId, String)>,
+}
+
+/// What a change does with one loop.
+enum LoopPlan {
+    Switch { previous_hash: ArtifactHash, artifact: Arc<ProgramArtifact> },
+    Unchanged(Outcome),
+    Failed(Outcome),
+}
+
+/// The first step of [`change_programs`], which has sent nothing.
+pub struct SwitchPlan<'a> {
+    configuration: &'a Configuration,
+    file: Option<Arc<[u8]>>,
+    loops: Vec<(LoopId, LoopPlan)>,
+}
+
+/// Switches `loops` in one period, unless the replicas of one are slow. After an error, no command has been sent. `note_delay` is
+/// called if a replica delays an upload. `issued_at` is that of [`dispatch_delayed_commands`].
+pub fn change_programs(
+    configuration: &Configuration,
+    key: &SecretKey,
+    loops: &[LoopId],
+    change: &ProgramChange,
+    issued_at: Option<Time>,
+    note_delay: impl FnOnce(&str),
+) -> Result<ChangeReport> {
+    let mut plan = SwitchPlan::new(configuration, loops, change)?;
+    plan.upload_artifacts(key, note_delay)?;
+    plan.send_commands(key, issued_at)
+}
+
+fn get_shard(configuration: &Configuration, loop_id: LoopId) -> &Shard {
+    configuration.cluster.find_shard(loop_id).expect("LoopStates has checked the loop")
+}
+
+fn create_refusal(error: &anyhow::Error) -> LoopPlan {
+    LoopPlan::Failed(Outcome::Refused { replies: vec![format!("{error:#}")] })
+}
+
+fn check_change(change: &ProgramChange) -> Result<()> {
+    if let ProgramChange::Deploy { file, .. } = change {
+        ensure!(
+            [MODULE_MAGIC, LIBRARY_MAGIC].iter().any(|magic| file.starts_with(magic)),
+            "the file is neither a WebAssembly module nor a shared library"
+        );
+        ensure!(file.len() <= ARTIFACT_SIZE_MAX, "the file has over {ARTIFACT_SIZE_MAX} bytes, which is the limit");
+    }
+    if let ProgramChange::Set(edits) | ProgramChange::Deploy { parameters: edits, .. } = change {
+        for (name, value) in edits.iter().filter_map(|(name, &value)| Some((name, value?))) {
+            ensure!(value.is_finite(), "{name} = {value} is out of range: expected a finite number");
+        }
+    }
+    Ok(())
+}
+
+impl<'a> SwitchPlan<'a> {
+    /// Reads the programs of `loops` from their replicas.
+    pub fn new(configuration: &'a Configuration, loops: &[LoopId], change: &ProgramChange) -> Result<Self> {
+        check_change(change)?;
+        let (states, program) = (LoopStates::read_from_replicas(configuration, loops)?, &configuration.cluster.program);
+        let file = if let ProgramChange::Deploy { file, .. } = change { Some(file.clone()) } else { None };
+        let file_hash = file.as_deref().map(ArtifactHash::compute);
+        let mut fetched = BTreeMap::<(ArtifactHash, &[NodeId]), Result<ProgramArtifact, String>>::new();
+        let plan_loop = |&loop_id: &LoopId| {
+            let commands = match states.find_state(loop_id) {
+                Ok((commands, _)) => commands,
+                Err(replies) => return (loop_id, LoopPlan::Failed(Outcome::Unreachable { replies })),
+            };
+            let (hash, replicas) = (commands.program.hash, &get_shard(configuration, loop_id).replicas[..]);
+            let configured = program.create_configured_artifact(loop_id);
+            let read_artifact = || match hash {
+                _ if hash == ArtifactHash::default() => Ok(ProgramArtifact::default()),
+                _ if hash == program.get_profile(loop_id).program_hash => Ok(configured.clone()),
+                _ => fetch_artifact(configuration, replicas, hash)
+                    .and_then(|bytes| ProgramArtifact::decode(&bytes).context("it is malformed"))
+                    .map_err(|error| format!("cannot read the loop's present program: {error:#}")),
+            };
+            let present = fetched.entry((hash, replicas)).or_insert_with(read_artifact).as_ref();
+            let present = present.map_err(|reason| anyhow::Error::msg(reason.clone()));
+            let (period, is_saved) =
+                (commands.change_period, states.count_saved_programs(loop_id, hash) >= QUORUM_SIZE);
+            let create_artifact = |present: &ProgramArtifact| {
+                change.check_removed_names(present, configuration)?;
+                change.create_artifact(present, &configured.file_parameters, file_hash)
+            };
+            let plan = match present.and_then(create_artifact) {
+                Ok(Some(artifact)) => LoopPlan::Switch { previous_hash: hash, artifact: artifact.into() },
+                Ok(None) if is_saved => LoopPlan::Unchanged(Outcome::InEffect { period }),
+                Ok(None) => LoopPlan::Unchanged(Outcome::Unsaved { period, replies: Vec::new() }),
+                Err(error) => create_refusal(&error),
+            };
+            (loop_id, plan)
+        };
+        Ok(Self { configuration, file, loops: loops.iter().map(plan_loop).collect() })
+    }
+
+    /// Lists each loop that the plan switches, with its new program.
+    pub fn list_switches(&self) -> impl Iterator<Item = (LoopId, &ProgramArtifact)> {
+        self.loops.iter().filter_map(|(loop_id, plan)| match plan {
+            LoopPlan::Switch { artifact, .. } => Some((*loop_id, &**artifact)),
+            _ => None,
+        })
+    }
+
+    /// Lists each loop whose change has failed so far.
+    pub fn list_failures(&self) -> impl Iterator<Item = (LoopId, &Outcome)> {
+        self.loops.iter().filter_map(|(loop_id, plan)| match plan {
+            LoopPlan::Failed(outcome) => Some((*loop_id, outcome)),
+            _ => None,
+        })
+    }
+
+    /// Has the replicas validate, compile and save the artifacts. If they refuse the parameters of one loop, no loop is switched.
+    pub fn upload_artifacts(&mut self, key: &SecretKey, note_delay: impl FnOnce(&str)) -> Result<()> {
+        let (mut note_delay, file) = (Some(note_delay), self.file.clone());
+        let mut note_delay = |text: &str| note_delay.take().into_iter().for_each(|note_delay| note_delay(text));
+        if let Some(file) = file {
+            let hash = ArtifactHash::compute(&file);
+            self.upload_for_each_loop(key, &mut note_delay, |_| (hash, file.clone()))?;
+        }
+        self.upload_for_each_loop(key, &mut note_delay, |artifact| (artifact.compute_hash(), artifact.encode().into()))
+    }
+
+    fn upload_for_each_loop(
+        &mut self,
+        key: &SecretKey,
+        note_delay: &mut dyn FnMut(&str),
+        select_artifact: impl Fn(&ProgramArtifact) -> (ArtifactHash, Arc<[u8]>),
+    ) -> Result<()> {
+        let (mut uploads, mut indexes, mut indexes_by_loop) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (loop_id, artifact) in self.list_switches() {
+            let ((hash, bytes), shard) = (select_artifact(artifact), get_shard(self.configuration, loop_id));
+            let index = *indexes.entry((hash, &shard.replicas)).or_insert_with(|| {
+                uploads.push((bytes, shard));
+                uploads.len() - 1
+            });
+            indexes_by_loop.insert(loop_id, index);
+        }
+        let results = upload_to_shards(self.configuration, key, &uploads, note_delay)?;
+        let has_failure = results.iter().any(Result::is_err);
+        for (loop_id, plan) in self.loops.iter_mut().filter(|_| has_failure) {
+            let replies = match indexes_by_loop.get(loop_id).map(|&index| &results[index]) {
+                Some(Err(replies)) => replies.clone(),
+                Some(Ok(())) => vec!["it was not sent, because the change is refused for another loop".into()],
+                None => continue,
+            };
+            *plan = LoopPlan::Failed(Outcome::Refused { replies });
+        }
+        Ok(())
+    }
+
+    /// Call it after [`Self::upload_artifacts`].
+    pub fn send_commands(self, key: &SecretKey, issued_at: Option<Time>) -> Result<ChangeReport> {
+        let requests = self.loops.iter().filter_map(|(loop_id, plan)| match *plan {
+            LoopPlan::Switch { previous_hash: previous, ref artifact } => {
+                Some((*loop_id, Request::Switch { hash: artifact.compute_hash(), previous }))
+            }
+            _ => None,
+        });
+        let mut dispatch = dispatch_delayed_commands(self.configuration, key, requests.collect(), issued_at)?;
+        let switches =
+            self.list_switches().zip(&dispatch.results).filter_map(|((id, artifact), result)| match result.outcome {
+                Outcome::InEffect { period } | Outcome::Unsaved { period, .. } => Some((id, artifact, period)),
+                _ => None,
+            });
+        let warnings = list_warnings(self.configuration, &Vec::from_iter(switches));
+        let unchanged_loops = self.loops.iter().filter(|(_, plan)| matches!(plan, LoopPlan::Unchanged(_)));
+        let unchanged_loops = unchanged_loops.map(|&(loop_id, _)| loop_id).collect();
+        let mut sent_results = std::mem::take(&mut dispatch.results).into_iter();
+        let find_result = |(_, plan)| match plan {
+            LoopPlan::Switch { .. } => sent_results.next(),
+            LoopPlan::Unchanged(outcome) | LoopPlan::Failed(outcome) => {
+                Some(DispatchResult { outcome, sequence: None, has_equal_command: false })
+            }
+        };
+        dispatch.results = self.loops.into_iter().filter_map(find_result).collect();
+        Ok(ChangeReport { dispatch, unchanged_loops, warnings })
+    }
+}

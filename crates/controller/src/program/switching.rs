@@ -1,0 +1,210 @@
+//! Executes each step with the program that its state names, and switches that program before the step that accepts the command.
+
+use std::sync::Arc;
+
+use super::table::DeployedController;
+use crate::commands::{Action, Command, CommandState, Effect, ProgramOrigin, ProgramReference, Receipt};
+use crate::failed_steps::{LOST_STATE_BYTES, cancel_retry_delay};
+use crate::isolation::Function;
+use crate::panics::{catch_panic, silence_panics};
+use crate::{
+    ArtifactHash, COMMAND_SOURCE, LoopProgram, Program, Retention, STATE_SIZE_MAX, Step, StepContext, StepError,
+    StoredState, SwitchError,
+};
+
+/// The processor time of a native controller's conversion, for which a worker waits.
+const CONVERSION_TIMEOUT: i64 = 4_000_000;
+
+/// What a switch does with the controller's own state.
+#[derive(Clone, Copy, PartialEq)]
+enum Handover {
+    Continued,
+    /// The new controller starts from its initial state, as after lost state.
+    Restarted,
+    Failed,
+}
+
+impl Program {
+    /// Applies a switch among `frames`, and returns the program that executes the step. A repeated call changes nothing.
+    #[inline]
+    pub(super) fn prepare_step(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        state: &mut [u8],
+    ) -> Result<LoopProgram<'_>, StepError> {
+        if let Some(frame) = frames.get(COMMAND_SOURCE).filter(|frame| Command::is_switch_frame(frame)) {
+            self.apply_switch(context, frame, state)?;
+        }
+        self.find_loop_program(context.loop_id, state).ok_or_else(|| self.table.report_missing_artifact())
+    }
+
+    /// Passes each run of `steps` with one controller to `execute_steps`, in which `None` is the configured one. It finishes the
+    /// steps that no controller can execute.
+    #[inline]
+    pub(crate) fn dispatch_steps(
+        &self,
+        steps: &mut [Step],
+        mut execute_steps: impl FnMut(Option<&DeployedController>, &mut [Step]),
+    ) {
+        // Step processes have the parameters with which they were forked.
+        let law = if self.is_isolated { &self.isolation.factory.law } else { &self.law };
+        let is_configured = |Step { context, frames, state, .. }: &Step| {
+            let expected_hash = &law.profiles.get_profile(context.loop_id).program_hash.0;
+            law.find_program_hash(state).is_none_or(|hash| hash == expected_hash)
+                && !Command::is_switch_frame(frames[COMMAND_SOURCE])
+        };
+        if steps.iter().all(is_configured) {
+            return execute_steps(None, steps);
+        }
+        let (mut run_start, mut run_controller) = (0, None::<Arc<DeployedController>>);
+        let mut last_program = None::<LoopProgram>;
+        for index in 0..steps.len() {
+            let step = &mut steps[index];
+            let is_configured = is_configured(step);
+            let is_pending = is_configured || self.attach_profile(step, &mut last_program);
+            let program = last_program.as_ref().filter(|_| is_pending && !is_configured);
+            let controller = program.and_then(|program| program.variant.as_ref()?.controller.as_ref());
+            if !is_pending || controller.map(Arc::as_ptr) != run_controller.as_ref().map(Arc::as_ptr) {
+                if run_start < index {
+                    execute_steps(run_controller.as_deref(), &mut steps[run_start..index]);
+                }
+                (run_start, run_controller) = (index + usize::from(!is_pending), controller.cloned());
+            }
+        }
+        if run_start < steps.len() {
+            execute_steps(run_controller.as_deref(), &mut steps[run_start..]);
+        }
+    }
+
+    /// Gives `step` its parameters, and leaves its program in `last_program`. Returns false if that has finished the step.
+    #[inline]
+    fn attach_profile<'a>(&'a self, step: &mut Step, last_program: &mut Option<LoopProgram<'a>>) -> bool {
+        let Step { context, frames, state, setpoints, .. } = step;
+        let is_unchanged = |program: &LoopProgram| {
+            self.law.find_program_hash(state) == Some(&program.get_profile(context.loop_id).program_hash.0)
+                && !Command::is_switch_frame(frames[COMMAND_SOURCE])
+        };
+        let program = match last_program.take().filter(is_unchanged) {
+            Some(program) => Ok(program),
+            None => self.prepare_step(context, frames, state),
+        };
+        step.result = match program.map(|program| &*last_program.insert(program)) {
+            Ok(program) => match program.find_refusal() {
+                Some(error) => program.execute_failed_step(context, frames, state, setpoints, error),
+                None => {
+                    step.profile = Some(program.get_shared_profile(context.loop_id).clone());
+                    return true;
+                }
+            },
+            Err(error) => Err(error),
+        };
+        false
+    }
+
+    /// After an error, the step has no result on this host.
+    #[cold]
+    fn apply_switch(&self, context: &StepContext, frame: &[u8], state: &mut [u8]) -> Result<(), StepError> {
+        let (StepContext { loop_id, period, is_state_lost, .. }, range) = (*context, self.law.get_command_range());
+        let (Some(command), Some(mut commands)) = (Command::decode(frame), CommandState::decode(&state[range.clone()]))
+        else {
+            return Ok(());
+        };
+        let Action::Switch(hash) = command.action else { return Ok(()) };
+        // The first step of an epoch accepts no command, so a conversion that crashes costs one epoch.
+        if is_state_lost || commands.check_base(&command, period).is_err() {
+            return Ok(());
+        }
+        let report_missing_artifact = || self.table.report_missing_artifact();
+        let former = self.find_loop_program(loop_id, state).ok_or_else(report_missing_artifact)?;
+        let target = self.find_added_program(hash).ok_or_else(report_missing_artifact)?;
+        let handover = target.take_over_state(&former, context, state)?;
+        let effect = if handover == Handover::Failed { Effect::Failed } else { Effect::InEffect(period) };
+        commands.add_receipt(Receipt { id: command.id, effect }, period);
+        let failed_steps = self.law.split_state(state).2;
+        match handover {
+            Handover::Continued => *failed_steps = cancel_retry_delay(*failed_steps),
+            // As in a new epoch, feedback that is older than this period must not rule out a trip.
+            Handover::Restarted => (*failed_steps, commands.epoch) = (LOST_STATE_BYTES, period),
+            Handover::Failed => {}
+        }
+        if handover != Handover::Failed {
+            commands.program = ProgramReference { hash, origin: target.get_origin() };
+        }
+        commands.encode(&mut state[range]);
+        Ok(())
+    }
+
+    fn find_controller_hash(&self) -> Option<ArtifactHash> {
+        self.variant.as_ref()?.artifact.setup.controller
+    }
+
+    fn get_origin(&self) -> ProgramOrigin {
+        match self.variant.as_ref().map(|variant| &variant.artifact) {
+            Some(artifact) if artifact.setup.controller.is_some() => ProgramOrigin::Controller(self.get_fingerprint()),
+            Some(artifact) if artifact.setup.parameters != artifact.file_parameters => ProgramOrigin::Parameters,
+            _ => ProgramOrigin::File,
+        }
+    }
+
+    /// Replaces the part of `state` that the controller of `former` has written, unless the result is [`Handover::Failed`].
+    fn take_over_state(&self, former: &Self, context: &StepContext, state: &mut [u8]) -> Result<Handover, StepError> {
+        let variant = self.variant.as_ref().expect("the program is from the table");
+        // A key's permission follows from the controller that the artifact names as the previous one.
+        let previous_hash = variant.artifact.previous.as_ref().and_then(|previous| previous.controller);
+        if variant.refusal.is_some() || previous_hash != former.find_controller_hash() {
+            return Ok(Handover::Failed);
+        }
+        if self.get_fingerprint() == former.get_fingerprint() {
+            return Ok(Handover::Continued);
+        }
+        let area = &mut state[self.get_controller_state_offset()..][..self.law.get_controller_capacity()];
+        let (stored, converted) = (&area[..former.law.controller_size], &mut [0; STATE_SIZE_MAX][..area.len()]);
+        let handover = match self.call_conversion(former, context, stored, &mut converted[..self.law.controller_size]) {
+            Ok(true) => Handover::Continued,
+            Err(error @ (StepError::Crash { .. } | StepError::Timeout)) => return Err(error),
+            Err(_) => Handover::Failed,
+            Ok(false) => match variant.artifact.retention {
+                Some(Retention::Everything) if stored.len() == self.law.controller_size => {
+                    return Ok(Handover::Continued);
+                }
+                Some(Retention::Commands) => Handover::Restarted,
+                _ => Handover::Failed,
+            },
+        };
+        if handover != Handover::Failed {
+            area.copy_from_slice(converted);
+        }
+        Ok(handover)
+    }
+
+    /// Leaves the initial state in `converted` unless it returns true.
+    fn call_conversion(
+        &self,
+        former: &Self,
+        &StepContext { loop_id, period_ns, .. }: &StepContext,
+        bytes: &[u8],
+        converted: &mut [u8],
+    ) -> Result<bool, StepError> {
+        silence_panics(|| catch_panic(|| self.law.controller.write_initial_state(loop_id, converted)))?;
+        if self.law.description.name != former.law.description.name {
+            return Ok(false);
+        }
+        let version = Some(former.law.description.version);
+        let stored = &StoredState { loop_id, version, stored_period_ns: period_ns, period_ns, bytes };
+        self.call_convert_state((Function::ConvertRunningState, CONVERSION_TIMEOUT), stored, converted)
+    }
+
+    /// Converts the initial state of `former` in `loop_id` for this added program. A conversion that crashes or hangs is so refused
+    /// before a worker meets it. One that only declines may still convert the loop's real state.
+    pub fn check_conversion(&self, former: &Self, loop_id: u32) -> Result<(), SwitchError> {
+        if self.get_fingerprint() == former.get_fingerprint() {
+            return Ok(());
+        }
+        let (mut stored, mut converted) = (vec![0; former.law.controller_size], vec![0; self.law.controller_size]);
+        let context = &StepContext { loop_id, period_ns: self.get_period_ns(), ..Default::default() };
+        _ = silence_panics(|| catch_panic(|| former.law.controller.write_initial_state(loop_id, &mut stored)));
+        let result = self.call_conversion(former, context, &stored, &mut converted);
+        result.map(drop).map_err(|error| SwitchError::Conversion(format!("the conversion of a state fails: {error}")))
+    }
+}

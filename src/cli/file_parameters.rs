@@ -1,0 +1,70 @@
+//! The part of `apply` that gives the loops the edited parameters of the file, as `set` would.
+
+use anyhow::Result;
+use quorumloop_client::dispatch::{Outcome, describe_loops};
+use quorumloop_client::programs::{ProgramChange, SwitchPlan, describe_change};
+use quorumloop_configuration::Configuration;
+use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+use quorumloop_controller::Registry;
+use quorumloop_wire::LoopId;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+/// Returns each text with its loops.
+fn group_texts(configuration: &Configuration, texts: impl Iterator<Item = (LoopId, String)>) -> Vec<(String, String)> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    texts.for_each(|(loop_id, text)| groups.entry(text).or_default().push(loop_id));
+    groups.into_iter().map(|(text, loops)| (text, describe_loops(configuration, &loops))).collect()
+}
+
+fn describe_failure(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Refused { replies } | Outcome::Unreachable { replies } => replies.join("; "),
+        _ => "the change is not confirmed".into(),
+    }
+}
+
+/// Switches the loops that have not followed the file `path` yet. Returns false if one is left.
+pub fn follow_file(
+    path: &Path,
+    key_path: Option<PathBuf>,
+    registry: &Registry,
+    output: &mut dyn Write,
+) -> Result<bool> {
+    let configuration = &Configuration::read_file(path, registry)?;
+    if configuration.cluster.program.get_parameters().is_empty() {
+        return Ok(true);
+    }
+    let key_path = key_path.unwrap_or(get_key_path(&path.with_file_name(""), OPERATOR_NAME));
+    let key = &read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
+    let loops = &Vec::from_iter(configuration.get_loops());
+    let mut plan = SwitchPlan::new(configuration, loops, &ProgramChange::FollowFile)?;
+    let changes = BTreeMap::from_iter(plan.list_switches().map(|(id, artifact)| (id, describe_change(artifact))));
+    // Loops that do not run yet get the file's values if they start without a state, or convert it.
+    let unreachable_loops = plan.list_failures().filter(|(_, outcome)| matches!(outcome, Outcome::Unreachable { .. }));
+    let unreachable_loops = Vec::from_iter(unreachable_loops.map(|(loop_id, _)| loop_id));
+    if !unreachable_loops.is_empty() {
+        let loops = describe_loops(configuration, &unreachable_loops);
+        writeln!(output, "If you have edited parameters of {loops}, run `apply` again once they run.")?;
+    }
+    plan.upload_artifacts(key, |_| ())?;
+    let report = plan.send_commands(key, None)?;
+    let (mut texts, mut is_complete) = (Vec::new(), true);
+    for (&loop_id, result) in loops.iter().zip(&report.dispatch.results) {
+        match (&result.outcome, changes.get(&loop_id)) {
+            (Outcome::InEffect { period }, Some(change)) => {
+                texts.push((loop_id, format!("{change}, in period {period}")))
+            }
+            (Outcome::InEffect { .. } | Outcome::Unsaved { .. } | Outcome::Unreachable { .. }, None) => {}
+            (outcome, _) => {
+                texts.push((loop_id, format!("not changed, so run `apply` again ({})", describe_failure(outcome))));
+                is_complete = false;
+            }
+        }
+    }
+    for (text, loops) in group_texts(configuration, texts.into_iter().chain(report.warnings)) {
+        writeln!(output, "Parameters of {loops}: {text}.")?;
+    }
+    Ok(is_complete)
+}

@@ -1,0 +1,36 @@
+//! The states of checkpoint version 4 that commit 8940238b wrote: on the replicas' disks, in a backup and in descriptors.
+
+use super::{FIXTURE_HOST, Site, list_commands};
+use serde_json::json;
+use std::fs;
+
+const COMMAND: &str = "dispatch --loop 0 active_power_kw=4000 reactive_power_kvar=0 mode=1";
+
+#[test]
+fn an_upgrade_keeps_commands_trips_and_parameters_and_needs_no_further_restart() {
+    let mut site = Site::copy_fixture("commit-8940238b/inverter");
+    let status = site.start_sites(1);
+    assert_eq!((list_commands(&status), &status["programs"]), (vec![("[0]".into(), 4000.0)], &json!([])));
+    site.wait_for_setpoint(0, "active_power", 4000.0);
+    assert!(site.run_command("dispatch --loop 1 active_power_kw=0 reactive_power_kvar=0 mode=1", 1).contains("trip"));
+    site.edit_configuration("rated_power_kw = 4200", "rated_power_kw = 3000");
+    assert!(site.run_command("apply", 0).contains("No node restarts"));
+    site.wait_for_setpoint(0, "active_power", 3000.0);
+
+    site.edit_configuration("rated_power_kw = 3000", "rated_power_kw = 4100");
+    site.run_command("restore backup", 0);
+    site.run_command("reset --loop 0", 0);
+    site.run_command(COMMAND, 0);
+}
+
+#[test]
+fn a_restore_that_the_earlier_release_has_signed_keeps_its_trips() {
+    let mut site = Site::copy_fixture("commit-8940238b/inverter");
+    fs::rename(site.get_path("restored.toml"), site.get_path("quorumloop.toml")).unwrap();
+    site.edit_configuration(FIXTURE_HOST, &format!("{}.1", site.subnet));
+    site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+    site.start_sites(1);
+    assert!(site.run_command(COMMAND, 1).contains("operator's trip"));
+    site.run_command("reset --loop 0", 0);
+    site.run_command(COMMAND, 0);
+}

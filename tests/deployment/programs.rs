@@ -1,0 +1,235 @@
+//! `set`, `deploy` and `rollback` on running nodes, with `tests/data/integrator.c`.
+
+use crate::{NODE_NAMES, Site, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::fs;
+
+const SOURCE: &str = include_str!("../data/integrator.c");
+const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
+
+/// What the actuator node has applied in one period.
+#[derive(Clone, Copy, Debug)]
+struct Application {
+    period: i64,
+    epoch: i64,
+    integral: f64,
+    version: f64,
+    target: f64,
+}
+
+impl Site {
+    /// Writes `libNAME.so`. Each of `macros` is a name and a value.
+    fn compile_integrator(&self, name: &str, macros: &[&str]) {
+        let definitions = String::from_iter(macros.iter().map(|text| format!("#define {text}\n")));
+        self.compile_library(name, &(definitions + SOURCE));
+    }
+
+    fn start_integrators(loop_count: usize, parameters: &str) -> Self {
+        let mut site = Self::new(loop_count);
+        site.compile_integrator("first", &[]);
+        site.compile_integrator("second", &["VERSION 2", "CONVERSION 1"]);
+        site.edit_configuration("\"inverter\"", "'integrator'\ncontroller_library = 'libfirst.so'");
+        site.set_parameters(parameters);
+        site.start_nodes();
+        site
+    }
+
+    fn list_integrator_outputs(&self, loop_id: u32) -> Vec<Application> {
+        let arguments = format!("data/actuator0 --loops {loop_id} --controller-library libfirst.so");
+        let convert_line = |line: &Value| {
+            let [integral, version, target] = serde_json::from_value(line["setpoints"].clone()).unwrap();
+            let [period, epoch] = ["absolute_period", "epoch"].map(|key| line[key].as_i64().unwrap());
+            Application { period, epoch, integral, version, target }
+        };
+        self.export_lines_of_type(&arguments, "applied").iter().map(convert_line).collect()
+    }
+
+    /// Waits until two new applications of the loop show `version`, `gain` and `target`.
+    #[track_caller]
+    fn wait_for_program(&self, loop_id: u32, version: f64, gain: f64, target: f64) {
+        let former_count = self.list_integrator_outputs(loop_id).len();
+        wait_until(&format!("loop {loop_id} has version {version}, gain {gain} and target {target}"), || {
+            matches!(self.list_integrator_outputs(loop_id)[former_count..], [.., before, last]
+                if (last.version, last.target) == (version, target)
+                    && last.integral - before.integral == gain * (last.period - before.period) as f64)
+        });
+    }
+
+    /// Returns the period in which the change has taken effect on all of its loops.
+    #[track_caller]
+    fn change_program(&self, arguments: &str) -> i64 {
+        let report = self.read_json_output(&format!("{arguments} --json"));
+        let periods =
+            Vec::from_iter(report["loops"].as_array().unwrap().iter().map(|it| it["period"].as_i64().unwrap()));
+        periods[0]
+    }
+
+    #[track_caller]
+    fn expect_refusal(&self, arguments: &str, expected: &str) {
+        let text = self.run_command(arguments, 1);
+        assert!(text.contains(expected), "{arguments}: expected {expected:?} in {text}");
+    }
+
+    fn read_programs(&self) -> Value {
+        let status = self.create_command("status --json").output().unwrap().stdout;
+        let groups = serde_json::from_slice::<Value>(&status).unwrap()["programs"].as_array().unwrap().clone();
+        groups.iter().map(|group| json!([group["loops"], group["version"], group["changed_parameters"]])).collect()
+    }
+}
+
+/// `first` is version 1 and `second` is version 2, as files that a replica can load.
+pub(crate) fn check_continuous_switches(site: &Site, first: &str, second: &str) {
+    site.run_command("dispatch --all target=80", 0);
+    site.run_command("trip --loop 2", 0);
+    let set_period = site.change_program("set --site site0 gain=3");
+    let canary_period = site.change_program(&format!("deploy {second} --loop 1"));
+    assert_eq!(site.read_programs(), json!([[[0, 2], 1, { "gain": 3.0 }], [[1], 2, { "gain": 3.0 }]]));
+    let output = site.run_command(&format!("deploy {second} --all"), 0);
+    assert!(
+        output.contains("is already in effect on loop 1") && output.contains("took effect on loops 0, 2"),
+        "{output}"
+    );
+    let output = site.run_command("set --loop 1 limit=50", 0);
+    assert!(
+        output.contains("the command in force is clamped: target = 80 is outside the new range of 0 to 50"),
+        "{output}"
+    );
+    site.wait_for_program(1, 2.0, 3.0, 50.0);
+    site.expect_refusal("dispatch --loop 1 target=60", "target = 60 is out of range: expected 0 to 50");
+    site.change_program("rollback --loop 1");
+    let return_period = site.change_program(&format!("deploy {first} gain=2 --loop 1"));
+    site.wait_for_program(1, 1.0, 2.0, 80.0);
+
+    let outputs = site.list_integrator_outputs(1);
+    let start = outputs.iter().find(|output| output.period < set_period).unwrap();
+    let compute_gain =
+        |period| [(return_period, 2.0), (set_period, 3.0), (0, 1.0)].iter().find(|it| period >= it.0).unwrap().1;
+    for output in &outputs {
+        let integral = start.integral + (start.period + 1..=output.period).map(compute_gain).sum::<f64>();
+        let version = if (canary_period..return_period).contains(&output.period) { 2.0 } else { 1.0 };
+        assert_eq!((output.epoch, output.version), (start.epoch, version), "{output:?}");
+        // A step after skipped periods applies its gain to all of them.
+        let skipped_count = (output.period - start.period + 1) as usize
+            - outputs.iter().filter(|it| it.period <= output.period).count();
+        assert!((output.integral - integral).abs() <= 2.0 * skipped_count as f64, "{output:?}: expected {integral}");
+    }
+    site.expect_refusal("dispatch --loop 2 target=1", "operator's trip");
+    assert_eq!(site.list_integrator_outputs(2).last().unwrap().version, 0.0);
+}
+
+#[test]
+fn each_switch_takes_effect_in_its_period_and_keeps_the_integral_the_command_and_the_trip() {
+    let site = Site::start_integrators(3, "");
+    site.compile_integrator("converting", &["CONVERSION 1"]);
+    check_continuous_switches(&site, "libconverting.so", "libsecond.so");
+    let log = site.run_command("audit", 0);
+    for part in ["set gain=3 (was default)", "deploy integrator version 2 as ", "set limit=default (was 50)"] {
+        assert!(log.contains(part), "expected {part:?} in {log}");
+    }
+    // The configured controller converts no state.
+    let output = site.run_command("rollback --loop 0", 0);
+    assert!(output.contains("it has started from its initial state"), "{output}");
+    site.wait_for_program(0, 1.0, 3.0, 80.0);
+    site.run_command("rollback --all --to-file", 0);
+    assert_eq!(site.read_programs(), json!([]));
+}
+
+#[cfg(feature = "modules")]
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn modules_replace_a_library_and_each_other() {
+    let site = Site::start_integrators(3, "");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/integrator.c");
+    for (name, version, conversion) in [("first", 1, 1), ("second", 2, 1), ("trapping", 2, 2)] {
+        let options = format!("-DVERSION={version} -DCONVERSION={conversion}");
+        site.run_command(&format!("build-controller {source} --output {name}.wasm -- {options}"), 0);
+    }
+    site.expect_refusal("deploy trapping.wasm --all", "the conversion of a state fails: the controller trapped");
+    check_continuous_switches(&site, "first.wasm", "second.wasm");
+}
+
+#[test]
+fn a_refused_change_names_its_cause_and_changes_nothing() {
+    let site = Site::start_integrators(2, "");
+    site.expect_refusal("rollback --all", "no change to roll back");
+    site.run_command("set --loop 1 limit=10", 0);
+    for (arguments, expected) in [
+        ("gain=500", "gain = 500 is out of range: expected 1 to 100"),
+        ("gian=2", "unknown parameter \"gian\"; expected one of: gain, limit"),
+        ("gian=default", "unknown parameter \"gian\""),
+        ("gain=20", "gain must not exceed limit"),
+    ] {
+        site.expect_refusal(&format!("set --all {arguments}"), expected);
+    }
+    for (macros, expected) in [
+        (&["VERSION 2"][..], "has not converted the loop's state, so the former one keeps running"),
+        (&["VERSION 2", "CONVERSION 2"], "the conversion of a state fails: the controller crashed with SIG"),
+        (&["SAFE_VALUE 5"], "it has other safe setpoints"),
+        (&["FIELD_NAME \"power\""], "it has other command fields"),
+        (&["VERSION 2", "PADDING_SIZE 72"], "its state has 80 bytes, and a running loop has room for 72"),
+    ] {
+        site.compile_integrator("refused", macros);
+        site.expect_refusal("deploy librefused.so --all", expected);
+    }
+    site.compile_integrator("refused", &["KEEPS_GAIN", "CONVERSION 1"]);
+    site.expect_refusal("deploy librefused.so gain=2 --all", "static variable");
+    assert!(site.run_command("deploy first.c --all", 2).contains("neither a WebAssembly module nor a shared library"));
+
+    site.run_command("key add tuner --actions set", 0);
+    site.run_command("apply", 0);
+    site.expect_refusal("deploy libsecond.so --all --key-file keys/tuner.key", "the key tuner may not deploy");
+    assert_eq!(site.read_programs(), json!([[[1], 1, { "limit": 10.0 }]]));
+    site.run_command("deploy libsecond.so --loop 0", 0);
+    site.expect_refusal("rollback --loop 0 --key-file keys/tuner.key", "the key tuner may not deploy");
+    site.run_command("set --loop 0 gain=2 --key-file keys/tuner.key", 0);
+    let outputs = site.list_integrator_outputs(1);
+    assert!(outputs.iter().all(|it| it.epoch == outputs[0].epoch && it.version == 1.0), "{outputs:?}");
+    assert!(site.run_command("audit", 0).contains("has not converted the loop's state"));
+}
+
+#[test]
+fn a_switch_survives_an_empty_disk_and_a_restart_of_all_nodes() {
+    let mut site = Site::start_integrators(2, "gain = 2");
+    site.run_command("deploy libsecond.so gain=5 --loop 0", 0);
+    site.run_command("deploy libsecond.so --loop 1", 0);
+    site.run_command("rollback --loop 1", 0);
+    for name in REPLICA_NAMES {
+        site.stop_node(name, Signal::KILL);
+        fs::remove_dir_all(site.get_path(&format!("data/{name}"))).unwrap();
+        site.start_node(name);
+        // Those are the two programs and the library.
+        let count_artifacts = || site.get_path(&format!("data/{name}/artifacts")).read_dir().map_or(0, Iterator::count);
+        wait_until("the replica has all artifacts", || count_artifacts() == 3);
+        site.wait_for_recovery();
+    }
+    site.wait_for_program(0, 2.0, 5.0, -1.0);
+    site.stop_sites();
+    fs::remove_file(site.get_path("libsecond.so")).unwrap();
+    site.start_nodes();
+    site.wait_for_program(0, 2.0, 5.0, -1.0);
+    site.wait_for_program(1, 1.0, 2.0, -1.0);
+    site.run_command("rollback --loop 1", 0);
+    site.wait_for_program(1, 2.0, 2.0, -1.0);
+}
+
+#[test]
+fn apply_gives_the_loops_the_edited_values_without_a_restart_and_keeps_the_others() {
+    let site = Site::start_integrators(2, "gain = 2, limit = 90");
+    site.run_command("dispatch --all target=80", 0);
+    site.run_command("set --loop 1 gain=7 limit=85", 0);
+    site.edit_configuration("limit = 90", "limit = 60");
+    let output = site.run_command("apply", 0);
+    assert!(output.contains("Parameters of loop 1: set limit=60 (was 85), in period"), "{output}");
+    site.wait_for_program(0, 1.0, 2.0, 60.0);
+    site.wait_for_program(1, 1.0, 7.0, 60.0);
+    assert_eq!(site.read_programs(), json!([[[1], 1, { "gain": 7.0 }]]));
+    assert!(!site.run_command("apply", 0).contains("Parameters of"));
+
+    // A new loop with other parameters needs no restart of the step processes either.
+    site.edit_configuration("loop_count = 2", "loop_count = 3\nloop_parameters.2.gain = 4");
+    site.run_command("apply", 0);
+    site.wait_for_program(2, 1.0, 4.0, -1.0);
+    let outputs = site.list_integrator_outputs(0);
+    assert!(outputs.iter().all(|output| output.epoch == outputs[0].epoch));
+}
