@@ -8,6 +8,7 @@
 
 #include "quorumloop.h"
 
+#pragma weak quorumloop_adapt_state
 #pragma weak quorumloop_apply_parameters
 #pragma weak quorumloop_convert_state
 #pragma weak quorumloop_get_age_limit_ms
@@ -39,6 +40,7 @@ enum {
     ADVANCE_PLANT,
     SAMPLE_PLANT,
     START_EVENT,
+    ADAPT_STATE,
 };
 
 typedef struct {
@@ -278,7 +280,12 @@ __attribute__((export_name("quorumloop_call_v1"))) uint32_t quorumloop_call_v1(u
     switch (function) {
     case LOCATE_EXCHANGE: return (uintptr_t)&exchange;
     case INITIALIZE: initialize_module(); break;
-    case DESCRIBE: write_declaration(); write_value_names(); write_indicators(); return exchange.data_size;
+    case DESCRIBE:
+        write_declaration();
+        write_value_names();
+        write_indicators();
+        write_number(quorumloop_adapt_state != NULL);
+        return exchange.data_size;
     case INITIAL_STATE:
     case DEMONSTRATION_STATE:
         if (controller->initialize_state) controller->initialize_state(exchange.state, exchange.loop_id);
@@ -290,6 +297,9 @@ __attribute__((export_name("quorumloop_call_v1"))) uint32_t quorumloop_call_v1(u
         break;
     case IS_LATCHING_COMMAND: return quorumloop_is_latching_command && quorumloop_is_latching_command(exchange.command);
     case CONVERT_STATE: return convert_state();
+    case ADAPT_STATE:
+        if (quorumloop_adapt_state) quorumloop_adapt_state(exchange.state, (const double *)exchange.data, exchange.parameters);
+        break;
     case APPLY_PARAMETERS: return apply_parameters();
     case CREATE_PLANT: create_plant(); break;
     case SET_PLANT_PARAMETERS:

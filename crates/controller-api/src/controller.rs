@@ -95,6 +95,10 @@ pub trait Controller: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Runs before a running loop's first step with other `parameters`. Implement it if the meaning of `state` depends on one, as
+    /// that of a value in per unit does on the rating, so that the output makes no step. It must be a pure function.
+    fn adapt_state(&self, _state: &mut Self::State, _former_parameters: &[f64], _parameters: &[f64]) {}
+
     /// Advances `state` to the period of `input` and writes `setpoints`, which start at their safe values.
     fn step(&self, state: &mut Self::State, input: &Input, setpoints: &mut [f32]);
 
@@ -142,8 +146,8 @@ pub trait Controller: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// Converts a loop's state that was stored under another version of this controller, other parameters or another
-    /// period. With `None`, a replica that has such state refuses to start until the operator has decided what to keep.
+    /// Converts a loop's state that another build of this controller has written, or that was stored under another period.
+    /// With `None`, `deploy` fails, and a replica that has such state refuses to start, until the operator has decided what to keep.
     /// Like a step, it must be a pure function.
     fn convert_state(&self, _stored: &StoredState) -> Option<Self::State> {
         None

@@ -128,6 +128,11 @@ impl ControlLaw {
         state[self.program_offset..].first_chunk()
     }
 
+    /// Returns what a deployed controller takes from the configured one's layout.
+    pub fn get_offsets(&self) -> [usize; 3] {
+        [self.time_offset, self.program_offset, self.state_size]
+    }
+
     /// Returns the most bytes that a controller's own state can have.
     pub fn get_controller_capacity(&self) -> usize {
         self.time_offset - FAILED_STEPS_SIZE - self.description.channels.len() * CHANNEL_STATE_SIZE

@@ -56,6 +56,13 @@ pub(crate) trait ErasedController: Send + Sync {
     fn convert_running_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
         self.convert_state(stored, state)
     }
+    /// False if [`Self::adapt_state`] is known to do nothing.
+    fn has_state_adapter(&self) -> bool;
+    fn adapt_state(&self, state: &mut [u8], former_parameters: &[f64], parameters: &[f64]);
+    /// Returns the file of a library that was loaded from an artifact.
+    fn find_library_image(&self) -> Option<&[u8]> {
+        None
+    }
     /// Reserves more address space around the buffers that steps on the calling thread write to.
     fn widen_guards(&self) {}
 }
@@ -146,6 +153,16 @@ impl<C: Controller> ErasedController for NativeController<C> {
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
         self.0.write_safe_setpoints(declared, held);
+    }
+
+    fn has_state_adapter(&self) -> bool {
+        true
+    }
+
+    fn adapt_state(&self, state: &mut [u8], former_parameters: &[f64], parameters: &[f64]) {
+        let mut aligned_state = C::State::read_from_bytes(state).expect("Program checks the state size");
+        self.0.adapt_state(&mut aligned_state, former_parameters, parameters);
+        state.copy_from_slice(aligned_state.as_bytes());
     }
 
     fn get_typical_readings(&self) -> Vec<f32> {

@@ -24,12 +24,15 @@ mod module_interface;
 mod panics;
 mod parameters;
 mod profile_builder;
+mod profile_limits;
 mod program;
 mod program_artifact;
 mod registry;
 mod revision;
 mod ride_through;
+mod shared_table;
 mod step;
+mod step_error;
 mod trips;
 mod warm_up;
 
@@ -38,7 +41,7 @@ pub use closed_loop::ClosedLoop;
 pub use commands::{COMMAND_SOURCE, CommandError, CommandFrame, CommandValues};
 pub use control_law::FEEDBACK_AGE_MAX;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention};
-pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner};
+pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner, start_fork_server};
 pub use library::{LIBRARY_MAGIC, LibraryError, MODULE_MAGIC};
 pub use loop_time::{
     CLOCK_TOLERANCE, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX, UtcInterval,
@@ -53,4 +56,5 @@ pub use program_artifact::{LoopSetup, PROGRAM_MAGIC, ProgramArtifact};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
-pub use step::{Preemption, Step, StepContext, StepError, StepLimits, Suspension};
+pub use step::{Preemption, Step, StepContext, StepLimits, Suspension};
+pub use step_error::StepError;

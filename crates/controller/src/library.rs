@@ -60,12 +60,12 @@ impl Registration {
         let result = match read_library(path).map_err(|error| create_error(error.to_string(), error.raw_os_error()))? {
             (bytes, true) => load_module(&bytes),
             // SAFETY: the caller vouches for the library.
-            (image, false) => unsafe { crate::c_library::load_registration(image) },
+            (image, false) => unsafe { crate::c_library::load_registration(image, false) },
         };
         result.map_err(|reason| create_error(reason, None))
     }
 
-    /// As [`Self::load_library`], for the contents of such a file.
+    /// As [`Self::load_library`], for the contents of such a file. A library gets no plant, and is unloaded with its last program.
     ///
     /// # Safety
     /// Unless `bytes` start with [`MODULE_MAGIC`], they run as native code. So the user must have supplied them, or their hash.
@@ -73,7 +73,7 @@ impl Registration {
         match bytes.starts_with(MODULE_MAGIC) {
             true => load_module(bytes),
             // SAFETY: the caller vouches for the library.
-            false => unsafe { crate::c_library::load_registration(bytes.into()) },
+            false => unsafe { crate::c_library::load_registration(bytes.into(), true) },
         }
     }
 }

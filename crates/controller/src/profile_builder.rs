@@ -4,13 +4,9 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::channel_merge::MergePlan;
 use crate::control_law::ControlLaw;
-use crate::panics::{catch_panic, silence_panics};
 use crate::parameters::{LoopProfiles, insert_parameters};
-use crate::{
-    LoopLimits, LoopProfile, Parameter, ParameterError, ParameterSet, ParameterValues, Program, ProgramArtifact,
-};
+use crate::{LoopProfile, Parameter, ParameterError, ParameterSet, ParameterValues, Program, ProgramArtifact};
 
 impl Program {
     /// See [`Controller::get_parameters`](crate::Controller::get_parameters).
@@ -94,7 +90,7 @@ impl<'a> ProfileBuilder<'a> {
         let parameter_set = ParameterSet::new(&law.parameters, tables)?;
         let profile = match self.profiles.entry(parameter_set.hash) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Self::create_profile(law, parameter_set, self.period_ns)?),
+            Entry::Vacant(entry) => entry.insert(law.create_profile(parameter_set, self.period_ns)?),
         };
         let length = loop_ids.iter().map(|&loop_id| loop_id as usize + 1).fold(self.by_loop.len(), usize::max);
         self.by_loop.resize(length, None);
@@ -103,45 +99,11 @@ impl<'a> ProfileBuilder<'a> {
         Ok(())
     }
 
-    pub(crate) fn create_profile(
-        law: &ControlLaw,
-        parameter_set: ParameterSet,
-        period_ns: i64,
-    ) -> Result<Arc<LoopProfile>, ParameterError> {
-        let declared = &law.profiles.declared;
-        let (mut description, mut plausible_ranges, mut age_limits_ms) =
-            (law.description.clone(), declared.plausible_ranges.clone(), declared.age_limits_ms.clone());
-        let mut command_ranges = Vec::from_iter(declared.command_fields.iter().map(|field| field.range.clone()));
-        let limits = LoopLimits {
-            command_ranges: &mut command_ranges,
-            plausible_ranges: &mut plausible_ranges,
-            age_limits_ms: &mut age_limits_ms,
-        };
-        silence_panics(|| catch_panic(|| law.controller.apply_parameters(&parameter_set.values, period_ns, limits)))
-            .unwrap_or_else(|error| Err(error.to_string()))
-            .map_err(ParameterError)?;
-        description.command_fields.iter_mut().zip(command_ranges).for_each(|(field, range)| field.range = range);
-        (description.check_limits(law.state_size, &plausible_ranges))
-            .map_err(|error| ParameterError(format!("with these parameters, the {}", error.reason)))?;
-        let limits = (&description.command_fields, &plausible_ranges, &age_limits_ms);
-        if parameter_set == declared.parameter_set
-            && limits == (&declared.command_fields, &declared.plausible_ranges, &declared.age_limits_ms)
-        {
-            return Ok(declared.clone());
-        }
-        let merge_plan = MergePlan::new(&description, &plausible_ranges);
-        let command_fields = description.command_fields;
-        let program_hash =
-            ProgramArtifact::from_file(parameter_set.list_changed_values(&law.parameters)).compute_hash();
-        Ok(LoopProfile { parameter_set, command_fields, plausible_ranges, age_limits_ms, program_hash, merge_plan }
-            .into())
-    }
-
     /// Returns the program with these parameters. Its fingerprint is the same, so stored states and commands stay valid.
     pub fn build_program(self) -> Program {
         let Self { program, period_ns, profiles, by_loop, first_loop_id } = self;
         let (law, declared) = (&*program.law, program.law.profiles.declared.clone());
-        let fallback = Self::create_profile(law, declared.parameter_set.clone(), period_ns).unwrap_or(declared.clone());
+        let fallback = law.create_profile(declared.parameter_set.clone(), period_ns).unwrap_or(declared.clone());
         let is_declared = |profile: &Arc<LoopProfile>| Arc::ptr_eq(profile, &declared);
         if law.profiles.by_loop.is_empty()
             && profiles.values().chain([&fallback, &law.profiles.fallback]).all(is_declared)

@@ -15,7 +15,6 @@ pub use columns::Column;
 pub use conversion::StoredParts;
 pub use staging::SwitchError;
 pub use table::LoopProgram;
-use table::ProgramTable;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -28,12 +27,14 @@ use crate::channel_merge::CHANNEL_STATE_SIZE;
 use crate::commands::{CommandState, PROGRAM_SIZE, ProgramOrigin, ProgramReference, get_frame_size};
 use crate::control_law::{BINDING_SIZE, ControlLaw, SPARE_SIZE};
 use crate::erased_controller::{ErasedController, NativeController};
-use crate::isolation::{Function, Isolation, Isolations};
+use crate::isolation::{ControllerRunner, Function, Isolation, Isolations};
 use crate::module_interface::Module;
 use crate::panics::{silence_panics, wrap_panic_hook};
+use crate::shared_table::SharedTable;
 use crate::{
-    AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandField, Conditions, Controller, ControllerRevision,
-    Description, DescriptionError, SETPOINT_COUNT_MAX, Step, StepContext, StepError,
+    AGE_UNKNOWN, ArtifactHash, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandField, Conditions, Controller,
+    ControllerRevision, Description, DescriptionError, LoopProfile, ProgramArtifact, SETPOINT_COUNT_MAX, Step,
+    StepContext, StepError,
 };
 
 /// The period of a program until [`Program::with_period`] sets one.
@@ -61,9 +62,33 @@ pub struct Program {
     start_states: Arc<BTreeMap<u32, Vec<u8>>>,
     is_isolated: bool,
     /// What the loops can switch to.
-    pub(crate) table: Arc<ProgramTable>,
+    pub(crate) table: Arc<SharedTable<Entries>>,
     /// Present in a program from that table.
-    pub(crate) variant: Option<Arc<table::Variant>>,
+    pub(crate) variant: Option<Arc<Variant>>,
+}
+
+/// A controller from an artifact, with the state layout of the configured one.
+pub(crate) struct DeployedController {
+    pub program: Program,
+    /// By worker.
+    pub runners: Vec<ControllerRunner>,
+}
+
+/// What a compiled [`ProgramArtifact`] adds to the program of its controller.
+pub(crate) struct Variant {
+    pub artifact: ProgramArtifact,
+    /// `None` is the configured one.
+    pub controller: Option<Arc<DeployedController>>,
+    pub profile: Arc<LoopProfile>,
+    pub conditions: Conditions,
+    /// Why the controller does not take the parameters. `profile` then has the defaults, and every step fails.
+    pub refusal: Option<String>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Entries {
+    pub programs: BTreeMap<ArtifactHash, Arc<Program>>,
+    pub controllers: BTreeMap<ArtifactHash, Arc<DeployedController>>,
 }
 
 /// By loop id. A loop without one has the binding 0.

@@ -56,7 +56,7 @@ fn wrap_into_range(value: f32, range: &RangeInclusive<f32>) -> f32 {
 }
 
 /// What the zygote executes before it forks.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct WarmUp {
     pub period_ns: i64,
     pub calls_safe_setpoints: bool,

@@ -13,7 +13,7 @@ use crate::indicators::list_indicators;
 use crate::mpc::SolverCache;
 use crate::observation::{Interval, are_inputs_recent};
 use crate::parameters::{LoopSettings, compute_channel_scales, has_standard_droop, list_parameters};
-use crate::power::Ratings;
+use crate::power::{Power, Ratings};
 use crate::protection::Permission;
 use crate::settings::Settings;
 use crate::site::{self, Mode, UNKNOWN_STATE_SETPOINTS, channel, setpoint};
@@ -94,6 +94,16 @@ impl Controller for InverterController {
             *age_limit_ms = limit_ms as u32;
         }
         Ok(())
+    }
+
+    fn adapt_state(&self, state: &mut InverterState, former_parameters: &[f64], parameters: &[f64]) {
+        if parameters.len() == self.default_values.len() {
+            let [former, new] = [former_parameters, parameters].map(|it| LoopSettings::new(&self.settings, it).ratings);
+            state.scale_powers(Power {
+                active_pu: former.active_kw / new.active_kw,
+                reactive_pu: former.apparent_kva / new.apparent_kva,
+            });
+        }
     }
 
     fn is_latching_command(&self, values: &[f32]) -> bool {

@@ -33,6 +33,12 @@ pub(crate) struct Cutoffs {
 }
 
 impl Cutoffs {
+    /// See [`InverterState::scale_powers`](crate::state::InverterState::scale_powers).
+    pub fn scale_powers(&mut self, factor: f64) {
+        self.ceiling_pu *= factor;
+        self.lowest_limit_pu *= factor;
+    }
+
     /// Returns `battery_limits` within the ceiling, which rises at `limit_recovery_ramp_pu_per_s` and ends at the rating.
     #[inline]
     pub fn apply_ceiling(

@@ -57,6 +57,18 @@ impl GridSupport {
         }
     }
 
+    /// See [`InverterState::scale_powers`](crate::state::InverterState::scale_powers).
+    pub fn scale_powers(&mut self, Power { active_pu, reactive_pu }: Power) {
+        self.dispatch.power.active_pu *= active_pu;
+        self.dispatch.power.reactive_pu *= reactive_pu;
+        self.frequency_response_pu *= active_pu;
+        self.volt_var_pu *= reactive_pu;
+        // A limit of 1 is none.
+        for limit_pu in [&mut self.volt_watt_limit_pu, &mut self.dispatch.enter_service_limit_pu] {
+            *limit_pu = if *limit_pu < 1.0 { math::min(*limit_pu * active_pu, 1.0) } else { *limit_pu };
+        }
+    }
+
     /// Aligns the state with what the site delivers, so that no function winds up during an interruption.
     pub fn follow_delivery(
         &mut self,

@@ -20,6 +20,11 @@ pub(crate) struct ReversePower {
 }
 
 impl ReversePower {
+    /// See [`InverterState::scale_powers`](crate::state::InverterState::scale_powers).
+    pub fn scale_power(&mut self, factor: f64) {
+        self.initial_pu *= factor as f32;
+    }
+
     /// Returns whether the measured power has opposed the applied setpoint for `reverse_power_s`, without falling.
     #[inline]
     pub fn advance_time(

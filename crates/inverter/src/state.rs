@@ -39,6 +39,15 @@ impl InverterState {
         }
     }
 
+    /// Keeps each power in kW and kvar when the ratings change. `factors` are the former ones in per unit of the new ones.
+    pub(crate) fn scale_powers(&mut self, factors: Power) {
+        self.grid_support.scale_powers(factors);
+        self.tracker.scale_powers(factors);
+        self.cutoffs.scale_powers(factors.active_pu);
+        self.reverse_power.scale_power(factors.active_pu);
+        self.demonstration_pu = Power::ACTIVE_RATING.clamp(self.demonstration_pu * factors.active_pu);
+    }
+
     /// Returns the requested power and mode. The first command ends the demonstration.
     pub(crate) fn take_command(&mut self, input: &Input, ratings: Ratings) -> (Power, Option<Mode>) {
         if input.is_operator_tripped {

@@ -38,6 +38,12 @@ pub(crate) struct Tracker {
 }
 
 impl Tracker {
+    /// See [`InverterState::scale_powers`](crate::state::InverterState::scale_powers).
+    pub fn scale_powers(&mut self, factors: Power) {
+        self.modelled_power_pu *= factors.active_pu;
+        self.modelled_reactive_pu *= factors.reactive_pu as f32;
+    }
+
     /// Compares the feedback with the recent outputs, and advances the model of the inverter.
     ///
     /// Always continuing from the feedback would be wrong if it lags by two periods: odd and even periods would then

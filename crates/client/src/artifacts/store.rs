@@ -97,7 +97,9 @@ impl ArtifactStore {
                 if let Some(controller_hash) = artifact.setup.controller {
                     self.load_controller(controller_hash)?;
                 }
-                Artifact::Program(program.add_named_program(&artifact)?)
+                let program = program.add_named_program(&artifact)?;
+                program.prepare_switches(node.worker_count)?;
+                Artifact::Program(program)
             }
         };
         self.compiled.lock().insert(hash, (artifact.clone(), Instant::now()));

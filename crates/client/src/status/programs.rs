@@ -1,14 +1,11 @@
 //! The loops whose controller or parameters are not the configured ones, from the replicas' reports.
 
-use super::table::write_first_rows;
 use crate::programs::ProgramReport;
 use crate::report::NodeReport;
-use quorumloop_alarm::format_loops;
 use quorumloop_configuration::Configuration;
 use quorumloop_wire::{LoopId, WEAK_QUORUM_SIZE};
 use serde::Serialize;
 use std::collections::BTreeMap;
-use std::fmt::{self, Formatter};
 
 /// Loops that run the same program.
 #[derive(Debug, Serialize)]
@@ -37,13 +34,4 @@ pub(super) fn group_programs(configuration: &Configuration, reports: &[Option<&N
     let mut groups = Vec::from_iter(groups.into_values());
     groups.sort_by_key(|group| group.loops[0]);
     groups
-}
-
-pub(super) fn write_programs(formatter: &mut Formatter, groups: &[ProgramGroup], row_count_max: usize) -> fmt::Result {
-    if groups.is_empty() {
-        return Ok(());
-    }
-    writeln!(formatter)?;
-    let rows = groups.iter().map(|group| [format_loops(&group.loops), group.program.to_string()]);
-    write_first_rows(formatter, ["LOOPS", "PROGRAM, WHERE IT DIFFERS FROM THE FILE"], rows, row_count_max)
 }

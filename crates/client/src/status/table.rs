@@ -1,7 +1,6 @@
 //! The fleet's status as text.
 
-use super::programs::write_programs;
-use super::{FleetStatus, NodeStatus, SiteStatus, State};
+use super::{FleetStatus, NodeStatus, ProgramGroup, SiteStatus, State};
 use crate::report::RECENT_DURATION_S;
 use quorumloop_alarm::format_loops;
 use quorumloop_configuration::NodeKind;
@@ -74,6 +73,15 @@ fn format_site(site: &SiteStatus) -> [String; 6] {
         format_optional(site.recent_missed_count),
         format_optional(site.recent_margin_us.map(|margin_us| format!("{margin_us} us"))),
     ]
+}
+
+fn write_programs(formatter: &mut Formatter, groups: &[ProgramGroup], row_count_max: usize) -> fmt::Result {
+    if groups.is_empty() {
+        return Ok(());
+    }
+    writeln!(formatter)?;
+    let rows = groups.iter().map(|group| [format_loops(&group.loops), group.program.to_string()]);
+    write_first_rows(formatter, ["LOOPS", "PROGRAM, WHERE IT DIFFERS FROM THE FILE"], rows, row_count_max)
 }
 
 /// The alternate form has a row for every item.

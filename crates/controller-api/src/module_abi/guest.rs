@@ -124,6 +124,11 @@ impl<C: Controller> Guest<C> {
                 let stored = StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
                 return controller.convert_state(&stored).is_some_and(write_state).into();
             }
+            (Function::AdaptState, _) => {
+                let (former_parameters, _) = <[f64]>::ref_from_prefix_with_elems(&exchange.data, parameters.len())
+                    .expect("the buffer is aligned, and has room for all parameters");
+                controller.adapt_state(cast_state(&mut exchange.state), former_parameters, parameters);
+            }
             (Function::ApplyParameters, _) => return apply_parameters(controller, exchange).into(),
             (Function::CreatePlant, plant) => {
                 let settings = PlantSettings { loop_id, seed: header.seed, noise_scale: header.noise_scale };
@@ -162,6 +167,7 @@ impl<C: Controller> Guest<C> {
             parameters: controller.get_parameters(),
             value_names: controller.get_value_names(),
             indicators: controller.get_indicators(),
+            adapts_state: true,
             event_kinds: self.plant_factory.map(|(_, kinds)| kinds.iter().map(|&kind| kind.into()).collect()),
             description,
         }

@@ -54,6 +54,8 @@ pub enum Function {
     SamplePlant,
     /// Starts the event with the index `argument`.
     StartEvent,
+    /// Reads `parameters` and the former ones from `data`, and updates `state`. It is called only if [`Declaration::adapts_state`].
+    AdaptState,
 }
 
 /// The scalar arguments of all functions, named as in [`Input`](crate::Input), [`StoredState`](crate::StoredState) and
@@ -145,4 +147,6 @@ pub struct Declaration {
     /// A declaration may end before this list or any later one, which is then empty.
     pub value_names: Vec<ValueName>,
     pub indicators: Vec<Indicator>,
+    /// False if the declaration ends before it.
+    pub adapts_state: bool,
 }

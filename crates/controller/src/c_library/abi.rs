@@ -130,6 +130,7 @@ pub struct OptionalFunctions {
     get_conditions: Option<unsafe extern "C" fn(*mut usize) -> *const RawCondition>,
     get_value_names: Option<unsafe extern "C" fn(*mut usize) -> *const RawValueName>,
     get_indicators: Option<unsafe extern "C" fn(*mut usize) -> *const RawIndicator>,
+    pub adapt_state: Option<unsafe extern "C" fn(*mut c_void, *const f64, *const f64)>,
     pub convert_state: Option<unsafe extern "C" fn(*mut c_void, *const RawStoredState) -> bool>,
 }
 
@@ -144,8 +145,8 @@ pub struct RawStoredState {
 }
 
 impl OptionalFunctions {
-    pub fn find_in_library(library: &'static Library) -> Self {
-        // SAFETY: the header declares these signatures, and the library is never unloaded.
+    pub fn find_in_library(library: &Library) -> Self {
+        // SAFETY: the header declares these signatures, and the controller that calls them keeps the library loaded.
         unsafe {
             Self {
                 get_plausible_range: library.get(b"quorumloop_get_plausible_range").ok().map(|symbol| *symbol),
@@ -164,6 +165,7 @@ impl OptionalFunctions {
                 get_conditions: library.get(b"quorumloop_get_conditions").ok().map(|symbol| *symbol),
                 get_value_names: library.get(b"quorumloop_get_value_names").ok().map(|symbol| *symbol),
                 get_indicators: library.get(b"quorumloop_get_indicators").ok().map(|symbol| *symbol),
+                adapt_state: library.get(b"quorumloop_adapt_state").ok().map(|symbol| *symbol),
                 convert_state: library.get(b"quorumloop_convert_state").ok().map(|symbol| *symbol),
             }
         }

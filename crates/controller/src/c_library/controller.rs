@@ -10,6 +10,7 @@ use super::abi::{
     read_string,
 };
 use super::guarded_buffer::{call_with_guarded_copies, widen_guards};
+use super::loaded_library::LoadedLibrary;
 use crate::CHANNEL_COUNT_MAX;
 use crate::DEFAULT_AGE_LIMIT_MS;
 use crate::StepError;
@@ -35,6 +36,8 @@ pub struct LibraryController {
     optional: OptionalFunctions,
     /// The addresses of the library's writable sections.
     pub global_variables: Vec<Range<usize>>,
+    /// The bytes of an artifact, and its library, which is unloaded with this controller.
+    pub artifact: Option<(Vec<u8>, LoadedLibrary)>,
 }
 
 impl LibraryController {
@@ -53,6 +56,7 @@ impl LibraryController {
             safe_values: raw.read_description()?.setpoints.iter().map(|setpoint| setpoint.safe_value).collect(),
             optional,
             global_variables: Vec::new(),
+            artifact: None,
         })
     }
 
@@ -86,6 +90,23 @@ impl ErasedController for LibraryController {
         call_with_guarded_copies(state, &mut [], |state, _| unsafe {
             convert_state(state.as_mut_ptr().cast(), &stored)
         })
+    }
+
+    fn has_state_adapter(&self) -> bool {
+        self.optional.adapt_state.is_some()
+    }
+
+    fn adapt_state(&self, state: &mut [u8], former_parameters: &[f64], parameters: &[f64]) {
+        let Some(adapt_state) = self.optional.adapt_state else { return };
+        call_with_guarded_copies(state, &mut [], |state, _| {
+            // SAFETY: the state is aligned and of the declared size, and both slices have one value per declared parameter.
+            unsafe { adapt_state(state.as_mut_ptr().cast(), former_parameters.as_ptr(), parameters.as_ptr()) };
+            true
+        });
+    }
+
+    fn find_library_image(&self) -> Option<&[u8]> {
+        self.artifact.as_ref().map(|(image, _)| &image[..])
     }
 
     fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {

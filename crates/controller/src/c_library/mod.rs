@@ -1,7 +1,7 @@
 //! Loads a controller from a shared library that implements `include/quorumloop.h`.
 //!
-//! The library is loaded into the node's process, so its initializers are trusted like the node's own code. It is never unloaded, which
-//! keeps its function pointers valid. The file is read once, and what runs is a sealed copy of the bytes that were hashed.
+//! The library is loaded into the node's process, so its initializers are trusted like the node's own code. Only an artifact
+//! is ever unloaded, with its controller. The file is read once, and what runs is a sealed copy of the bytes that were hashed.
 
 #![expect(unsafe_code, reason = "this is the C boundary")]
 
@@ -12,31 +12,33 @@ mod elf;
 mod float_control;
 mod guarded_buffer;
 mod instructions;
+mod loaded_library;
 mod pinned_math;
 mod plant;
-mod sealed_file;
 
 use std::hint::black_box;
-use std::path::Path;
 use std::sync::Arc;
 
 use abi::{ABI_VERSION, OptionalFunctions, RawController};
 use controller::LibraryController;
 use elf::ENTRY_NAME;
-use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
+use libloading::os::unix::Library;
+use loaded_library::LoadedLibrary;
 use plant::{LibraryPlant, PlantModel};
 
 use crate::{Program, Registration, math};
 
+/// If `is_artifact`, the result has no plant, which could outlive the controller.
+///
 /// # Safety
 /// As for [`Registration::load_library`].
-pub unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, String> {
-    let file_hash = math::hash_bytes(&image);
+pub unsafe fn load_registration(mut image: Vec<u8>, is_artifact: bool) -> Result<Registration, String> {
+    let (file_hash, artifact) = (math::hash_bytes(&image), is_artifact.then(|| image.clone()));
     elf::bind_imports(&mut image)?;
-    let sealed_path =
-        sealed_file::create_sealed_file(&image).map_err(|error| format!("cannot copy it to memory: {error}"))?;
-    // SAFETY: the file is a copy of the library for which the caller vouches.
-    let (raw, optional_functions, entry_address) = unsafe { open_library(&sealed_path) }?;
+    // SAFETY: the caller vouches for the library.
+    let library = unsafe { LoadedLibrary::load_image(&image) }?;
+    // SAFETY: the same. `raw` is used only while the library is loaded.
+    let (raw, optional_functions, entry_address) = unsafe { find_functions(&library.library) }?;
     if black_box(f32::MIN_POSITIVE) / black_box(2.0) == 0.0 {
         return Err(
             "loading it made the processor flush subnormal numbers to 0; link it without -ffast-math".to_owned()
@@ -47,8 +49,13 @@ pub unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, Stri
     let mut controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
     controller.global_variables =
         elf::find_global_variables(&image, entry_address).ok_or("its ELF sections are invalid")?;
-    let program = Program::from_erased(raw.read_description()?, controller, None).map_err(|error| error.to_string())?;
-    let Some(raw_plant) = raw.plant else {
+    let description = raw.read_description()?;
+    match artifact {
+        Some(artifact) => controller.artifact = Some((artifact, library)),
+        None => std::mem::forget(library),
+    }
+    let program = Program::from_erased(description, controller, None).map_err(|error| error.to_string())?;
+    let Some(raw_plant) = raw.plant.filter(|_| !is_artifact) else {
         return Ok(Registration::without_plant(program));
     };
     let model = Arc::new(PlantModel::new(raw_plant, set_plant_parameters, program.get_description())?);
@@ -60,11 +67,7 @@ pub unsafe fn load_registration(mut image: Vec<u8>) -> Result<Registration, Stri
 ///
 /// # Safety
 /// As for [`Registration::load_library`].
-unsafe fn open_library(path: &Path) -> Result<(&'static RawController, OptionalFunctions, usize), String> {
-    // SAFETY: the caller vouches for the library's initializers. RTLD_NOW reports a
-    // missing symbol here instead of in a control step.
-    let library = unsafe { Library::open(Some(path), RTLD_NOW | RTLD_LOCAL) }.map_err(|error| error.to_string())?;
-    let library = Box::leak(Box::new(library));
+unsafe fn find_functions(library: &Library) -> Result<(&'static RawController, OptionalFunctions, usize), String> {
     // SAFETY: the header declares this signature.
     let get_controller = unsafe { library.get::<unsafe extern "C" fn() -> *const RawController>(ENTRY_NAME) }
         .map_err(|_| "it does not export the function quorumloop_get_controller")?;

@@ -6,7 +6,7 @@ use zerocopy::{IntoBytes, TryFromBytes};
 use crate::control_law::ControlLaw;
 use crate::panics::catch_panic;
 use crate::warm_up::{hash_synthetic_steps, time_synthetic_steps};
-use crate::{COMMAND_SOURCE, SETPOINT_COUNT_MAX, Step, StepContext, StoredState};
+use crate::{COMMAND_SOURCE, PARAMETER_COUNT_MAX, SETPOINT_COUNT_MAX, Step, StepContext, StoredState};
 
 /// Each takes its arguments and leaves its results in a [`Step`].
 #[derive(Clone, Copy, PartialEq, Eq, TryFromBytes)]
@@ -30,12 +30,14 @@ pub(crate) enum Function {
     ConvertState,
     /// The same, while a worker waits.
     ConvertRunningState,
+    /// Updates the controller's own state. The first two frames have the former and the new parameters, as `f64`.
+    AdaptState,
 }
 
 impl Function {
     /// True if a worker waits for the result, so that the time for which the function blocks counts towards its timeout.
     pub fn is_query(self) -> bool {
-        matches!(self, Self::SafeSetpoints | Self::IsLatchingCommand | Self::ConvertRunningState)
+        matches!(self, Self::SafeSetpoints | Self::IsLatchingCommand | Self::ConvertRunningState | Self::AdaptState)
     }
 
     #[inline]
@@ -63,6 +65,12 @@ impl Function {
                 };
                 catch_panic(convert_state).map(|is_converted| setpoints[0] = u8::from(is_converted).into())
             }
+            Self::AdaptState => {
+                let decode_values =
+                    |bytes: &[u8]| bytes.as_chunks().0.iter().map(|&value| f64::from_ne_bytes(value)).collect();
+                let [former, new]: [ParameterList; 2] = [frames[0], frames[1]].map(decode_values);
+                catch_panic(|| controller.adapt_state(state, &former, &new))
+            }
             Self::HashSyntheticSteps => {
                 catch_panic(|| state.copy_from_slice(hash_synthetic_steps(law, profile, context.period_ns).as_bytes()))
             }
@@ -77,3 +85,4 @@ impl Function {
 }
 
 pub type Values = ArrayVec<f32, SETPOINT_COUNT_MAX>;
+pub type ParameterList = ArrayVec<f64, PARAMETER_COUNT_MAX>;

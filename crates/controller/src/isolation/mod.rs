@@ -9,27 +9,34 @@
 
 mod calls;
 mod child;
+mod controller_runner;
 mod exchange;
+mod fork_requests;
+mod fork_server;
 mod function;
 mod guarded_region;
 mod pool;
 mod process;
 mod profile_cache;
 mod resources;
+mod sockets;
 mod step_runner;
 mod system;
 mod zygote;
 
 pub(crate) use calls::{Isolation, Isolations};
-pub(crate) use function::Function;
+pub(crate) use controller_runner::ControllerRunner;
+pub use fork_server::start_fork_server;
+pub(crate) use function::{Function, ParameterList};
 pub(crate) use guarded_region::{GuardedRegion, select_guard_size};
 pub(crate) use resources::record_failed_allocation;
 pub use step_runner::StepRunner;
 pub use system::INITIALIZATION_TIMEOUT;
-pub(crate) use system::{lock_mutex, read_monotonic_time};
+pub(crate) use system::read_monotonic_time;
 #[cfg(feature = "modules")]
 pub(crate) use {
+    controller_runner::execute_in_sequence,
+    fork_requests::request_compilation,
     resources::limit_allocation,
-    step_runner::execute_in_sequence,
-    system::{detach_from_parent, set_timeouts},
+    system::{detach_from_parent, lock_mutex, set_timeouts},
 };

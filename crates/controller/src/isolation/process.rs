@@ -15,8 +15,9 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use super::child::{BLOCKED, EXHAUSTED, FINISHED, INTERRUPTED, PAUSED, RETIRED};
 use super::exchange::{Exchange, read_results, write_arguments};
 use super::function::Function;
+use super::sockets::create_socket_pair;
 use super::system::{FAULT_SIGNALS, set_idle_priority};
-use super::zygote::{ProcessFactory, count_threads, create_socket_pair};
+use super::zygote::{ProcessFactory, count_threads};
 use crate::{Step, StepError};
 
 pub const EXHAUSTION_ERROR: StepError = StepError::Crash { signal: "exhausted memory, threads or file descriptors" };

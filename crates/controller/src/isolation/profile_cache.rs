@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 use crate::control_law::ControlLaw;
-use crate::{LoopProfile, ParameterSet, ProfileBuilder, StepContext};
+use crate::{LoopProfile, ParameterSet, StepContext};
 
 /// It keeps one profile per loop, so its size does not grow with the number of changes.
 #[derive(Default)]
@@ -31,8 +31,7 @@ impl ProfileCache {
             let values = bytes.as_chunks().0.iter().map(|&value| f64::from_ne_bytes(value)).collect();
             let parameter_set = ParameterSet::from_values(&law.parameters, values);
             // The controller has accepted these values before, so a refusal shows that this process is damaged.
-            ProfileBuilder::create_profile(law, parameter_set, context.period_ns)
-                .unwrap_or_else(|_| std::process::abort())
+            law.create_profile(parameter_set, context.period_ns).unwrap_or_else(|_| std::process::abort())
         });
         self.by_loop.insert(context.loop_id, profile.clone());
         Some(self.newest.insert(profile).clone())

@@ -2,21 +2,20 @@
 //! and the node's own pages never become copy-on-write.
 
 use std::cell::Cell;
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::ffi::CStr;
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::io::retry_on_intr;
-use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-    SendFlags, SocketFlags, SocketType, recv, recvmsg, send, sendmsg, socketpair,
-};
+use rustix::net::{RecvFlags, SendFlags, recv, send};
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, waitpid};
 
 use super::child;
+use super::fork_requests::request_zygote;
 use super::guarded_region::{GuardedRegion, select_guard_size};
+use super::sockets::{create_socket_pair, receive_request, send_request};
 use super::system::{INITIALIZATION_TIMEOUT, detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
 use crate::panics::silence_panics;
@@ -31,13 +30,10 @@ const WARM_UP_DURATION: i64 = 2_000_000;
 const READY: u8 = u8::MAX;
 
 struct Zygote {
-    pid: Pid,
+    /// `None` for a child of the fork server.
+    pid: Option<Pid>,
     /// The zygote exits when this is closed, and its step processes are killed when it exits.
     socket: OwnedFd,
-}
-
-pub fn create_socket_pair() -> io::Result<(OwnedFd, OwnedFd)> {
-    Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
 }
 
 /// Returns 1 if `/proc` does not list the process.
@@ -74,9 +70,9 @@ impl ProcessFactory {
     /// Asks for a step process with these descriptors, without waiting for it. Replaces a zygote that was killed.
     pub fn request_process(&self, socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
         let mut zygote = lock_mutex(&self.zygote);
-        match zygote.as_ref().map(|zygote| zygote.send_request([socket, file])) {
+        match zygote.as_ref().map(|zygote| send_request(&zygote.socket, [socket, file])) {
             None | Some(Err(rustix::io::Errno::PIPE | rustix::io::Errno::CONNRESET)) => {
-                Ok(zygote.insert(Zygote::start_process(self)?).send_request([socket, file])?)
+                Ok(send_request(&zygote.insert(Zygote::start_process(self)?).socket, [socket, file])?)
             }
             Some(result) => Ok(result?),
         }
@@ -89,46 +85,48 @@ impl Zygote {
     fn start_process(&ProcessFactory { ref law, period_ns, warms_up, .. }: &ProcessFactory) -> io::Result<Self> {
         let warm_ups =
             [true, false].map(|calls_safe_setpoints| WarmUp { period_ns, calls_safe_setpoints, skipped_steps: 0 });
-        let zygote =
-            warm_ups.into_iter().filter(|_| warms_up).find_map(|warm_up| Self::fork_process(law, Some(warm_up)).ok());
-        zygote.map_or_else(|| Self::fork_process(law, None), Ok)
+        let zygote = warm_ups
+            .into_iter()
+            .filter(|_| warms_up)
+            .find_map(|warm_up| Self::fork_process(law, period_ns, Some(warm_up)).ok());
+        zygote.map_or_else(|| Self::fork_process(law, period_ns, None), Ok)
     }
 
     /// A panic in `warm_up` may poison a lock, so another process then repeats the warm-up without that step.
-    fn fork_process(law: &Arc<ControlLaw>, warm_up: Option<WarmUp>) -> io::Result<Self> {
-        let (socket, child_socket) = create_socket_pair()?;
-        // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
-        let pid = match unsafe { libc::fork() } {
-            -1 => return Err(io::Error::last_os_error()),
-            0 => {
-                let law = law.clone();
-                run_on_new_stack(Box::new(move || silence_panics(|| run_zygote(&law, child_socket, warm_up))))
+    fn fork_process(law: &Arc<ControlLaw>, period_ns: i64, warm_up: Option<WarmUp>) -> io::Result<Self> {
+        let zygote = match request_zygote(law, period_ns, warm_up) {
+            Some(socket) => Self { pid: None, socket },
+            None => {
+                let (socket, child_socket) = create_socket_pair()?;
+                // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
+                match unsafe { libc::fork() } {
+                    -1 => return Err(io::Error::last_os_error()),
+                    0 => become_zygote(law.clone(), child_socket, warm_up),
+                    pid => Self { pid: Pid::from_raw(pid), socket },
+                }
             }
-            pid => Pid::from_raw(pid).expect("the id is positive"),
         };
-        drop(child_socket);
-        let zygote = Self { pid, socket };
         let mut answer = [0];
         match (retry_on_intr(|| recv(&zygote.socket, &mut answer, RecvFlags::empty()))?.1, answer, warm_up) {
             (1.., [READY], _) => Ok(zygote),
-            (1.., [index], Some(warm_up)) => Self::fork_process(law, Some(warm_up.skip_steps(index.into()))),
+            (1.., [index], Some(warm_up)) => Self::fork_process(law, period_ns, Some(warm_up.skip_steps(index.into()))),
             _ => Err(io::Error::other("the process that forks step processes ended during its start")),
         }
-    }
-
-    fn send_request(&self, descriptors: [BorrowedFd; 2]) -> rustix::io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(&descriptors));
-        sendmsg(&self.socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL | SendFlags::DONTWAIT).map(drop)
     }
 }
 
 impl Drop for Zygote {
     fn drop(&mut self) {
-        _ = kill_process(self.pid, Signal::KILL);
-        _ = retry_on_intr(|| waitpid(Some(self.pid), WaitOptions::empty()));
+        if let Some(pid) = self.pid {
+            _ = kill_process(pid, Signal::KILL);
+            _ = retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));
+        }
     }
+}
+
+/// Call it in a process that has just been forked.
+pub fn become_zygote(law: Arc<ControlLaw>, socket: OwnedFd, warm_up: Option<WarmUp>) -> ! {
+    run_on_new_stack(Box::new(move || silence_panics(|| run_zygote(&law, socket, warm_up))))
 }
 
 /// Gives steps the same stack, whichever thread has forked. The process exits when `function` ends.
@@ -155,7 +153,8 @@ fn run_on_new_stack(function: Box<dyn FnOnce() -> io::Result<()>>) -> ! {
     }
 }
 
-fn run_zygote(law: &ControlLaw, socket: OwnedFd, warm_up: Option<WarmUp>) -> io::Result<()> {
+/// Prepares a forked process for serving the requests on `socket`.
+pub fn become_server(socket: &OwnedFd, name: &CStr) {
     detach_from_parent(libc::STDERR_FILENO + 1, Some(socket.as_fd()));
     // A terminal's or a service manager's signals are for the node, which needs its steps until it has stopped.
     _ = rustix::process::setpgid(None, None);
@@ -163,7 +162,11 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warm_up: Option<WarmUp>) -> io:
         // SAFETY: this installs no handler. Ignoring `SIGCHLD` makes the kernel reap the step processes.
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
-    _ = rustix::thread::set_name(c"step-zygote");
+    _ = rustix::thread::set_name(name);
+}
+
+fn run_zygote(law: &ControlLaw, socket: OwnedFd, warm_up: Option<WarmUp>) -> io::Result<()> {
+    become_server(&socket, c"step-zygote");
     law.controller.widen_guards();
     let has_quick_step = warm_up.map_or(Ok(false), |warm_up| warm_up_controller(law, warm_up, &socket))?;
     send(&socket, &[READY], SendFlags::NOSIGNAL)?;
@@ -203,13 +206,4 @@ fn warm_up_controller(law: &ControlLaw, warm_up: WarmUp, socket: &OwnedFd) -> io
         1 => Ok(is_quick),
         _ => Err(io::Error::other("the controller has started a thread, which a fork would not copy")),
     }
-}
-
-/// Returns `None` once the node has closed the socket.
-fn receive_request(socket: &OwnedFd) -> Option<[OwnedFd; 2]> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    retry_on_intr(|| recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty())).ok()?;
-    let RecvAncillaryMessage::ScmRights(mut descriptors) = control.drain().next()? else { return None };
-    Some([descriptors.next()?, descriptors.next()?])
 }

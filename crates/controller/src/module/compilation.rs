@@ -11,7 +11,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitOptions, set_parent_process_death_signal, waitpid};
 
-use crate::isolation::{detach_from_parent, limit_allocation, set_timeouts};
+use crate::isolation::{detach_from_parent, limit_allocation, request_compilation, set_timeouts};
 use crate::panics::catch_panic;
 
 const PROCESSOR_TIME_MAX: Duration = Duration::from_secs(10);
@@ -22,6 +22,11 @@ const REFUSAL_STATUS: i32 = 1;
 
 /// Returns the machine code of `rewritten`, or the reason why it has none.
 pub fn compile_within_limits(rewritten: &[u8]) -> Result<Vec<u8>, String> {
+    request_compilation(rewritten).unwrap_or_else(|| compile_in_child(rewritten))
+}
+
+/// As [`compile_within_limits`], in a child of this process.
+pub fn compile_in_child(rewritten: &[u8]) -> Result<Vec<u8>, String> {
     let (output, status, signal) =
         run_compiler(rewritten).map_err(|error| format!("cannot run the compiler: {error}"))?;
     match (status, signal) {

@@ -232,6 +232,23 @@ impl ErasedController for ModuleController {
         self.call_conversion(QUERY_FUEL, stored, state)
     }
 
+    fn has_state_adapter(&self) -> bool {
+        self.declaration.adapts_state
+    }
+
+    fn adapt_state(&self, state: &mut [u8], former_parameters: &[f64], parameters: &[f64]) {
+        let layout = &self.image.layout;
+        unwrap_result(self.image.use_instance(|instance| {
+            layout.write_header(instance, &layout.header);
+            layout.write_field(instance, DATA, former_parameters);
+            layout.write_field(instance, PARAMETERS, parameters);
+            layout.write_field(instance, STATE, state);
+            layout.call_function(instance, Function::AdaptState, QUERY_FUEL)?;
+            layout.read_field(instance, STATE, state);
+            Ok(())
+        }));
+    }
+
     fn apply_parameters(&self, parameters: &[f64], period_ns: i64, limits: LoopLimits) -> Result<(), String> {
         let layout = &self.image.layout;
         let mut ranges = [(COMMAND_RANGES, limits.command_ranges), (PLAUSIBLE_RANGES, limits.plausible_ranges)];

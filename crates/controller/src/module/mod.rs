@@ -13,6 +13,7 @@ mod probe;
 mod runner;
 mod tables;
 
+pub(crate) use compilation::compile_in_child;
 pub use quorumloop_sandbox::Cache as ModuleCache;
 
 /// Increase it when the sandbox's rules stay, but a step can have another result: with other limits below, or other synthetic steps.

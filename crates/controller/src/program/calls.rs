@@ -4,7 +4,7 @@ use std::io;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::isolation::{Function, INITIALIZATION_TIMEOUT, Isolation, read_monotonic_time};
+use crate::isolation::{ControllerRunner, Function, INITIALIZATION_TIMEOUT, Isolation, read_monotonic_time};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{COMMAND_SOURCE, Program, Step, StepContext, StepError, StoredState};
 
@@ -46,10 +46,16 @@ impl Program {
         factories.try_for_each(|factory| factory.start_zygote())
     }
 
+    /// Starts the step processes of one worker, or prepares a module's instances.
+    pub(crate) fn create_runner(&self) -> io::Result<ControllerRunner> {
+        let factory = self.is_isolated().then(|| self.isolation.factory.clone());
+        ControllerRunner::new(self.law.clone(), factory, self.module.as_deref(), self.get_period_ns())
+    }
+
     /// Call it before an `exec`, after which nothing would wait for that child process.
     pub fn stop_zygote(&self) {
         [&self.isolation.factory].into_iter().chain(&self.isolation.cold_factory).for_each(|it| it.stop_zygote());
-        self.table.visit_controllers(|controller| controller.program.stop_zygote());
+        self.visit_controllers(|controller| controller.program.stop_zygote());
     }
 
     /// Executes `steps` as a replica does, but returns only when each has finished or has used `timeout` nanoseconds of
@@ -122,16 +128,23 @@ impl Program {
         let context =
             StepContext { loop_id, period, previous_period: stored_period_ns, period_ns, is_state_lost: false };
         let mut steps = [Step::new(context, [bytes, &[], &[], &[], &[]], state, &mut is_converted)];
-        match function {
-            // A worker waits, so a first hang gets no allowance.
-            Function::ConvertRunningState if self.is_isolated() => {
-                self.isolation.finish_batch(function, timeout, &mut steps)
-            }
-            _ => self.finish_calls(function, timeout, &mut steps),
-        }
+        self.finish_call(function, timeout, &mut steps);
         let result = std::mem::replace(&mut steps[0].result, Ok(()));
         drop(steps);
         result.map(|()| is_converted == [1.0])
+    }
+
+    /// As [`Self::finish_calls`], but the first hang of a function for which a worker waits gets no allowance.
+    pub(super) fn finish_call(&self, function: Function, timeout: i64, steps: &mut [Step; 1]) {
+        match function.is_query() && self.is_isolated() {
+            true => self.isolation.finish_batch(function, timeout, steps),
+            false => self.finish_calls(function, timeout, steps),
+        }
+    }
+
+    /// Starts the step processes in which `worker_count` workers convert or adapt states for this program.
+    pub fn prepare_switches(&self, worker_count: usize) -> io::Result<()> {
+        self.isolation.start_pools(if self.is_isolated() { worker_count } else { 0 })
     }
 
     /// Makes [`write_safe_setpoints`](Self::write_safe_setpoints) quick for each of `arguments`, with one hand-over to a

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::loop_checks::keeps_parameters;
-use super::table::{DeployedController, Variant};
+use super::{DeployedController, Variant};
 use crate::control_law::ControlLaw;
 use crate::parameters::insert_parameters;
-use crate::{ArtifactHash, LoopProfile, ParameterSet, ProfileBuilder, Program, ProgramArtifact, StepRunner};
+use crate::{ArtifactHash, LoopProfile, ParameterSet, ProfileBuilder, Program, ProgramArtifact};
 
 /// Why a running loop cannot switch to a controller or to parameters.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,23 +77,26 @@ impl Program {
         worker_count: usize,
     ) -> Result<(), SwitchError> {
         self.check_successor(controller)?;
-        let controller = ProfileBuilder::new(controller, self.get_period_ns()).build_program();
-        let ControlLaw { time_offset, program_offset, state_size, .. } = *self.law;
-        let law = ControlLaw { time_offset, program_offset, state_size, ..ControlLaw::clone(&controller.law) };
-        let program = controller.with_period(self.get_period_ns()).with_law(law);
+        let program = controller.with_offsets(self.get_period_ns(), self.law.get_offsets());
         // Actuator nodes keep calling the configured controller.
         if !self.has_same_safe_setpoints(&program) {
             return Err(SwitchError::Interface("safe setpoints in a missed period"));
         }
         let start_runners = || {
             program.start_zygote()?;
-            program.isolation.start_pools(if program.is_isolated() { worker_count } else { 0 })?;
-            (0..worker_count).map(|_| StepRunner::new(&program)).collect::<std::io::Result<_>>()
+            program.prepare_switches(worker_count)?;
+            (0..worker_count).map(|_| program.create_runner()).collect::<std::io::Result<_>>()
         };
         let runners = start_runners().map_err(|error| SwitchError::Host(error.to_string()))?;
         let controller = Arc::new(DeployedController { program, runners });
         self.table.update_entries(|entries| _ = entries.controllers.entry(hash).or_insert(controller));
         Ok(())
+    }
+
+    /// Returns this controller for the states of another, whose law has `offsets`.
+    pub(crate) fn with_offsets(&self, period_ns: i64, [time_offset, program_offset, state_size]: [usize; 3]) -> Self {
+        let program = ProfileBuilder::new(self, period_ns).build_program().with_period(period_ns);
+        program.with_law(ControlLaw { time_offset, program_offset, state_size, ..ControlLaw::clone(&program.law) })
     }
 
     /// Lets states and commands name `artifact`, whose controller must have been added. Returns the program that it describes.
@@ -134,8 +137,7 @@ impl Program {
     fn create_checked_profile(&self, artifact: &ProgramArtifact) -> Result<Arc<LoopProfile>, String> {
         let parameter_set =
             ParameterSet::new(&self.law.parameters, &[&artifact.setup.parameters]).map_err(|it| it.0)?;
-        let profile =
-            ProfileBuilder::create_profile(&self.law, parameter_set, self.get_period_ns()).map_err(|it| it.0)?;
+        let profile = self.law.create_profile(parameter_set, self.get_period_ns()).map_err(|it| it.0)?;
         let warm_up = &self.isolation.factory.law.profiles.warm_up;
         if self.is_isolated()
             && profile.parameter_set != warm_up.parameter_set

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use super::table::DeployedController;
+use zerocopy::IntoBytes;
+
+use super::DeployedController;
 use crate::commands::{Action, Command, CommandState, Effect, ProgramOrigin, ProgramReference, Receipt};
 use crate::failed_steps::{LOST_STATE_BYTES, cancel_retry_delay};
-use crate::isolation::Function;
+use crate::isolation::{Function, ParameterList};
 use crate::panics::{catch_panic, silence_panics};
 use crate::{
-    ArtifactHash, COMMAND_SOURCE, LoopProgram, Program, Retention, STATE_SIZE_MAX, Step, StepContext, StepError,
-    StoredState, SwitchError,
+    ArtifactHash, COMMAND_SOURCE, LoopProgram, Parameter, Program, Retention, STATE_SIZE_MAX, Step, StepContext,
+    StepError, StoredState, SwitchError,
 };
 
 /// The processor time of a native controller's conversion, for which a worker waits.
@@ -36,7 +38,7 @@ impl Program {
         if let Some(frame) = frames.get(COMMAND_SOURCE).filter(|frame| Command::is_switch_frame(frame)) {
             self.apply_switch(context, frame, state)?;
         }
-        self.find_loop_program(context.loop_id, state).ok_or_else(|| self.table.report_missing_artifact())
+        self.find_loop_program(context.loop_id, state).ok_or_else(|| self.report_missing_artifact())
     }
 
     /// Passes each run of `steps` with one controller to `execute_steps`, in which `None` is the configured one. It finishes the
@@ -115,7 +117,7 @@ impl Program {
         if is_state_lost || commands.check_base(&command, period).is_err() {
             return Ok(());
         }
-        let report_missing_artifact = || self.table.report_missing_artifact();
+        let report_missing_artifact = || self.report_missing_artifact();
         let former = self.find_loop_program(loop_id, state).ok_or_else(report_missing_artifact)?;
         let target = self.find_added_program(hash).ok_or_else(report_missing_artifact)?;
         let handover = target.take_over_state(&former, context, state)?;
@@ -155,27 +157,63 @@ impl Program {
         if variant.refusal.is_some() || previous_hash != former.find_controller_hash() {
             return Ok(Handover::Failed);
         }
-        if self.get_fingerprint() == former.get_fingerprint() {
-            return Ok(Handover::Continued);
-        }
         let area = &mut state[self.get_controller_state_offset()..][..self.law.get_controller_capacity()];
         let (stored, converted) = (&area[..former.law.controller_size], &mut [0; STATE_SIZE_MAX][..area.len()]);
-        let handover = match self.call_conversion(former, context, stored, &mut converted[..self.law.controller_size]) {
-            Ok(true) => Handover::Continued,
-            Err(error @ (StepError::Crash { .. } | StepError::Timeout)) => return Err(error),
-            Err(_) => Handover::Failed,
-            Ok(false) => match variant.artifact.retention {
-                Some(Retention::Everything) if stored.len() == self.law.controller_size => {
-                    return Ok(Handover::Continued);
-                }
-                Some(Retention::Commands) => Handover::Restarted,
-                _ => Handover::Failed,
-            },
-        };
-        if handover != Handover::Failed {
-            area.copy_from_slice(converted);
+        match self.derive_state(former, context, stored, &mut converted[..self.law.controller_size]) {
+            Err(error @ (StepError::Crash { .. } | StepError::Timeout)) => Err(error),
+            Err(_) | Ok(Handover::Failed) => Ok(Handover::Failed),
+            Ok(handover) => {
+                area.copy_from_slice(converted);
+                Ok(handover)
+            }
         }
-        Ok(handover)
+    }
+
+    /// Writes to `converted` what the state `stored` of the controller of `former` means under this controller and its parameters.
+    fn derive_state(
+        &self,
+        former: &Self,
+        context: &StepContext,
+        stored: &[u8],
+        converted: &mut [u8],
+    ) -> Result<Handover, StepError> {
+        let is_same = self.get_fingerprint() == former.get_fingerprint();
+        if is_same || !self.call_conversion(former, context, stored, converted)? {
+            match if is_same {
+                Some(Retention::Everything)
+            } else {
+                self.variant.as_ref().and_then(|it| it.artifact.retention)
+            } {
+                Some(Retention::Everything) if stored.len() == converted.len() => converted.copy_from_slice(stored),
+                Some(Retention::Commands) => return Ok(Handover::Restarted),
+                _ => return Ok(Handover::Failed),
+            }
+        }
+        self.call_adapter(former, context.loop_id, converted).map(|()| Handover::Continued)
+    }
+
+    /// A parameter that `former` lacks counts as unchanged.
+    fn call_adapter(&self, former: &Self, loop_id: u32, state: &mut [u8]) -> Result<(), StepError> {
+        if !self.law.controller.has_state_adapter() {
+            return Ok(());
+        }
+        let [values, former_values] =
+            [self, former].map(|program| program.get_profile(loop_id).parameter_set.get_values());
+        let find_former_value = |(parameter, &value): (&Parameter, _)| {
+            let index = former.law.parameters.iter().position(|other| other.name == parameter.name);
+            index.map_or(value, |index| former_values[index])
+        };
+        let former_values = match Arc::ptr_eq(&self.law.controller, &former.law.controller) {
+            true => ParameterList::from_iter(former_values.iter().copied()),
+            false => self.law.parameters.iter().zip(values).map(find_former_value).collect(),
+        };
+        if former_values[..] == *values {
+            return Ok(());
+        }
+        let frames = [former_values.as_bytes(), values.as_bytes(), &[], &[], &[]];
+        let mut steps = [Step::new(StepContext::default(), frames, state, &mut [])];
+        self.finish_call(Function::AdaptState, CONVERSION_TIMEOUT, &mut steps);
+        std::mem::replace(&mut steps[0].result, Ok(()))
     }
 
     /// Leaves the initial state in `converted` unless it returns true.
@@ -198,13 +236,10 @@ impl Program {
     /// Converts the initial state of `former` in `loop_id` for this added program. A conversion that crashes or hangs is so refused
     /// before a worker meets it. One that only declines may still convert the loop's real state.
     pub fn check_conversion(&self, former: &Self, loop_id: u32) -> Result<(), SwitchError> {
-        if self.get_fingerprint() == former.get_fingerprint() {
-            return Ok(());
-        }
         let (mut stored, mut converted) = (vec![0; former.law.controller_size], vec![0; self.law.controller_size]);
         let context = &StepContext { loop_id, period_ns: self.get_period_ns(), ..Default::default() };
         _ = silence_panics(|| catch_panic(|| former.law.controller.write_initial_state(loop_id, &mut stored)));
-        let result = self.call_conversion(former, context, &stored, &mut converted);
+        let result = self.derive_state(former, context, &stored, &mut converted);
         result.map(drop).map_err(|error| SwitchError::Conversion(format!("the conversion of a state fails: {error}")))
     }
 }

@@ -1,74 +1,11 @@
-//! The compiled artifacts that a program's loops can switch to. Ordinary threads change the table, and workers read it without a lock.
+//! Finds the compiled artifacts that a program's loops can switch to.
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::Arc;
 use std::thread::Thread;
 
-use arc_swap::ArcSwap;
-
-use crate::isolation::lock_mutex;
-use crate::{ArtifactHash, Conditions, LoopProfile, Program, ProgramArtifact, StepError, StepRunner};
-
-/// A controller from an artifact, with the state layout of the configured one.
-pub(crate) struct DeployedController {
-    pub program: Program,
-    /// By worker.
-    pub(super) runners: Vec<StepRunner>,
-}
-
-impl DeployedController {
-    #[inline]
-    pub fn find_runner(&self, worker_index: usize) -> Option<&StepRunner> {
-        self.runners.get(worker_index)
-    }
-}
-
-/// What a compiled [`ProgramArtifact`] adds to the program of its controller.
-pub(crate) struct Variant {
-    pub artifact: ProgramArtifact,
-    /// `None` is the configured one.
-    pub controller: Option<Arc<DeployedController>>,
-    pub profile: Arc<LoopProfile>,
-    pub conditions: Conditions,
-    /// Why the controller does not take the parameters. `profile` then has the defaults, and every step fails.
-    pub refusal: Option<String>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Entries {
-    pub programs: BTreeMap<ArtifactHash, Arc<Program>>,
-    pub controllers: BTreeMap<ArtifactHash, Arc<DeployedController>>,
-}
-
-#[derive(Default)]
-pub(crate) struct ProgramTable {
-    pub(super) entries: ArcSwap<Entries>,
-    /// Former entries that a worker may still read, and must not be the one to free. The lock also serializes updates.
-    retired_entries: Mutex<Vec<Arc<Entries>>>,
-    /// The thread that obtains missing artifacts.
-    supplier: OnceLock<Thread>,
-}
-
-impl ProgramTable {
-    pub(super) fn update_entries(&self, update: impl FnOnce(&mut Entries)) {
-        let mut retired_entries = lock_mutex(&self.retired_entries);
-        let mut entries = Entries::clone(&self.entries.load());
-        update(&mut entries);
-        retired_entries.push(self.entries.swap(entries.into()));
-        retired_entries.retain(|entries| Arc::strong_count(entries) > 1);
-    }
-
-    pub fn visit_controllers(&self, visit: impl FnMut(&Arc<DeployedController>)) {
-        self.entries.load().controllers.values().for_each(visit);
-    }
-
-    #[cold]
-    pub(super) fn report_missing_artifact(&self) -> StepError {
-        self.supplier.get().inspect(|thread| thread.unpark());
-        StepError::MissingArtifact
-    }
-}
+use super::{DeployedController, Entries};
+use crate::{ArtifactHash, LoopProfile, Program, ProgramArtifact, StepError};
 
 /// The result of [`Program::find_loop_program`].
 #[derive(Clone)]
@@ -146,7 +83,7 @@ impl Program {
         let removed_hashes = Vec::from_iter(hashes.filter(|&hash| !is_kept(hash)));
         drop(entries);
         if removed_hashes.is_empty() {
-            return lock_mutex(&self.table.retired_entries).retain(|entries| Arc::strong_count(entries) > 1);
+            return self.table.free_retired_entries();
         }
         self.table.update_entries(|Entries { programs, controllers }| {
             removed_hashes.iter().for_each(|hash| _ = programs.remove(hash));
@@ -154,6 +91,16 @@ impl Program {
             let used_hashes = Vec::from_iter(variants.filter_map(|variant| variant.artifact.setup.controller));
             controllers.retain(|hash, _| !removed_hashes.contains(hash) || used_hashes.contains(hash));
         });
+    }
+
+    pub(crate) fn visit_controllers(&self, visit: impl FnMut(&Arc<DeployedController>)) {
+        self.table.entries.load().controllers.values().for_each(visit);
+    }
+
+    #[cold]
+    pub(super) fn report_missing_artifact(&self) -> StepError {
+        self.table.supplier.get().inspect(|thread| thread.unpark());
+        StepError::MissingArtifact
     }
 
     /// Makes each step that fails with [`StepError::MissingArtifact`] unpark `thread`.

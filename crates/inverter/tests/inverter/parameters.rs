@@ -1,6 +1,9 @@
 //! A site whose parameters differ from the defaults.
 
-use quorumloop_controller::{ClosedLoop, ParameterValues, PlantSettings, ProfileBuilder, Registry};
+use quorumloop_controller::commands::{Action, Command, NO_SIGNER};
+use quorumloop_controller::{
+    ClosedLoop, LoopSetup, ParameterValues, PlantSettings, ProfileBuilder, ProgramArtifact, Registry, StepError,
+};
 use quorumloop_inverter::register_controllers;
 use quorumloop_inverter::site::{Mode, channel, setpoint};
 
@@ -120,5 +123,36 @@ fn a_period_above_half_the_age_limit_is_refused_until_that_limit_is_raised() {
     for expected in [Mode::Run, Mode::Run, Mode::Standby] {
         run_periods(&mut site, 1, |readings| readings[channel::FREQUENCY] = f32::NAN);
         assert_eq!(get_mode(&site), expected);
+    }
+}
+
+/// Switches `site`, which has the default parameters, to `values` before its next step.
+fn switch_parameters(site: &mut ClosedLoop, values: &[(&str, f64)]) {
+    let parameters = values.iter().map(|&(name, value)| (name.into(), value)).collect();
+    let artifact = ProgramArtifact::default().create_successor(LoopSetup { controller: None, parameters }, None);
+    let (program, action) = (site.program.add_program(&artifact).unwrap(), Action::Switch(artifact.compute_hash()));
+    let frame = Command { id: 1, signer: NO_SIGNER, base: None, periods: 0..=site.context.period, action }.encode(3);
+    // A failed step leaves the controller's own part as the switch has written it.
+    let (mut state, frames) = (site.state.clone(), [&[][..], &[], &[], &[], &frame]);
+    _ = site.program.execute_failed_step(&site.context, &frames, &mut state, &mut [0.0; 4], StepError::OutOfFuel);
+    assert_eq!(program.get_command_state(&state).program.hash, artifact.compute_hash());
+    site.state[CONTROLLER_STATE_RANGE].copy_from_slice(&state[CONTROLLER_STATE_RANGE]);
+    let mut builder = ProfileBuilder::new(&site.program, PERIOD_NS);
+    builder.add_loops(&[&artifact.setup.parameters], &[0]).unwrap();
+    site.program = builder.build_program();
+}
+
+#[test]
+fn another_rating_moves_the_power_of_a_running_site_by_under_half_a_percent() {
+    for (name, rated_power_kw) in [("inverter", 4200.0), ("inverter", 1500.0), ("droop", 4200.0)] {
+        let mut site = create_deployed_loop(name);
+        site.command = Some(vec![1000.0, 300.0, Mode::Run.to_value()]);
+        run_seconds(&mut site, 6.0, |_| {});
+        switch_parameters(&mut site, &[("rated_power_kw", rated_power_kw)]);
+        for _ in 0..PERIODS_PER_S {
+            run_periods(&mut site, 1, |_| {});
+            assert_near(site.applied[setpoint::ACTIVE_POWER], 1000.0, 5.0);
+            assert_near(site.applied[setpoint::REACTIVE_POWER], 300.0, 1.5);
+        }
     }
 }
