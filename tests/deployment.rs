@@ -49,6 +49,8 @@ mod logs;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/loop_time.rs"]
 mod loop_time;
+#[path = "deployment/member_replacement.rs"]
+mod member_replacement;
 #[path = "deployment/missing_records.rs"]
 mod missing_records;
 #[cfg(feature = "modules")]

@@ -42,9 +42,12 @@ pub struct ApplyArguments {
     /// What to keep if the controller does not convert the state of another controller or period
     #[arg(long, value_enum)]
     keep: Option<KeptState>,
-    /// Move one member of each shard to a replica with fewer shards
+    /// Move shards to the replicas that have fewer, one member at a time
     #[arg(long)]
     rebalance: bool,
+    /// Declare that this removed replica never runs again, so that its replacement does not wait for it
+    #[arg(long, value_name = "REPLICA")]
+    lost: Vec<String>,
     /// Merge shards that have consecutive loops and the same replicas, as far as shard_size and sites_per_shard allow
     #[arg(long)]
     merge_shards: bool,
@@ -127,6 +130,8 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         base_path: arguments.from,
         backup_directory,
         key_path: arguments.key_file,
+        lost_names: arguments.lost,
+        list_member_faults: Some(quorumloop_client::status::list_member_faults),
         check_gateways: Some(crate::devices::check_gateways),
     };
     let mut output = arguments.output.start_output();

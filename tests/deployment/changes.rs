@@ -221,31 +221,6 @@ fn of_two_concurrent_changes_exactly_one_reaches_the_nodes() {
     assert!(!read_text(loser).contains("[[applied.shard]]"));
 }
 
-/// With the new member, replica1 and replica2 would be a quorum. If replica2 were faulty, it could be in another with replica0
-/// and replica3.
-#[test]
-fn a_new_member_waits_until_every_remaining_one_has_left_the_former_member() {
-    let mut site = Site::install_hosts(1);
-    site.command_loop("site0/0", 700, 1);
-    site.run_command(&format!("replace replica0 --address {}.7", site.subnet), 0);
-    fs::rename(site.get_path("keys/replica0.key"), site.get_path("keys/replica4.key")).unwrap();
-    site.edit_configuration("\"replica0\"", "\"replica4\"");
-    let output = site.run_command("apply --defer", 0);
-    assert!(output.contains("replace replica0 with replica4") && output.contains("replica4 is new"), "{output}");
-    for name in ["replica1", "replica2", "sensor0", "actuator0"] {
-        site.stop_node(name, Signal::TERM);
-        site.start_hosts(&[name]);
-    }
-    site.start_with_new_logs(&["replica4"]);
-    site.wait_for_log("replica4", "waits until replica3 runs generation 1");
-    assert_ne!(site.fetch_node_status("replica1")["state"], "voting");
-
-    site.stop_node("replica3", Signal::TERM);
-    site.start_hosts(&["replica3"]);
-    wait_until("replica4 is voting", || site.fetch_node_status("replica4")["state"] == "voting");
-    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
-}
-
 #[test]
 fn apply_refuses_a_library_that_a_host_lacks() {
     let (mut site, source) = (Site::new(1), include_str!("../../examples/c/pressure.c"));

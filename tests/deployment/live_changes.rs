@@ -9,7 +9,7 @@ use std::net::UdpSocket;
 use std::process::Command;
 
 impl Site {
-    fn count_starts(&self, name: &str) -> usize {
+    pub(crate) fn count_starts(&self, name: &str) -> usize {
         fs::read_to_string(self.get_path(&format!("{name}.log"))).unwrap().matches(" is running at ").count()
     }
 

@@ -149,7 +149,21 @@ impl Deployment {
             let tables = self.read_settings()["replica"].as_array().unwrap().clone();
             self.replica_tables[..count].clone_from_slice(&tables);
             let tables = self.replica_tables[..if count < host_count { count + 1 } else { count - 1 }].to_vec();
-            self.apply_edit(signal, "", |settings| settings["replica"] = tables.into());
+            self.edit_settings(|settings| settings["replica"] = tables.into());
+            if count < host_count {
+                // Until its host runs, the new replica gets no shard.
+                self.site.create_command("apply").output().unwrap();
+                self.site.start_virtual_host(REPLICA_NAMES[count]);
+                self.site.wait_for_log(REPLICA_NAMES[count], "is running");
+            }
+            self.site.run_command("apply", 0);
+            if count > host_count {
+                assert!(self.site.processes.remove(REPLICA_NAMES[count - 1]).unwrap().wait().unwrap().success());
+                fs::remove_dir_all(self.site.get_path(&format!("data/replica{}", count - 1))).unwrap();
+            }
+            self.dispatch_commands();
+            self.site.stop_all_nodes(signal);
+            self.start_nodes();
             self.check_promises();
         }
     }

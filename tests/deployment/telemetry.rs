@@ -28,7 +28,7 @@ impl Site {
     }
 
     /// Returns the options of a range that has ended, and in which the nodes have run.
-    fn wait_for_range(&self) -> String {
+    pub(crate) fn wait_for_range(&self) -> String {
         let start = jiff::Timestamp::now();
         std::thread::sleep(std::time::Duration::from_secs(4));
         let end = start + jiff::SignedDuration::from_secs(2);

@@ -21,6 +21,6 @@ pub mod status;
 #[warn(missing_docs)]
 pub mod times;
 
-pub use replica_services::start_replica_services;
+pub use replica_services::{ReplicaServices, start_replica_services};
 pub use running_configuration::read_running_configuration;
 pub use service_context::ServiceContext;

@@ -4,7 +4,7 @@
 use crate::constants::CHALLENGE_LIFETIME_PERIODS;
 use quorumloop_protocol::CLOCK_REQUEST_PERIODS;
 use quorumloop_wire::{Digest, Period, REPLICA_COUNT, ShardId};
-use std::sync::atomic::{AtomicI64, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 /// A challenge has the low bits of the period in which it was created, and above them 32 bits of a keyed hash.
 const PERIOD_BIT_COUNT: u32 = 30;
@@ -27,24 +27,13 @@ pub struct Challenges {
     secret: Digest,
     /// By replica index.
     peers: [PeerChallenges; REPLICA_COUNT],
-    /// One bit per replica index; see [`Self::await_peer`].
-    awaited_peers: AtomicU8,
 }
 
 impl Challenges {
     /// `process_secret` must differ in each process.
     pub(crate) fn new(process_secret: &[u8], shard: ShardId) -> Self {
         let secret = Digest::compute(&[process_secret, &shard.to_le_bytes()]);
-        Self { secret, peers: Default::default(), awaited_peers: 0.into() }
-    }
-
-    /// No challenge from any peer is valid until `replica` has answered with the shard's fingerprint.
-    pub fn await_peer(&self, replica: usize) {
-        self.awaited_peers.fetch_or(1 << replica, Relaxed);
-    }
-
-    pub fn is_awaited(&self, replica: usize) -> bool {
-        self.awaited_peers.load(Relaxed) & 1 << replica != 0
+        Self { secret, peers: Default::default() }
     }
 
     pub fn create_challenge(&self, period: Period) -> i64 {
@@ -58,7 +47,7 @@ impl Challenges {
     pub(crate) fn check_challenge(&self, replica: usize, challenge: i64, period: Period) -> bool {
         // Another worker may have read the clock later.
         let (age, verified) = ((period + 1).wrapping_sub(challenge) & PERIOD_MASK, &self.peers[replica].verified);
-        if age > CHALLENGE_LIFETIME_PERIODS || challenge == 0 || self.awaited_peers.load(Relaxed) != 0 {
+        if age > CHALLENGE_LIFETIME_PERIODS || challenge == 0 {
             return false;
         }
         if challenge != verified.load(Relaxed) {
@@ -93,7 +82,6 @@ impl Challenges {
         if token <= peer.requested_token.load(Relaxed) && peer.answered_token.fetch_max(token, Relaxed) < token {
             peer.received.store(challenge, Relaxed);
             peer.received_period.store(period, Relaxed);
-            self.awaited_peers.fetch_and(!(1 << replica), Relaxed);
         }
     }
 }
@@ -111,18 +99,6 @@ mod tests {
         for invalid in [0, challenge + 1, earlier.create_challenge(period), i64::MIN] {
             assert!(!challenges.check_challenge(1, invalid, period + 10), "challenge={invalid}");
         }
-    }
-
-    #[test]
-    fn no_peer_is_heard_until_every_awaited_one_has_answered() {
-        let challenges = Challenges::new(b"new", 0);
-        (1..REPLICA_COUNT).for_each(|replica| challenges.await_peer(replica));
-        let results = [1, 2, 3].map(|replica| {
-            challenges.note_request(replica, 100);
-            challenges.store_answer(replica, 100, 7, 0);
-            challenges.check_challenge(1, challenges.create_challenge(5), 5)
-        });
-        assert_eq!(results, [false, false, true]);
     }
 
     #[test]

@@ -43,12 +43,8 @@ impl Cluster {
         for shard in next.get_shards_of(node_id) {
             let name = next.describe_shard(shard);
             if let Some(former) = self.get_shards_of(node_id).find(|former| former.id == shard.id) {
-                let keeps_role = |id| {
-                    shard.find_role(id).is_none_or(|role| {
-                        former.find_role(id) == Some(role) && former.port_offsets[&id] == shard.port_offsets[&id]
-                    })
-                };
-                let member_change = (!former.get_nodes().all(keeps_role)).then_some("members");
+                let [former_role, role] = [former, shard].map(|it| (it.find_role(node_id), it.port_offsets[&node_id]));
+                let member_change = (former_role != role).then_some("members");
                 match self.find_shard_change(former, next, shard).or(member_change) {
                     Some(change) => return Some(format!("{name} gets other {change}")),
                     None => continue,

@@ -34,7 +34,7 @@ pub struct Format {
     pub plan: Arc<SamplePlan>,
     period_ns: Time,
     /// By tier; empty if the history is off.
-    layouts: Vec<(Tier, Arc<Layout>)>,
+    pub(crate) layouts: Vec<(Tier, Arc<Layout>)>,
     /// The index in `all_columns` of each of `fast_columns`.
     fast_indexes: Vec<usize>,
 }

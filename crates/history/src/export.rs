@@ -203,6 +203,22 @@ impl Fetcher<'_> {
 }
 
 impl Export {
+    /// Calls `visit` with the agreed series of all loops, the time before which they have no others, and whether 3 replicas have
+    /// answered every request so far.
+    pub(crate) fn visit_series(
+        &self,
+        send_request: &SendRequest,
+        mut visit: impl FnMut(&[Series], Time, bool) -> Result<()>,
+    ) -> Result<()> {
+        let (fetcher, mut result) = (Fetcher { export: self, send_request, summary: Mutex::default() }, Ok(()));
+        fetcher.fetch_windows(|Window { series, end }| {
+            let is_certain = !fetcher.summary.lock().has_uncertain_gaps;
+            result = visit(&series, end, is_certain);
+            result.is_ok()
+        })?;
+        result
+    }
+
     /// Returns each row's time, its loop's index and its words, which a gap lacks.
     fn list_rows<'a>(&self, window: &'a Window, progress: &mut [Progress]) -> Vec<(Time, usize, Option<&'a [u32]>)> {
         let (rate, mut rows) = (self.rate, Vec::new());

@@ -3,6 +3,7 @@
 mod agreement;
 mod collector;
 mod export;
+mod handover;
 mod output;
 mod query;
 mod recent;

@@ -44,6 +44,7 @@ pub struct History {
     configuration: Mutex<Arc<Configuration>>,
     data_directory: PathBuf,
     collector: Mutex<Collector>,
+    store: Mutex<Store>,
     report: Mutex<HistoryReport>,
     is_stopping: AtomicBool,
     is_complete: AtomicBool,
@@ -125,6 +126,7 @@ impl History {
             node_id,
             queues,
             configuration: configuration.clone().into(),
+            store: Store::new(data_directory.join(DIRECTORY_NAME)).into(),
             data_directory,
             collector: Mutex::default(),
             report: Mutex::default(),
@@ -149,7 +151,8 @@ impl History {
         *self.configuration.lock() = configuration;
     }
 
-    fn save_batch(&self, store: &mut Store, batch: &Batch) -> Result<()> {
+    pub(crate) fn save_batch(&self, batch: &Batch) -> Result<()> {
+        let mut store = self.store.lock();
         let (configuration, had_deleted_early) = (self.read_configuration(), store.has_deleted_early);
         // A budget of 0 turns the history off, and leaves its files.
         if configuration.telemetry.budget_mib != Some(0) {
@@ -165,12 +168,11 @@ impl History {
     }
 
     fn write_until_stopped(&self) {
-        let mut store = Store::new(self.data_directory.join(DIRECTORY_NAME));
         loop {
             let is_complete = self.is_complete.load(SeqCst);
             let batch = self.collector.lock().unsaved_batches.front().cloned();
             let result = batch.map(|batch| {
-                self.save_batch(&mut store, &batch)?;
+                self.save_batch(&batch)?;
                 let mut collector = self.collector.lock();
                 collector.unsaved_batches.retain(|other| !Arc::ptr_eq(other, &batch));
                 if collector.unsaved_batches.is_empty() {
@@ -179,7 +181,7 @@ impl History {
                 anyhow::Ok(())
             });
             if let Some(result) = &result {
-                let mut report = self.report.lock();
+                let (store, mut report) = (self.store.lock(), self.report.lock());
                 report.failure = result.as_ref().err().map(|error| format!("{error:#}"));
                 report.usages = Tier::ALL.map(|tier| (tier, store.measure_usage(tier))).into();
             }

@@ -5,6 +5,7 @@ mod disk_space;
 mod durable_files;
 mod duty_limit;
 mod host;
+mod join_certificates;
 mod network;
 mod network_path;
 mod process_usage;
@@ -30,6 +31,7 @@ pub use durable_files::{
     write_with_timeout,
 };
 pub use host::{CurrentHost, SystemHost, read_system_clock};
+pub use join_certificates::{delete_join_certificates, read_join_certificates, write_join_certificates};
 pub use network::{Network, NetworkError};
 pub use network_path::{
     SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE, bind_tcp_listener, bind_udp_socket,

@@ -97,7 +97,8 @@ impl OpenNode {
         let network = Network::open(&node, addresses)?;
         let (checkpoint_path, mut stored) = (CheckpointFile::get_path(data_directory), StoredState::default());
         let periods_path = SavedPeriods::get_path(data_directory);
-        if node.get_shards().any(|shard| shard.replicas.contains(&node_id)) {
+        // Only a replica can be without a shard.
+        if node.get_shards().all(|shard| shard.replicas.contains(&node_id)) {
             stored = load_stored_state(&mut node, data_directory, settings.release_context)
                 .map_err(|cause| StartupError::Storage { path: checkpoint_path, cause })?;
         }

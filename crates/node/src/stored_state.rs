@@ -2,7 +2,7 @@
 //! `docs/stored-state.md` has the rules.
 
 use crate::checkpoint_writer::{Preparation, read_saved_generation};
-use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError};
+use crate::{CheckpointFile, CheckpointWriter, InitialStart, SavedPeriods, StorageError, read_join_certificates};
 use quorumloop_controller::{ControllerRevision, ConversionError};
 use quorumloop_engine::{
     CHECKPOINT_VERSION, CertificateOpener, Cluster, Handover, Layout, Node, OpenError, Predecessor, STABLE_ID_VERSION,
@@ -260,20 +260,6 @@ fn take_over_file(node: &mut Node, file: &CheckpointFile) -> Result<StoredState,
     Ok(stored)
 }
 
-/// A replica that replaces a member takes no part in the shard until the 3 others have left the former member. A faulty one
-/// could otherwise be in a quorum of the former members and in one of the present members.
-fn await_remaining_members(node: &Node, file: &CheckpointFile) {
-    for shard in node.get_shards() {
-        let predecessors = node.handover.iter().flat_map(|handover| handover.get_predecessors(shard.id));
-        let mut former_shards = predecessors.flat_map(|predecessor| &predecessor.layout.shards);
-        let has_joined = file.generation >= shard.generation && file.certificates.contains_key(&shard.loops.start);
-        if !has_joined && former_shards.any(|(_, replicas)| !replicas.contains(&node.get_id())) {
-            let peers = shard.replicas.iter().enumerate().filter(|&(_, &peer)| peer != node.get_id());
-            peers.for_each(|(replica, _)| node.challenges[usize::from(shard.id)].await_peer(replica));
-        }
-    }
-}
-
 /// Reads the data directory of a replica node, and gives `node` its saved timelines and what its certificates need.
 ///
 /// A missing, corrupt or unreadable file counts as empty, because the peers hold the same data. No file changes before
@@ -300,8 +286,9 @@ pub fn load_stored_state(
     let restore_id = cluster.get_sites().get_restore_id();
     let is_restored = file.layout.as_ref().is_some_and(|layout| layout.sites.get_restore_id() != restore_id);
     let file = &if is_restored { CheckpointFile::default() } else { file };
-    let mut stored = take_over_file(node, file)?;
-    await_remaining_members(node, file);
+    let mut joined_file = file.clone();
+    read_join_certificates(node, data_directory, &mut joined_file.certificates);
+    let mut stored = take_over_file(node, &joined_file)?;
 
     let predecessors = file.predecessors.iter().map(|predecessor| &predecessor.layout);
     let layouts = Vec::from_iter(file.layout.iter().chain(predecessors).chain(&stored.file.layout));

@@ -138,6 +138,7 @@ impl Maintenance {
     }
 
     fn update_artifacts(&mut self) {
+        let started_at = Instant::now();
         let ((named, is_complete), now) = (self.list_named_artifacts(), Instant::now());
         self.progress.retain(|hash, _| named.contains_key(hash));
         for (&hash, peers) in &named {
@@ -152,6 +153,8 @@ impl Maintenance {
                 self.progress.insert(hash, Progress { next_attempt_at, failure_count, failure, dependencies });
             }
         }
+        let failure = self.progress.values().find(|progress| progress.failure_count > 0);
+        self.store.completeness.note_pass(started_at, failure.map(|progress| progress.failure.clone()));
         let failed = self.progress.values().find(|progress| progress.failure_count > SILENT_FAILURE_COUNT);
         let cause = failed.map(|progress| progress.failure.clone());
         if std::mem::replace(&mut self.alarm_cause, cause.clone()) != cause {

@@ -3,6 +3,7 @@
 //! An operator uploads one to the replicas before a command names it. A replica keeps it in `artifacts/HASH` in its data
 //! directory, and fetches from its peers whatever its loops' states name and it lacks.
 
+mod completeness;
 mod kinds;
 mod maintenance;
 mod messages;

@@ -40,17 +40,19 @@ pub(crate) struct ArtifactStore {
     controller_turn: Mutex<()>,
     /// The bytes in the directory, once they have been counted. It is held during each write and deletion.
     used_size: Mutex<Option<u64>>,
+    pub completeness: super::completeness::Completeness,
 }
 
 impl ArtifactStore {
     pub fn new(ServiceContext { data_directory, read_node, .. }: &ServiceContext) -> Self {
-        let (compiled, controller_turn, used_size) = Default::default();
+        let (compiled, controller_turn, used_size, completeness) = Default::default();
         Self {
             directory: data_directory.join("artifacts"),
             read_node: read_node.clone(),
             compiled,
             controller_turn,
             used_size,
+            completeness,
         }
     }
 

@@ -14,4 +14,5 @@ mod service;
 pub use device_log::DeviceLog;
 pub use merging::{AuditEntry, AuditLog, read_audit_log};
 pub use record::AuditResult;
+pub(crate) use repair::Repair;
 pub(crate) use service::{AuditRecorder, ReceivedCommand};

@@ -6,12 +6,14 @@ use super::files::LogFiles;
 use super::merging::{TIME_MARGIN, read_logs};
 use super::record::{Record, create_ranges};
 use crate::ServiceContext;
-use anyhow::Result;
-use quorumloop_configuration::NodeKind;
+use anyhow::{Result, anyhow, ensure};
+use parking_lot::Mutex;
+use quorumloop_configuration::{NodeConfiguration, NodeKind};
 use quorumloop_node::{read_system_clock, write_atomically};
-use quorumloop_wire::Time;
+use quorumloop_wire::{NodeId, Time};
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 const DAY: Time = 86_400_000_000_000;
@@ -27,14 +29,27 @@ const INTERVAL_MAX: Duration = Duration::from_secs(600);
 /// Has the time up to which the log has been found complete.
 const PROGRESS_FILE_NAME: &str = "compared_until";
 
-/// `append_records` passes records to the writer.
-pub(super) fn start_repair(
+pub(crate) struct Repair {
     context: ServiceContext,
     files: LogFiles,
-    append_records: impl Fn(Vec<Record>) + Send + 'static,
-) -> Result<()> {
-    let repair_log = move || {
-        let (path, mut interval) = (files.directory.join(PROGRESS_FILE_NAME), FIRST_INTERVAL);
+    /// Passes records to the writer, and waits for it. Its lock is held during a comparison, so that no two copy one entry.
+    append_records: Mutex<Box<dyn Fn(Vec<Record>) + Send>>,
+}
+
+impl Repair {
+    pub(super) fn start_thread(
+        context: ServiceContext,
+        files: LogFiles,
+        append_records: impl Fn(Vec<Record>) + Send + 'static,
+    ) -> Result<Arc<Self>> {
+        let repair = Arc::new(Self { context, files, append_records: Mutex::new(Box::new(append_records)) });
+        let thread_repair = repair.clone();
+        std::thread::Builder::new().name("audit-repair".into()).spawn(move || thread_repair.repair_log())?;
+        Ok(repair)
+    }
+
+    fn repair_log(&self) {
+        let (path, mut interval) = (self.files.directory.join(PROGRESS_FILE_NAME), FIRST_INTERVAL);
         loop {
             std::thread::sleep(interval);
             interval = (2 * interval).min(INTERVAL_MAX);
@@ -42,28 +57,47 @@ pub(super) fn start_repair(
             // A time ahead of the clock is from a wrong one.
             let start =
                 std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok()).filter(|&start| start <= end);
-            let start = start.unwrap_or(0).saturating_sub(TIME_MARGIN).max(end - HISTORY_DURATION);
-            let mut is_complete = true;
-            for start in (start..end).step_by(WINDOW_DURATION as usize) {
-                let result = find_missing_records(&context, &files, start..end.min(start + WINDOW_DURATION));
-                let (records, has_all_answers) = result.unwrap_or_default();
-                is_complete &= has_all_answers && records.is_empty();
-                append_records(records);
-            }
-            if is_complete {
+            let (configuration, node_id) = ((self.context.read_configuration)(), (self.context.read_node)().get_id());
+            let peers = Vec::from_iter(configuration.get_peers(node_id).filter(|peer| peer.kind == NodeKind::Replica));
+            let result = self.copy_entries(&peers, start.unwrap_or(0).saturating_sub(TIME_MARGIN)..end);
+            if !peers.is_empty() && result.is_ok_and(|record_count| record_count == 0) {
                 _ = write_atomically(&path, end.to_string().as_bytes());
             }
         }
-    };
-    std::thread::Builder::new().name("audit-repair".into()).spawn(repair_log)?;
-    Ok(())
+    }
+
+    /// Copies what the former members of a shard have logged, and fails unless this replica's log then has it.
+    pub fn copy_log(&self, peer_ids: &[NodeId]) -> Result<()> {
+        let (configuration, end) = ((self.context.read_configuration)(), read_system_clock().now);
+        let peers = Vec::from_iter(peer_ids.iter().filter_map(|&node_id| configuration.find_node(node_id)));
+        let is_complete = self.copy_entries(&peers, 0..end)? == 0 || self.copy_entries(&peers, 0..end)? == 0;
+        ensure!(is_complete, "its disk has not taken the entries");
+        Ok(())
+    }
+
+    /// Returns the number of records that it has copied. It fails, after copying what it can, unless every peer has answered.
+    fn copy_entries(&self, peers: &[&NodeConfiguration], times: Range<Time>) -> Result<usize> {
+        let (append_records, mut result) = (self.append_records.lock(), Ok(0));
+        for start in (times.start.max(times.end - HISTORY_DURATION)..times.end).step_by(WINDOW_DURATION as usize) {
+            let window = start..times.end.min(start + WINDOW_DURATION);
+            let (records, failures) = find_missing_records(&self.context, &self.files, peers, window)?;
+            result =
+                result.and_then(|count| failures.first().map_or(Ok(count + records.len()), |it| Err(anyhow!("{it}"))));
+            append_records(records);
+        }
+        result
+    }
 }
 
-/// The flag says that every peer has answered.
-fn find_missing_records(context: &ServiceContext, files: &LogFiles, times: Range<Time>) -> Result<(Vec<Record>, bool)> {
+/// Also returns a line for each peer that has not answered.
+fn find_missing_records(
+    context: &ServiceContext,
+    files: &LogFiles,
+    peers: &[&NodeConfiguration],
+    times: Range<Time>,
+) -> Result<(Vec<Record>, Vec<String>)> {
     let (configuration, node_id) = ((context.read_configuration)(), (context.read_node)().get_id());
-    let peers = Vec::from_iter(configuration.get_peers(node_id).filter(|peer| peer.kind == NodeKind::Replica));
-    let log = read_logs(&configuration, &peers, times.clone());
+    let log = read_logs(&configuration, peers, times.clone());
     let (mut known_ids, mut next_position) = (BTreeSet::new(), Some((0, 0)));
     while let Some(position) = next_position.filter(|_| !log.entries.is_empty()) {
         let (records, position) = files.read_records(&(times.start - DAY..times.end + DAY), position)?;
@@ -85,5 +119,5 @@ fn find_missing_records(context: &ServiceContext, files: &LogFiles, times: Range
         loops: create_ranges(loops),
         result,
     };
-    Ok((log.entries.into_iter().filter(is_missing).map(create_record).collect(), log.failures.is_empty()))
+    Ok((log.entries.into_iter().filter(is_missing).map(create_record).collect(), log.failures))
 }

@@ -4,7 +4,7 @@ use super::AuditResult;
 use super::changes::ConfigurationSummary;
 use super::files::LogFiles;
 use super::record::{Record, create_ranges};
-use super::repair::start_repair;
+use super::repair::Repair;
 use crate::ServiceContext;
 use crate::dispatch::CONVERSION_FAILURE;
 use anyhow::Result;
@@ -66,6 +66,7 @@ enum Message {
 /// Passes commands to the thread.
 pub(crate) struct AuditRecorder {
     sender: SyncSender<Message>,
+    pub repair: Arc<Repair>,
     /// By the hash of a request's commands and answers: when it was logged.
     recent_requests: Mutex<BTreeMap<u64, Instant>>,
 }
@@ -90,7 +91,7 @@ impl AuditRecorder {
             is_summary_saved: true,
         };
         let repair_sender = sender.clone();
-        start_repair(context.clone(), writer.files.clone(), move |records| {
+        let repair = Repair::start_thread(context.clone(), writer.files.clone(), move |records| {
             for chunk in records.chunks(QUEUE_LENGTH_MAX / 2) {
                 let (sender, completion) = channel();
                 _ = [Message::Records(chunk.into()), Message::Flush(sender)].map(|message| repair_sender.send(message));
@@ -98,7 +99,7 @@ impl AuditRecorder {
             }
         })?;
         std::thread::Builder::new().name("audit".into()).spawn(move || writer.write_log(&messages))?;
-        Ok(Self { sender, recent_requests: Mutex::default() })
+        Ok(Self { sender, repair, recent_requests: Mutex::default() })
     }
 
     /// True unless the same commands have recently got the same answers.

@@ -4,6 +4,7 @@ mod alarms;
 mod commands;
 mod loop_table;
 mod loops;
+mod members;
 mod pairs;
 mod programs;
 mod stop_hazard;
@@ -13,6 +14,7 @@ mod verdict;
 pub use commands::{AgreedCommands, CommandGroup, CommandState, PendingState, ScheduleState};
 pub(crate) use loop_table::format_values;
 pub use loops::LoopStatus;
+pub use members::list_member_faults;
 pub use programs::ProgramGroup;
 pub(crate) use table::write_first_rows;
 pub use table::write_table;
@@ -246,6 +248,10 @@ impl NodeStatus {
             worst = worst.max(node_reports.evaluate_replica(shard, replica));
             let votes = shard.get_active_devices().filter_map(|device| node_reports.find_votes(shard, device, replica));
             voting_loop_count += votes.map(|votes| votes.matching_loop_count).sum::<usize>();
+        }
+        if shards.clone().next().is_none() {
+            (self.voting_loop_count, self.stop_hazard) = (Some(0), None);
+            return;
         }
         (self.state, self.voting_loop_count) = (worst.0, Some(voting_loop_count));
         self.warnings.splice(..0, (worst.0 != State::Voting).then(|| worst.1.into()));

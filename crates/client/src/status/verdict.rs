@@ -10,7 +10,7 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
-    /// A sensor or actuator node answers.
+    /// A sensor node, an actuator node or a replica without a shard answers.
     Running,
     /// The actuator gets the replica's signature on the applied value in time, and its peers hear it.
     Voting,

@@ -1,6 +1,6 @@
 //! Asks the running nodes how they would take a change, and has them take it.
 
-use super::messages::{ChangeOrder, Transition, split_file};
+use super::messages::{ChangeOrder, Transition, split_bytes};
 use super::survey::NodeView;
 use crate::configuration::list_examples;
 use crate::configuration::stored::AppliedFile;
@@ -26,7 +26,7 @@ pub struct Activation<'a> {
     /// The running nodes that have answered, with their answers.
     transitions: Vec<(&'a NodeView<'a>, Transition)>,
     /// A line for each node that has stopped answering since the survey.
-    failures: Vec<String>,
+    failures: Vec<Failure<'a>>,
     /// The running nodes of a release that takes a change only at its start.
     outdated_names: Vec<String>,
 }
@@ -35,8 +35,11 @@ fn list_names<'a>(views: impl Iterator<Item = &'a NodeView<'a>>) -> String {
     list_examples(views.map(|view| view.node.name.clone()))
 }
 
-fn describe_failure(view: &NodeView, error: &anyhow::Error) -> String {
-    format!("{} does not run it: {}. Run `apply` again.", view.node.name, format!("{error:#}").escape_debug())
+/// A node, and a line for the operator.
+type Failure<'a> = (&'a NodeView<'a>, String);
+
+fn describe_failure<'a>(view: &'a NodeView<'a>, error: &anyhow::Error) -> Failure<'a> {
+    (view, format!("{} does not run it: {}. Run `apply` again.", view.node.name, format!("{error:#}").escape_debug()))
 }
 
 impl<'a> Activation<'a> {
@@ -49,7 +52,7 @@ impl<'a> Activation<'a> {
         let (views, outdated_views): (Vec<&NodeView>, Vec<_>) =
             views.iter().filter(|view| view.is_running).partition(|view| view.find_running_generation().is_some());
         let check_node = |view: &&NodeView| {
-            let mut orders = split_file(&configuration.text).map(ChangeOrder::Check);
+            let mut orders = split_bytes(configuration.text.as_bytes()).map(ChangeOrder::Check);
             orders.try_fold(None, |_, order| view.send_change(&order, operator_key))?.context("it has not checked it")
         };
         let (mut transitions, mut failures) = (Vec::new(), Vec::new());
@@ -123,9 +126,13 @@ impl<'a> Activation<'a> {
     }
 
     /// Returns a line for each node that `is_selected` and that has not taken `file`.
-    fn send_orders(&self, file: &AppliedFile, is_selected: impl Fn(&NodeView, &Transition) -> bool) -> Vec<String> {
+    fn send_orders(
+        &self,
+        file: &AppliedFile,
+        is_selected: impl Fn(&NodeView, &Transition) -> bool,
+    ) -> Vec<Failure<'a>> {
         let transitions = Vec::from_iter(self.transitions.iter().filter(|(view, it)| is_selected(view, it)));
-        let send_order = |(view, transition): &&(&NodeView, Transition)| {
+        let send_order = |(view, transition): &&(&'a NodeView<'a>, Transition)| {
             let allows_restart = matches!(transition, Transition::Restart(_));
             let order = ChangeOrder::Activate { digest: file.table.compute_digest(), allows_restart };
             let error = view.send_change(&order, self.operator_key).err()?;
@@ -139,9 +146,23 @@ impl<'a> Activation<'a> {
 
     /// Call it before the replicas have `file`, after which no `apply` finds these nodes again.
     pub fn stop_removed_devices(&self, file: &AppliedFile) -> Vec<String> {
-        self.send_orders(file, |view, transition| {
-            view.node.kind != NodeKind::Replica && *transition == Transition::Stop
-        })
+        let is_removed =
+            |view: &NodeView, it: &Transition| view.node.kind != NodeKind::Replica && *it == Transition::Stop;
+        self.send_orders(file, is_removed).into_iter().map(|(_, line)| line).collect()
+    }
+
+    /// Has the nodes for which `has_file` holds run it. Returns those of them that do not.
+    pub fn activate_nodes(&self, file: &AppliedFile, has_file: impl Fn(&NodeView) -> bool) -> Vec<Failure<'a>> {
+        // A removed loop gets no setpoint from readings that have already stopped.
+        let mut failures = self.failures.clone();
+        for kind in [NodeKind::Actuator, NodeKind::Replica, NodeKind::Sensor] {
+            failures.extend(self.send_orders(file, |view, transition| {
+                view.node.kind == kind
+                    && has_file(view)
+                    && (kind == NodeKind::Replica || *transition != Transition::Stop)
+            }));
+        }
+        failures
     }
 
     /// Returns a line for each restarted node that is not back in time.
@@ -207,15 +228,7 @@ impl<'a> Activation<'a> {
             )?;
             return Ok(false);
         }
-        // A removed loop gets no setpoint from readings that have already stopped.
-        let mut failures = self.failures.clone();
-        for kind in [NodeKind::Actuator, NodeKind::Replica, NodeKind::Sensor] {
-            failures.extend(self.send_orders(file, |view, transition| {
-                view.node.kind == kind
-                    && has_file(view)
-                    && (kind == NodeKind::Replica || *transition != Transition::Stop)
-            }));
-        }
+        let mut failures = Vec::from_iter(self.activate_nodes(file, has_file).into_iter().map(|(_, line)| line));
         failures.extend(self.wait_for_restarts(Instant::now() + RESTART_TIMEOUT));
         failures.iter().try_for_each(|line| writeln!(output, "{line}"))?;
         let is_member = |(view, it): &&(&NodeView, _)| view.node.kind == NodeKind::Replica && *it != Transition::Stop;

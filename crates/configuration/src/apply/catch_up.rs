@@ -13,7 +13,7 @@ use std::path::Path;
 /// Returns the file that 2 members of the node's first shard run, or `None` if 2 of them run no later generation than
 /// `configuration`. The operator's signature covers neither keys nor addresses, so one replica's word is not enough.
 pub fn fetch_later_file(configuration: &Configuration, node_id: NodeId) -> Result<Option<AppliedFile>> {
-    let shard = configuration.cluster.get_shards_of(node_id).next().context("the node has no shard")?;
+    let shard = configuration.cluster.get_shards_of(node_id).next().unwrap_or(&configuration.cluster.shards[0]);
     let member_ids = shard.replicas.iter().filter(|&&id| id != node_id);
     let members = Vec::from_iter(member_ids.map(|&id| configuration.get_node(id).clone()));
     let survey = Survey::new(&members, &configuration.cluster.id, &configuration.data_directory);

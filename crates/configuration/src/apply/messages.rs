@@ -6,8 +6,8 @@ use crate::management::{Handlers, Request};
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use quorumloop_engine::{Shard, hash_state};
-use quorumloop_node::{CheckpointFile, CurrentHost};
+use quorumloop_engine::{Acknowledgement, Shard, hash_state};
+use quorumloop_node::{CheckpointFile, CurrentHost, write_join_certificates};
 use quorumloop_wire::{ClusterId, LoopId, SecretKey, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,25 @@ pub struct GenerationReport {
     /// The shards in which the replica has joined every loop.
     #[serde(default)]
     pub started_shards: BTreeSet<ShardId>,
+    /// For each shard with a replacement, of which the replica is or was a member.
+    #[serde(default)]
+    pub acknowledgements: BTreeMap<ShardId, Acknowledgement>,
+}
+
+impl GenerationReport {
+    pub fn has_settled(&self, shard: &Shard) -> bool {
+        self.settled_shards.get(&shard.id) == Some(&shard.generation)
+    }
+}
+
+/// Has the incoming member of a shard copy what its peers keep besides the states. The response says what it is doing, or is `None`
+/// once it has all.
+#[derive(Serialize, Deserialize)]
+pub struct HandoverRequest(pub ShardId);
+
+impl Request for HandoverRequest {
+    const NAME: &'static str = "handover";
+    type Response = Option<String>;
 }
 
 /// The response has the node's newest configuration file from `offset`, and is empty at its end.
@@ -64,7 +83,7 @@ impl Request for DownloadRequest {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Bytes(#[serde(with = "hex")] pub Vec<u8>);
 
-/// A part of a configuration file of `size` bytes.
+/// A part of a file of `size` bytes.
 #[derive(Serialize, Deserialize)]
 pub struct Chunk {
     file_hash: u64,
@@ -73,9 +92,9 @@ pub struct Chunk {
     bytes: Bytes,
 }
 
-pub fn split_file(text: &str) -> impl Iterator<Item = Chunk> {
-    let (file_hash, size) = (hash_state(text.as_bytes()), text.len());
-    let chunks = (0..).step_by(UPLOAD_CHUNK_SIZE).zip(text.as_bytes().chunks(UPLOAD_CHUNK_SIZE));
+pub fn split_bytes(bytes: &[u8]) -> impl Iterator<Item = Chunk> {
+    let (file_hash, size) = (hash_state(bytes), bytes.len());
+    let chunks = (0..).step_by(UPLOAD_CHUNK_SIZE).zip(bytes.chunks(UPLOAD_CHUNK_SIZE));
     chunks.map(move |(offset, bytes)| Chunk { file_hash, size, offset, bytes: Bytes(bytes.into()) })
 }
 
@@ -126,6 +145,10 @@ pub enum Order {
     CheckLibrary { path: PathBuf, file_hash: u64 },
     /// The response has saved certificates from `first_loop` on, and is empty after the last.
     ReadCertificates { first_loop: LoopId },
+    /// The replica starts to write its newest certificates.
+    SaveCertificates,
+    /// The incoming member of the shard stores the [`CheckpointFile`] once it has all of it.
+    StoreCertificates(ShardId, Chunk),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -210,7 +233,7 @@ impl ConfigurationStore {
     }
 
     /// Returns the file once `chunk` completes it.
-    fn receive_chunk(&self, Chunk { file_hash, size, offset, bytes }: Chunk) -> Result<Option<AppliedFile>> {
+    fn receive_bytes(&self, Chunk { file_hash, size, offset, bytes }: Chunk) -> Result<Option<Vec<u8>>> {
         ensure!(size <= FILE_SIZE_MAX, "the file has {size} bytes, expected at most {FILE_SIZE_MAX}");
         let mut uploads = self.uploads.lock();
         let index = uploads.iter().position(|(hash, received)| (*hash, received.len()) == (file_hash, offset));
@@ -222,7 +245,12 @@ impl ConfigurationStore {
             uploads.push_front((file_hash, received));
             return Ok(None);
         }
-        drop(uploads);
+        Ok(Some(received))
+    }
+
+    /// As [`Self::receive_bytes`], for a configuration file.
+    fn receive_chunk(&self, chunk: Chunk) -> Result<Option<AppliedFile>> {
+        let Some(received) = self.receive_bytes(chunk)? else { return Ok(None) };
         let file =
             AppliedFile::parse_text(&String::from_utf8(received)?)?.context("the file has no table `applied`")?;
         ensure!(file.cluster_id == self.cluster_id, "the file has another cluster_id");
@@ -259,12 +287,19 @@ impl ConfigurationStore {
         }
     }
 
-    fn execute_order(&self, order: Order) -> Result<BTreeMap<LoopId, Bytes>> {
+    fn execute_order(&self, order: Order, host: &CurrentHost) -> Result<BTreeMap<LoopId, Bytes>> {
         match order {
             Order::Upload(chunk) => self.receive_chunk(chunk)?.map_or(Ok(()), |file| self.store_upload(file))?,
             Order::CheckLibrary { path, file_hash } => {
                 let path = self.configuration_directory.join(path);
                 ensure!(hash_file(&path)? == file_hash, "{} differs from the operator's", path.display());
+            }
+            Order::SaveCertificates => host.get_host().get_store().request_save(),
+            Order::StoreCertificates(shard_id, chunk) => {
+                if let Some(bytes) = self.receive_bytes(chunk)? {
+                    let (node, _guard) = (host.get_host().get_node().clone(), self.write_lock.lock());
+                    write_join_certificates(&node, shard_id, &bytes, &self.data_directory)?;
+                }
             }
             Order::ReadCertificates { first_loop } => {
                 let certificates = read_certificates(&self.data_directory, &self.cluster_id)?.split_off(&first_loop);
@@ -284,9 +319,9 @@ impl ConfigurationStore {
         execute_change: impl Fn(AppliedFile, ChangeAction) -> Result<Transition> + Send + Sync + 'static,
     ) {
         super::running::add_running_handler(handlers, configuration.clone());
-        let (store, current) = (self.clone(), configuration.clone());
+        let (store, current, reported_host) = (self.clone(), configuration.clone(), host.clone());
         handlers.add_handler(move |GenerationRequest| {
-            let own_node = host.get_host().get_node().clone();
+            let own_node = reported_host.get_host().get_node().clone();
             let has_started =
                 |shard: &&Shard| shard.get_active_loops().all(|id| own_node.start_conditions.has_started(id));
             let is_settled = |shard: &&Shard| shard.loops.clone().all(|id| own_node.start_conditions.is_settled(id));
@@ -297,7 +332,11 @@ impl ConfigurationStore {
             let is_replica = current.get_node(own_node.get_id()).kind == NodeKind::Replica;
             let key_hashes =
                 current.nodes.iter().filter(|_| is_replica).map(|node| (node.name.clone(), hash_key(node)));
+            let has_node = |members: Vec<_>| members.contains(&own_node.get_id());
+            let shards = own_node.cluster.shards.iter().filter(|it| it.find_former_members().is_some_and(has_node));
+            let acknowledgements = shards.filter_map(|it| Some((it.id, own_node.find_acknowledgement(it.id)?)));
             Ok(GenerationReport {
+                acknowledgements: acknowledgements.collect(),
                 generation,
                 digest,
                 settled_shards: settled_shards.collect(),
@@ -316,6 +355,6 @@ impl ConfigurationStore {
             let change = store.select_change(order.open_order(&current)?)?;
             change.map(|(file, action)| execute_change(file, action)).transpose()
         });
-        handlers.add_handler(move |order: SignedOrder| self.execute_order(order.open_order(&configuration)?));
+        handlers.add_handler(move |order: SignedOrder| self.execute_order(order.open_order(&configuration)?, &host));
     }
 }

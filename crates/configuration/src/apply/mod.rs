@@ -5,7 +5,10 @@
 mod activation;
 mod backup;
 mod catch_up;
+mod distribution;
 mod host_edits;
+mod leaving;
+mod member_changes;
 mod messages;
 mod restore;
 mod running;
@@ -15,9 +18,11 @@ mod survey;
 pub use crate::configuration::revision::RevisionOptions;
 pub use backup::{BackupSummary, create_backup};
 pub use catch_up::{fetch_applied_text, fetch_later_file};
-pub use messages::{ChangeAction, ConfigurationStore, Transition, hash_file};
+pub use member_changes::{FaultLister, MemberFault, MemberFaults};
+pub use messages::{ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
 
 use crate::configuration::file::RootTable;
+use crate::configuration::members::Replicas;
 use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_source_hash};
 use crate::configuration::revision::Planner;
 use crate::configuration::stored::AppliedFile;
@@ -29,7 +34,9 @@ use crate::{Configuration, NodeKind};
 use activation::Activation;
 use anyhow::{Context, Result, bail, ensure};
 use backup::Backup;
-use messages::{Order, split_file};
+use distribution::{distribute_file, report_distribution, sort_views, upload_file};
+use member_changes::MemberChanges;
+use messages::Order;
 use quorumloop_controller::Registry;
 use quorumloop_engine::LoopName;
 use quorumloop_node::{describe_conversion_failure, replace_contents};
@@ -57,6 +64,10 @@ pub struct ApplyOptions {
     pub backup_directory: Option<PathBuf>,
     /// By default `keys/operator.key` beside the configuration file.
     pub key_path: Option<PathBuf>,
+    /// The removed replicas that never run again, so that no replacement waits for their acknowledgements.
+    pub lost_names: Vec<String>,
+    /// Without it, a replacement relies on the members' own reports.
+    pub list_member_faults: Option<FaultLister>,
     /// Validates the tables of the gateways, whose crates depend on this one.
     pub check_gateways: Option<fn(&Configuration) -> Result<()>>,
 }
@@ -73,7 +84,14 @@ pub struct ApplyOutcome {
 
 /// Returns the base of a change that replaces `rival`. The loops have their commands and trips under the plan of a quorum.
 fn select_superseding_base(rival: Plan, survey: &Survey) -> Plan {
-    let Some(mut plan) = survey.find_quorum_plan().filter(|plan| *plan != rival) else { return rival };
+    // A node that has `rival` may have left a shard, and can return to it only through a replacement.
+    let has_rival_members = |plan: &Plan| {
+        let members = BTreeMap::from_iter(rival.descriptors.iter().map(|it| (it.shard.id, &it.shard.replicas)));
+        plan.descriptors.iter().all(|it| members.get(&it.shard.id).is_none_or(|&ids| *ids == it.shard.replicas))
+    };
+    let Some(mut plan) = survey.find_quorum_plan().filter(|it| *it != rival && has_rival_members(it)) else {
+        return rival;
+    };
     plan.removed_names = plan.find_removed_names();
     plan.generation = plan.generation.max(rival.generation);
     let (ids, rival_ids) = (&mut plan.next_ids, rival.next_ids);
@@ -209,71 +227,10 @@ fn check_libraries(table: &RootTable, path: &Path, survey: &Survey, operator_key
     map_in_parallel(&views, CLIENT_THREAD_COUNT, check_node).into_iter().collect()
 }
 
-fn upload_file(view: &NodeView, text: &str, operator_key: &SecretKey) -> Result<()> {
-    ensure!(view.is_running, "it does not answer");
-    split_file(text).try_for_each(|chunk| view.send_order(&Order::Upload(chunk), operator_key).map(drop))
-}
-
-/// Returns the result for each of `views`, or `None` if another plan has reached a node before any had `file`. Every
-/// `apply` starts with the same node, which so decides between two of them. `stop_removed_nodes` follows that decision.
-fn distribute_file(
-    file: &AppliedFile,
-    views: &[&NodeView],
-    operator_key: &SecretKey,
-    stop_removed_nodes: impl FnOnce(),
-) -> Option<Vec<Result<()>>> {
-    let mut results = Vec::new();
-    while let Some(view) = views.get(results.len()).filter(|_| !results.last().is_some_and(Result::is_ok)) {
-        let result = upload_file(view, &file.text, operator_key);
-        let is_rival = |other: AppliedFile| {
-            file.check_succession(&other).is_err()
-                && other.table.verify_signature(&file.cluster_id, &file.operator_public_key).is_ok()
-        };
-        if result.is_err() && view.download_file().is_ok_and(is_rival) {
-            return None;
-        }
-        results.push(result);
-    }
-    stop_removed_nodes();
-    let upload = |view: &&NodeView| upload_file(view, &file.text, operator_key);
-    let other_results = map_in_parallel(&views[results.len()..], CLIENT_THREAD_COUNT, upload);
-    Some(results.into_iter().chain(other_results).collect())
-}
-
-/// Returns false if only some of the nodes that were running the deployment have the file.
-fn report_distribution(
-    configuration: &Configuration,
-    base: &Plan,
-    views: &[&NodeView],
-    results: &[Result<()>],
-    output: &mut dyn Write,
-) -> Result<bool> {
-    let (generation, path) = (configuration.plan.generation, configuration.path.display());
-    let mut is_complete = true;
-    for (view, error) in views.iter().zip(results).filter_map(|(view, result)| Some((view, result.as_ref().err()?))) {
-        let name = &view.node.name;
-        if base.node_ids.contains_key(name) {
-            let reason = format!("{error:#}");
-            writeln!(
-                output,
-                "{name} lacks it: {}. Run `apply` again, or copy {path} to its host.",
-                reason.escape_debug()
-            )?;
-            is_complete = false;
-        } else {
-            writeln!(output, "{name} is new. Install its host with {path}.")?;
-        }
-    }
-    let stored_count = results.iter().filter(|result| result.is_ok()).count();
-    writeln!(output, "{stored_count} of {} nodes have stored generation {generation}.", views.len())?;
-    Ok(is_complete)
-}
-
 /// Writes the plan, starting with `changes`.
 fn report_plan(
     base: &Plan,
     configuration: &Configuration,
-    table: &RootTable,
     replica_texts: &[String],
     mut changes: Vec<String>,
     output: &mut dyn Write,
@@ -286,16 +243,24 @@ fn report_plan(
     changes.extend(summary::describe_setting_changes(replica_texts, &configuration.text)?);
     writeln!(output, "Generation {} follows generation {}.", plan.generation, base.generation)?;
     changes.iter().try_for_each(|change| writeln!(output, "  {change}"))?;
-    let idle_names =
-        table.replica.iter().map(|node| node.name.clone()).filter(|name| !plan.node_ids.contains_key(name));
-    let idle_names = list_examples(idle_names);
-    if !idle_names.is_empty() {
-        writeln!(
-            output,
-            "Without a shard, and not to be started: {idle_names}. A shard changes one member per `apply`."
-        )?;
-    }
     Ok(())
+}
+
+/// Writes the replacements that follow the generation of `configuration`, and fails if a node could not run one of them. Returns
+/// false if there are none.
+fn report_replacements(configuration: &Configuration, table: &RootTable, output: &mut dyn Write) -> Result<bool> {
+    let Configuration { plan, cluster, text, .. } = configuration;
+    let rounds = Replicas::new(table, &plan.node_ids).list_rounds(plan);
+    for (_, round) in &rounds {
+        configuration.parse_revision(&AppliedTable::new(round, &cluster.id, None)?.insert_into(text)?)?;
+    }
+    let lines = summary::describe_replacements(plan, &rounds);
+    if !lines.is_empty() {
+        writeln!(output, "Further generations then replace one member of a shard at a time.")?;
+        lines.iter().try_for_each(|line| writeln!(output, "  {line}"))?;
+        writeln!(output, "Until its new member votes, a shard has 3 replicas, and one fault stalls its loops.")?;
+    }
+    Ok(!lines.is_empty())
 }
 
 /// Returns the file that most replicas have, or else that of `--from`.
@@ -305,20 +270,76 @@ fn find_former_table(replica_texts: &[String], options: &ApplyOptions) -> Option
     RootTable::parse_text(replica_texts.iter().max_by_key(count_holders).or(named_text.as_ref())?).ok()
 }
 
+/// What [`apply_revision`] has done.
+struct Revision {
+    outcome: ApplyOutcome,
+    configuration: Configuration,
+    operator_key: SecretKey,
+    /// Members are still to be replaced, or the tables of replaced ones to be deleted.
+    has_further_steps: bool,
+}
+
 /// Applies the configuration file `path`, and describes each step to `output`. It changes nothing before all checks have
-/// passed.
+/// passed, so an error means that nothing has changed.
 pub fn apply_file(
     path: &Path,
     options: &ApplyOptions,
     registry: &Registry,
     output: &mut dyn Write,
 ) -> Result<ApplyOutcome> {
-    let text = read_text(path)?;
+    let text = &read_text(path)?;
+    let mut revision = apply_revision(path, [text, text], options, registry, output)?;
+    if revision.has_further_steps && !options.is_dry_run {
+        let result = match options.defers_activation {
+            true => Ok(false),
+            false => replace_members(&mut revision, options, registry, output),
+        };
+        revision.outcome.is_complete =
+            result.or_else(|error| writeln!(output, "The replacements have stopped: {error:#}").map(|()| false))?;
+        if !revision.outcome.is_complete {
+            writeln!(output, "Run `apply` again to go on.")?;
+        }
+    }
+    Ok(revision.outcome)
+}
+
+/// Takes the shards through their replacements, and then removes the leaving replicas. Returns true if all nodes have followed.
+fn replace_members(
+    revision: &mut Revision,
+    options: &ApplyOptions,
+    registry: &Registry,
+    output: &mut dyn Write,
+) -> Result<bool> {
+    let Revision { outcome, configuration, operator_key, .. } = revision;
+    let survey = Survey::new(&configuration.nodes, &configuration.cluster.id, &configuration.data_directory);
+    let mut changes = MemberChanges::new(configuration.clone(), &survey, operator_key, options.list_member_faults)?;
+    let result = changes.take_steps(output);
+    let Configuration { path, text, plan, .. } = &changes.configuration;
+    outcome.generation = plan.generation;
+    if !result? {
+        return Ok(false);
+    }
+    let Some(new_text) = leaving::remove_tables(text, plan)? else { return Ok(true) };
+    let options = ApplyOptions { key_path: options.key_path.clone(), ..ApplyOptions::default() };
+    let last_outcome = apply_revision(path, [text, &new_text], &options, registry, output)?.outcome;
+    outcome.generation = last_outcome.generation;
+    Ok(last_outcome.is_complete)
+}
+
+/// Makes one generation of `text`, which changes no member of a shard. The file `path` has `stored_text`.
+fn apply_revision(
+    path: &Path,
+    [stored_text, text]: [&str; 2],
+    given_options: &ApplyOptions,
+    registry: &Registry,
+    output: &mut dyn Write,
+) -> Result<Revision> {
+    let options = given_options;
     let parse_file = || {
-        let table = RootTable::parse_text(&text)?;
+        let table = RootTable::parse_text(text)?;
         let registration = load_registration(&table, path, registry)?;
         let nodes = list_nodes(&table)?;
-        anyhow::Ok((table, registration, nodes, AppliedFile::parse_text(&text)?))
+        anyhow::Ok((table, registration, nodes, AppliedFile::parse_text(text)?))
     };
     let (table, registration, nodes, file) = &parse_file().with_context(|| path.display().to_string())?;
     let requests = &list_site_requests(table, registration.program.get_description())?;
@@ -336,9 +357,15 @@ pub fn apply_file(
     let base = &select_base(file.as_ref(), table, survey, options, registry)?;
     survey.check_keys()?;
     let settled_shards = &survey.list_settled_shards(base);
-    let source_hash = compute_source_hash(&text)?;
+    let source_hash = compute_source_hash(text)?;
     let revision_options = &remove_applied_renames(&options.revision, base, source_hash);
     let replica_texts = &survey.download_replica_texts();
+    let named_text = Vec::from_iter(options.base_path.iter().filter_map(|path| read_text(path).ok()));
+    let former_texts =
+        if named_text.is_empty() { (&replica_texts[..], WEAK_QUORUM_SIZE) } else { (&named_text[..], 1) };
+    if let Some(text) = leaving::restore_tables((text, table), base, former_texts, &options.lost_names)? {
+        return apply_revision(path, [stored_text, &text], given_options, registry, output);
+    }
     if backup.is_none() {
         restore::check_restore_id(base, file.as_ref().map(|file| &file.plan), replica_texts)?;
     }
@@ -347,23 +374,28 @@ pub fn apply_file(
     let planner = Planner { base, settled_shards, table, former_table, requests, program, options: revision_options };
     let mut plan = planner.plan_revision(source_hash)?;
     check_device_nodes(base, &plan)?;
+    if backup.is_none() {
+        planner.check_replacements(&plan)?;
+    }
     let (program, retention) = (&registration.program, options.revision.retention);
     let restore_lines = match &backup {
         Some(backup) => restore::insert_backup(&mut plan, backup, &table.cluster_id, program, retention)?,
         None => restore::convert_start_states(&mut plan, base, program, retention).map(|()| Vec::new())?,
     };
     let is_repetition = base.generation > 0
-        && (plan.source_hash, plan.get_shard_generation()) == (base.source_hash, base.get_shard_generation());
+        && (plan.source_hash, plan.get_shard_generation()) == (base.source_hash, base.get_shard_generation())
+        && plan.is_rebalancing == base.is_rebalancing;
     if is_repetition {
         plan = base.clone();
     }
-    let new_text = AppliedTable::new(&plan, &table.cluster_id, Some(operator_key))?.insert_into(&text)?;
+    let new_text = AppliedTable::new(&plan, &table.cluster_id, Some(operator_key))?.insert_into(text)?;
     let configuration = &Configuration::parse_with_registration(&new_text, path, registration)?;
     configuration.check_shard_sizes()?;
     configuration.check_trips()?;
     configuration.check_loops()?;
     options.check_gateways.map_or(Ok(()), |check_gateways| check_gateways(configuration))?;
-    report_plan(base, configuration, table, replica_texts, restore_lines, output)?;
+    report_plan(base, configuration, replica_texts, restore_lines, output)?;
+    let has_replacements = report_replacements(configuration, table, output)?;
     if !options.supersedes && !is_repetition {
         host_edits::check_host_edits(replica_texts, base, &plan, table)?;
     }
@@ -395,19 +427,31 @@ pub fn apply_file(
     let mut former_nodes = former_table.and_then(|table| list_nodes(table).ok()).unwrap_or_default();
     former_nodes.retain(|former| nodes.iter().all(|node| node.name != former.name));
     let former_survey = &Survey::new(&former_nodes, &table.cluster_id, &table.get_data_directory(path));
-    let (views, removed_views): (Vec<_>, Vec<_>) =
+    let (mut views, removed_views): (Vec<_>, Vec<_>) =
         survey.views.iter().chain(&former_survey.views).partition(|view| plan.node_ids.contains_key(&view.node.name));
+    sort_views(&mut views, base);
     let activation = Activation::check_nodes(configuration, &[&views[..], &removed_views].concat(), operator_key)?;
     activation.report_cost(output)?;
-    let create_outcome = |is_complete| ApplyOutcome {
-        generation: plan.generation,
-        is_dry_run: options.is_dry_run,
-        is_complete,
-        restarting_nodes: activation.list_restarts().map(|(view, _)| view.node.name.clone()).collect(),
+    let has_further_steps = has_replacements || table.replica.iter().any(|replica| replica.state.is_some());
+    let create_outcome = |is_complete| Revision {
+        outcome: ApplyOutcome {
+            generation: plan.generation,
+            is_dry_run: options.is_dry_run,
+            is_complete,
+            restarting_nodes: activation.list_restarts().map(|(view, _)| view.node.name.clone()).collect(),
+        },
+        configuration: configuration.clone(),
+        operator_key: operator_key.clone(),
+        has_further_steps,
     };
     let restarting_names =
         activation.find_restarting_names().filter(|_| !options.allows_restart && !options.defers_activation);
     if options.is_dry_run {
+        if has_replacements {
+            let survey = Survey::new(&configuration.nodes, &table.cluster_id, &configuration.data_directory);
+            MemberChanges::new(configuration.clone(), &survey, operator_key, options.list_member_faults)?
+                .report_obstacles(output)?;
+        }
         let needs_removal = !removed_loops.is_empty() && !options.allows_removal;
         let flags = [(needs_removal, "--allow-removal"), (restarting_names.is_some(), "--allow-restart")];
         let notes =
@@ -422,7 +466,7 @@ pub fn apply_file(
     let write_file = |text: &str| {
         replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
     };
-    ensure!(read_text(path)? == text, "{} has been edited meanwhile: run `apply` again", path.display());
+    ensure!(read_text(path)? == stored_text, "{} has been edited meanwhile: run `apply` again", path.display());
     // The file is first, so that a run after a crash sends the same generation.
     write_file(&new_text)?;
     let (file, mut failures) = (&configuration.create_applied_file()?, Vec::new());
@@ -436,7 +480,7 @@ pub fn apply_file(
         }
     };
     let Some(results) = distribute_file(file, &views, operator_key, stop_removed_nodes) else {
-        write_file(&text)?;
+        write_file(stored_text)?;
         bail!("another `apply` has reached the nodes first, so this one has changed nothing");
     };
     if !views.iter().any(|view| view.is_running) {

@@ -1,10 +1,12 @@
 //! Describes the difference between two plans to the operator.
 
 use crate::configuration::list_examples;
+use crate::configuration::members::MemberMove;
 use crate::configuration::plan::Plan;
 use crate::configuration::settings::{Difference, SettingsFile};
 use anyhow::Result;
 use quorumloop_controller::Retention;
+use quorumloop_wire::ShardId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Returns the names of the loops of `plan` whose ids `other` lacks.
@@ -53,9 +55,6 @@ fn describe_shard_changes(base: &Plan, plan: &Plan) -> Vec<String> {
         if former.loops != shard.loops {
             lines.push(format!("give shard {} the loops {loops}", shard.id));
         }
-        for (outgoing, incoming) in former.replicas.iter().zip(&shard.replicas).filter(|(left, right)| left != right) {
-            lines.push(format!("replace {} with {} in shard {} ({loops})", names[outgoing], names[incoming], shard.id));
-        }
     }
     lines.extend(former_shards.keys().map(|id| format!("stop shard {id}")));
     lines
@@ -83,6 +82,30 @@ pub fn describe_changes(base: &Plan, plan: &Plan) -> Vec<String> {
     let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
     let lines = lists.map(|(change, names)| format!("{change}: {}", list_examples(names.into_iter())));
     lines.chain(describe_program_changes(base, plan)).chain(describe_shard_changes(base, plan)).collect()
+}
+
+/// Returns one line for each pair of replicas in each of the `rounds` that follow `plan`, and one for each replacement in progress.
+pub fn describe_replacements(plan: &Plan, rounds: &[(Vec<MemberMove>, Plan)]) -> Vec<String> {
+    let describe_round = |round: &Plan, is_selected: &dyn Fn(ShardId) -> bool| {
+        let mut shards_by_pair = BTreeMap::<_, Vec<_>>::new();
+        for shard in round.descriptors.iter().map(|descriptor| &descriptor.shard).filter(|it| is_selected(it.id)) {
+            let pair = shard.replacement.map(|it| [it.outgoing, shard.replicas[it.index]]);
+            pair.into_iter().for_each(|pair| shards_by_pair.entry(pair).or_default().push(shard.id));
+        }
+        Vec::from_iter(shards_by_pair.into_iter().map(|(pair, shard_ids)| {
+            let [outgoing, incoming] = pair.map(|id| plan.find_node_name(id).unwrap_or_default());
+            format!("replace {outgoing} with {incoming} in {}", describe_shards(&shard_ids))
+        }))
+    };
+    let has_move = |moves: &[MemberMove], shard_id| moves.iter().any(|step| step.shard_id == shard_id);
+    let is_continued = |shard_id| rounds.first().is_none_or(|(moves, _)| !has_move(moves, shard_id));
+    let later_lines = rounds.iter().flat_map(|(moves, round)| describe_round(round, &|id| has_move(moves, id)));
+    describe_round(plan, &is_continued).into_iter().chain(later_lines).collect()
+}
+
+pub fn describe_shards(shard_ids: &[ShardId]) -> String {
+    let noun = if shard_ids.len() == 1 { "shard" } else { "shards" };
+    format!("{noun} {}", list_examples(shard_ids.iter().map(ShardId::to_string)))
 }
 
 /// Returns one line for each setting outside the descriptors in which `text` differs from one of `former_texts`.

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 /// A node synchronizes its disk before it confirms an upload.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One node of the file, as far as the operator's host can see it.
 pub struct NodeView<'a> {
@@ -40,7 +41,12 @@ impl<'a> NodeView<'a> {
         view
     }
 
-    fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {
+    /// Waits only briefly, because the node is expected to be down.
+    pub fn is_answering(node: &NodeConfiguration, cluster_id: &ClusterId) -> bool {
+        send_cluster_request(cluster_id, node, 0, &GenerationRequest, PROBE_TIMEOUT).is_ok()
+    }
+
+    pub fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {
         repeat_call_while_busy(REQUEST_TIMEOUT, || {
             send_cluster_request(self.cluster_id, self.node, 0, request, REQUEST_TIMEOUT)
         })
@@ -111,8 +117,9 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
+    /// It leaves out the lost ones of `nodes`.
     pub fn new(nodes: &'a [NodeConfiguration], cluster_id: &'a ClusterId, data_directory: &Path) -> Self {
-        let mut nodes = Vec::from_iter(nodes);
+        let mut nodes = Vec::from_iter(nodes.iter().filter(|node| !node.is_lost()));
         nodes.sort_by_key(|node| (node.kind != NodeKind::Replica, &node.name));
         let create_view =
             |&node: &&'a NodeConfiguration| NodeView::new(node, cluster_id, data_directory.join(&node.name));
@@ -201,7 +208,7 @@ impl<'a> Survey<'a> {
             ensure!(
                 hashes.filter(|&&hash| hash != hash_key(node)).count() < WEAK_QUORUM_SIZE,
                 "the replicas have another public_key for {} than this file. If theirs is the newer one, put it into the \
-                 file. Otherwise finish the replacement of that host first",
+                 file. A new host of a replica needs a new name. After `replace`, first finish that replacement",
                 node.name
             );
         }
@@ -214,8 +221,7 @@ impl<'a> Survey<'a> {
             self.views.iter().filter_map(|view| plan.node_ids.get(&view.node.name).zip(view.report.as_ref())).collect();
         let is_settled = |Descriptor { shard, .. }: &&Descriptor| {
             let reports = shard.replicas.iter().filter_map(|id| reports.get(id));
-            reports.filter(|report| report.settled_shards.get(&shard.id) == Some(&shard.generation)).count()
-                >= QUORUM_SIZE
+            reports.filter(|report| report.has_settled(shard)).count() >= QUORUM_SIZE
         };
         plan.descriptors.iter().filter(is_settled).map(|descriptor| descriptor.shard.id).collect()
     }

@@ -42,6 +42,22 @@ impl fmt::Display for NodeKind {
     }
 }
 
+/// Why `quorumloop apply` moves all shards off a replica. It deletes the table afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    /// It runs until then.
+    Leaving,
+    /// The operator has declared that it never runs again.
+    Lost,
+}
+
+impl fmt::Display for ReplicaState {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(if *self == Self::Lost { "lost" } else { "leaving" })
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RootTable {
@@ -132,6 +148,7 @@ pub struct NodeTable {
     #[serde(default)]
     pub cores: Vec<usize>,
     pub device: Option<toml::Table>,
+    pub state: Option<ReplicaState>,
 }
 
 fn deserialize_node_tables<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<NodeTable>, D::Error> {
@@ -163,6 +180,8 @@ impl RootTable {
 
     pub fn check_table_counts(&self) -> Result<()> {
         check_range("the number of [[replica]] tables", self.replica.len(), REPLICA_COUNT..=256)?;
+        let staying_count = self.replica.iter().filter(|replica| replica.state.is_none()).count();
+        check_range("the number of [[replica]] tables without a `state`", staying_count, REPLICA_COUNT..=256)?;
         check_range("the number of [[site]] tables", self.site.len(), 1..=8192)?;
         check_range("sites_per_shard", self.sites_per_shard.unwrap_or(1), 1..=DEVICE_COUNT_MAX)?;
         let check_site = |site: &SiteTable| {

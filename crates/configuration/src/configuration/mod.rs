@@ -5,6 +5,7 @@ mod flight_recorder;
 mod kept_shards;
 pub mod layout;
 mod loading;
+pub(crate) mod members;
 mod nodes;
 pub(crate) mod parameters;
 mod placeholder;
@@ -20,8 +21,8 @@ mod telemetry;
 use crate::operators::Operators;
 use anyhow::{Context, Result, bail, ensure};
 pub(crate) use file::DEFAULT_DATA_DIRECTORY;
-pub use file::NodeKind;
 use file::RootTable;
+pub use file::{NodeKind, ReplicaState};
 pub use flight_recorder::{FlightRecorderSettings, TripCondition};
 pub(crate) use loading::load_registration;
 pub use nodes::NodeConfiguration;
@@ -251,7 +252,8 @@ impl Configuration {
             .with_early_votes(table.early_votes)
             .with_step_timeout(step_timeout)
             .with_ride_through(ride_through.transpose()?);
-        nodes::check_ports(&nodes, &cluster)?;
+        // The successor of a lost host may have its address.
+        nodes::check_ports(&Vec::from_iter(nodes.iter().filter(|it| !it.is_lost()).cloned()), &cluster)?;
         let site_names =
             Vec::from_iter(table.site.iter().map(|site| [&*site.name, site.id.as_ref().unwrap_or(&site.name)]));
         let node_keys = Vec::from_iter(nodes.iter().map(|node| (&node.name, node.public_key)));

@@ -1,6 +1,6 @@
 //! The nodes of a configuration, and the checks on them that their types do not express.
 
-use super::file::{NodeKind, NodeTable, RootTable};
+use super::file::{NodeKind, NodeTable, ReplicaState, RootTable};
 use super::plan::Plan;
 use crate::Address;
 use crate::keys::OPERATOR_NAME;
@@ -36,12 +36,21 @@ pub struct NodeConfiguration {
     pub cores: Vec<usize>,
     /// The settings of the user's own devices.
     pub device: Option<toml::Table>,
+    /// Present while `quorumloop apply` moves the shards off this replica.
+    pub state: Option<ReplicaState>,
 }
 
 impl NodeConfiguration {
     /// Returns the node's address on each network.
     pub fn list_addresses(&self) -> impl Iterator<Item = &Address> + Clone {
         std::iter::once(&self.address).chain(&self.second_address)
+    }
+}
+
+impl NodeConfiguration {
+    /// True if the operator has declared that this replica never runs again, so that no client need ask it.
+    pub fn is_lost(&self) -> bool {
+        self.state == Some(ReplicaState::Lost)
     }
 }
 
@@ -64,6 +73,7 @@ pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
             polling,
             cores,
             device,
+            state: table.state,
         })
     };
     let nodes = (0..).zip(table.list_node_tables()).map(convert_node).collect::<Result<Vec<_>>>()?;
@@ -102,6 +112,7 @@ fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
         "address and second_address both have the host {}, expected one on each network",
         table.address.host
     );
+    ensure!(kind == NodeKind::Replica || table.state.is_none(), "only a replica has the key `state`");
     ensure!(table.sources.as_ref().is_none_or(|names| !names.is_empty()), "sources is empty");
     let core_count = table.cores.len();
     let worker_count = table.worker_count.unwrap_or(core_count.max(1));

@@ -109,6 +109,7 @@ pub fn create_initial_plan(
         parameters_hash: None,
         removed_names: None,
         former_names: Default::default(),
+        is_rebalancing: false,
         descriptors,
     })
 }

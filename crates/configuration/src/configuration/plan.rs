@@ -106,7 +106,7 @@ pub struct Plan {
     pub generation: u32,
     /// Of the rest of the file when it was applied.
     pub source_hash: u64,
-    /// By name. A replica that holds no shard has none.
+    /// By name.
     pub node_ids: BTreeMap<String, NodeId>,
     pub next_ids: NextIds,
     /// Of the parameter values of all loops when the file was applied.
@@ -118,6 +118,9 @@ pub struct Plan {
     /// The id of each renamed loop, by each former `SITE/NAME` that no loop has.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former_names: BTreeMap<String, LoopId>,
+    /// `apply` moves members to the replicas with the fewest shards, until none is left to move.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rebalancing: bool,
     /// In loop order; never empty.
     #[serde(skip)]
     pub descriptors: Vec<Descriptor>,
@@ -256,6 +259,9 @@ impl Plan {
                 && device_loops.eq(shard.loops.clone())
                 && shard.get_active_loops().next().is_some()
                 && shard.get_nodes().all(|node_id| node_ids.contains(&node_id) || !shard.has_active_node(node_id))
+                && shard
+                    .replacement
+                    .is_none_or(|it| node_ids.contains(&it.outgoing) && it.index < shard.replicas.len())
                 && predecessors.iter().all(|predecessor| predecessor.layout.period_ns > 0)
                 && program == self.get_program();
             ensure!(is_valid, "the descriptor of shard {} is inconsistent", shard.id);

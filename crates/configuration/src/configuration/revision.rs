@@ -1,7 +1,8 @@
-//! Plans the generation that follows another. Ids, members and ports stay wherever the file allows it.
+//! Plans the generation that follows another. Ids and ports stay wherever the file allows it, and no shard changes a member.
 
 use super::file::RootTable;
 use super::kept_shards::KeptShards;
+use super::members::Replicas;
 use super::parameters::{hash_parameters, list_loop_parameters};
 use super::plan::{Descriptor, NextIds, Plan, ShardProgram};
 use super::sites::SiteRequest;
@@ -11,7 +12,7 @@ use quorumloop_controller::Retention;
 use quorumloop_engine::{
     DEVICE_NODE_COUNT_MAX, Device, LOOP_ID_END_MAX, LoopName, Predecessor, Shard, Sites, assign_ports, split_evenly,
 };
-use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, REPLICA_COUNT, ShardId};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
@@ -43,31 +44,11 @@ struct Draft<'a> {
     /// The layouts under which the newest certificates of its loops may have been signed.
     predecessors: Vec<Predecessor>,
     replicas: Vec<NodeId>,
-    has_new_member: bool,
 }
 
 impl Draft<'_> {
     fn get_loops(&self) -> Range<LoopId> {
         self.parts[0].loops.start..self.parts[self.parts.len() - 1].loops.end
-    }
-
-    /// True if `replicas` has 3 members of each predecessor. A confirmed command is then on at least 2 of their disks.
-    fn is_safe_membership(&self, replicas: &[NodeId]) -> bool {
-        let mut memberships = self.predecessors.iter().flat_map(|predecessor| &predecessor.layout.shards);
-        memberships.all(|(_, former)| former.iter().filter(|id| replicas.contains(id)).count() >= QUORUM_SIZE)
-    }
-
-    /// Returns false, and changes nothing, if the shard cannot take that step now.
-    fn replace_member(&mut self, outgoing: NodeId, incoming: NodeId) -> bool {
-        let replicas = Vec::from_iter(self.replicas.iter().map(|&id| if id == outgoing { incoming } else { id }));
-        let is_possible = !self.has_new_member
-            && self.replicas.contains(&outgoing)
-            && !self.replicas.contains(&incoming)
-            && self.is_safe_membership(&replicas);
-        if is_possible {
-            (self.replicas, self.has_new_member) = (replicas, true);
-        }
-        is_possible
     }
 }
 
@@ -198,12 +179,7 @@ impl<'a> Planner<'a> {
                     Some(draft) => draft.parts.push(part),
                     None => {
                         let replicas = origin.map_or(Vec::new(), |origin| origin.shard.replicas.clone());
-                        drafts.push(Draft {
-                            parts: vec![part],
-                            predecessors: Vec::new(),
-                            replicas,
-                            has_new_member: false,
-                        });
+                        drafts.push(Draft { parts: vec![part], predecessors: Vec::new(), replicas });
                     }
                 }
             }
@@ -241,60 +217,13 @@ impl<'a> Planner<'a> {
         states.map(|(&loop_id, state)| (loop_id, state.clone())).collect()
     }
 
-    /// Gives each shard 4 of `replicas`, of which at most one is new to it.
-    fn assign_members(&self, drafts: &mut [Draft], replicas: &[NodeId]) -> Result<()> {
-        let mut loads: BTreeMap<_, usize> = replicas.iter().map(|&id| (id, 0)).collect();
-        for id in drafts.iter().flat_map(|draft| &draft.replicas) {
-            loads.entry(*id).and_modify(|load| *load += 1);
+    /// Gives each new shard the 4 replicas with the fewest shards.
+    fn assign_members(&self, drafts: &mut [Draft], replicas: &Replicas) {
+        let mut loads = replicas.count_loads(drafts.iter().flat_map(|draft| &draft.replicas));
+        for draft in drafts.iter_mut().filter(|draft| draft.replicas.is_empty()) {
+            draft.replicas = replicas.sort_by_load(&loads)[..REPLICA_COUNT].to_vec();
+            draft.replicas.iter().for_each(|&id| *loads.entry(id).or_default() += 1);
         }
-        let sort_by_load = |loads: &BTreeMap<NodeId, usize>| {
-            let mut ids = replicas.to_vec();
-            ids.sort_by_key(|id| loads[id]);
-            ids
-        };
-        for draft in &mut *drafts {
-            let get_name = |&id: &NodeId| self.base.find_node_name(id).unwrap_or_default();
-            let removed = Vec::from_iter(draft.replicas.iter().copied().filter(|id| !loads.contains_key(id)));
-            let incoming = match removed[..] {
-                [] if draft.replicas.is_empty() => {
-                    draft.replicas = sort_by_load(&loads)[..REPLICA_COUNT].to_vec();
-                    draft.has_new_member = true;
-                    draft.replicas.clone()
-                }
-                [] => continue,
-                [outgoing] => {
-                    let incoming = sort_by_load(&loads).into_iter().find(|&id| draft.replace_member(outgoing, id));
-                    vec![incoming.with_context(|| {
-                        format!(
-                            "cannot remove {} yet: one of its shards has got another member, and has not saved its \
-                             state since. Finish generation {} first",
-                            get_name(&outgoing),
-                            self.base.generation
-                        )
-                    })?]
-                }
-                _ => bail!(
-                    "{} hold the same shard, which can change only one member at a time. Remove one of them, and apply \
-                     that, before you remove the next",
-                    Vec::from_iter(removed.iter().map(get_name)).join(" and ")
-                ),
-            };
-            incoming.into_iter().for_each(|id| *loads.entry(id).or_default() += 1);
-        }
-        let rebalances = self.options.rebalances || loads.values().any(|&load| load == 0);
-        for draft in drafts.iter_mut().filter(|_| rebalances) {
-            let ids = sort_by_load(&loads);
-            let members = Vec::from_iter(ids.iter().rev().copied().filter(|id| draft.replicas.contains(id)));
-            let mut pairs = ids.iter().flat_map(|&incoming| members.iter().map(move |&outgoing| (outgoing, incoming)));
-            let is_moved = |&(outgoing, incoming): &(NodeId, NodeId)| {
-                loads[&outgoing] > loads[&incoming] + 1 && draft.replace_member(outgoing, incoming)
-            };
-            if let Some((outgoing, incoming)) = pairs.find(is_moved) {
-                loads.entry(outgoing).and_modify(|load| *load -= 1);
-                loads.entry(incoming).and_modify(|load| *load += 1);
-            }
-        }
-        Ok(())
     }
 
     /// A shard keeps its id and its ports for the first of the shards that it becomes.
@@ -313,7 +242,11 @@ impl<'a> Planner<'a> {
                 Part { origin: Some(origin), is_kept: true, .. } => origin.shard.devices.clone(),
                 _ => parts.chunk_by(|left, right| left.site.id == right.site.id).map(create_device).collect(),
             };
-            let shard = Shard::new(0, replicas.clone(), devices);
+            let mut shard = Shard::new(0, replicas.clone(), devices);
+            if let Some(Descriptor { shard: former, .. }) = parts[0].origin {
+                (shard.member_generation, shard.replacement) = (former.member_generation, former.replacement);
+                shard.first_replicas.clone_from(&former.first_replicas);
+            }
             shards.push(
                 match parts[0].origin.map(|origin| &origin.shard).filter(|former| used_ids.insert(former.id)) {
                     Some(Shard { id, generation, port_offsets, .. }) => {
@@ -384,10 +317,12 @@ impl<'a> Planner<'a> {
         let kept_shards = &KeptShards::new(self.base, self.former_table, self.table, self.requests, &self.program);
         let parts = self.extend_kept_parts(&parts, |origin| kept_shards.is_kept(origin, &sites, &node_ids));
         let mut drafts = self.form_shards(parts, &node_ids);
-        self.assign_members(&mut drafts, &Vec::from_iter(self.table.replica.iter().map(|node| node_ids[&node.name])))?;
+        let replicas = Replicas::new(self.table, &node_ids);
+        self.assign_members(&mut drafts, &replicas);
         let shards = self.create_shards(&drafts, &node_ids, next_shard_id)?;
-        let used_ids = BTreeSet::from_iter(shards.iter().flat_map(Shard::get_nodes));
-        node_ids.retain(|_, id| used_ids.contains(id));
+        let is_idle = |id: &NodeId| shards.iter().all(|shard| !shard.replicas.contains(id));
+        let is_rebalancing =
+            self.base.is_rebalancing || self.options.rebalances || replicas.staying_ids.iter().any(is_idle);
         let initial_trips = self.list_initial_trips(&sites, &shards);
 
         let create_descriptor = |(shard, draft): (Shard, Draft)| {
@@ -432,8 +367,9 @@ impl<'a> Planner<'a> {
             removed_names.iter_mut().for_each(|names| _ = names.remove(&name));
             former_names.remove(&name);
         }
-        Ok(Plan {
+        let mut plan = Plan {
             generation,
+            is_rebalancing,
             source_hash,
             node_ids,
             next_ids,
@@ -441,6 +377,24 @@ impl<'a> Planner<'a> {
             removed_names,
             former_names,
             descriptors,
-        })
+        };
+        plan.is_rebalancing &= !replicas.list_rounds(&plan).is_empty();
+        Ok(plan)
+    }
+
+    /// Refuses `plan` if it gives a shard other loops or another program while that shard replaces a member.
+    pub fn check_replacements(&self, plan: &Plan) -> Result<()> {
+        for Descriptor { shard: former, .. } in self.base.descriptors.iter().filter(|it| it.shard.replacement.is_some())
+        {
+            let mut shards = plan.descriptors.iter().map(|descriptor| &descriptor.shard);
+            let has_loop = |shard: &Shard| shard.loops.clone().any(|loop_id| former.loops.contains(&loop_id));
+            ensure!(
+                !shards.any(|shard| shard.generation == plan.generation && has_loop(shard)),
+                "shard {} is replacing a member, and cannot take this change meanwhile. Undo the edit, and first finish the \
+                 replacement with `quorumloop apply`",
+                former.id
+            );
+        }
+        Ok(())
     }
 }

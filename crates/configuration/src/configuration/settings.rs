@@ -184,6 +184,8 @@ impl SettingsFile {
         let generation = plan.map_or(0, |plan| plan.get_shard_generation());
         remainder.insert("generation of the descriptors".into(), generation.into());
         for table in list_node_tables(&mut remainder) {
+            // Only `apply` reads it.
+            table.remove("state");
             node_tables.insert(get_name(table), table.clone());
             table.retain(|key, _| !PEER_KEYS.contains(&key) && !GATEWAY_KEYS.contains(&key));
         }

@@ -6,7 +6,6 @@ use quorumloop_configuration::Configuration;
 use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions};
 use quorumloop_configuration::keys::{draw_secret_key, format_public_key};
 use quorumloop_configuration::settings::SettingsFile;
-use quorumloop_engine::Shard;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
@@ -281,26 +280,6 @@ fn only_the_successor_of_a_removed_loop_starts_in_a_trip() {
 }
 
 #[test]
-fn a_shard_changes_no_second_member_before_it_has_saved_its_state() {
-    let mut deployment = Deployment::new(8, 1, 2);
-    let first_table = deployment.remove_replica("replica0");
-    let second_table = deployment.remove_replica("replica1");
-    assert!(deployment.apply_file(&ApplyOptions::default()).unwrap_err().contains("only one member at a time"));
-    deployment.write_text(&(deployment.read_text() + &second_table));
-    assert!(
-        deployment.apply_file(&ApplyOptions::default()).unwrap().contains("replace replica0 with replica4 in shard 0")
-    );
-    let text = deployment.read_text();
-    deployment.remove_replica("replica1");
-    assert!(deployment.apply_file(&ApplyOptions::default()).unwrap_err().contains("cannot remove replica1 yet"));
-
-    deployment.write_text(&(text + &first_table));
-    deployment.apply_file(&ApplyOptions::default()).unwrap();
-    assert_eq!(deployment.configuration.get_node_by_name("replica0").unwrap().id, 10);
-}
-
-/// Without a run between them, so every shard must stay within one member of each membership that it has had.
-#[test]
 fn random_changes_keep_every_id_and_state_and_reuse_no_id() {
     for seed in 0..8 {
         let (random, mut deployment) = (&mut fastrand::Rng::with_seed(seed), Deployment::new(5, 3, 6));
@@ -324,7 +303,7 @@ fn random_changes_keep_every_id_and_state_and_reuse_no_id() {
             deployment.write_text(&(root.to_string() + if is_replica_added { &replica } else { "" }));
             let revision =
                 RevisionOptions { merges_shards: random.bool(), rebalances: random.bool(), ..Default::default() };
-            deployment.apply_file(&create_options(revision)).unwrap();
+            deployment.apply_as_far_as_possible(&create_options(revision)).unwrap();
 
             let configuration = &read_for_node(&deployment, "actuator0").unwrap();
             let former_ids =
@@ -333,12 +312,11 @@ fn random_changes_keep_every_id_and_state_and_reuse_no_id() {
                 let former_id = former_ids.get(&configuration.get_loop_name(loop_id).to_string());
                 assert!(former_id.map_or(!used_loop_ids.contains(&loop_id), |&id| id == loop_id), "seed={seed}");
                 let replicas = &configuration.cluster.find_shard(loop_id).unwrap().replicas;
-                let count_common = |shard: &Shard| shard.replicas.iter().filter(|id| replicas.contains(id)).count();
                 assert!(
-                    [&initial, &former]
-                        .iter()
-                        .filter_map(|it| it.cluster.find_shard(loop_id))
-                        .all(|it| count_common(it) >= 3)
+                    former
+                        .cluster
+                        .find_shard(loop_id)
+                        .is_none_or(|it| it.replicas.iter().all(|id| replicas.contains(id)))
                 );
             }
             let mut ports = BTreeSet::new();

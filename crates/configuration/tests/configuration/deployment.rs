@@ -8,7 +8,8 @@ use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_engine::{CertificateOpener, Node, OpenError};
 use quorumloop_node::{CheckpointFile, StoredState, load_stored_state};
 use quorumloop_wire::{
-    BatchBuilder, Certificate, Checkpoint, CheckpointId, DatagramBuffer, Digest, Kind, LoopId, SignedBatch,
+    BatchBuilder, Certificate, Checkpoint, CheckpointId, DatagramBuffer, Digest, Kind, LoopId, NodeId, SecretKey,
+    SignedBatch,
 };
 use std::fs;
 use std::net::UdpSocket;
@@ -71,18 +72,25 @@ impl Deployment {
     }
 
     pub fn create_node(&self, name: &str) -> Node {
-        let node = self.configuration.get_node_by_name(name).unwrap();
-        let key = read_key_file(&get_key_path(self.directory.path(), name), name, &node.public_key).unwrap();
-        Node::new(self.configuration.cluster.clone(), node.id, &key, 1, 0).unwrap()
+        let node_id = self.configuration.get_node_by_name(name).unwrap().id;
+        Node::new(self.configuration.cluster.clone(), node_id, &self.read_secret_key(node_id), 1, 0).unwrap()
+    }
+
+    pub fn read_secret_key(&self, node_id: NodeId) -> SecretKey {
+        let node = self.configuration.get_node(node_id);
+        read_key_file(&get_key_path(self.directory.path(), &node.name), &node.name, &node.public_key).unwrap()
     }
 
     /// The state's *marker* is the held value of its first channel, which is one more than `loop_id`.
     pub fn sign_state(&self, loop_id: LoopId, signers: Range<usize>, period: i64) -> Vec<u8> {
+        self.sign_checkpoint(loop_id, signers, CheckpointId { epoch: period - 1, slot: 1 }, period)
+    }
+
+    pub fn sign_checkpoint(&self, loop_id: LoopId, signers: Range<usize>, id: CheckpointId, period: i64) -> Vec<u8> {
         let cluster = &self.configuration.cluster;
         let mut state = vec![0; cluster.settings.state_size];
         cluster.program.write_initial_state(loop_id, &mut state);
         state[..4].copy_from_slice(&((loop_id + 1) as f32).to_le_bytes());
-        let id = CheckpointId { epoch: period - 1, slot: 1 };
         let checkpoint = Checkpoint { loop_id, id, period, state_digest: Digest::compute(&[&state]) };
         let (mut proofs, mut certificate) = (<[Vec<u8>; 4]>::default(), Vec::new());
         for signer in signers {
@@ -130,12 +138,20 @@ impl Deployment {
 
     /// Returns the output, or the error, which must leave the file as it is.
     pub fn apply_file(&mut self, options: &ApplyOptions) -> Result<String, String> {
+        self.apply_as_far_as_possible(options).map(|(output, is_complete)| {
+            assert!(is_complete, "{output}");
+            output
+        })
+    }
+
+    /// Also returns whether the change is complete, which no replacement of a member is while the nodes are stopped.
+    pub fn apply_as_far_as_possible(&mut self, options: &ApplyOptions) -> Result<(String, bool), String> {
         let (text, mut output) = (self.read_text(), Vec::new());
         let result = apply_file(&self.configuration.path, options, &create_registry(), &mut output);
         assert!(result.is_ok() && !options.is_dry_run || self.read_text() == text);
-        assert!(result.map_err(|error| format!("{error:#}"))?.is_complete);
+        let is_complete = result.map_err(|error| format!("{error:#}"))?.is_complete;
         self.write_text(&self.read_text());
-        Ok(String::from_utf8(output).unwrap())
+        Ok((String::from_utf8(output).unwrap(), is_complete))
     }
 
     pub fn start_replica(&self, name: &str) -> Result<(Node, StoredState), String> {

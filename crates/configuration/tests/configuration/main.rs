@@ -6,4 +6,5 @@ mod deployment;
 mod device_pairs;
 mod fixture;
 mod management;
+mod member_replacement;
 mod stored_state;

@@ -157,18 +157,6 @@ fn a_replaced_key_counts_until_the_loop_has_a_new_certificate() {
 }
 
 #[test]
-fn a_state_outlasts_the_removal_of_a_replica_that_signed_it() {
-    let mut deployment = Deployment::new(5, 1, 2);
-    deployment.remove_replica("replica0");
-    deployment.apply_file(&ApplyOptions::default()).unwrap();
-    assert_eq!(deployment.list_markers("replica1"), ["site0/0 1", "site0/1 2"]);
-    // It is new to shard 0, and has been a member of shard 1.
-    let (node, _) = deployment.start_replica("replica4").unwrap();
-    let awaited = [0, 1].map(|shard| Vec::from_iter((0..4).filter(|&index| node.challenges[shard].is_awaited(index))));
-    assert_eq!(awaited, [vec![1, 2, 3], vec![]]);
-}
-
-#[test]
 fn neither_an_older_configuration_nor_an_older_checkpoint_file_undoes_a_change() {
     let mut deployment = Deployment::new(4, 1, 1);
     let (path, former_configuration) = (deployment.get_file_path("replica0"), deployment.configuration.clone());

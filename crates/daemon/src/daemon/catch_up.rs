@@ -21,7 +21,10 @@ pub fn start_thread(
 ) -> std::io::Result<()> {
     let run_file = move |file: AppliedFile, running: &Configuration| {
         ensure!(file.cluster_id == running.cluster.id, "it has another cluster_id");
-        ensure!(file.has_node(running.get_node(node_id))?, "it has no node with this name, key and address");
+        // A replica that was declared lost stops.
+        let node = running.get_node(node_id);
+        let is_removed = !file.plan.node_ids.contains_key(&node.name);
+        ensure!(is_removed || file.has_node(node)?, "it gives this node another key or address");
         execute_change(file.clone(), ChangeAction::Check)?;
         store.store_file(file.clone())?;
         execute_change(file, ChangeAction::Activate { allows_restart: true })

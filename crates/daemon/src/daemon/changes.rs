@@ -8,7 +8,7 @@ use quorumloop_configuration::settings::SettingsFile;
 use quorumloop_configuration::stored::AppliedFile;
 use quorumloop_configuration::{Configuration, NodeKind};
 use quorumloop_engine::{Shard, Worker};
-use quorumloop_node::{SystemHost, open_successor};
+use quorumloop_node::{SystemHost, delete_join_certificates, open_successor};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
@@ -121,7 +121,8 @@ impl RunningNode<'_> {
         let (host, addresses) = (self.runtime.get_current_host().get_host(), self.peers.list_addresses_in(new));
         let mut successor = open_successor(&host, &new.cluster, &self.reloader.secret_key, &addresses)?;
         let node = successor.get_node().clone();
-        let workers = self.role.create_workers(&node, self.device_kind, &mut successor)?;
+        let workers =
+            self.role.create_workers(&node, self.device_kind, &mut successor, &self.reloader.data_directory)?;
         Ok((successor, workers))
     }
 
@@ -143,6 +144,7 @@ impl RunningNode<'_> {
             self.reloader.adopt_keys(&old, &new, &host, || ());
             self.runtime.replace_workers(&host, workers);
             self.role.close_removed_devices(Instant::now() + 2 * new.get_period() + RELEASE_TIMEOUT);
+            delete_join_certificates(host.get_node(), &self.reloader.data_directory);
             self.peers.replace_configuration(new.clone());
             self.peers.refresh_addresses(&host);
             if host.get_node().get_new_shards().next().is_some() {

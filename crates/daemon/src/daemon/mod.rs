@@ -11,6 +11,7 @@ mod clock_monitor;
 mod device_health;
 mod directory_lock;
 mod failure;
+mod handover;
 mod last_run;
 mod network_monitor;
 mod orderly_stop;
@@ -341,7 +342,8 @@ impl Daemon {
     }
 
     fn run_devices(mut self, mut role: Role, node: &Node) -> Result<()> {
-        let workers = role.create_workers(node, self.get_device_kind(), &mut self.open_node.host)?;
+        let workers =
+            role.create_workers(node, self.get_device_kind(), &mut self.open_node.host, &self.data_directory)?;
         self.run_workers(role, workers)
     }
 
@@ -383,7 +385,9 @@ impl Daemon {
                 read_configuration: Arc::new(move || configuration.lock().clone()),
                 set_alarm: Arc::new(move |kind, cause| observer.set_alarm(kind, cause)),
             };
-            start_replica_services(&mut handlers, &context)?;
+            let services = start_replica_services(&mut handlers, &context)?;
+            let history = telemetry.observer.history.clone().expect("a replica has a history");
+            handover::start_service(&mut handlers, context, services, history)?;
         }
         if node.kind == NodeKind::Actuator {
             let configuration = self.reloader.current_configuration.clone();

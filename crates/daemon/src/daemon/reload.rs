@@ -26,7 +26,7 @@ pub struct Reloader {
     library_hash: Option<u64>,
     /// Of the configuration file at the start, or at the last reload that used it.
     file_hash: Mutex<Option<u64>>,
-    data_directory: PathBuf,
+    pub data_directory: PathBuf,
     pub store: Arc<ConfigurationStore>,
 }
 

@@ -6,9 +6,10 @@ use quorumloop_engine::{
     ActuatorDevice, DeviceKind, Host, Node, SensorDevice, Shard, Worker, create_actuator_workers,
     create_replica_workers, create_sensor_workers,
 };
-use quorumloop_node::SystemHost;
+use quorumloop_node::{SystemHost, read_join_certificates};
 use quorumloop_wire::{LoopId, Period};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
 
@@ -72,17 +73,25 @@ impl<'a> Role<'a> {
         if let Self::Actuator(_, devices) = self { Some(devices) } else { None }
     }
 
-    /// `node` is that of `host`, apart from what an actuator node has read from its disk. A replica's new shards start without
-    /// a certificate.
+    /// `node` is that of `host`, apart from what an actuator node has read from its disk. A replica's new shards start with
+    /// the certificates that `data_directory` has for their join.
     pub fn create_workers(
         &mut self,
         node: &Node,
         device_kind: DeviceKind,
         host: &mut SystemHost,
+        data_directory: &Path,
     ) -> Result<Vec<Box<dyn Worker>>> {
         let node = Node { device_kind, ..node.clone() };
         Ok(match self {
-            Self::Replica(wrap_workers) => wrap_workers(&node, create_replica_workers(node.clone(), host, |_| None)),
+            Self::Replica(wrap_workers) => {
+                let mut certificates = BTreeMap::new();
+                read_join_certificates(&node, data_directory, &mut certificates);
+                wrap_workers(
+                    &node,
+                    create_replica_workers(node.clone(), host, |id| certificates.get(&id).map(Vec::as_slice)),
+                )
+            }
             Self::Sensor(SensorRole { create_device, released_devices }) => {
                 let mut take_device = create_devices(&node, create_device)?;
                 let wrap_device = |id| Box::new(OwnedSensor(Some(take_device(id)), released_devices.0.clone())) as _;

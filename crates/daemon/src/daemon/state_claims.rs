@@ -84,19 +84,6 @@ impl Exchange {
             );
             loops_by_remedy.entry(remedy).or_default().push(awaited.loop_id);
         }
-        let shards = self.node.get_shards().filter_map(|shard| configuration.cluster.find_shard(shard.loops.start));
-        for shard in shards {
-            let is_awaited =
-                |&(replica, _): &(usize, _)| self.node.challenges[usize::from(shard.id)].is_awaited(replica);
-            if let Some((_, &peer)) = shard.replicas.iter().enumerate().find(is_awaited) {
-                let remedy = format!(
-                    "this replica replaces another, and waits until {} runs generation {} of the configuration",
-                    configuration.get_node(peer).name,
-                    configuration.cluster.generation
-                );
-                loops_by_remedy.entry(remedy).or_default().extend(shard.get_active_loops());
-            }
-        }
         for (remedy, loops) in loops_by_remedy {
             if self.logged_remedies.lock().insert(remedy.clone()) {
                 tracing::error!(

@@ -38,7 +38,7 @@ const CERTIFICATION_PERIODS: Period = 48;
 pub struct SharedObserver {
     observer: Arc<Mutex<Observer>>,
     /// Only on a replica.
-    history: Option<Arc<History>>,
+    pub history: Option<Arc<History>>,
 }
 
 impl SharedObserver {

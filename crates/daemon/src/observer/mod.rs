@@ -107,10 +107,12 @@ impl Observer {
             let timing = node.cluster.settings.timing;
             let start_period_counts = vec![timing.round_to_periods(get_start_duration(timing)); shard.loops.len()];
             let mut state = ShardState { start_period_counts, ..ShardState::new(node, shard) };
-            let is_continued = |previous: &ShardState| {
-                previous.shard.loops == shard.loops && previous.shard.replicas == shard.replicas
-            };
-            if let Some(mut previous) = previous_states.remove(&shard.id).filter(is_continued) {
+            if let Some(mut previous) = previous_states.remove(&shard.id).filter(|it| it.shard.loops == shard.loops) {
+                for replica in (0..shard.replicas.len()).filter(|&it| previous.shard.replicas[it] != shard.replicas[it])
+                {
+                    previous.loops.iter_mut().for_each(|votes| votes.voters[replica] = Default::default());
+                    previous.punctuality.forget_replica(replica);
+                }
                 state.links.iter_mut().for_each(|(peer, link)| *link = previous.links.remove(peer).unwrap_or_default());
                 state = ShardState { shard: state.shard, links: state.links, ..previous };
             }

@@ -34,6 +34,11 @@ impl Punctuality {
         self.witness_periods[period as usize % 2] = Some(period);
     }
 
+    /// Call it when another node has got the index `replica`.
+    pub fn forget_replica(&mut self, replica: usize) {
+        self.samples.iter_mut().for_each(|sample| sample.is_late[replica] = false);
+    }
+
     /// Call it just before `votes` gets the next application, when the deadline of the last one has passed.
     pub fn note_last_application(&mut self, votes: &LoopVotes, now: Time) {
         let period = votes.applied_period;

@@ -55,6 +55,16 @@ impl Device {
 }
 
 #[test]
+fn the_vote_of_a_replaced_member_does_not_count_beside_that_of_a_later_liar() {
+    let mut device = Device::start_at(START, 0);
+    device.deliver_votes(START + 1, 3, &[(3, b"fake"), (0, b"true")]);
+    device.actuator.discard_votes(3);
+    device.deliver_votes(START + 1, 4, &[(2, b"fake")]);
+    device.deliver_votes(START + 1, 4, &[(3, b"true")]);
+    assert_eq!(device.applied, [START + 1]);
+}
+
+#[test]
 fn only_the_latest_differing_voter_is_suspected_and_only_until_a_miss_or_the_expiry() {
     let mut device = Device::start_at(START, 0);
     let mut deliver_votes = |period, votes: &[(usize, &[u8; 4])]| {

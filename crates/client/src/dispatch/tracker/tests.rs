@@ -93,6 +93,20 @@ fn a_delayed_request_is_refused_only_after_a_higher_id_that_came_during_its_wait
 }
 
 #[test]
+fn the_three_reports_of_a_success_are_of_one_generation_of_the_members() {
+    let now = Instant::now();
+    let ((mut tracker, command), mut state) = (create_tracker(create_request(), now), CommandState::default());
+    apply_command(&mut state, &command);
+    let outcomes = [(0, 0), (1, 4), (2, 4), (0, 4)].map(|(replica, member_generation)| {
+        assert!(tracker.find_poll_time(replica, now).is_some());
+        let view = create_view(&state, &state, FIRST_PERIOD).map(|view| LoopView { member_generation, ..view });
+        tracker.store_state(replica, view, now);
+        find_outcome(&mut tracker, now)
+    });
+    assert!(matches!(outcomes, [None, None, None, Some(Outcome::InEffect { .. })]), "{outcomes:?}");
+}
+
+#[test]
 fn success_needs_three_replicas_that_have_saved_the_effect() {
     for (certified_count, saved_count) in [(1, 1), (2, 2), (4, 2), (3, 3)] {
         let now = Instant::now();

@@ -1,0 +1,99 @@
+//! Keeps the table of a removed replica in the file, with a `state`, for as long as a shard needs that replica.
+
+use super::survey::NodeView;
+use crate::configuration::file::{NodeTable, RootTable};
+use crate::configuration::list_nodes;
+use crate::configuration::plan::Plan;
+use crate::{NodeConfiguration, ReplicaState};
+use anyhow::{Context, Result, bail, ensure};
+use toml_edit::{DocumentMut, Item, Table, value};
+
+/// Calls `edit` with the tables of the replicas, which may be in either notation.
+fn edit_replica_tables(text: &str, edit: impl FnOnce(&mut Vec<Table>)) -> Result<String> {
+    let mut document: DocumentMut = text.parse()?;
+    let item = &mut document["replica"];
+    let mut tables = Vec::from_iter(std::mem::take(item).into_array_of_tables().unwrap_or_default());
+    edit(&mut tables);
+    *item = Item::ArrayOfTables(tables.into_iter().collect());
+    Ok(document.to_string())
+}
+
+fn has_name(table: &Table, name: &str) -> bool {
+    table.get("name").and_then(Item::as_str) == Some(name)
+}
+
+/// Returns the table of `name` that at least `count` of `texts` have.
+fn find_former_table(name: &str, texts: &[String], count: usize) -> Option<Table> {
+    let find_table = |text: &String| {
+        let mut root: toml::Table = text.parse().ok()?;
+        let tables: Vec<toml::Table> = root.remove("replica")?.try_into().ok()?;
+        tables.into_iter().find(|table| table.get("name").and_then(toml::Value::as_str) == Some(name))
+    };
+    let tables = Vec::from_iter(texts.iter().filter_map(find_table));
+    let table = tables.iter().find(|&table| tables.iter().filter(|&other| other == table).count() >= count)?;
+    let document: DocumentMut = table.to_string().parse().ok()?;
+    Some(document.iter().collect())
+}
+
+/// Returns `text` with the tables that `base` needs and with the declaration of `lost_names`, unless it has all that.
+/// `former_texts` has the files from which the tables are taken, and the number of those that must agree.
+pub fn restore_tables(
+    (text, table): (&str, &RootTable),
+    base: &Plan,
+    former_texts: (&[String], usize),
+    lost_names: &[String],
+) -> Result<Option<String>> {
+    let find_replica = |name: &str| table.replica.iter().find(|replica| replica.name == name);
+    let mut restored_tables = Vec::new();
+    for (name, _) in base.node_ids.iter().filter(|&(name, &id)| find_replica(name).is_none() && base.needs_replica(id))
+    {
+        let mut former = find_former_table(name, former_texts.0, former_texts.1).with_context(|| {
+            format!(
+                "{name} still holds shards, and no 2 replicas of this file have its table. Put that back with the line \
+                 `state = \"leaving\"`, or pass the former file with --from"
+            )
+        })?;
+        former.entry("state").or_insert(value(ReplicaState::Leaving.to_string()));
+        restored_tables.push(former);
+    }
+    let has_leaving_replica = !restored_tables.is_empty() || table.replica.iter().any(|it| it.state.is_some());
+    let mut declared_names = Vec::new();
+    for name in lost_names {
+        match find_replica(name).map(|NodeTable { state, .. }| *state) {
+            Some(None) => bail!("--lost {name} needs a file without that replica: delete its table"),
+            Some(Some(ReplicaState::Lost)) => {}
+            // The command is repeated after its end.
+            None if !has_leaving_replica => {}
+            None if !restored_tables.iter().any(|table| has_name(table, name)) => {
+                bail!("--lost {name}: no shard has a replica of that name")
+            }
+            _ => declared_names.push(name),
+        }
+    }
+    if restored_tables.is_empty() && declared_names.is_empty() {
+        return Ok(None);
+    }
+    let text = edit_replica_tables(text, |tables| {
+        tables.extend(restored_tables);
+        for table in tables.iter_mut().filter(|table| declared_names.iter().any(|name| has_name(table, name))) {
+            table["state"] = value(ReplicaState::Lost.to_string());
+        }
+    })?;
+    let is_declared = |node: &&NodeConfiguration| declared_names.contains(&&node.name);
+    for node in list_nodes(&RootTable::parse_text(&text)?)?.iter().filter(is_declared) {
+        ensure!(
+            !NodeView::is_answering(node, &table.cluster_id),
+            "{} answers, so it is not lost. Leave out --lost, or first stop it for good",
+            node.name
+        );
+    }
+    Ok(Some(text))
+}
+
+/// Returns `text` without the tables of the leaving replicas that `plan` no longer needs, unless it has none.
+pub fn remove_tables(text: &str, plan: &Plan) -> Result<Option<String>> {
+    let mut replicas = RootTable::parse_text(text)?.replica;
+    replicas.retain(|it| it.state.is_some() && plan.node_ids.get(&it.name).is_none_or(|&id| !plan.needs_replica(id)));
+    let remove = |tables: &mut Vec<Table>| tables.retain(|table| replicas.iter().all(|it| !has_name(table, &it.name)));
+    (!replicas.is_empty()).then(|| edit_replica_tables(text, remove)).transpose()
+}

@@ -1,0 +1,134 @@
+//! `apply` moves a shard to other replicas while its loops run.
+
+use crate::Site;
+use rustix::process::Signal;
+use std::fs;
+use toml::{Table, Value};
+
+impl Site {
+    fn edit_replicas(&self, edit: impl FnOnce(&mut Vec<Value>)) {
+        let mut root: Table = fs::read_to_string(self.get_path("quorumloop.toml")).unwrap().parse().unwrap();
+        edit(root["replica"].as_array_mut().unwrap());
+        fs::write(self.get_path("quorumloop.toml"), root.to_string()).unwrap();
+    }
+
+    fn add_replica(&self, name: &str, host: u8) {
+        let output = self.run_command(&format!("create-key {name}"), 0);
+        let key_line = output.lines().find(|line| line.starts_with("public_key")).unwrap();
+        let address = format!("{}.{host}:7400", self.subnet);
+        let text = format!("name = '{name}'\naddress = '{address}'\npolling = 'sleep'\nworker_count = 2\n{key_line}");
+        self.edit_replicas(|replicas| replicas.push(text.parse::<Table>().unwrap().into()));
+    }
+
+    fn remove_replica(&self, name: &str) {
+        self.edit_replicas(|replicas| replicas.retain(|replica| replica["name"].as_str() != Some(name)));
+    }
+
+    /// Runs `apply` for the first time after `name` was added, and installs its host.
+    fn install_replica(&mut self, name: &'static str, options: &str) {
+        let output = self.run_command(format!("apply {options}").trim_end(), 1);
+        assert!(output.contains(&format!("waits for {name}, which does not answer. Install its host")), "{output}");
+        fs::copy(self.get_path("quorumloop.toml"), self.get_path(crate::changes::HOST_FILE)).unwrap();
+        self.start_hosts(&[name]);
+    }
+
+    fn list_members(&self) -> Vec<String> {
+        let configuration = self.read_configuration();
+        Vec::from_iter(
+            configuration.cluster.shards[0].replicas.iter().map(|&id| configuration.get_node(id).name.clone()),
+        )
+    }
+}
+
+#[test]
+fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
+    let mut site = Site::install_hosts(2);
+    site.command_loop("site0/0", 700, 1);
+    site.run_command("trip --loop site0/1", 0);
+    let export_command = format!("telemetry --loop site0/0 {}", site.wait_for_range());
+    let [samples, audit_log] = [&export_command, "audit"].map(|command| site.run_to_end(command, 0).0);
+    assert!(samples.lines().count() > 2 && audit_log.contains("700"), "{samples}{audit_log}");
+
+    site.add_replica("replica4", 7);
+    site.remove_replica("replica0");
+    let output = site.run_command("apply --dry-run", 0);
+    assert!(
+        output.contains("replace replica0 with replica4 in shard 0") && output.contains("has 3 replicas"),
+        "{output}"
+    );
+    assert!(site.run_command("apply --lost replica0", 2).contains("replica0 answers, so it is not lost"));
+    site.install_replica("replica4", "");
+    let output = site.run_command("apply", 0);
+    assert!(output.contains("replica4 votes in shard 0") && output.contains("These nodes stop: replica0."), "{output}");
+    assert!(site.processes.remove("replica0").unwrap().wait().unwrap().success());
+    site.wait_for_recovery();
+
+    // Its successor has its address.
+    site.stop_node("replica1", Signal::KILL);
+    site.add_replica("replica5", 2);
+    site.remove_replica("replica1");
+    site.install_replica("replica5", "--lost replica1");
+    site.run_command("apply --lost replica1", 0);
+    assert!(site.run_command("apply --lost replica1", 0).contains("The file has not changed"));
+    site.wait_for_recovery();
+    assert_eq!(site.list_members(), ["replica4", "replica5", "replica2", "replica3"]);
+    assert!(site.processes.keys().all(|name| site.count_starts(name) == 1));
+    site.command_loop("site0/0", 800, 1);
+
+    // Only the new members have anything.
+    for name in ["replica2", "replica3"] {
+        site.stop_node(name, Signal::KILL);
+        fs::rename(site.get_path(&format!("data/{name}")), site.get_path(name)).unwrap();
+    }
+    site.start_hosts(&["replica2", "replica3"]);
+    // The hosts' file has too few of the present members for them to take the generation from those.
+    site.run_command("apply", 0);
+    let status = site.wait_for_recovery();
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([800.0, 1.0])]);
+    assert!(status["tripped_loops"].as_array().unwrap().contains(&1.into()), "{status}");
+    assert_eq!(site.run_to_end(&export_command, 0).0, samples);
+    let new_audit_log = site.run_to_end("audit", 0).0;
+    let split_words =
+        |text: &str| Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")));
+    assert!(
+        split_words(&audit_log).iter().all(|line| split_words(&new_audit_log).contains(line)),
+        "{audit_log}{new_audit_log}"
+    );
+}
+
+#[test]
+fn a_replacement_waits_for_each_former_member_and_a_conflicting_one_is_refused() {
+    let mut site = Site::install_hosts(1);
+    site.command_loop("site0/0", 700, 1);
+    site.add_replica("replica4", 7);
+    assert!(site.run_command("apply", 0).contains("replica4 is new"));
+    site.start_node("replica4");
+    site.wait_for_recovery();
+    let former_text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+
+    site.stop_node("replica1", Signal::KILL);
+    site.remove_replica("replica0");
+    let output = site.run_command("apply", 1);
+    assert!(output.contains("waits for replica1") && output.contains("so the loops would stall"), "{output}");
+    site.start_hosts(&["replica1"]);
+    site.stop_node("replica0", Signal::KILL);
+    let output = site.run_command("apply", 1);
+    assert!(output.contains("waits for replica0, which does not answer. If its host is gone"), "{output}");
+    assert_eq!(site.list_members(), ["replica0", "replica1", "replica2", "replica3"]);
+
+    let text = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    fs::write(site.get_path("quorumloop.toml"), former_text).unwrap();
+    site.remove_replica("replica3");
+    assert!(site.run_command("apply", 2).contains("from another `apply`"));
+    fs::write(site.get_path("quorumloop.toml"), text).unwrap();
+
+    // A device node that is down learns the new member when it starts.
+    site.start_hosts(&["replica0"]);
+    site.stop_node("actuator0", Signal::KILL);
+    assert!(site.run_command("apply", 1).contains("actuator0 lacks it"));
+    assert_eq!(site.list_members(), ["replica4", "replica1", "replica2", "replica3"]);
+    site.start_hosts(&["actuator0"]);
+    site.run_command("apply", 0);
+    site.wait_for_recovery();
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+}
