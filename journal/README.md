@@ -31,6 +31,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [cost-of-declared-rules](cost-of-declared-rules.md): the work and the memory that the rules for time, trips and commands add.
 - [device-path](device-path.md): faster verification and hashing, signing before the decision, and what our own verifier gains.
 - [critical-path](critical-path.md): where the microseconds of a period go, and the warm-up before the tick.
+- [where-the-time-goes](where-the-time-goes.md): the phases of a period at full size, what the workers do meanwhile, and the causes of the tail.
 - [foreign-devices](foreign-devices.md): Python nodes test the wire format from outside.
 
 ## Load and scheduling

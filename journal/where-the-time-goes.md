@@ -1,0 +1,112 @@
+# Where the time goes
+
+The main job is one period: from the tick until the equipment has its setpoint. `quorumloop benchmark CASE --phases` measures
+the tables below; [the crate's page](../crates/benchmark/README.md#phases) defines the columns. All runs are beside the quiet liar, with the checker on.
+
+## One machine, at 26bcf9da
+
+A quiet virtual machine with 32 AMD EPYC cores, three runs of 5 s per case, at most 0.3% stolen. Times are microseconds from the tick,
+as the median of the runs for 50% / 90% / 99%, and the worst run for the last one. A *machine* is one correct replica of one loop.
+
+| Case | Misses per million | Limit | Observed | Committed | Decided | Stepped | Applied |
+|---|---|---|---|---|---|---|---|
+| `site/quiet-liar`, 1 loop | 0, 0, 0 | 65 | 22 / 34 / 53 / 283 | 57 / 86 / 128 / 667 | 98 / 138 / 188 / 717 | As decided | 147 / 187 / 245 / 733 |
+| `latency/200` | 0, 0, 0 | 245 | 56 / 75 / 107 / 460 | 130 / 174 / 226 / 596 | 192 / 280 / 319 / 768 | 210 / 301 / 376 / 900 | 326 / 409 / 461 / 897 |
+| `work/even`, one worker | 0, 0, 0 | 373 | 98 / 130 / 173 / 526 | 220 / 278 / 317 / 748 | 289 / 380 / 426 / 826 | 340 / 479 / 684 / 1,321 | 497 / 617 / 744 / 1,077 |
+| `machine/4-cores` | 0, 4,866, 144 | 373 | 145 / 211 / 299 / 54,015 | 283 / 364 / 488 / 54,207 | 367 / 469 / 612 / 54,335 | 405 / 589 / 942 / 54,335 | 620 / 791 / 1,138 / missed |
+| `machine/interference` | 0, 0, 40 | 245 | 59 / 89 / 241 / 679 | 150 / 191 / 424 / 1,498 | 222 / 271 / 539 / 1,578 | 234 / 304 / 559 / 1,647 | 344 / 424 / 637 / missed |
+| `divergent/200` | 576, 80, 80 | 490 | 68 / 98 / 139 / 2,038 | 460 / 578 / 748 / 2,779 | 545 / 685 / 850 / 3,027 | 554 / 694 / 860 / 3,027 | 720 / 908 / 1,063 / missed |
+| `devices/64` | 144, 156, 0 | 245 | 212 / 341 / 448 / 1,623 | 344 / 482 / 602 / 3,441 | 456 / 608 / 765 / 3,623 | 488 / 639 / 782 / 3,623 | 665 / 843 / 1,201 / missed |
+| `loops/2000` | 25,791, 160,107, 132,267 | 620 | 478 / 1,183 / 1,667 / 786,943 | 833 / 1,454 / 3,263 / 1,208,319 | 972 / 1,679 / 3,883 / 1,217,535 | 980 / 1,687 / 3,899 / 1,217,535 | 1,140 / 1,695 / 1,949 / missed |
+
+The limits are counted so:
+
+- 65 and 245 are the sums of unit costs along the path, for [one loop](critical-path.md) and for [50 loops per worker](../crates/benchmark/README.md#roofline).
+  `devices/64` has fewer loops per worker and more signatures, so 245 is only a rough bound there.
+- 373 is the best median that a program with only the unanimous path has had with 200 loops on one worker per node, on another host of this kind.
+- 490 is twice 245, for the two further rounds of a recovery ballot.
+- 620 is 373 scaled from 200 to 333 loops per worker, which 6 workers per replica would have. `droop` has a cheaper step than the inverter, so the true limit is lower.
+
+Percent of the workers' time from the tick until 90% are applied, as medians of the runs. No worker calls a disk, and a wait for one would count as off the core.
+
+| Case | Replica: steps | Other computing | Sending | Receiving | Off the core | Waiting for frames | For replicas | For a timer | Finished | Sensor node: working | Actuator node: working |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `site/quiet-liar`, 2 of 3 workers are spare | 0 | 15 | 5 | 2 | 0 | 2 | 5 | 24 | 47 | 5 | 10 |
+| `latency/200` | 8 | 56 | 11 | 4 | 0 | 6 | 6 | 2 | 7 | 20 | 26 |
+| `work/even` | 13 | 46 | 10 | 3 | 0 | 9 | 6 | 2 | 11 | 24 | 29 |
+| `machine/4-cores` | 11 | 26 | 8 | 2 | 32 | 9 | 4 | 2 | 6 | 15 | 24 |
+| `divergent/200` | 2 | 60 | 21 | 6 | 0 | 2 | 7 | 1 | 0 | 13 | 32 |
+| `devices/64` | 3 | 44 | 35 | 10 | 0 | 2 | 2 | 4 | 0 | 33 | 41 |
+| `loops/2000` | 11 | 57 | 15 | 5 | 0 | 2 | 9 | 2 | 0 | 28 | 49 |
+
+The actuator node waits for replicas for 49 to 71% of that time where it has cores of its own and more than one loop.
+
+Why the slowest 1% of the periods were slow, summed over the three runs:
+
+| Case | A replica had more work | A device node had more work | A thread was off its core | Waiting |
+|---|---|---|---|---|
+| `site/quiet-liar` | 52 | 4 | 18 | 1 |
+| `latency/200` | 60 | 2 | 13 | 0 |
+| `work/even` | 71 | 4 | 0 | 0 |
+| `machine/4-cores` | 67 | 3 | 5 | 0 |
+| `machine/interference` | 3 | 0 | 72 | 0 |
+| `divergent/200` | 48 | 2 | 17 | 8 |
+| `devices/64` | 35 | 18 | 18 | 4 |
+| `loops/2000` | 42 | 20 | 8 | 5 |
+
+## What follows
+
+- **The replicas are busy, and not with steps.** They work for 72 to 92% of the time in every case with cores of their own and many loops, and steps are under a fifth of that. So each needs less to do:
+  bookkeeping and hashing first, and with many devices the sends.
+- **The tail is the product's own work,** except under interference. On 4 cores the slowest periods are those in which a replica does more than usual, and its stepping ends 350 us later at 99% than at 90%.
+- **2,000 loops collapse.** A worker serves its shards in turn, so 10% of the loops are observed after 1,183 us, and one late period grows to 250 to 1,369 misses in a row.
+- The checker counts each miss of the product's own overload as a violation of promise 4: up to 40 in `divergent/200` and `devices/64`, and 117,372 in `loops/2000`. Only the first violation of each run was read.
+
+## 500 sites on 500 machines
+
+The question, which one machine cannot answer: at the full size of the target, 500 sites with 1 to 500 loops each at 2 ms, how many deadlines are missed,
+and is that due to a few bad hosts, to the large sites, or to all alike?
+
+Each site ran `benchmark latency/200 --set loop_count=N` of 26bcf9da on a virtual machine of its own, all 500 at once: 30 s for the misses, and then 15 s with `--phases`.
+The machines are 1.5 ms apart, so a site's six nodes shared one, with the checker. That is far less hardware than a real site has. All had the same EPYC model, on hosts that other tenants kept busy:
+the median machine lost 3.6% of its time, and the worst 67%. Each size ran once. One machine's phases had no application, and are left out.
+
+**91 of 198 million deadlines were missed, and 5 sites missed none.** The limit is the stolen time, about 4% at the median site. No run showed a violation of safety among its first 20; the 10 largest sites reported their overload.
+
+| Sites | Loops | Cores | Missed % at the median site / at 90% / at the worst | Most in a row, likewise | Median latency in us, likewise |
+|---|---|---|---|---|---|
+| 275 | 1 | 2 | 3.5 / 52 / 96 | 31 / 292 / 1,015 | 385 / 531 / 743 |
+| 110 | 5 | 2 | 3.3 / 53 / 89 | 22 / 302 / 1,011 | 393 / 562 / 875 |
+| 55 | 20 | 2 | 8.2 / 74 / 92 | 39 / 419 / 992 | 529 / 809 / 1,032 |
+| 25 | 50 | 4 | 19 / 78 / 97 | 118 / 723 / 9,211 | 474 / 740 / 987 |
+| 25 | 200 | 4 | 79 / 96 / 99.5 | 554 / 3,592 / 9,393 | 916 / 1,278 / 1,581 |
+| 10 | 500 | 8 | 31 / 97 / 97 | 2,972 / 15,000 / 15,000 | 1,066 / 1,448 / 1,448 |
+
+| Stolen % | Sites of up to 50 loops | Their misses | Sites of 200 or 500 | Their misses |
+|---|---|---|---|---|
+| 0.0 | 9 | 33 per million | 4 | 18% |
+| 0.1 to 0.5 | 79 | 0.29% | 4 | 32% |
+| 0.6 to 1.9 | 82 | 1.7% | 9 | 68% |
+| 2 to 9.9 | 136 | 11% | 12 | 65% |
+| 10 or more | 159 | 53% | 6 | 94% |
+
+When a site's typical period ended each stage, in us from the tick, at the median site / at 90% of the sites / at the last:
+
+| Sites | Observed | Committed | Decided | Stepped | Applied | The slowest 1% applied, at the median site |
+|---|---|---|---|---|---|---|
+| 465 small | 103 / 218 / 639 | 238 / 505 / 3,123 | 333 / 687 / 3,869 | 333 / 687 / 3,881 | 432 / 635 / 1,118 | 1,610 |
+| 34 large | 280 / 559 / 836 | 501 / 1,361 / 14,383 | 611 / 1,841 / 16,351 | 783 / 2,020 / 16,543 | 1,034 / 1,425 / 1,673 | 1,934 |
+
+Only applied setpoints count in the last two columns, and late decisions count in the others.
+
+| Percent of a replica's time until 90% are applied | Computing | Sending and receiving | Off the core | Waiting for frames, replicas or a timer | Finished |
+|---|---|---|---|---|---|
+| Small sites | 14 | 8 | 52 | 15 | 11 |
+| Large sites | 55 | 13 | 23 | 7 | 1 |
+
+Why the last ones were last:
+
+- **Small sites: a slower machine.** Their misses follow the stolen time, at one to three times its share: beside a liar, a stall of either core stops the site. Of their missed periods, 28% had a thread preempted in its work, 18% more work, and 55% only
+  waiting, which includes a core that the host took between two polls.
+- **Large sites: more work, which sustains itself.** With under 2% stolen they miss 18 to 68%, for thousands of periods in a row. The same 200 loops on 4 cores miss under 0.5% on a quiet host.
+  So the bound on late loops does not end an overload once a quiet period takes about half of the period.
