@@ -1,4 +1,4 @@
-"""A site whose nodes and equipment each have a network namespace, on a station bridge and a process bridge."""
+"""A site whose nodes and equipment each have a network namespace, on two station bridges and a process bridge."""
 
 import json
 import os
@@ -16,9 +16,10 @@ EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", EXAMPLE_DIRECTORY.parents[1] / "target")).resolve()
 REPLICA_NAMES = [f"replica{number}" for number in range(4)]
 DEVICE_NAMES = ["sensor0", "sensor1", "actuator0", "actuator1"]
-# It has both bridges, and the operator's commands run there.
+# It has all bridges, and the operator's commands run there.
 SWITCH, EQUIPMENT = "switch", "equipment"
-STATION_INTERFACE, PROCESS_INTERFACE = "station0", "process0"
+STATION_INTERFACES, PROCESS_INTERFACE = ["station0", "station1"], "process0"
+NETWORK_ALARM = "one of two networks has failed"
 TIMEOUT_S = 60
 
 Arguments = str | Path
@@ -32,8 +33,16 @@ def wait_until(is_met: Callable[[], object], describe_state: Callable[[], object
         time.sleep(0.1)
 
 
-def get_address(name: str) -> str:
-    return f"10.61.0.{1 + [*REPLICA_NAMES, *DEVICE_NAMES, SWITCH, EQUIPMENT].index(name)}"
+def get_address(name: str, network: int = 0) -> str:
+    return f"10.61.{network}.{1 + [*REPLICA_NAMES, *DEVICE_NAMES, SWITCH, EQUIPMENT].index(name)}"
+
+
+def format_addresses(name: str) -> str:
+    return "/".join(get_address(name, network) for network in range(len(STATION_INTERFACES)))
+
+
+def get_port(host: str, interface: str) -> str:
+    return f"{interface[0]}{interface[-1]}-{host}"
 
 
 class Site:
@@ -84,7 +93,7 @@ class Site:
 
     def connect_host(self, host: str, interface: str) -> None:
         """The other end of the link is a port of the bridge with the interface's name."""
-        port, pid = f"{interface[0]}-{host}", str(self.holders[host].pid)
+        port, pid = get_port(host, interface), str(self.holders[host].pid)
         self.run_program(SWITCH, "ip", "link", "add", port, "type", "veth", "peer", interface, "netns", pid)
         self.run_program(SWITCH, "ip", "link", "set", port, "master", interface, "up")
         self.run_program(host, "ip", "link", "set", interface, "up")
@@ -97,18 +106,36 @@ class Site:
             if not (holder.stdout and holder.stdout.readline()):
                 raise RuntimeError("cannot create a network namespace: run as root, with iproute2 installed")
             if host == SWITCH:
-                for bridge in [STATION_INTERFACE, PROCESS_INTERFACE]:
+                for bridge in [*STATION_INTERFACES, PROCESS_INTERFACE]:
                     self.run_program(host, "ip", "link", "add", bridge, "up", "type", "bridge")
-            else:
-                self.connect_host(host, STATION_INTERFACE)
             if host in [EQUIPMENT, *DEVICE_NAMES]:
                 self.connect_host(host, PROCESS_INTERFACE)
-            self.run_program(host, "ip", "address", "add", f"{get_address(host)}/24", "dev", STATION_INTERFACE)
+            for network, interface in enumerate(STATION_INTERFACES):
+                if host != SWITCH:
+                    self.connect_host(host, interface)
+                self.run_program(host, "ip", "address", "add", f"{get_address(host, network)}/24", "dev", interface)
+
+    def set_bridge_state(self, network: int, is_up: bool) -> None:
+        """Bridge 0 fails by forwarding nothing, and bridge 1 by taking the carrier from each node."""
+        bridge = STATION_INTERFACES[network]
+        for interface in [bridge] if network == 0 else [get_port(name, bridge) for name in self.node_names]:
+            self.run_program(SWITCH, "ip", "link", "set", interface, "up" if is_up else "down")
+
+    def wait_for_network_alarms(self, failed_network: int | None) -> None:
+        """Waits until each node has the alarm for `failed_network`, or until none has one."""
+
+        def has_expected_alarm(node: Any) -> bool:
+            alarms = [warning for warning in node["warnings"] if NETWORK_ALARM in warning]
+            if failed_network is None:
+                return node["state"] != "unreachable" and not alarms
+            return any(f"network {failed_network} " in alarm for alarm in alarms)
+
+        wait_until(lambda: all(map(has_expected_alarm, self.fetch_status()["nodes"])), self.describe_state)
 
     def create_configuration(self, *options: str, has_pairs: bool = True) -> None:
         pairs = [DEVICE_NAMES[:2], DEVICE_NAMES[2:]]
-        devices = ",".join("+".join(map(get_address, names[: 1 + has_pairs])) for names in pairs)
-        hosts = ["--replicas", ",".join(map(get_address, REPLICA_NAMES)), "--site", devices]
+        devices = ",".join("+".join(map(format_addresses, names[: 1 + has_pairs])) for names in pairs)
+        hosts = ["--replicas", ",".join(map(format_addresses, REPLICA_NAMES)), "--site", devices]
         self.run_command("init", self.directory, "--iec61850", PROCESS_INTERFACE, *hosts, *options)
         self.node_names = re.findall(r'(?m)^name = "((?:replica|sensor|actuator)\d)"$', self.path.read_text())
 
@@ -145,7 +172,7 @@ class Site:
 
     def start_flood(self) -> None:
         """Floods the link of each device node."""
-        ports = [f"p-{name}" for name in DEVICE_NAMES]
+        ports = [get_port(name, PROCESS_INTERFACE) for name in DEVICE_NAMES]
         self.start_program("flood", SWITCH, sys.executable, EXAMPLE_DIRECTORY / "flood.py", *ports)
 
     def fetch_status(self) -> Any:

@@ -1,8 +1,9 @@
-"""Runs a whole site across network namespaces, restarts each node, and counts the misses at the equipment.
+"""Runs a whole site across network namespaces, fails its bridges and nodes, and counts the misses at the equipment.
 
-Each node is killed once, and stopped once with SIGTERM. The replicas come first, because a liar and a restarting
-replica together would be two faults. Then replica3 lies, while the device nodes restart and are flooded.
-It exits with 1 above 1 miss per million or 2 in a row, and if a decoder rejects a frame.
+Each node is killed while station bridge 0 is down, and stopped with SIGTERM while bridge 1 is. The replicas come first,
+because a liar and a restarting replica together would be two faults. Then replica3 lies, while the device nodes restart
+and are flooded. It exits with 1 above 1 miss per million or 2 in a row, if a decoder rejects a frame, and if a node
+takes over 5 s to name a failed bridge.
 """
 
 import argparse
@@ -14,6 +15,8 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from namespaces import (
@@ -35,6 +38,9 @@ MISSES_PER_MILLION_MAX, RUN_LENGTH_MAX = 1, 2
 # A restarted sensor node has all readings after the equipment's next retransmission.
 SENSOR_START_TIME_S = 2
 FLOOD_TIME_S = 10
+ALARM_DELAY_MAX_S = 5
+# One failure and repair of a bridge takes less than this.
+BRIDGE_CYCLE_TIME_S = 12
 
 
 def assign_cores(site: Site) -> None:
@@ -62,12 +68,30 @@ def restart_node(site: Site, name: str, signal_number: signal.Signals, is_liar: 
     time.sleep(SENSOR_START_TIME_S if name.startswith("sensor") else 1)
 
 
-def restart_nodes(site: Site, signal_numbers: list[signal.Signals]) -> None:
-    for name, signal_number in itertools.product(REPLICA_NAMES, signal_numbers):
-        restart_node(site, name, signal_number)
-    restart_node(site, LIAR, signal.SIGTERM, is_liar=True)
-    for name, signal_number in itertools.product(DEVICE_NAMES, signal_numbers):
-        restart_node(site, name, signal_number)
+@contextmanager
+def fail_bridge(site: Site, network: int, alarm_delays_s: list[float]) -> Iterator[None]:
+    """Appends the time until all nodes have named the bridge's network to `alarm_delays_s`."""
+    site.print_event(f"bridge {network} fails")
+    failed_at = time.monotonic()
+    site.set_bridge_state(network, is_up=False)
+    site.wait_for_network_alarms(network)
+    alarm_delays_s.append(time.monotonic() - failed_at)
+    yield
+    site.set_bridge_state(network, is_up=True)
+    site.wait_for_network_alarms(None)
+
+
+def restart_nodes(site: Site, signal_numbers: list[signal.Signals]) -> list[float]:
+    """One bridge is down during the restarts with each signal. Returns the delays of the alarms."""
+    alarm_delays_s = list[float]()
+    for names in [REPLICA_NAMES, DEVICE_NAMES]:
+        for network, signal_number in enumerate(signal_numbers):
+            with fail_bridge(site, network, alarm_delays_s):
+                for name in names:
+                    restart_node(site, name, signal_number)
+        if names == REPLICA_NAMES:
+            restart_node(site, LIAR, signal.SIGTERM, is_liar=True)
+    return alarm_delays_s
 
 
 def check_decoders(site: Site, capture: Path) -> bool:
@@ -89,13 +113,17 @@ def run_site(site: Site, period_us: int, duration_s: float) -> bool:
     site.start_equipment()
     site.start_at_power(POWER_KW)
     capture, first_line = site.start_capture(), len(site.read_log("equipment"))
-    restart_nodes(site, [signal.SIGKILL, signal.SIGTERM])
+    alarm_delays_s = restart_nodes(site, [signal.SIGKILL, signal.SIGTERM])
     site.print_event("flood")
     site.start_flood()
     time.sleep(FLOOD_TIME_S)
     site.stop_program("flood")
     print("The flood's last second:", *site.read_log("flood").splitlines()[-1:])
-    time.sleep(max(0, site.capture_started_at + duration_s - time.monotonic()))
+    ends_at, networks = site.capture_started_at + duration_s, itertools.cycle(range(2))
+    while time.monotonic() < ends_at - BRIDGE_CYCLE_TIME_S:
+        with fail_bridge(site, next(networks), alarm_delays_s):
+            pass
+    time.sleep(max(0, ends_at - time.monotonic()))
     site.stop_program("capture")
     powers_kw = [int(text) for text in re.findall(r"(?m)^(-?\d+) kW", site.read_log("equipment")[first_line:])]
     for name in [*site.processes]:
@@ -107,9 +135,11 @@ def run_site(site: Site, period_us: int, duration_s: float) -> bool:
     report, counts = "\n".join(result["notes"]), result["deadlines"]["site0/0"]
     print(report[report.index("  Periods:") :])
     print(f"The inverter's power, twice a second: {min(powers_kw[1:])} to {max(powers_kw[1:])} kW")
+    print(f"Bridge failures: {len(alarm_delays_s)}. All nodes named each within {max(alarm_delays_s):.1f} s.")
     misses_per_million, run_length = 1e6 * counts["miss_count"] / counts["period_count"], counts["longest_run"]
     print(f"{misses_per_million:.1f} misses per million, and at most {run_length} in a row")
     is_on_target = misses_per_million <= MISSES_PER_MILLION_MAX and run_length <= RUN_LENGTH_MAX
+    is_on_target &= max(alarm_delays_s) <= ALARM_DELAY_MAX_S
     return is_on_target and are_decoded and counts["conflict_count"] == 0 and "cannot show" not in report
 
 
@@ -117,7 +147,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=TARGET_DIRECTORY / "release/quorumloop")
     parser.add_argument("--period-us", type=int, default=2000)
-    parser.add_argument("--duration-s", type=float, default=0, help="runs on beside the liar; 2000 gives 10^6 periods")
+    parser.add_argument("--duration-s", type=float, default=0, help="the bridges fail in turn until then; 2000 gives 10^6 periods")
     parser.add_argument("--output-directory", type=Path, help="keeps the configuration, the logs and the capture")
     arguments = parser.parse_args()
     for path in [arguments.program, arguments.program.parent / "examples/lying_replica"]:

@@ -23,6 +23,7 @@ from namespaces import (
     TARGET_DIRECTORY,
     Site,
     get_address,
+    get_port,
     open_site,
     wait_until,
 )
@@ -71,7 +72,7 @@ def wait_for_mode(site: Site, mode: int) -> None:
 
 
 def set_link(site: Site, host: str, state: str) -> None:
-    site.run_program(SWITCH, "ip", "link", "set", f"p-{host}", state)
+    site.run_program(SWITCH, "ip", "link", "set", get_port(host, PROCESS_INTERFACE), state)
 
 
 def test_other_implementations_decode_the_setpoints_the_misses_and_the_scl_file(site: Site) -> None:
