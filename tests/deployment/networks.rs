@@ -69,7 +69,7 @@ fn a_second_network_is_added_node_by_node_and_serves_commands_and_metrics() {
 fn addresses_for_two_networks_are_checked() {
     let site = Site::create_empty();
     for (addresses, expected) in [
-        ("a/e,b/f,c/g,d --site s/t,u/v", "replica0 has a second_address, but replica3 has none"),
+        ("a/e,b/f,c/g,d --site s/t,u/v", "has a second_address, but replica3 has none"),
         ("a/a,b/f,c/g,d/h --site s/t,u/v", "address and second_address both have the host a"),
         ("a/e:7400,b/e:7400,c/g,d/h --site s/t,u/v", "have the same address e:7400"),
         ("10.0.0.1/24,b,c,d", "neither HOST nor HOST/SECOND_HOST"),

@@ -368,8 +368,12 @@ impl Inbox {
         }
         let (buffer, started_at) = (&mut self.bytes[start..][..RECEIVE_SIZE_MAX], host.read_clock().monotonic);
         let credited_networks = link.network_pair.as_ref().map_or(0, |pair| pair.select_networks());
-        let networks = if credited_networks == 0 || self.is_idle { ALL_NETWORKS } else { credited_networks };
-        let Some((network, reception)) = host.receive_from_networks(lane.shard.id, link.peer, networks, buffer) else {
+        let networks = if credited_networks == 0 { ALL_NETWORKS } else { credited_networks };
+        let mut receive_from = |networks| host.receive_from_networks(lane.shard.id, link.peer, networks, buffer);
+        let reads_excess = self.is_idle && networks != ALL_NETWORKS;
+        let Some((network, reception)) =
+            receive_from(networks).or_else(|| reads_excess.then(|| receive_from(!networks))?)
+        else {
             self.has_skipped_input |= networks != ALL_NETWORKS;
             return false;
         };
@@ -396,8 +400,8 @@ impl Inbox {
                 self.read_counts[link_index] -= datagram_count - charged_count;
                 self.used_size = if charged_count == 0 { start } else { end };
             }
-            if credited_networks != 0 && credited_networks >> network & 1 == 0 && charged_count == 0 {
-                // This was idle time. The other network may have input, which the next poll reads first.
+            if networks >> network & 1 == 0 && charged_count == 0 {
+                // The other network is empty, and this one gets one read per idle visit.
                 self.has_skipped_input = true;
                 return false;
             }

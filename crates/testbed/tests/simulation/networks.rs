@@ -47,7 +47,8 @@ fn a_fault_of_either_network_beside_a_liar_costs_no_deadline_and_accuses_no_repl
 fn a_network_that_repeats_each_datagram_100_times_costs_no_deadline() {
     for receive_offload in [true, false] {
         let mut faults = format_liar(3).to_vec();
-        faults.extend(vec![format_link(0, "at_ms = 10.3, duration_ms = 40, duplicate = 1.0"); 100]);
+        // Delayed copies cost their sender nothing, like those of a switch.
+        faults.extend(vec![format_link(0, "at_ms = 10.3, duration_ms = 40, duplicate = 1.0, delay_us = 0.01"); 100]);
         faults.push(format_link(1, "at_ms = 70, loss = 1.0"));
         let keys =
             format!("network_count = 2; loop_count = 20; duration_ms = 100; receive_offload = {receive_offload}");

@@ -1,0 +1,43 @@
+# Two networks
+
+## Problem
+
+With pairs of device nodes, the switch was the last part whose failure stopped a site.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Bonding or PRP below the process | Failover takes many periods, or needs special cards. The nodes could not name the failed link |
+| Fail over when a network is silent | Costs the periods until that is noticed, and nothing shows that the spare works |
+| Serve both copies, which the protocol tolerates | A late copy is a late hop, and accuses its sender. Copies use up the link's share |
+| Send each sealed datagram on both, and discard the second copy after its MAC check (chosen) | No change of the wire format |
+
+## Discarding the second copy
+
+A sliding window of sequence numbers must guess when the sender has restarted, and a delayed network then delivers the former process's numbers between the new ones.
+Each link instead has a table of 256 nonces, indexed by their low bits. A datagram is discarded if its slot has the same nonce, or one up to 2^24 later. So a copy of any
+delay is discarded, and a restart needs no rule: its random nonces match with a probability of 2^-40. The price is that a first copy which 256 later datagrams have overtaken is lost.
+
+## A switch that floods
+
+A loop in one network repeats datagrams without end. Charged to the link, they would make it look flooded, and its healthy network would be discarded too.
+So each first copy gives both networks a credit of 2, each useless datagram costs its network 1, and a network without credit is read only in idle time.
+
+The first version let an idle worker read either network. It could then read only the flooding one, and run the cutoff for frames while those waited in the other
+socket: 10 stale inputs in a simulated flood of 100 copies. The network with credit is now always read first.
+
+## The alarm
+
+Probes would test another path than the datagrams', and anybody could answer them. The receiver instead compares what the two networks deliver of the same authenticated
+datagrams, so each direction has its own verdict, and a peer that is down raises none. One faulty window of a second is no alarm, because a stalled node discards its backlog
+unread. The slowest link, from an actuator node to a replica, has one datagram in 16 periods, which limits the 5 s to periods of 10 ms.
+
+## The management channel
+
+Racing two connections picks a lossy network half of the time, and TCP then waits 200 ms or more for each lost segment. Repeating a whole request could run a change twice at once,
+and return the second run's refusal. So the client repeats the request after 50 ms, the server runs the handler once for equal requests, and the first signed response counts.
+
+## The checker
+
+A fault of one network is a kind that the checker does not know, so it excuses nothing. Where faults of both networks overlap, the scenario derives an ordinary link fault, which is not injected.
