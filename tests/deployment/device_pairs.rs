@@ -136,6 +136,21 @@ fn misses_count_while_no_replica_runs_and_actuator_nodes_restart_or_stay_down() 
 }
 
 #[test]
+fn a_node_that_returns_after_its_partner_has_stopped_counts_no_period_that_the_partner_has_applied() {
+    let mut site = Site::start_with_pairs();
+    site.stop_node("actuator0", Signal::TERM);
+    (0..4).for_each(|_| _ = site.wait_for_applications());
+    site.stop_node("actuator1", Signal::KILL);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    site.start_real_node("actuator0");
+    wait_until("the common downtime counts", || site.fetch_site_status()["missed_count"].as_i64() >= Some(25));
+    site.wait_for_applications();
+    // The partner has applied at least 100 periods alone.
+    let (count, equipment_count) = (site.fetch_missed_count(), site.count_equipment_misses());
+    assert!(count < equipment_count + 50, "count={count}, equipment_count={equipment_count}");
+}
+
+#[test]
 fn a_trip_that_only_a_dead_actuator_node_has_applied_outlasts_old_replica_disks() {
     let mut site = Site::start_with_pairs();
     let paths = NODE_NAMES[2..].iter().map(|name| site.get_path(&format!("data/{name}/checkpoints")));

@@ -388,6 +388,7 @@ impl Daemon {
             let services = start_replica_services(&mut handlers, &context)?;
             let history = telemetry.observer.history.clone().expect("a replica has a history");
             handover::start_service(&mut handlers, context, services, history)?;
+            partner::add_presence_handler(&mut handlers, telemetry.observer.clone());
         }
         if node.kind == NodeKind::Actuator {
             let configuration = self.reloader.current_configuration.clone();

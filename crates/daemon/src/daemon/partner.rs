@@ -1,19 +1,22 @@
 //! Lets the two actuator nodes of a site tell each other their misses, so that each counts only those of the equipment.
 
 use super::telemetry::SharedObserver;
-use crate::observer::LoopMisses;
+use crate::observer::{LoopMisses, list_absences};
 use quorumloop_configuration::Configuration;
-use quorumloop_configuration::management::{Handlers, Request, send_request};
+use quorumloop_configuration::management::{Handlers, Request, send_request, send_requests};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, NodeId, Period};
+use quorumloop_wire::{LoopId, NodeId, Period, ShardId, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The replicas are asked once the partner has been silent for this long. That is before its silence counts as misses.
+const PRESENCE_DELAY: Time = 1_000_000_000;
 
 /// By loop: the first period of interest.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +25,47 @@ struct MissRequest(BTreeMap<LoopId, Period>);
 impl Request for MissRequest {
     const NAME: &'static str = "misses";
     type Response = BTreeMap<LoopId, LoopMisses>;
+}
+
+/// Asks a replica when it has heard this node.
+#[derive(Serialize, Deserialize)]
+struct PresenceRequest(NodeId);
+
+impl Request for PresenceRequest {
+    const NAME: &'static str = "presence";
+    /// Relative to the time of the response.
+    type Response = BTreeMap<ShardId, Vec<Range<Time>>>;
+}
+
+pub fn add_presence_handler(handlers: &mut Handlers, observer: SharedObserver) {
+    handlers.add_handler(move |PresenceRequest(peer)| {
+        Ok(observer.lock_observer().list_presence(peer, read_system_clock().monotonic))
+    });
+}
+
+/// Returns what the replicas can answer for the silent `partner` about this node's downtime. `asked_at` is monotonic.
+fn fetch_downtime_answer(
+    configuration: &Configuration,
+    partner: NodeId,
+    observer: &SharedObserver,
+    asked_at: Time,
+) -> BTreeMap<LoopId, LoopMisses> {
+    let shards = configuration.cluster.get_shards_of(partner);
+    let replica_ids = BTreeSet::from_iter(shards.clone().flat_map(|shard| shard.replicas.iter().copied()));
+    let replicas = Vec::from_iter(replica_ids.iter().map(|&id| configuration.get_node(id)));
+    let responses = send_requests(configuration, &replicas, &PresenceRequest(partner), REQUEST_TIMEOUT);
+    let responses =
+        BTreeMap::from_iter(replica_ids.into_iter().zip(responses).filter_map(|(id, it)| Some((id, it.ok()?))));
+    let mut answer = BTreeMap::new();
+    for shard in shards {
+        let claims = shard.replicas.iter().filter_map(|id| responses.get(id)?.get(&shard.id));
+        // Without 2 answers, this node may be isolated, and must wait.
+        if claims.clone().count() >= 2 {
+            let misses = observer.lock_observer().pair_misses.create_downtime_answer(&list_absences(claims), asked_at);
+            answer.extend(shard.get_active_loops().map(|loop_id| (loop_id, misses.clone())));
+        }
+    }
+    answer
 }
 
 /// Starts a thread for the actuator node `node_id`. It sends a request only while that node has open misses.
@@ -35,6 +79,7 @@ pub fn start_miss_exchange(
     handlers.add_handler(move |MissRequest(periods)| {
         Ok(served.lock_observer().pair_misses.list_misses(&periods, read_system_clock().monotonic))
     });
+    let mut silent_since = None;
     let exchange_misses = move || loop {
         let request = MissRequest(observer.lock_observer().pair_misses.list_open_periods());
         let configuration = read_configuration();
@@ -46,7 +91,17 @@ pub fn start_miss_exchange(
         });
         let error = answer.as_ref().err().and_then(|error| error.downcast_ref::<io::Error>());
         let is_refused = error.is_some_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
-        observer.lock_observer().close_pair_misses(&answer.unwrap_or_default(), is_refused, asked_at);
+        silent_since = answer.is_err().then(|| silent_since.unwrap_or(asked_at));
+        let needs_witnesses = silent_since.is_some_and(|since| asked_at - since >= PRESENCE_DELAY)
+            && observer.lock_observer().pair_misses.has_open_downtime();
+        let (asked_at, answer) = match partner.filter(|_| needs_witnesses) {
+            Some(partner) => {
+                let asked_at = read_system_clock().monotonic;
+                (asked_at, fetch_downtime_answer(&configuration, partner, &observer, asked_at))
+            }
+            None => (asked_at, answer.unwrap_or_default()),
+        };
+        observer.lock_observer().close_pair_misses(&answer, is_refused, asked_at);
         std::thread::sleep(POLL_INTERVAL);
     };
     std::thread::Builder::new().name("partner".into()).spawn(exchange_misses).map(drop)

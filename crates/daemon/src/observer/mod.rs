@@ -9,6 +9,7 @@ mod loop_values;
 mod lost_state;
 mod pair_misses;
 mod peers;
+mod presence;
 mod punctuality;
 mod samples;
 mod votes;
@@ -24,6 +25,7 @@ use lost_state::LostStateMonitor;
 pub(crate) use pair_misses::LoopMisses;
 use pair_misses::PairMisses;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
+pub(crate) use presence::list_absences;
 use punctuality::Punctuality;
 use quorumloop_alarm::Alarms;
 use quorumloop_client::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts};
@@ -44,6 +46,10 @@ use votes::LoopVotes;
 /// Two witness periods are less than twice [`WITNESS_PERIODS`] apart, so one late vote changes nothing.
 const EVIDENCE_PERIODS: Period = 4 * WITNESS_PERIODS;
 const EVIDENCE_TIMEOUT_MIN: Time = 250_000_000;
+
+fn get_evidence_timeout(timing: quorumloop_engine::Timing) -> Time {
+    timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN)
+}
 
 struct ShardState {
     shard: Shard,
@@ -210,7 +216,7 @@ impl Observer {
         monotonic: Time,
     ) {
         let timing = self.node.cluster.settings.timing;
-        let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
+        let timeout = get_evidence_timeout(timing);
         let mut links = self.shards.values().flat_map(|state| state.links.values());
         let hears_replicas = links.any(|link| link.heard_at.is_some_and(|time| monotonic - time <= timeout));
         for (loop_id, period_count, time) in
@@ -218,6 +224,12 @@ impl Observer {
         {
             self.deadlines.count_misses(loop_id, period_count, timing.period_ns, time);
         }
+    }
+
+    /// Returns, by shard, the times relative to `monotonic` in which this node has heard `peer`.
+    pub(crate) fn list_presence(&self, peer: NodeId, monotonic: Time) -> BTreeMap<ShardId, Vec<std::ops::Range<Time>>> {
+        let links = self.shards.iter().filter_map(|(&id, state)| Some((id, state.links.get(&peer)?)));
+        links.map(|(id, link)| (id, link.presence.list_intervals(monotonic))).collect()
     }
 
     /// Returns the last period that this process has applied in each of its shards, or 0.
@@ -298,7 +310,11 @@ impl Observer {
             Record::LateOutput { loop_id, period, lateness } => {
                 self.late_outputs.note_output(loop_id, period, lateness, clock.monotonic)
             }
-            Record::Heard { peer } => state.links.entry(peer).or_default().heard_at = Some(clock.monotonic),
+            Record::Heard { peer } => {
+                let link = state.links.entry(peer).or_default();
+                link.heard_at = Some(clock.monotonic);
+                link.presence.note_heard(clock.monotonic, get_evidence_timeout(self.node.cluster.settings.timing));
+            }
             Record::LateHop { peer, .. } => {
                 state.links.entry(peer).or_default().note_late_hop(clock.monotonic);
                 self.open_peer(peer).late_hop_count += 1;
@@ -317,7 +333,7 @@ impl Observer {
 
     pub fn create_report(&self, clock: Clock) -> NodeReport {
         let timing = self.node.cluster.settings.timing;
-        let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
+        let timeout = get_evidence_timeout(timing);
         let is_within = |state: &ShardState, period: Period, timeout: Time| {
             period != 0 && (clock.monotonic + state.clock_offset - timing.get_tick(period)).abs() <= timeout
         };

@@ -45,6 +45,8 @@ pub struct PairMisses {
     loops: BTreeMap<LoopId, LoopState>,
     /// The monotonic time since which the node has not been isolated.
     connected_since: Option<Time>,
+    /// The monotonic time at which the downtime before this process ended.
+    started_at: Time,
 }
 
 impl LoopState {
@@ -97,12 +99,13 @@ impl LoopMisses {
 
 impl PairMisses {
     pub fn new(period_ns: Time) -> Self {
-        Self { period_ns, loops: BTreeMap::new(), connected_since: None }
+        Self { period_ns, loops: BTreeMap::new(), connected_since: None, started_at: 0 }
     }
 
     /// Call it for each loop with which the process starts. `downtime` is 0 at the node's first start. A loop that is added
     /// later has no miss before its first outcome, so the partner counts none for the time in which it did not exist.
     pub fn note_start(&mut self, loop_id: LoopId, downtime: Time, monotonic: Time) {
+        self.started_at = monotonic;
         let mut state = LoopState::new(monotonic - downtime, self.period_ns);
         if downtime == 0 {
             state.misses.missed_periods.push_back(Period::MIN / 2..state.misses.end_period);
@@ -141,6 +144,23 @@ impl PairMisses {
             Some((loop_id, if state.misses.has_applied { first_period } else { Period::MIN }))
         };
         self.loops.iter().filter_map(find_first_period).collect()
+    }
+
+    /// True while some of the periods before this process are not closed.
+    pub fn has_open_downtime(&self) -> bool {
+        let is_before_start = |open: &OpenMisses| {
+            open.ended_at - (open.periods.end - open.periods.start - 2) * self.period_ns < self.started_at
+        };
+        self.loops.values().any(|state| state.open_misses.front().is_some_and(is_before_start))
+    }
+
+    /// Returns an answer about this node's downtime, in place of a silent partner's. The partner was down in `absences`, which
+    /// are relative to `monotonic`. It has itself counted the equipment's misses of the other times.
+    pub fn create_downtime_answer(&self, absences: &[Range<Time>], monotonic: Time) -> LoopMisses {
+        let age = (monotonic - self.started_at) / self.period_ns;
+        let missed_periods =
+            absences.iter().map(|times| times.start / self.period_ns..(times.end / self.period_ns).min(-age));
+        LoopMisses { has_applied: false, end_period: -age, age, missed_periods: missed_periods.collect() }
     }
 
     /// Answers the partner's [`Self::list_open_periods`].
@@ -294,13 +314,16 @@ mod tests {
         assert_eq!(count_misses(&mut node, None, true, 9000), 0);
     }
 
-    /// The partner has applied up to period 70, and has then stopped.
     #[test]
-    #[should_panic(expected = "periods that the partner has applied count as missed")]
-    fn known_issue_a_node_that_returns_after_its_partner_has_stopped_counts_its_whole_downtime() {
-        let mut node = create_node(Some(20), 80..100, 0..0);
-        let count = count_misses(&mut node, None, true, 100) + count_misses(&mut node, None, true, 9000);
-        assert!(count <= 10, "periods that the partner has applied count as missed: count={count}");
+    fn a_node_that_returns_after_its_partner_has_stopped_counts_only_their_common_downtime() {
+        let mut node = create_node(Some(20), 80..100, 90..95);
+        // The partner was down from period 30 to 35, and has been since period 70.
+        let absences = [-70 * PERIOD_NS..-65 * PERIOD_NS, -30 * PERIOD_NS..0];
+        assert!(node.has_open_downtime());
+        let answer = [(7, node.create_downtime_answer(&absences, 100 * PERIOD_NS))].into();
+        assert_eq!(node.close_misses(&answer, true, 100 * PERIOD_NS).iter().map(|misses| misses.1).sum::<u64>(), 15);
+        assert!(!node.has_open_downtime());
+        assert_eq!(count_misses(&mut node, None, true, 9000), 5);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What one node has recently seen of a peer on one shard. Times are monotonic.
 
+use super::presence::Presence;
 use quorumloop_client::report::{Complaint, LinkReport, Refusal};
 use quorumloop_engine::DropReason;
 use quorumloop_wire::Time;
@@ -19,6 +20,7 @@ const LOSS_WINDOW_DURATION: Time = 30_000_000_000;
 #[derive(Clone, Default)]
 pub struct LinkState {
     pub heard_at: Option<Time>,
+    pub presence: Presence,
     /// The last time that the peer had not voted for any value that a loop decided since its previous sample.
     absent_votes_at: Option<Time>,
     false_vote_at: Option<Time>,
