@@ -177,6 +177,16 @@ impl FeedbackCheck {
         report_stale_feedback(frame, context);
     }
 
+    /// A pair's frames wait for their reports for longer than a loss of records excuses findings. Forgets those that a loss up to
+    /// `period` may explain, and returns their number.
+    pub fn note_lost_blocks(&mut self, period: Period) -> u64 {
+        if !self.has_pair {
+            return 0;
+        }
+        self.evicted_period = self.evicted_period.max(period);
+        self.unmatched.drain(..).count() as u64
+    }
+
     pub fn finish_checks(&mut self, context: &mut Context) {
         while let Some(frame) = self.unmatched.pop_front_if(|frame| frame.period < context.periods.end) {
             if self.has_pair { report_stale_feedback(frame, context) } else { self.check_frame(frame, context) }

@@ -3,6 +3,8 @@
 use crate::fixture::{Trace, flip_bit, format_scenario};
 use quorumloop_analysis::report::Check::*;
 use quorumloop_engine::Record;
+use quorumloop_files::entry::Entry;
+use quorumloop_scenario::ACTUATOR_NODE;
 use quorumloop_wire::NodeId;
 
 const PERIOD: i64 = 20;
@@ -38,6 +40,28 @@ fn a_stopped_actuator_node_explains_no_miss_of_the_other() {
             trace.remove_records(|origin, record| origin.period == PERIOD && is_application(record)).create_report();
         assert!(report.violations.iter().any(|violation| violation.check == UnexplainedMiss), "{report}");
     }
+}
+
+/// A loss excuses the findings of 3 times 4,096 periods. The pauses make the run longer than that at little cost.
+#[test]
+fn a_reported_loss_of_records_is_no_violation_however_long_the_run_goes_on() {
+    let names = ["replica0", "replica1", "replica2", "replica3", "sensors", "actuators"];
+    let pauses =
+        names.map(|name| format!("kind = 'pause', node = '{name}', at_ms = 100, duration_ms = 8300, repeat_ms = 8320"));
+    let text = format_scenario(25_070, 1, &pauses.each_ref().map(String::as_str));
+    let trace = Trace::simulate_text(
+        &(text + "sensor_node_count = 2\nactuator_node_count = 2\ncommand = [{ values = [1000, 0, 1] }]"),
+    );
+    let mut entries = trace.get_entries();
+    for entry in &mut entries {
+        if let Entry::Block { node, shard, bytes } = *entry
+            && (node == ACTUATOR_NODE || node == SECOND_ACTUATOR_NODE)
+            && (PERIOD..PERIOD + 4).contains(&trace.get_origin(node, bytes).period)
+        {
+            *entry = Entry::Lost { node, shard, block_count: 1 };
+        }
+    }
+    assert!(trace.replace_entries(entries).expect_violations(&[]).unverified_count > 0);
 }
 
 #[test]

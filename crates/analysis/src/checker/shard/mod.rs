@@ -245,6 +245,10 @@ impl ShardChecker {
 
     pub fn note_lost_blocks(&mut self) {
         self.reporter.findings.note_gap();
+        let checks = self.loops.iter_mut().filter_map(|state| state.feedback.as_mut());
+        self.reporter
+            .findings
+            .count_unverified(checks.map(|check| check.note_lost_blocks(self.timeline.current_period)).sum());
         let actuations = self.loops.iter_mut().flat_map(|state| &mut state.actuations);
         actuations.for_each(|actuation| actuation.is_latch_known = false);
     }
