@@ -34,6 +34,10 @@ A node's own misses say nothing about the equipment. The lower of the two counts
 So each node asks its partner for its missed periods over the management channel, only while it has some itself, and counts the intersection. A partner that is silent for 2 s has missed too,
 unless the node hears no replica either: it cannot tell its own isolation from an outage, and waits.
 
+A node that returned after its partner had stopped therefore counted its whole downtime. Leaving those periods open until the partner returns would hide an outage if it never does.
+The node now asks the replicas when they have heard the partner, and counts the times that fewer than 2 of them name. The partner has counted the others itself.
+The time at which it was last heard is not enough: two nodes that return together would each excuse all of their downtime. Replicas that have restarted since know nothing, and the whole downtime then counts.
+
 ## Sensor nodes
 
 | Option | Verdict |
@@ -73,6 +77,10 @@ After the fix for stalled replicas, the interference runs were repeated for 25 s
 
 The run with 148 ppm reported 4 violations. The script then kept only their number, and no later run has repeated them. A stall during a worker's poll then still looked like its own overload,
 which is the likely cause.
+
+A later search found a second way to such a report. A pair's feedback was checked only at the end of the run, when a reported loss of the matching records no longer excused it.
+That takes a run of over 24.6 s, and this one had 25 s. A planted loss now has a test, but neither cause is confirmed: 26 further runs of 15 s with sleeping workers,
+6 of 12 s with polling workers under interference, and one of 30 s whose checker was stopped until it lost records, all had no violation. The violation of a miss now lists its period's facts.
 
 ## Tests
 

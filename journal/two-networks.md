@@ -41,3 +41,19 @@ and return the second run's refusal. So the client repeats the request after 50 
 ## The checker
 
 A fault of one network is a kind that the checker does not know, so it excuses nothing. Where faults of both networks overlap, the scenario derives an ordinary link fault, which is not injected.
+
+## Measurements
+
+200 inverter loops at 2 ms beside a liar, on loopback, with 4 polling workers per replica and 3 per device node. Each cell has three alternating runs of 3 s on an EPYC virtual machine
+with 32 cores, whose cores the host held back for 43 to 387 s per round.
+
+| | Before this change | One network | Two networks |
+|---|---|---|---|
+| p50 in us | 416, 445, 431 | 457, 448, 413 | 531, 546, 498 |
+| p99 | 818, 994, 1,010 | 979, 790, 961 | 1,123, 1,081, 1,105 |
+| Misses in ppm | 1,723, 1,500, 623 | 5,637, 167, 703 | 3,370, 333, 887 |
+
+So the second network adds about 85 us, and one network is no slower than the noise shows. On loopback a send also runs the receiver's network stack, and each hop has twice as many.
+Sending to all peers on network 0 first might hide some of that, but needs a buffer per recipient, and was not tried.
+
+With sleeping workers, and on 4 cores, that host missed 3 to 100% of the deadlines in all three columns, so those runs show nothing about the cost. On 4 cores, two networks missed 54 to 100%, and one 33 to 98%.

@@ -85,9 +85,10 @@ impl fmt::Display for Report {
         if self.unverified_count > 0 {
             write!(formatter, " ({} checks lacked their records)", self.unverified_count)?;
         }
-        self.violations
-            .iter()
-            .take(SUMMARY_VIOLATION_COUNT)
-            .try_for_each(|violation| write!(formatter, "\n  {violation}"))
+        // The first of each check too, so that many missed deadlines cannot hide a false setpoint.
+        let mut checks = std::collections::BTreeSet::new();
+        let violations = self.violations.iter().enumerate();
+        let mut listed = violations.filter(|(index, it)| checks.insert(it.check) || *index < SUMMARY_VIOLATION_COUNT);
+        listed.try_for_each(|(_, violation)| write!(formatter, "\n  {violation}"))
     }
 }

@@ -324,6 +324,21 @@ impl Liveness {
         if !facts.is_signalled(shard_index) && cause != Some(MissCause::ActuatorDown) {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
+        let quorum = context.cluster.settings.get_vote_quorum();
+        let attribution =
+            state.attributor.attribute_miss(shard, shard_index, facts, condition, quorum, self.is_down[ACTUATOR_ROLE]);
+        // The recording may have ended before this period, so a violation has what its diagnosis needs.
+        let excused_until = state.excused_until.max(self.stalled_until);
+        let describe_period = || {
+            let (outputs, votes) = (loop_period.outputs, select_loop(&facts.votes, shard_index));
+            let (stage, node) = (attribution.0, context.scenario.get_node_name(attribution.1));
+            let delay = loop_period.timing_evidence.find_cause(ReplicaSet::ALL);
+            let stall_age = (excused_until > Period::MIN).then(|| period - (excused_until - ASYNCHRONY_PERIODS));
+            format!(
+                "timely outputs {outputs:?}, stored votes {votes:?}, last stage {stage:?} on {node}, recent delay {delay:?}, \
+                 periods since a measured stall {stall_age:?}"
+            )
+        };
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
         match cause {
             Some(MissCause::UnverifiableCommit) if is_long_stall && !state.recovery.has_recent_alarm(period) => {
@@ -344,7 +359,10 @@ impl Liveness {
             }
             None => match overload.map(|(_, symptom)| symptom.get_description()) {
                 Some(symptom) => {
-                    let detail = format_args!("missed in an overload that the scenario does not inject: {symptom}");
+                    let description = describe_period();
+                    let detail = format_args!(
+                        "missed in an overload that the scenario does not inject: {symptom}; {description}"
+                    );
                     context.report_absence(Check::Overload, period, detail)
                 }
                 None if period <= self.changed_until => {
@@ -352,14 +370,13 @@ impl Liveness {
                     context.report_absence(Check::UntouchedLoop, period, detail)
                 }
                 None => {
-                    let detail = format_args!("missed within all bounds, with faulty replicas {:?}", condition.faulty);
+                    let (faulty, description) = (condition.faulty, describe_period());
+                    let detail =
+                        format_args!("missed within all bounds, with faulty replicas {faulty:?}; {description}");
                     context.report_absence(Check::UnexplainedMiss, period, detail)
                 }
             },
         }
-        let quorum = context.cluster.settings.get_vote_quorum();
-        let attribution =
-            state.attributor.attribute_miss(shard, shard_index, facts, condition, quorum, self.is_down[ACTUATOR_ROLE]);
 
         let fallback = if context.findings.has_gaps() { MissCause::Unverified } else { MissCause::Unexplained };
         let cause = cause.or(overload.map(|_| MissCause::Overload));

@@ -39,6 +39,7 @@ fn a_stopped_actuator_node_explains_no_miss_of_the_other() {
         let report =
             trace.remove_records(|origin, record| origin.period == PERIOD && is_application(record)).create_report();
         assert!(report.violations.iter().any(|violation| violation.check == UnexplainedMiss), "{report}");
+        assert!(report.to_string().contains("last stage Application on "), "{report}");
     }
 }
 
