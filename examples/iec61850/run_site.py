@@ -147,7 +147,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=TARGET_DIRECTORY / "release/quorumloop")
     parser.add_argument("--period-us", type=int, default=2000)
-    parser.add_argument("--duration-s", type=float, default=0, help="the bridges fail in turn until then; 2000 gives 10^6 periods")
+    parser.add_argument("--duration-s", type=float, default=0, help="bridges keep failing; 2000 gives 10^6 periods")
     parser.add_argument("--output-directory", type=Path, help="keeps the configuration, the logs and the capture")
     arguments = parser.parse_args()
     for path in [arguments.program, arguments.program.parent / "examples/lying_replica"]:
