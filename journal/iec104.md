@@ -39,4 +39,8 @@ tshark decoded the 3,917 frames of the larger run without a complaint.
 
 ## Found by the tests
 
+The first version followed every edit of the configuration file, so it stopped renewing the command of a loop that was only marked for removal.
+
+Five minutes of libFuzzer found nothing in 397,029 inputs.
+
 c104 takes the termination of one command for the failure of the next, if that is sent at once. The tests send a test command in between.

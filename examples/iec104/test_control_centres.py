@@ -176,6 +176,23 @@ def test_without_a_quorum_values_are_marked_and_commands_refused(site: Site) -> 
         assert site.fetch_values(1) is None
 
 
+def test_a_removed_loop_and_a_revoked_key_end_their_commands_only_once_that_is_applied(site: Site) -> None:
+    with ControlCentre(site, MAIN_PORT) as main:
+        site.path.write_text(site.path.read_text().replace("loop_count = 2", 'loops = ["1"]'))
+        time.sleep(3)
+        assert main.send_command(0, "active_power_kw", 10.0)
+        site.run_command("apply", "--allow-removal")
+        frequency = main.points[0, "frequency"]
+        wait_until(lambda: frequency.quality == OUTDATED, lambda: frequency.quality)
+        assert not main.send_command(0, "active_power_kw", 20.0)
+        assert main.send_command(1, "active_power_kw", 30.0)
+        main.wait_for_value(1, "command.active_power_kw", 30)
+        site.run_command("key", "revoke", "iec104")
+        site.run_command("apply")
+        assert not main.send_command(1, "active_power_kw", 40.0)
+        site.wait_for_values(1, None)
+
+
 def read_until_closed(connection: socket.socket) -> bytes:
     received = b""
     with suppress(ConnectionResetError):

@@ -181,7 +181,7 @@ fn bind_listener(address: SocketAddr) -> Result<(SocketAddr, TcpListener)> {
     Ok((address, listener.with_context(|| format!("cannot listen on {address}"))?))
 }
 
-/// Runs until the process ends. It calls `read_configuration` while the configuration's file differs from the one in use.
+/// Runs until the process ends. It calls `read_configuration` when the configuration's file has changed.
 /// An [`io::Error`] can end with a restart.
 pub fn run_gateway(
     settings: Settings,
@@ -212,17 +212,25 @@ pub fn run_gateway(
         server.start_reader("alarms", ALARM_INTERVAL, fetch_alarm_updates)?,
         Builder::new().name("iec104".into()).spawn(|| server.serve_connections())?,
     ];
-    let mut last_error = String::new();
+    let (mut settled_text, mut last_error) = (None, String::new());
     while !threads.iter().any(JoinHandle::is_finished) {
         sleep(FILE_CHECK_INTERVAL);
-        if read_text(&path).is_ok_and(|text| text != deployment.lock().configuration.text) {
-            match read_configuration().map_err(|error| format!("{error:#}")) {
-                Ok(configuration) => *deployment.lock() = Deployment::new(settings.clone(), configuration).into(),
-                Err(error) if error == last_error => {}
-                Err(error) => {
-                    tracing::warn!("keeping the previous configuration: {error}");
-                    last_error = error;
+        let Some(text) = read_text(&path).ok().filter(|text| Some(text) != settled_text.as_ref()) else { continue };
+        match read_configuration().map_err(|error| format!("{error:#}")) {
+            Ok(configuration) => {
+                // It has another text while the nodes run an earlier generation.
+                settled_text = (configuration.text == text).then_some(text);
+                // An edit keeps the generation until it is applied.
+                let generation = configuration.plan.generation;
+                if generation != deployment.lock().configuration.plan.generation {
+                    tracing::info!("using generation {generation} of the configuration");
+                    *deployment.lock() = Deployment::new(settings.clone(), configuration).into();
                 }
+            }
+            Err(error) if error == last_error => {}
+            Err(error) => {
+                tracing::warn!("keeping the previous configuration: {error}");
+                last_error = error;
             }
         }
     }
