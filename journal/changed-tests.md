@@ -199,3 +199,11 @@ A fifth model that wrote none of these changes read them, up to and including 14
 | `preflight_does_not_count_a_table_of_3_s_…` | The table also ends after 5 to 6 s of elapsed time | As strict on an idle host. On a loaded one the table takes less than 3 s of processor time |
 | `fail_on_readings` and `panics_and_non_finite_setpoints_are_errors` in `program.rs` (13eaa9cd) | The step unwinds with a `String`, without the panic hook | Slightly weaker, with the same assertions. `isolation.rs` and `host_failures.rs` still call `panic!("planted")` |
 | `known_issue_the_state_refuses_the_repetition_…` | It unwinds without the panic hook | As strict: the same condition and message |
+
+## Receipts, and successors of deleted SunSpec tests
+
+| Test | Change |
+|---|---|
+| `a_sensor_device_is_told_of_reported_misses_…` | Deleted with `SensorDevice::signal_miss`. `a_receipt_needs_a_consumed_frame_…` covers its triggers under [the new rule](receipts.md) |
+| Both gateways' tests with `missed_periods` in their names | A receipt replaces the signalled misses, with the same expected values. Their names now have `no_step_has_consumed` |
+| Real-time tests of a pause, SIGTERM, a long timeout, a frozen heartbeat, local control of the battery, and silent models | They were deleted with the former gateway. `crates/sunspec/src/simulation/interruptions.rs` has their successors, in virtual time |

@@ -81,3 +81,12 @@ Three runs of the release build at 2 ms, on a quiet host with 32 AMD EPYC cores,
 That is too few periods to show 1 miss per million, and no bridge failed in them.
 
 Five minutes of libFuzzer found nothing, in 1,120,981 inputs for GOOSE and 42,012 for Sampled Values.
+
+## The replay after an expiry stays a limit
+
+| Rule for a sequence that goes back | Why it was rejected |
+|---|---|
+| Accept it only if its `t` is flagged as unsynchronized, or lies outside the times that were heard | Publishers without a clock often send a fixed, good time quality. Their next restart would stop the site until the sensor node restarts |
+| Refuse the states that were heard | A publisher of measurements changes its state every few milliseconds, so any bounded memory covers seconds, and none covers a capture from before the node's start |
+
+Only authentication (IEC 62351-6) tells a replay from a restart.

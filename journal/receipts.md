@@ -28,3 +28,4 @@ The typical reading is not kept. Repeating an old "normal" during a later alarm 
 
 `a_receipt_needs_a_consumed_frame_and_two_replicas_but_no_actuator_node` runs the engine with 512 loops, and covers both triggers.
 `every_alarm_reaches_a_step_whichever_periods_have_none` tries all 16,384 patterns of 14 periods.
+`examples/sunspec/test_short_alarms.py` shows the second trigger on real nodes, and fails with the previous binary.

@@ -160,6 +160,7 @@ pub struct Equipment {
     pub rescaled_duration: Duration,
     /// It has closed the contactor while `704.WSet` was not 0.
     pub has_closed_under_power: bool,
+    pub is_heartbeat_frozen: bool,
     /// By port, oldest first.
     connections: BTreeMap<u16, VecDeque<JoinHandle<Option<()>>>>,
     /// By function prefix.
@@ -272,6 +273,7 @@ impl Equipment {
             rescaled_at: None,
             rescaled_duration: Duration::ZERO,
             has_closed_under_power: false,
+            is_heartbeat_frozen: false,
             connections: BTreeMap::new(),
             revert_times: BTreeMap::new(),
         }));
@@ -420,7 +422,9 @@ impl Equipment {
         let power_kw = if is_running { target_kw.clamp(power_kw - step_max_kw, power_kw + step_max_kw) } else { 0.0 };
         let has_reactive_power = is_running && self.get_integer("704.VarSetEna") == 1;
         self.set_integer("802.State", if is_connected { 3 } else { 1 });
-        self.set_integer("802.Hb", self.started_at.elapsed().as_secs().into());
+        if !self.is_heartbeat_frozen {
+            self.set_integer("802.Hb", self.started_at.elapsed().as_secs().into());
+        }
         self.set_integer("701.W", (10.0 * power_kw) as i128);
         self.set_integer("701.Var", if has_reactive_power { self.get_integer("704.VarSet") / 10 } else { 0 });
         self.powers_kw.push(power_kw);

@@ -5,6 +5,7 @@ mod campaign;
 mod commissioning;
 pub mod equipment;
 mod faults;
+mod interruptions;
 mod ramps;
 
 use crate::actuator::GatewayActuator;
