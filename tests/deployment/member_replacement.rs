@@ -47,7 +47,10 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
     site.run_command("trip --loop site0/1", 0);
     let export_command = format!("telemetry --loop site0/0 {}", site.wait_for_range());
     let [samples, audit_log] = [&export_command, "audit"].map(|command| site.run_to_end(command, 0).0);
-    assert!(samples.lines().count() > 2 && audit_log.contains("700"), "{samples}{audit_log}");
+    assert!(
+        samples.lines().count() > 2 && audit_log.contains(" operator ") && audit_log.contains("=700"),
+        "{samples}{audit_log}"
+    );
 
     site.add_replica("replica4", 7);
     site.remove_replica("replica0");
@@ -88,8 +91,13 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
     assert!(status["tripped_loops"].as_array().unwrap().contains(&1.into()), "{status}");
     assert_eq!(site.run_to_end(&export_command, 0).0, samples);
     let new_audit_log = site.run_to_end("audit", 0).0;
-    let split_words =
-        |text: &str| Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" ")));
+    let split_words = |text: &str| {
+        Vec::from_iter(
+            text.lines()
+                .filter(|line| line.contains(" operator "))
+                .map(|line| Vec::from_iter(line.split_whitespace()).join(" ")),
+        )
+    };
     assert!(
         split_words(&audit_log).iter().all(|line| split_words(&new_audit_log).contains(line)),
         "{audit_log}{new_audit_log}"

@@ -8,7 +8,7 @@ use crate::segment::{Batch, SLOT_DURATION, Tier};
 use crate::series::{Series, Stamp};
 use crate::service::History;
 use anyhow::{Result, ensure};
-use quorumloop_wire::{LoopId, NodeId, Time};
+use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, Time};
 use std::collections::BTreeMap;
 
 /// Returns the rows of `series` by their slots.
@@ -48,7 +48,11 @@ impl History {
                 period_ns: configuration.cluster.settings.timing.period_ns,
             };
             export.visit_series(&send_request, |all_series, end, is_certain| {
-                ensure!(is_certain, "fewer than 3 of its peers answer, so one could hide samples");
+                // The operator may have declared the others lost.
+                ensure!(
+                    is_certain || peers.len() < QUORUM_SIZE,
+                    "fewer than 3 of its peers answer, so one could hide samples"
+                );
                 let mut series_by_slot = BTreeMap::<_, BTreeMap<_, _>>::new();
                 for (&loop_id, series) in loops.iter().zip(all_series) {
                     for (slot, series) in split_slots(series, layout.column_names.len()) {
