@@ -217,7 +217,7 @@ pub fn create_workers<S: Service>(
             retirement_due_at: None,
         })
     };
-    map_in_parallel(&Vec::from_iter(0..pool.node.worker_count), pool.node.worker_count, create_worker)
+    map_in_parallel(&Vec::from_iter(0..pool.node.worker_count), pool.node.get_setup_thread_count(), create_worker)
 }
 
 impl<S: Service> ScheduledWorker<S> {

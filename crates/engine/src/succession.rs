@@ -112,6 +112,12 @@ impl Node {
         self.runtimes.note_retirement();
     }
 
+    /// The threads that allocate the runtimes and the workers. A successor takes no cores from the running workers, and its memory
+    /// is so in the one heap that the allocator can shrink.
+    pub(crate) fn get_setup_thread_count(&self) -> usize {
+        if self.runtimes.has_former_workers() { 1 } else { self.worker_count }
+    }
+
     /// The shards whose runtimes this node does not share with a predecessor.
     pub fn get_new_shards(&self) -> impl Iterator<Item = &Shard> + Clone {
         self.get_shards().filter(|shard| !self.runtimes.is_inherited(shard.id))

@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 /// For the threads that answer requests, which hold a host for milliseconds.
 const HOST_RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After the last change. By then the other threads have dropped the former generation too.
+const TRIM_DELAY: Duration = Duration::from_secs(2);
 
 pub struct ChangeRequest {
     pub file: AppliedFile,
@@ -158,6 +160,7 @@ impl RunningNode<'_> {
         if result.is_ok() {
             // The responder or the next change may need the port of a shard that has stopped.
             former_host.release_resources(HOST_RELEASE_TIMEOUT);
+            self.trim_at = Some(Instant::now() + TRIM_DELAY);
         }
         let responder = start_responder(&self.peers.list_probe_addresses(node_id), self.peers.create_host_filter());
         self.responder = responder.inspect_err(|error| tracing::warn!("{error:#}")).ok();

@@ -439,6 +439,7 @@ impl Daemon {
             allows_loop_changes: self.allows_loop_changes,
             followed_table: self.followed_table,
             started_at: Instant::now(),
+            trim_at: None,
             exit: None,
         };
         supervise_node(&mut running_node, change_requests, &clock_monitor, &self.device_health, &self.signals);

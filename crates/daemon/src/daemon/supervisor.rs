@@ -8,7 +8,7 @@ use super::network_monitor::NetworkMonitor;
 use super::running_node::RunningNode;
 use crate::observer::Observer;
 use quorumloop_configuration::apply::{ChangeAction, Transition};
-use quorumloop_node::{SystemHost, read_system_clock};
+use quorumloop_node::{SystemHost, read_system_clock, release_free_memory};
 use quorumloop_recorder::{Severity, get_start_duration};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
@@ -81,6 +81,9 @@ pub fn supervise_node(
             _ = response.send(node.execute_change(&file, action));
         }
         node.role.close_removed_devices(Instant::now());
+        if node.trim_at.take_if(|time| *time <= Instant::now()).is_some() {
+            release_free_memory();
+        }
         let RunningNode { runtime, role, telemetry, peers, started_at, .. } = node;
         let host = &runtime.get_current_host().get_host();
         if probed_at.elapsed() >= CLOCK_INTERVAL {

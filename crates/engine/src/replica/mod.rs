@@ -66,8 +66,9 @@ pub fn create_replica_workers<'a>(
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
     let shards: Vec<_> = node.get_new_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
-    let states =
-        map_in_parallel(&shards, node.worker_count, |(shard, states)| create_state(&node, shard, states, clock));
+    let states = map_in_parallel(&shards, node.get_setup_thread_count(), |(shard, states)| {
+        create_state(&node, shard, states, clock)
+    });
     let create_copies = |(shard, mut state): (&Shard, ReplicaShard)| {
         for loop_id in shard.loops.clone() {
             let may_verify = &mut || {

@@ -1,8 +1,11 @@
 //! Keeps a node's pages in memory, so that no worker waits for the disk or for swap.
 
-use rustix::mm::{MapFlags, MlockAllFlags, ProtFlags, mlockall, mmap_anonymous, munmap};
+use rustix::mm::{MapFlags, MlockAllFlags, ProtFlags, mlockall, mmap_anonymous, munlockall, munmap};
 use rustix::process::{Resource, getrlimit};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+static IS_LOCKED: AtomicBool = AtomicBool::new(false);
 
 /// Locks the program's code and data, and every later page from its first use on. Call it before threads and heaps are
 /// created, because it reads in whatever is mapped.
@@ -15,7 +18,19 @@ pub fn lock_memory() -> io::Result<()> {
         return Err(io::Error::other(format!("RLIMIT_MEMLOCK is {limit} bytes, expected unlimited")));
     }
     mlockall(MlockAllFlags::CURRENT)?;
-    Ok(mlockall(MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)?)
+    mlockall(MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)?;
+    IS_LOCKED.store(true, Relaxed);
+    Ok(())
+}
+
+/// Afterwards it locks again the pages that are still resident, and every later one.
+pub(super) fn call_with_unlocked_memory(call: impl FnOnce()) {
+    let was_locked = IS_LOCKED.load(Relaxed) && munlockall().is_ok();
+    call();
+    if was_locked && let Err(error) = mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)
+    {
+        tracing::warn!("memory is no longer locked: {error}");
+    }
 }
 
 /// Asks the kernel, because `CAP_IPC_LOCK` lifts the limit only in the initial user namespace. Uses no memory.
