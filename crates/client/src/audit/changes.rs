@@ -45,8 +45,8 @@ impl ConfigurationSummary {
             );
         }
         for node in &configuration.nodes {
-            items
-                .insert(format!("node {}", node.name), format!("{} at {}", format_key(&node.public_key), node.address));
+            let addresses = Vec::from_iter(node.list_addresses().map(ToString::to_string)).join("/");
+            items.insert(format!("node {}", node.name), format!("{} at {addresses}", format_key(&node.public_key)));
         }
         for site in &configuration.sites {
             let names =
