@@ -133,7 +133,7 @@ impl NetworkPair {
 mod tests {
     use super::*;
 
-    const SEED: u128 = 0x1234_5678_ffff_ffff_ffff_ff00;
+    const SEED: u128 = 0x1234_5678_9abc_def0_1234_5678;
 
     fn create_pair() -> NetworkPair {
         NetworkPair::new(&NetworkCounters::default(), 0, 200)
@@ -159,7 +159,7 @@ mod tests {
     #[test]
     fn the_datagrams_of_another_sequence_are_served() {
         let pair = create_pair();
-        for start in [SEED, SEED + (1 << 64), SEED - (1 << 30), 0] {
+        for start in [SEED, SEED + (1 << 64), SEED - (1 << 30), 0, (5 << 64) - 500] {
             assert_eq!(count_arrivals(&pair, start..start + 1000, 0), [1000, 0, 0]);
         }
     }
