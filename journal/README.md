@@ -98,6 +98,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [durable-commands](durable-commands.md): a command is confirmed once three replicas have saved it.
 - [schedules](schedules.md): replicas offer a schedule's rows as frames, so no step reads an artifact.
 - [operator-keys](operator-keys.md): named keys, and an audit log that no single replica can falsify.
+- [switching-programs](switching-programs.md): one hash in the state for `set`, `deploy` and `rollback`, and how an edit of the file relates to them.
 - [compare-and-swap-commands](compare-and-swap-commands.md): a command names the state that its sender has read, and only `reset` ends a trip.
 - [pending-commands-and-stops](pending-commands-and-stops.md): no pending command evicts another, and `--safe-to-stop` counts lateness.
 - [loop-identity](loop-identity.md): stored state is bound to a loop, a controller and a period.

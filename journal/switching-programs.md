@@ -1,0 +1,30 @@
+# Switching a loop's program
+
+## Problem
+
+One new gain needed a restart of all replicas, and a new controller a copy to each host as well. The replicas compared their parameters in the link fingerprint, and a
+step process had only those with which it was forked.
+
+## Rule
+
+**The state names the program.** One hash in the state names an artifact with the controller's hash, the parameters, the rollback target and the last values of the file.
+A switch is a compare-and-swap command. It takes effect before the step that accepts it, so each step has exactly one controller.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What the state holds | One hash and the deployed controller's fingerprint: 40 bytes | Hashes of the controller, the parameters and both rollback targets take 128. The bytes of a command entry would have avoided a migration, but left no room for a larger state, and a controller without fields has none |
+| The initial state | It names the file's parameters too | With "0 is whatever is configured", an edit of the file changes results at another time on each replica. Pinning the first values in the descriptor would restart a loop without any state from outdated values |
+| An edit of the file | `apply` compares it with the values that the artifact has last followed, and switches to the differences | A comparison of two files cannot be repeated after a crash. Replacing all values would undo each `set` with any unrelated `apply` |
+| A larger state | 64 spare bytes | Every step copies them. States of variable size would touch each buffer and each message |
+| When the state is converted | Before the step, on the worker, with the limits of a query | After the step, a suspended step would need the conversion when it resumes |
+| Parameters in a step process | The slot has the values, and the process derives the limits once | A zygote and a pool for each set of parameters |
+| A conversion that crashes | The replicas try it on the initial state before they offer the command | A crash depends on the host, so it cannot count as a failed conversion. In a step it costs an epoch |
+| A rollback to a controller that converts nothing | It starts from the initial state, as after lost state, and the client says so | Refusing: an old version rarely knows the state of a newer one |
+| Parameters that a state names and the controller refuses | Each step fails alike on all replicas | As a missing artifact, the loop could take neither a trip nor a correction |
+| Forking for a deployed controller | A server that is forked at the start | A fork of the replica stalls the workers of all 4 at once |
+
+## Wrong guesses
+
+- **New parameters seemed to need no conversion.** The inverter's state is in per unit, so a rating of 4,200 kW in place of 2,500 would have raised 1,000 kW to 1,680 at the output ramp.
+  Controllers now have `adapt_state`. The step itself is unchanged, so the inverter keeps its version.
+- **A key's permission seemed to follow from the replica's certified state.** That state can be older than the sender's. The artifact now names the previous controller, and the step checks that.
