@@ -1,7 +1,7 @@
 //! The commands `apply`, `restore` and `create-key`.
 
 use super::deployment::ConfigurationArguments;
-use super::file_parameters::follow_file;
+use super::file_parameters::{check_parameters, follow_file};
 use super::output::OutputArguments;
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
@@ -132,6 +132,7 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         key_path: arguments.key_file,
         lost_names: arguments.lost,
         list_member_faults: Some(quorumloop_client::status::list_member_faults),
+        check_parameters: Some(check_parameters),
         check_gateways: Some(crate::devices::check_gateways),
     };
     let mut output = arguments.output.start_output();

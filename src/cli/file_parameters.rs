@@ -1,12 +1,12 @@
 //! The part of `apply` that gives the loops the edited parameters of the file, as `set` would.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorumloop_client::dispatch::{Outcome, describe_loops};
 use quorumloop_client::programs::{ProgramChange, SwitchPlan, describe_change};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use quorumloop_controller::Registry;
-use quorumloop_wire::LoopId;
+use quorumloop_wire::{LoopId, SecretKey};
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,30 @@ fn describe_failure(outcome: &Outcome) -> String {
         Outcome::Refused { replies } | Outcome::Unreachable { replies } => replies.join("; "),
         _ => "the change is not confirmed".into(),
     }
+}
+
+/// Fails if one of `loops` would refuse the parameters of `configuration`, which no node has yet. `is_offline` says that the
+/// controller or the period changes too.
+pub fn check_parameters(
+    configuration: &Configuration,
+    key: &SecretKey,
+    loops: &[LoopId],
+    is_offline: bool,
+) -> Result<()> {
+    if configuration.cluster.program.get_parameters().is_empty() && !is_offline {
+        return Ok(());
+    }
+    let mut plan = SwitchPlan::new(configuration, loops, &ProgramChange::FollowFile)?;
+    if is_offline {
+        return plan.check_kept_parameters();
+    }
+    let switched_loops = Vec::from_iter(plan.list_switches().map(|(loop_id, _)| loop_id));
+    plan.upload_artifacts(key, |_| ())?;
+    let failures = plan.list_failures().filter(|(loop_id, _)| switched_loops.binary_search(loop_id).is_ok());
+    let failures = group_texts(configuration, failures.map(|(loop_id, outcome)| (loop_id, describe_failure(outcome))));
+    let failures = Vec::from_iter(failures.into_iter().map(|(text, loops)| format!("for {loops}, {text}")));
+    ensure!(failures.is_empty(), "the edited parameters are refused: {}", failures.join("; "));
+    Ok(())
 }
 
 /// Switches the loops that have not followed the file `path` yet. Returns false if one is left.

@@ -63,6 +63,12 @@ const char *quorumloop_apply_parameters(const double *parameters, int64_t period
     return parameters[GAIN] <= parameters[LIMIT] ? NULL : "gain must not exceed limit";
 }
 
+#ifdef SCALES_INTEGRAL
+void quorumloop_adapt_state(void *bytes, const double *former_parameters, const double *parameters) {
+    ((controller_state *)bytes)->integral *= parameters[GAIN] / former_parameters[GAIN];
+}
+#endif
+
 #if CONVERSION
 bool quorumloop_convert_state(void *bytes, const quorumloop_stored_state *stored) {
     if (CONVERSION == 2) {

@@ -1,21 +1,29 @@
 //! The states of checkpoint version 4 that commit 8940238b wrote: on the replicas' disks, in a backup and in descriptors.
 
-use super::{FIXTURE_HOST, Site, list_commands};
+use super::release_0_2_0::get_setpoints;
+use super::{FIXTURE_HOST, Site, list_commands, wait_until};
 use serde_json::json;
 use std::fs;
 
 const COMMAND: &str = "dispatch --loop 0 active_power_kw=4000 reactive_power_kvar=0 mode=1";
+
+fn wait_for_power(site: &Site, expected_kw: f64) {
+    wait_until(&format!("loop 0 has a setpoint of {expected_kw} kW"), || {
+        let last = site.list_applications("data/actuator0 --loops 0").pop();
+        last.is_some_and(|application| (get_setpoints(&application)[0] - expected_kw).abs() < 20.0)
+    });
+}
 
 #[test]
 fn an_upgrade_keeps_commands_trips_and_parameters_and_needs_no_further_restart() {
     let mut site = Site::copy_fixture("commit-8940238b/inverter");
     let status = site.start_sites(1);
     assert_eq!((list_commands(&status), &status["programs"]), (vec![("[0]".into(), 4000.0)], &json!([])));
-    site.wait_for_setpoint(0, "active_power", 4000.0);
+    wait_for_power(&site, 4000.0);
     assert!(site.run_command("dispatch --loop 1 active_power_kw=0 reactive_power_kvar=0 mode=1", 1).contains("trip"));
     site.edit_configuration("rated_power_kw = 4200", "rated_power_kw = 3000");
     assert!(site.run_command("apply", 0).contains("No node restarts"));
-    site.wait_for_setpoint(0, "active_power", 3000.0);
+    wait_for_power(&site, 3000.0);
 
     site.edit_configuration("rated_power_kw = 3000", "rated_power_kw = 4100");
     site.run_command("restore backup", 0);

@@ -120,3 +120,16 @@ fn a_loop_that_apply_adds_runs_in_the_module_of_the_running_nodes() {
     wait_until("the trip is applied", || list_applications(&site, 1).iter().any(|line| line["setpoints"][1] == 1.0));
     stop_and_check(site);
 }
+
+#[test]
+#[ignore = "needs clang for wasm32"]
+fn modules_replace_a_library_and_each_other() {
+    let site = Site::start_integrators(3, "");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/integrator.c");
+    for (name, version, conversion) in [("first", 1, 1), ("second", 2, 1), ("trapping", 2, 2)] {
+        let options = format!("-DVERSION={version} -DCONVERSION={conversion}");
+        site.run_command(&format!("build-controller {source} --output {name}.wasm -- {options}"), 0);
+    }
+    site.expect_refusal("deploy trapping.wasm --all", "the conversion of a state fails: the controller trapped");
+    crate::programs::check_continuous_switches(&site, "first.wasm", "second.wasm");
+}

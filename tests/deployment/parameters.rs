@@ -6,7 +6,7 @@ use rustix::process::Signal;
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
 
 impl Site {
-    pub(crate) fn wait_for_setpoint(&self, loop_id: u32, name: &str, expected: f64) {
+    fn wait_for_setpoint(&self, loop_id: u32, name: &str, expected: f64) {
         let labels = [format!(r#"loop="site0/{loop_id}""#), format!(r#"setpoint="{name}""#)];
         wait_until(&format!("{name} of loop {loop_id} is {expected}"), || {
             let metrics = self.scrape_metrics(6);

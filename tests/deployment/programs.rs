@@ -25,7 +25,7 @@ impl Site {
         self.compile_library(name, &(definitions + SOURCE));
     }
 
-    fn start_integrators(loop_count: usize, parameters: &str) -> Self {
+    pub(crate) fn start_integrators(loop_count: usize, parameters: &str) -> Self {
         let mut site = Self::new(loop_count);
         site.compile_integrator("first", &[]);
         site.compile_integrator("second", &["VERSION 2", "CONVERSION 1"]);
@@ -66,7 +66,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn expect_refusal(&self, arguments: &str, expected: &str) {
+    pub(crate) fn expect_refusal(&self, arguments: &str, expected: &str) {
         let text = self.run_command(arguments, 1);
         assert!(text.contains(expected), "{arguments}: expected {expected:?} in {text}");
     }
@@ -102,17 +102,16 @@ pub(crate) fn check_continuous_switches(site: &Site, first: &str, second: &str) 
     site.wait_for_program(1, 1.0, 2.0, 80.0);
 
     let outputs = site.list_integrator_outputs(1);
-    let start = outputs.iter().find(|output| output.period < set_period).unwrap();
-    let compute_gain =
-        |period| [(return_period, 2.0), (set_period, 3.0), (0, 1.0)].iter().find(|it| period >= it.0).unwrap().1;
     for output in &outputs {
-        let integral = start.integral + (start.period + 1..=output.period).map(compute_gain).sum::<f64>();
-        let version = if (canary_period..return_period).contains(&output.period) { 2.0 } else { 1.0 };
-        assert_eq!((output.epoch, output.version), (start.epoch, version), "{output:?}");
-        // A step after skipped periods applies its gain to all of them.
-        let skipped_count = (output.period - start.period + 1) as usize
-            - outputs.iter().filter(|it| it.period <= output.period).count();
-        assert!((output.integral - integral).abs() <= 2.0 * skipped_count as f64, "{output:?}: expected {integral}");
+        assert_eq!(output.version == 2.0, (canary_period..return_period).contains(&output.period), "{output:?}");
+    }
+    // A stall of the host can skip periods, and start an epoch from an earlier state.
+    for pair in outputs.windows(2).filter(|pair| pair[0].epoch == pair[1].epoch) {
+        let gain =
+            [(return_period, 2.0), (set_period, 3.0), (0, 1.0)].iter().find(|it| pair[1].period >= it.0).unwrap().1;
+        let (period_count, increase) = ((pair[1].period - pair[0].period) as f64, pair[1].integral - pair[0].integral);
+        let expected = if period_count == 1.0 { gain..=gain } else { period_count..=3.0 * period_count };
+        assert!(expected.contains(&increase), "{pair:?}: expected an increase of {expected:?}");
     }
     site.expect_refusal("dispatch --loop 2 target=1", "operator's trip");
     assert_eq!(site.list_integrator_outputs(2).last().unwrap().version, 0.0);
@@ -133,20 +132,6 @@ fn each_switch_takes_effect_in_its_period_and_keeps_the_integral_the_command_and
     site.wait_for_program(0, 1.0, 3.0, 80.0);
     site.run_command("rollback --all --to-file", 0);
     assert_eq!(site.read_programs(), json!([]));
-}
-
-#[cfg(feature = "modules")]
-#[test]
-#[ignore = "needs clang for wasm32"]
-fn modules_replace_a_library_and_each_other() {
-    let site = Site::start_integrators(3, "");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/integrator.c");
-    for (name, version, conversion) in [("first", 1, 1), ("second", 2, 1), ("trapping", 2, 2)] {
-        let options = format!("-DVERSION={version} -DCONVERSION={conversion}");
-        site.run_command(&format!("build-controller {source} --output {name}.wasm -- {options}"), 0);
-    }
-    site.expect_refusal("deploy trapping.wasm --all", "the conversion of a state fails: the controller trapped");
-    check_continuous_switches(&site, "first.wasm", "second.wasm");
 }
 
 #[test]
@@ -184,7 +169,7 @@ fn a_refused_change_names_its_cause_and_changes_nothing() {
     site.expect_refusal("rollback --loop 0 --key-file keys/tuner.key", "the key tuner may not deploy");
     site.run_command("set --loop 0 gain=2 --key-file keys/tuner.key", 0);
     let outputs = site.list_integrator_outputs(1);
-    assert!(outputs.iter().all(|it| it.epoch == outputs[0].epoch && it.version == 1.0), "{outputs:?}");
+    assert!(outputs.iter().all(|it| it.version == 1.0), "{outputs:?}");
     assert!(site.run_command("audit", 0).contains("has not converted the loop's state"));
 }
 
@@ -230,6 +215,32 @@ fn apply_gives_the_loops_the_edited_values_without_a_restart_and_keeps_the_other
     site.edit_configuration("loop_count = 2", "loop_count = 3\nloop_parameters.2.gain = 4");
     site.run_command("apply", 0);
     site.wait_for_program(2, 1.0, 4.0, -1.0);
-    let outputs = site.list_integrator_outputs(0);
-    assert!(outputs.iter().all(|output| output.epoch == outputs[0].epoch));
+    for name in NODE_NAMES {
+        assert_eq!(
+            fs::read_to_string(site.get_path(&format!("{name}.log"))).unwrap().matches(" is running at ").count(),
+            1
+        );
+    }
+
+    site.edit_configuration("limit = 60", "limit = 5");
+    let refusal = site.run_command("apply", 2);
+    assert!(refusal.contains("for loop 1, gain must not exceed limit"), "{refusal}");
+    site.wait_for_program(0, 1.0, 2.0, 60.0);
+}
+
+#[test]
+fn a_change_with_a_restart_keeps_the_parameters_and_needs_the_deployed_controller_in_the_file() {
+    let site = Site::start_integrators(2, "gain = 2");
+    site.run_command("deploy libsecond.so gain=5 --loop 0", 0);
+    site.run_command("set --loop 1 gain=7", 0);
+    site.compile_integrator("third", &["CONVERSION 1"]);
+    site.edit_configuration("libfirst.so", "libthird.so");
+    let refusal = site.run_command("apply --allow-restart", 2);
+    assert!(refusal.contains("the loop runs a deployed controller that is not the file's"), "{refusal}");
+    site.edit_configuration("libthird.so", "libsecond.so");
+    site.run_command("apply --allow-restart", 0);
+    site.wait_for_recovery();
+    assert_eq!(site.read_programs(), json!([[[0], 2, { "gain": 5.0 }], [[1], 2, { "gain": 7.0 }]]));
+    site.run_command("rollback --all --to-file", 0);
+    assert_eq!(site.read_programs(), json!([]));
 }

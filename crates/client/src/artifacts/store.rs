@@ -172,13 +172,18 @@ impl ArtifactStore {
 
     /// Frees the memory and the processes of the artifacts that nothing has used recently. The workers need `needed`.
     pub(super) fn drop_unused_artifacts(&self, needed: &BTreeSet<ArtifactHash>) {
+        // The node has a controller before `compiled` does.
+        let Some(_turn) = self.controller_turn.try_lock() else { return };
         let (node, mut compiled) = ((self.read_node)(), self.compiled.lock());
-        let mut unused = Vec::from_iter(compiled.iter().filter(|(hash, _)| !needed.contains(hash)));
+        let programs = needed.iter().filter_map(|&hash| node.cluster.program.find_added_program(hash));
+        let controllers = BTreeSet::from_iter(programs.filter_map(|program| program.find_controller_hash()));
+        let is_needed = |hash| needed.contains(hash) || controllers.contains(hash);
+        let mut unused = Vec::from_iter(compiled.iter().filter(|(hash, _)| !is_needed(hash)));
         unused.sort_by_key(|(_, (_, used_at))| Reverse(*used_at));
         let (mut dropped, mut controller_count) = (BTreeSet::new(), 0);
         for (&hash, (artifact, used_at)) in unused {
             let has_controller = match artifact {
-                Artifact::Program(program) => program.get_artifact(0).setup.controller.is_some(),
+                Artifact::Program(program) => program.find_controller_hash().is_some(),
                 Artifact::Controller => true,
                 Artifact::Schedule(_) => false,
             };

@@ -67,7 +67,7 @@ pub fn fetch_artifact(configuration: &Configuration, node_ids: &[NodeId], hash: 
 }
 
 fn describe_failure(configuration: &Configuration, node_id: NodeId, error: &anyhow::Error) -> String {
-    format!("{}: {}", configuration.get_node(node_id).name, format!("{error:#}").escape_debug())
+    format!("{}: {}", configuration.get_node(node_id).name, format!("{error:#}").replace(char::is_control, " "))
 }
 
 /// Returns once the replica `node_id` has compiled the artifact `bytes` and has it on its disk. `key` is an operator's.

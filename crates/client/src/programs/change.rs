@@ -65,21 +65,28 @@ impl ProgramChange {
     }
 
     /// Returns the successor of `present`, or `None` if that already is what this change asks for. `configured` has the loop's values
-    /// in the configuration, and `file_hash` is that of a deployed file.
+    /// in the configuration that are no defaults, and `stated_defaults` the others that the file states. `file_hash` is that of a deployed file.
     pub(super) fn create_artifact(
         &self,
         present: &ProgramArtifact,
-        configured: &ParameterValues,
+        [configured, stated_defaults]: [&ParameterValues; 2],
         file_hash: Option<ArtifactHash>,
     ) -> Result<Option<ProgramArtifact>> {
         let edit_setup = |controller, edits: &ParameterEdits| LoopSetup {
             controller,
             parameters: edit_parameters(&present.setup.parameters, edits),
         };
+        // A deployed controller can have other defaults, so it gets each value that the file states.
+        let find_stated_default = |name: &String| Some((name.clone(), Some(*stated_defaults.get(name)?)));
         let mut artifact = match self {
             Self::Set(edits) => present.create_successor(edit_setup(present.setup.controller, edits), None),
             Self::Deploy { parameters, retention, .. } => {
-                present.create_successor(edit_setup(file_hash, parameters), *retention)
+                let is_default = |name: &&String| {
+                    present.setup.controller.is_none() && !present.setup.parameters.contains_key(*name)
+                };
+                let edits =
+                    stated_defaults.keys().filter(is_default).filter_map(find_stated_default).chain(parameters.clone());
+                present.create_successor(edit_setup(file_hash, &edits.collect()), *retention)
             }
             Self::Rollback { is_to_file, retention } => {
                 let setup = match is_to_file {
@@ -93,7 +100,11 @@ impl ProgramChange {
                 present.create_successor(setup, retention.or(declared).or(Some(Retention::Commands)))
             }
             Self::FollowFile => {
-                let setup = edit_setup(present.setup.controller, &list_edits(&present.file_parameters, configured));
+                let mut edits = list_edits(&present.file_parameters, configured);
+                let stated =
+                    edits.keys().filter(|_| present.setup.controller.is_some()).filter_map(find_stated_default);
+                edits.extend(Vec::from_iter(stated));
+                let setup = edit_setup(present.setup.controller, &edits);
                 ProgramArtifact { file_parameters: configured.clone(), ..present.create_successor(setup, None) }
             }
         };
@@ -116,7 +127,13 @@ mod tests {
         present: &ProgramArtifact,
         configured: &[(&str, f64)],
     ) -> Option<ProgramArtifact> {
-        change.create_artifact(present, &create_values(configured), Some(ArtifactHash([7; 32]))).unwrap()
+        change
+            .create_artifact(
+                present,
+                [&create_values(configured), &ParameterValues::new()],
+                Some(ArtifactHash([7; 32])),
+            )
+            .unwrap()
     }
 
     #[test]
@@ -134,9 +151,23 @@ mod tests {
     }
 
     #[test]
+    fn a_deployed_controller_gets_the_defaults_that_the_file_states() {
+        let (file, stated_defaults) = (create_values(&[("gain", 2.0)]), create_values(&[("limit", 9.0)]));
+        let deploy = ProgramChange::Deploy { file: [].into(), parameters: ParameterEdits::new(), retention: None };
+        let present = ProgramArtifact::from_file(file.clone());
+        let deployed = deploy.create_artifact(&present, [&file, &stated_defaults], Some(ArtifactHash([7; 32])));
+        let deployed = deployed.unwrap().unwrap();
+        assert_eq!(deployed.setup.parameters, create_values(&[("gain", 2.0), ("limit", 9.0)]));
+        let edited_file = create_values(&[("gain", 1.0), ("limit", 9.0)]);
+        let followed =
+            ProgramChange::FollowFile.create_artifact(&deployed, [&ParameterValues::new(), &edited_file], None);
+        assert_eq!(followed.unwrap().unwrap().setup.parameters, edited_file);
+    }
+
+    #[test]
     fn a_rollback_keeps_an_unconverted_state_only_if_the_deployment_has_kept_it() {
         let rollback = ProgramChange::Rollback { is_to_file: false, retention: None };
-        assert!(rollback.create_artifact(&ProgramArtifact::default(), &ParameterValues::new(), None).is_err());
+        assert!(rollback.create_artifact(&ProgramArtifact::default(), [&ParameterValues::new(); 2], None).is_err());
         for (retention, expected) in [(None, Retention::Commands), (Some(Retention::Everything), Retention::Everything)]
         {
             let deploy = ProgramChange::Deploy { file: [].into(), parameters: ParameterEdits::new(), retention };

@@ -6,10 +6,11 @@ use crate::artifacts::{ARTIFACT_SIZE_MAX, fetch_artifact, upload_to_shards};
 use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
 use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::Configuration;
+use quorumloop_controller::commands::ProgramOrigin;
 use quorumloop_controller::{ArtifactHash, LIBRARY_MAGIC, MODULE_MAGIC, ProgramArtifact};
 use quorumloop_engine::Shard;
-use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, SecretKey, Time};
-use std::collections::BTreeMap;
+use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, SecretKey, Time, WEAK_QUORUM_SIZE};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What [`change_programs`] has done.
@@ -34,6 +35,8 @@ pub struct SwitchPlan<'a> {
     configuration: &'a Configuration,
     file: Option<Arc<[u8]>>,
     loops: Vec<(LoopId, LoopPlan)>,
+    /// The loops that an offline change leaves with the parameters of this program.
+    kept_programs: BTreeMap<LoopId, ProgramArtifact>,
 }
 
 /// Switches `loops` in one period, unless the replicas of one are slow. After an error, no command has been sent. `note_delay` is
@@ -57,6 +60,14 @@ fn get_shard(configuration: &Configuration, loop_id: LoopId) -> &Shard {
 
 fn create_refusal(error: &anyhow::Error) -> LoopPlan {
     LoopPlan::Failed(Outcome::Refused { replies: vec![format!("{error:#}")] })
+}
+
+/// Returns only the reason if 2 of `replies`, which start with their replicas' names, give the same.
+fn summarize_replies(replies: &[String]) -> Vec<String> {
+    let reasons = replies.iter().filter_map(|reply| Some(reply.split_once(": ")?.1)).filter(|&it| it != "no answer");
+    let mut shared =
+        reasons.clone().filter(|reason| reasons.clone().filter(|it| it == reason).count() >= WEAK_QUORUM_SIZE);
+    shared.next().map_or_else(|| replies.into(), |reason| vec![reason.into()])
 }
 
 fn check_change(change: &ProgramChange) -> Result<()> {
@@ -83,6 +94,9 @@ impl<'a> SwitchPlan<'a> {
         let file = if let ProgramChange::Deploy { file, .. } = change { Some(file.clone()) } else { None };
         let file_hash = file.as_deref().map(ArtifactHash::compute);
         let mut fetched = BTreeMap::<(ArtifactHash, &[NodeId]), Result<ProgramArtifact, String>>::new();
+        let needs_file = matches!(change, ProgramChange::Deploy { .. } | ProgramChange::FollowFile);
+        let stated_values = if needs_file { configuration.list_stated_parameters()? } else { BTreeMap::new() };
+        let mut kept_programs = BTreeMap::new();
         let plan_loop = |&loop_id: &LoopId| {
             let commands = match states.find_state(loop_id) {
                 Ok((commands, _)) => commands,
@@ -102,8 +116,15 @@ impl<'a> SwitchPlan<'a> {
             let (period, is_saved) =
                 (commands.change_period, states.count_saved_programs(loop_id, hash) >= QUORUM_SIZE);
             let create_artifact = |present: &ProgramArtifact| {
+                let kept_origins = [ProgramOrigin::Parameters, ProgramOrigin::Controller(program.get_fingerprint())];
+                kept_programs
+                    .extend(kept_origins.contains(&commands.program.origin).then(|| (loop_id, present.clone())));
                 change.check_removed_names(present, configuration)?;
-                change.create_artifact(present, &configured.file_parameters, file_hash)
+                let mut stated_defaults = stated_values.get(&loop_id).cloned().unwrap_or_default();
+                stated_defaults.retain(|name, value| {
+                    program.get_parameters().iter().any(|it| (&it.name, it.default) == (name, *value))
+                });
+                change.create_artifact(present, [&configured.file_parameters, &stated_defaults], file_hash)
             };
             let plan = match present.and_then(create_artifact) {
                 Ok(Some(artifact)) => LoopPlan::Switch { previous_hash: hash, artifact: artifact.into() },
@@ -113,7 +134,28 @@ impl<'a> SwitchPlan<'a> {
             };
             (loop_id, plan)
         };
-        Ok(Self { configuration, file, loops: loops.iter().map(plan_loop).collect() })
+        Ok(Self { configuration, file, loops: loops.iter().map(plan_loop).collect(), kept_programs })
+    }
+
+    /// Fails unless the configured controller and period, which the replicas do not run yet, take the parameters that each loop keeps
+    /// through their restart, and those that this plan then gives it. It runs that controller's code.
+    pub fn check_kept_parameters(&self) -> Result<()> {
+        let switches = self.list_switches().filter(|(loop_id, _)| self.kept_programs.contains_key(loop_id));
+        let mut checked_hashes = BTreeSet::new();
+        for (loop_id, artifact) in
+            self.kept_programs.iter().map(|(&loop_id, artifact)| (loop_id, artifact)).chain(switches)
+        {
+            let artifact = ProgramArtifact::from_file(artifact.setup.parameters.clone());
+            if checked_hashes.insert(artifact.compute_hash()) {
+                self.configuration.cluster.program.add_program(&artifact).with_context(|| {
+                    let name = self.configuration.get_loop_name(loop_id);
+                    format!(
+                        "{name} keeps the parameters of a `set`, so first change those, or run `rollback --to-file`"
+                    )
+                })?;
+            }
+        }
+        Ok(())
     }
 
     /// Lists each loop that the plan switches, with its new program.
@@ -162,7 +204,7 @@ impl<'a> SwitchPlan<'a> {
         let has_failure = results.iter().any(Result::is_err);
         for (loop_id, plan) in self.loops.iter_mut().filter(|_| has_failure) {
             let replies = match indexes_by_loop.get(loop_id).map(|&index| &results[index]) {
-                Some(Err(replies)) => replies.clone(),
+                Some(Err(replies)) => summarize_replies(replies),
                 Some(Ok(())) => vec!["it was not sent, because the change is refused for another loop".into()],
                 None => continue,
             };

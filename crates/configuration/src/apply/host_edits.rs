@@ -22,7 +22,9 @@ fn list_conflicts(text: &str, base: &Plan, plan: &Plan, table: &RootTable) -> Op
     }
     for (loop_id, loop_name) in sites.get_names() {
         let Some((host_values, values)) = host_parameters.get(&loop_id).zip(parameters.get(&loop_id)) else { continue };
-        for name in BTreeSet::from_iter(host_values.keys().chain(values.keys())) {
+        // Generation 0 has signed no values, so nothing else shows an edit of the file. It only may not omit a value.
+        let names = host_values.keys().chain(values.keys());
+        for name in BTreeSet::from_iter(names.filter(|&name| base.generation > 0 || !values.contains_key(name))) {
             let format_value = |values: &ParameterValues| values.get(name).map_or("unset".into(), f64::to_string);
             if let [host_value, value] = [host_values, values].map(format_value)
                 && host_value != value

@@ -40,12 +40,15 @@ use messages::Order;
 use quorumloop_controller::Registry;
 use quorumloop_engine::LoopName;
 use quorumloop_node::{describe_conversion_failure, replace_contents};
-use quorumloop_wire::{Certificate, SecretKey, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Certificate, LoopId, SecretKey, WEAK_QUORUM_SIZE};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use survey::{NodeView, Survey};
+
+/// It gets the new configuration, the loops that have run before, and whether the controller or the period changes.
+pub type ParameterCheck = fn(&Configuration, &SecretKey, &[LoopId], bool) -> Result<()>;
 
 #[derive(Clone, Debug, Default)]
 pub struct ApplyOptions {
@@ -68,6 +71,8 @@ pub struct ApplyOptions {
     pub lost_names: Vec<String>,
     /// Without it, a replacement relies on the members' own reports.
     pub list_member_faults: Option<FaultLister>,
+    /// Fails if running loops would refuse the file's parameters. The client crate depends on this one.
+    pub check_parameters: Option<ParameterCheck>,
     /// Validates the tables of the gateways, whose crates depend on this one.
     pub check_gateways: Option<fn(&Configuration) -> Result<()>>,
 }
@@ -423,6 +428,10 @@ fn apply_revision(
     }
     if base.get_program().controller != plan.get_program().controller {
         check_libraries(table, path, survey, operator_key)?;
+    }
+    if let Some(check_parameters) = options.check_parameters.filter(|_| backup.is_none()) {
+        let loops = Vec::from_iter(configuration.get_loops().filter(|&loop_id| loop_id < base.next_ids.r#loop));
+        check_parameters(configuration, operator_key, &loops, has_conversion(&base.descriptors[0].get_layout()))?;
     }
     let mut former_nodes = former_table.and_then(|table| list_nodes(table).ok()).unwrap_or_default();
     former_nodes.retain(|former| nodes.iter().all(|node| node.name != former.name));

@@ -1,5 +1,6 @@
 //! The parameter values that a file gives its loops. Reading them needs no controller.
 
+use super::Configuration;
 use super::file::RootTable;
 use quorumloop_controller::ParameterValues;
 use quorumloop_engine::{Sites, hash_state};
@@ -18,6 +19,13 @@ pub fn list_loop_parameters(table: &RootTable, sites: &Sites) -> LoopParameters 
         Some((loop_id, values.map(|(name, &value)| (name.clone(), value)).collect()))
     });
     loops.collect()
+}
+
+impl Configuration {
+    /// Returns the values that the file states for each loop, also those that equal their defaults.
+    pub fn list_stated_parameters(&self) -> anyhow::Result<LoopParameters> {
+        Ok(list_loop_parameters(&RootTable::parse_text(&self.text)?, self.cluster.get_sites()))
+    }
 }
 
 pub fn hash_parameters(parameters: &LoopParameters) -> u64 {

@@ -137,7 +137,8 @@ impl Program {
         Ok(())
     }
 
-    fn find_controller_hash(&self) -> Option<ArtifactHash> {
+    /// Returns the artifact of the controller if this is an added program with a deployed one.
+    pub fn find_controller_hash(&self) -> Option<ArtifactHash> {
         self.variant.as_ref()?.artifact.setup.controller
     }
 

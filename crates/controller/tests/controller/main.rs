@@ -15,6 +15,7 @@ mod parameters;
 mod preemption;
 mod program;
 mod ride_through;
+mod switching;
 mod trips;
 
 /// Fails without the panic hook. A process that another test forks while the hook prints a backtrace inherits its locks.

@@ -107,6 +107,7 @@ fn a_table_that_is_filled_on_first_use_has_the_parameters_that_all_loops_share()
     let program = build_program(&load_caching_controller("1").program, &[("speed_max", 0.5)], &[]).unwrap();
     program.check_loops(0..3).unwrap();
     let (mut state, mut setpoints) = (vec![0; program.get_state_size()], [0.0]);
+    program.write_initial_state(2, &mut state);
     let context = StepContext { loop_id: 2, period_ns: PERIOD_NS, ..Default::default() };
     program.finish_steps(1_000_000_000, &mut [Step::new(context, Default::default(), &mut state, &mut setpoints)]);
     assert_eq!(setpoints, [0.5]);

@@ -136,6 +136,7 @@ impl Daemon {
         if kind == NodeKind::Actuator {
             configuration.check_trips()?;
         } else if kind == NodeKind::Replica {
+            quorumloop_controller::start_fork_server().map_err(classify_system_error)?;
             configuration.check_loops()?;
         }
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
