@@ -177,6 +177,7 @@ pub fn create_cases(duration_ms: f64, registry: &Registry) -> Vec<Case> {
         Case::new("divergent/worst-liar", "", &[DIVERGENT_SENSORS, WORST_LIAR]),
         Case::new("capacity/none", "controller = 'droop'\nloop_count = 2000", &[]),
         create_liar_case("devices/64", "loop_count = 64\ndevice_count = 64"),
+        create_liar_case("devices/200", "device_count = 200"),
         create_liar_case("machine/4-cores", "").with_machine(Machine::Cores(4)),
         create_liar_case("machine/2-cores", "loop_count = 50").with_machine(Machine::Cores(2)),
         create_liar_case("machine/interference", "").with_machine(Machine::Interference(0.01)),

@@ -20,7 +20,8 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use multiples::Tables;
 use portable::PortableTables;
 use sha2::{Digest, Sha512};
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 fn create_tables(key: EdwardsPoint) -> Box<dyn Tables> {
     #[cfg(target_arch = "x86_64")]
@@ -30,12 +31,25 @@ fn create_tables(key: EdwardsPoint) -> Box<dyn Tables> {
     Box::new(PortableTables::new(key))
 }
 
+/// Returns the tables of the key whose encoding is `bytes`. The nodes of one process share them, or the actuator nodes of 200 sites
+/// would read 500 MB of equal tables from memory.
+fn share_tables(bytes: [u8; 32], key: EdwardsPoint) -> Arc<dyn Tables> {
+    static TABLES: Mutex<BTreeMap<[u8; 32], Weak<dyn Tables>>> = Mutex::new(BTreeMap::new());
+    let mut all_tables = TABLES.lock().unwrap_or_else(PoisonError::into_inner);
+    all_tables.retain(|_, tables| tables.strong_count() > 0);
+    all_tables.get(&bytes).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let tables = Arc::from(create_tables(key));
+        all_tables.insert(bytes, Arc::downgrade(&tables));
+        tables
+    })
+}
+
 /// An Ed25519 public key.
 pub struct VerifyingKey {
     bytes: [u8; 32],
     point: EdwardsPoint,
     parsed: ParsedPublicKey,
-    tables: OnceLock<Box<dyn Tables>>,
+    tables: OnceLock<Arc<dyn Tables>>,
 }
 
 impl VerifyingKey {
@@ -50,7 +64,7 @@ impl VerifyingKey {
 
     /// Spends about a millisecond and up to 660 kB to make each later verification faster; see `journal/device-path.md`.
     pub fn precompute_multiples(&self) {
-        self.tables.get_or_init(|| create_tables(self.point));
+        self.tables.get_or_init(|| share_tables(self.bytes, self.point));
     }
 
     pub fn verify_signature(&self, bytes: &[u8], signature: &[u8; 64]) -> bool {
@@ -116,6 +130,17 @@ mod tests {
             }
         }
         assert!(verdict_counts.iter().all(|&count| count > 100), "both verdicts must occur: {verdict_counts:?}");
+    }
+
+    #[test]
+    fn only_equal_keys_share_their_tables() {
+        let [first, second, other] = [b"one", b"one", b"two"].map(|seed| {
+            let signing = (ED25519_BASEPOINT_POINT * create_scalar(seed)).compress().0;
+            let key = VerifyingKey::new(0, &PublicKey { signing, exchange: [0; 32] }).unwrap();
+            key.precompute_multiples();
+            key.tables.into_inner().unwrap()
+        });
+        assert!(Arc::ptr_eq(&first, &second) && !Arc::ptr_eq(&first, &other));
     }
 
     /// Returns the non-canonical encoding of the same response.
