@@ -64,6 +64,8 @@ impl<State> std::ops::Deref for Lane<State> {
 
 /// What a lane shares with its [successor](Lane::create_successor).
 pub struct LaneCore<State> {
+    /// Each role of a peer, with its links. A visit so takes no time for the links that it does not use.
+    role_links: Vec<(Role, LinkSet)>,
     /// By device: the links to its actuator nodes.
     actuator_links: Vec<LinkSet>,
     pub queue: FairQueue,
@@ -143,7 +145,15 @@ impl<State> Lane<State> {
         for (index, link) in links.iter().enumerate().filter(|(_, link)| link.role == Role::Actuator) {
             actuator_links[link.device_index] |= 1 << index;
         }
+        let mut role_links = Vec::<(Role, LinkSet)>::new();
+        for (index, link) in links.iter().enumerate() {
+            match role_links.last_mut() {
+                Some((role, links)) if *role == link.role => *links |= 1 << index,
+                _ => role_links.push((link.role, 1 << index)),
+            }
+        }
         let core = LaneCore {
+            role_links,
             nonce_seed: node.nonce_seed,
             actuator_links,
             queue: FairQueue::new(node.cluster.settings.timing, &datagram_rates),
@@ -185,16 +195,16 @@ impl<State> Lane<State> {
     /// Returns the links whose role `is_selected`.
     #[inline]
     pub fn select_roles(&self, is_selected: impl Fn(Role) -> bool) -> LinkSet {
-        self.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_selected(link.role)) << index).sum()
+        self.role_links.iter().filter(|&&(role, _)| is_selected(role)).map(|&(_, links)| links).sum()
     }
 
     /// The links to the other replicas, each with its index and the peer's replica index.
     #[inline]
     pub fn get_replica_links(&self) -> impl Iterator<Item = (usize, usize, &Link)> + Clone {
-        let links = self.links.iter().enumerate();
-        links.filter_map(
-            |(index, link)| if let Role::Replica(peer) = link.role { Some((index, peer, &**link)) } else { None },
-        )
+        self.role_links.iter().filter_map(|&(role, links)| {
+            let (Role::Replica(peer), index) = (role, links.trailing_zeros() as usize) else { return None };
+            Some((index, peer, &*self.links[index]))
+        })
     }
 
     /// The links to the replicas whose index `is_selected` accepts, each with that index and the peer's pacer.

@@ -42,6 +42,8 @@ struct Lane {
     /// By network.
     local_addresses: Vec<SocketAddr>,
     links: Vec<Arc<Link>>,
+    /// Of each link. Searching them touches a few cache lines instead of one per link.
+    peers: Vec<NodeId>,
     epoll: OwnedFd,
     /// See [`Network::enable_direct_polling`].
     is_polled_directly: AtomicBool,
@@ -101,7 +103,8 @@ impl Lane {
                 epoll::add(&epoll, &path.socket, data, epoll::EventFlags::IN)?;
             }
         }
-        Ok(Self { local_addresses, links, epoll, is_polled_directly: false.into() })
+        let peers = links.iter().map(|link| link.peer).collect();
+        Ok(Self { local_addresses, links, peers, epoll, is_polled_directly: false.into() })
     }
 
     /// Passes the link index and the network of each readable socket to `note_socket`.
@@ -239,8 +242,8 @@ impl Network {
 
     #[inline]
     fn get_link(&self, shard: ShardId, peer: NodeId) -> &Link {
-        let mut links = self.lanes[self.get_lane_index(shard)].links.iter();
-        links.find(|link| link.peer == peer).expect("the engine uses only the shard's links")
+        let Lane { links, peers, .. } = &*self.lanes[self.get_lane_index(shard)];
+        &links[peers.iter().position(|&other| other == peer).expect("the engine uses only the shard's links")]
     }
 
     #[inline]
