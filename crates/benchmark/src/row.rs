@@ -37,7 +37,7 @@ pub struct Row {
     pub ballot_work_us: f64,
     pub ballot_period_count: usize,
     pub pause_work_us: f64,
-    /// Per period, of `replica3`, of the processes `sensors` and `actuators`, and of the launcher.
+    /// Per period, of `replica3`, of the sensor nodes, of the actuator nodes, and of the launcher.
     pub liar_work_us: f64,
     pub sensor_work_us: f64,
     pub actuator_work_us: f64,
@@ -56,9 +56,11 @@ fn round_decimals(value: f64, decimal_count: i32) -> f64 {
 impl Row {
     pub fn new(case_name: &str, scenario: &Scenario, result: &RunResult, written_byte_count: u64) -> Self {
         let RunResult { report, resources } = result;
+        let period_us = scenario.timing.period_ns as f64 / 1e3;
+        let [sensor_work_us, actuator_work_us] = resources.device_work_core_counts.map(|count| (count * period_us).round());
         let get_work_us = |process_name: &str| {
             let index = resources.memory.process_names.iter().position(|name| name == process_name);
-            index.map_or(0.0, |index| resources.work_core_counts[index] * scenario.timing.period_ns as f64 / 1e3)
+            index.map_or(0.0, |index| resources.work_core_counts[index] * period_us)
         };
         // A period that ends after its deadline has part of its work in the next one.
         let get_mean_work_us = |periods: &[Period]| {
@@ -98,8 +100,8 @@ impl Row {
             ballot_period_count: report.recovery_ballot_periods.len(),
             pause_work_us: get_mean_work_us(&pause_periods),
             liar_work_us: get_work_us("replica3").round(),
-            sensor_work_us: get_work_us("sensors").round(),
-            actuator_work_us: get_work_us("actuators").round(),
+            sensor_work_us,
+            actuator_work_us,
             checker_work_us: get_work_us("launcher").round(),
             late_percent: round_decimals(100.0 * report.late_count as f64 / report.loop_period_count.max(1) as f64, 2),
             received_mbit_s: round_decimals(resources.received_bytes_per_s * 8e-6, 1),

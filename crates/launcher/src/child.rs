@@ -12,7 +12,7 @@ use quorumloop_engine::Worker;
 use quorumloop_faults::Injector;
 use quorumloop_faults::origin::{Origin, get_scenario_time};
 use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Runtime, Scheduling, read_system_clock};
-use quorumloop_scenario::{Disk, FaultKind, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, Disk, FaultKind, get_replica_node};
 use quorumloop_testbed::assembly::assemble_workers;
 use quorumloop_testbed::orchestration::find_disk_fault;
 use quorumloop_wire::{SecretKey, Time};
@@ -76,7 +76,7 @@ fn assemble_node(launch: &Launch, setup: &Setup, index: usize, meter: &MeterTarg
         cluster,
         node_id,
         secret_key: &SecretKey(launch.secret_keys[index]),
-        worker_count: launch.process.get_node_worker_count(),
+        worker_count: launch.process.node_worker_count,
         addresses: &launch.addresses,
         data_directory: &launch.data_directory,
         release_context: Default::default(),
@@ -96,7 +96,8 @@ fn assemble_node(launch: &Launch, setup: &Setup, index: usize, meter: &MeterTarg
     let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
     let workers =
         assemble_workers(setup, host.get_node(), &origin, &injector, &open_node.stored.file, &mut open_node.host);
-    Ok((open_node, workers.into_iter().map(|worker| meter.wrap_worker(worker)).collect(), origin))
+    let device_role = setup.scenario.find_device(node_id).map(|(role, _)| role);
+    Ok((open_node, workers.into_iter().map(|worker| meter.wrap_worker(worker, device_role)).collect(), origin))
 }
 
 /// Runs until it is killed.
@@ -133,7 +134,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     let scheduling =
         Scheduling { polling: process.polling, cores: launch.cores.clone(), is_real_time: plan.is_real_time };
     // All nodes have the same scheduling, so the first process of one reports it.
-    let reports_scheduling = plan.reports_scheduling && process.name == "actuators" && (nodes[0].2)().is_none();
+    let reports_scheduling = plan.reports_scheduling && process.node_ids.contains(&ACTUATOR_NODE) && (nodes[0].2)().is_none();
     let runtime = if setup.scenario.find_device(process.node_ids[0]).is_some() {
         let nodes = nodes.into_iter().map(|(open_node, workers, _)| (open_node.host, workers));
         Runtime::start_nodes(nodes.collect(), process.thread_count, &scheduling)?

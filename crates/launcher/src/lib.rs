@@ -271,7 +271,8 @@ impl Supervisor<'_> {
         }
         let (measured_at, machine_time) = (read_monotonic_time(), MachineTime::read_from_kernel());
         let counters = Vec::from_iter((0..self.processes.len()).map(|index| meters.get_process_work(index)));
-        counters.iter().chain([&meters.get_received_byte_count()]).for_each(|counter| counter.store(0, Relaxed));
+        let other_counters = meters.get_device_work().into_iter().chain([meters.get_received_byte_count()]);
+        counters.iter().copied().chain(other_counters).for_each(|counter| counter.store(0, Relaxed));
         let read_launcher_cpu_s = || ProcessUsage::read_from_kernel(std::process::id()).map(|usage| usage.cpu_s);
         let launcher_cpu_s = read_launcher_cpu_s()?;
 
@@ -288,6 +289,7 @@ impl Supervisor<'_> {
         let work_times = counters.iter().map(|counter| counter.load(Relaxed) as f64);
         let work_times = work_times.chain([(read_launcher_cpu_s()? - launcher_cpu_s) * 1e9]);
         let work_core_counts = work_times.map(|time| time / duration).collect();
+        let device_work_core_counts = meters.get_device_work().map(|time| time.load(Relaxed) as f64 / duration);
         let period_work = meters.get_period_work().iter().take(self.scenario.get_period_count() as usize);
         let period_work_us = period_work.map(|time| time.load(Relaxed) as f64 / 1e3).collect();
         let received_bytes_per_s = meters.get_received_byte_count().load(Relaxed) as f64 * 1e9 / duration;
@@ -295,7 +297,7 @@ impl Supervisor<'_> {
         // All at once, or the survivors would record the others' absence.
         self.processes.iter_mut().for_each(NodeProcess::kill_process);
         let (activities, memory) = (self.read_activities(), self.memory);
-        Ok(Resources { work_core_counts, period_work_us, received_bytes_per_s, stolen_ratio, memory, activities })
+        Ok(Resources { work_core_counts, device_work_core_counts, period_work_us, received_bytes_per_s, stolen_ratio, memory, activities })
     }
 
     fn read_activities(&self) -> Vec<ProcessActivity> {

@@ -1,6 +1,7 @@
 //! Fits a scenario to this machine's cores.
 
 use crate::cores::are_cores_free;
+use crate::hosting::can_share_process;
 use crate::workload::Workload;
 use quorumloop_controller::{Registration, TRACE_EVENT_KIND};
 use quorumloop_node::{Polling, count_cores};
@@ -26,6 +27,8 @@ pub struct Plan {
     pub replica_worker_count: usize,
     pub sensor_worker_count: usize,
     pub actuator_worker_count: usize,
+    /// The sensor and the actuator workers run on the same threads, because they work at different times of a period.
+    pub shares_device_threads: bool,
     /// Of all nodes together.
     pub total_worker_count: usize,
     pub checker_thread_count: usize,
@@ -73,32 +76,73 @@ fn has_heavy_flood(scenario: &Scenario) -> bool {
     })
 }
 
-/// Returns the workers of each replica node, of the sensor nodes and of the actuator nodes. The role that has the smallest
-/// part of its demand gets the next worker, as far as `core_count` goes.
-fn count_workers(scenario: &Scenario, workload: &Workload, has_slow_steps: bool, core_count: usize) -> [usize; 3] {
-    // A worker should have one delay bound of work. Late frames cost a recovery ballot, so a sensor node gets twice the workers.
-    let hop_us = scenario.timing.delay_bound_ns as f64 / 1e3;
-    let demands = [workload.replica_us, 2.0 * workload.sensor_us, workload.actuator_us].map(|work_us| {
-        // A loop has at most 5 steps at once, beside its agreement.
-        (work_us / hop_us).clamp(REDUNDANT_WORKER_COUNT, (5 * scenario.loop_count + 1) as f64)
-    });
-    // The baseline with one replica gets the workers of one of four.
-    let node_counts =
-        [scenario.replica_node_count.max(REPLICA_COUNT), scenario.sensor_node_count, scenario.actuator_node_count];
-    let fixed_counts = [scenario.worker_count, scenario.sensor_worker_count, scenario.actuator_worker_count];
-    // A slow step is executed eagerly only if another worker can run the agreement meanwhile.
-    let mut counts = [0, 1, 2].map(|role| fixed_counts[role].unwrap_or(1 + usize::from(role == 0 && has_slow_steps)));
+/// The threads of the replica nodes, or of one or both kinds of device nodes.
+#[derive(Clone, Copy)]
+struct Pool {
+    /// The processes that each get `thread_count` threads.
+    process_count: usize,
+    /// The threads with which each has one delay bound of work.
+    demand: f64,
+    thread_count: usize,
+    is_fixed: bool,
+}
+
+impl Pool {
+    fn get_supply(&self) -> f64 {
+        self.thread_count as f64 / self.demand.max(REDUNDANT_WORKER_COUNT)
+    }
+}
+
+/// The pool that has the smallest part of its demand gets the next thread, as far as `core_count` goes.
+fn allocate_threads<const N: usize>(mut pools: [Pool; N], core_count: usize) -> [Pool; N] {
     loop {
-        let used_count: usize = counts.iter().zip(node_counts).map(|(count, node_count)| count * node_count).sum();
-        let get_supply = |role: usize| counts[role] as f64 / demands[role];
-        let roles = (0..3).filter(|&role| {
-            fixed_counts[role].is_none() && get_supply(role) < 1.0 && used_count + node_counts[role] <= core_count
-        });
-        match roles.min_by(|&first, &second| get_supply(first).total_cmp(&get_supply(second))) {
-            Some(role) => counts[role] += 1,
-            None => return counts,
+        let used_count: usize = pools.iter().map(|pool| pool.thread_count * pool.process_count).sum();
+        let growing_pools = pools
+            .iter_mut()
+            .filter(|pool| !pool.is_fixed && pool.get_supply() < 1.0 && used_count + pool.process_count <= core_count);
+        match growing_pools.min_by(|first, second| first.get_supply().total_cmp(&second.get_supply())) {
+            Some(pool) => pool.thread_count += 1,
+            None => return pools,
         }
     }
+}
+
+/// Returns the workers of each replica node, of the sensor nodes and of the actuator nodes, and true if the last two share their
+/// threads. They do if `core_count` is too small for the work of either.
+fn count_workers(scenario: &Scenario, workload: &Workload, has_slow_steps: bool, core_count: usize) -> ([usize; 3], bool) {
+    let hop_us = scenario.timing.delay_bound_ns as f64 / 1e3;
+    let create_pool = |process_count, work_us: f64, fixed_count: Option<usize>, count_min| Pool {
+        process_count,
+        // A loop has at most 5 steps at once, beside its agreement.
+        demand: (work_us / hop_us).min((5 * scenario.loop_count + 1) as f64),
+        thread_count: fixed_count.unwrap_or(count_min),
+        is_fixed: fixed_count.is_some(),
+    };
+    let pools = [
+        // The baseline with one replica gets the workers of one of four. A slow step is executed eagerly only if another worker
+        // can run the agreement meanwhile.
+        create_pool(
+            scenario.replica_node_count.max(REPLICA_COUNT),
+            workload.replica_us,
+            scenario.worker_count,
+            1 + usize::from(has_slow_steps),
+        ),
+        // Late frames cost a recovery ballot, so a sensor node gets twice the workers.
+        create_pool(scenario.sensor_node_count, 2.0 * workload.sensor_us, scenario.sensor_worker_count, 1),
+        create_pool(scenario.actuator_node_count, workload.actuator_us, scenario.actuator_worker_count, 1),
+    ];
+    let separate_pools @ [_, device_pools @ ..] = allocate_threads(pools, core_count);
+    let used_count: usize = separate_pools.iter().map(|pool| pool.thread_count * pool.process_count).sum();
+    let shares_threads = used_count <= core_count
+        && device_pools.iter().any(|pool| (pool.thread_count as f64) < pool.demand)
+        && device_pools.iter().all(|pool| !pool.is_fixed && pool.process_count == 1)
+        && can_share_process(scenario);
+    if !shares_threads {
+        return (separate_pools.map(|pool| pool.thread_count), false);
+    }
+    let device_pool = create_pool(1, workload.sensor_us + workload.actuator_us, None, 2);
+    let [replica_count, device_count] = allocate_threads([pools[0], device_pool], core_count).map(|pool| pool.thread_count);
+    ([replica_count, device_count, device_count], true)
 }
 
 impl Plan {
@@ -111,11 +155,11 @@ impl Plan {
         let (workload, timing) = (Workload::estimate(scenario), scenario.timing);
         let has_slow_steps = scenario.loads.iter().any(|load| load.extra_step_time > 0);
         let available_count = core_count.saturating_sub((core_count / RESERVED_CORE_DIVISOR).max(1));
-        let [replica_worker_count, sensor_worker_count, actuator_worker_count] =
+        let ([replica_worker_count, sensor_worker_count, actuator_worker_count], shares_device_threads) =
             count_workers(scenario, &workload, has_slow_steps, available_count);
         let total_worker_count = scenario.replica_node_count * replica_worker_count
             + scenario.sensor_node_count * sensor_worker_count
-            + scenario.actuator_node_count * actuator_worker_count;
+            + if shares_device_threads { 0 } else { scenario.actuator_node_count * actuator_worker_count };
         let is_automatic = scenario.polling.is_none() && are_free;
         let is_busy = is_automatic && total_worker_count < core_count;
 
@@ -141,6 +185,7 @@ impl Plan {
             replica_worker_count,
             sensor_worker_count,
             actuator_worker_count,
+            shares_device_threads,
             total_worker_count,
             // Half of a thread's time is left for catching up. An idle thread sleeps.
             checker_thread_count: (2.0 * checker_us / period_us).ceil() as usize,

@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 
 /// A process has touched all its memory by this age.
 const WARM_UP_DURATION: Duration = Duration::from_secs(1);
+/// The buffers of so many nodes are on more small pages than the processor keeps translations for; see `journal/many-devices.md`.
+const HUGE_PAGE_NODE_COUNT_MIN: usize = 100;
 
 struct Running {
     child: Child,
@@ -103,6 +105,9 @@ impl NodeProcess {
         // order.
         command.args([CHILD_COMMAND, &self.launch.process.name]).process_group(0);
         command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?).stdin(Stdio::null());
+        if self.launch.process.node_ids.len() >= HUGE_PAGE_NODE_COUNT_MIN {
+            command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+        }
         let child = command.spawn().context("cannot start a node process")?;
         self.running = Some(Running {
             child,

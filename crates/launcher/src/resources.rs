@@ -16,6 +16,8 @@ pub struct Resources {
     /// By process, as in [`MemorySeries::process_names`]: the mean number of workers in a poll that found work. For the
     /// launcher it is the CPU time per second.
     pub work_core_counts: Vec<f64>,
+    /// That work of all sensor nodes, and of all actuator nodes.
+    pub device_work_core_counts: [f64; 2],
     /// That work of `replica0` in each of the first periods.
     pub period_work_us: Vec<f64>,
     /// What `replica0` reads from its sockets, with headers.

@@ -107,14 +107,14 @@ impl Runtime {
         Self::start_nodes(vec![(host.clone(), workers)], thread_count, scheduling)
     }
 
-    /// Runs the workers of one or more nodes on `thread_count` threads. The nodes share nothing else. Their first workers
-    /// are spread evenly, and each node's further ones are on the following threads.
+    /// Runs the workers of one or more nodes on `thread_count` threads. The nodes share nothing else. The workers that have
+    /// a lane take turns on the threads, and a node's further ones are on the following threads.
     pub fn start_nodes(
         nodes: Vec<(SystemHost, Vec<Box<dyn Worker>>)>,
         thread_count: usize,
         scheduling: &Scheduling,
     ) -> io::Result<Self> {
-        let (host, stride) = (nodes[0].0.clone(), thread_count.div_ceil(nodes.len()));
+        let (host, mut first_thread_index) = (nodes[0].0.clone(), 0);
         let mut runtime = Self {
             host: CurrentHost::new(&host),
             replacements: (0..thread_count).map(|_| Arc::default()).collect(),
@@ -126,14 +126,17 @@ impl Runtime {
         };
         let mut shares: Vec<(Vec<_>, Vec<_>)> = (0..thread_count).map(|_| Default::default()).collect();
         let node_count = nodes.len();
-        for (node_index, (host, workers)) in nodes.into_iter().enumerate() {
+        for (host, workers) in nodes {
             let lane_count = host.get_node().get_shards().count();
             if scheduling.polling == Polling::Busy && node_count * lane_count <= thread_count {
                 host.get_network().enable_direct_polling();
             }
+            // With threads to spare, the workers without a lane have their own.
+            let stride = lane_count.max(thread_count / node_count).min(workers.len());
             for (index, worker) in workers.into_iter().enumerate() {
-                shares[(node_index * stride + index) % thread_count].extend([(worker, host.clone_for_worker(index))]);
+                shares[(first_thread_index + index) % thread_count].extend([(worker, host.clone_for_worker(index))]);
             }
+            first_thread_index += stride;
         }
         let (policy_sender, policies) = channel();
         for (index, (workers, hosts)) in shares.into_iter().enumerate() {
