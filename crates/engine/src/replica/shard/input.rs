@@ -71,6 +71,9 @@ impl ReplicaShard {
                         read_payload(lane, link, payload, |reader| self.store_group(peer, reader, host))
                     }
                     (Kind::Frames, Role::Sensor) => {
+                        if lane.shard.devices.len() > 1 {
+                            self.frame_arrivals.note_frames(link_index, self.timing.get_period(clock.now));
+                        }
                         self.store_frames((lane, link), payload, is_shifted, clock, effects)
                     }
                     (Kind::Receipts, Role::Sensor) => self.answer_receipt_requests(lane, link_index, payload, effects),

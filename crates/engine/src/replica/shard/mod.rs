@@ -2,6 +2,7 @@
 
 mod estimates;
 mod failed_steps;
+mod frame_arrivals;
 mod input;
 mod tasks;
 mod time_offers;
@@ -16,6 +17,7 @@ use crate::frame_selector::FrameSelector;
 use crate::lane::Lane;
 use crate::timeline::LaneTimeline;
 use crate::{Node, Shard};
+use frame_arrivals::FrameArrivals;
 use quorumloop_protocol::{Clock, FenceGuard, LoopSet, Priority, Replica, Timing};
 use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,6 +34,7 @@ pub struct ReplicaShard {
     shift: Time,
     fence_guard: FenceGuard,
     frame_selector: FrameSelector,
+    frame_arrivals: FrameArrivals,
     /// The last period of [`Self::offer_time`].
     time_offer_period: Period,
     estimates: Vec<StepEstimate>,
@@ -84,6 +87,7 @@ impl ReplicaShard {
             timing: settings.timing,
             fence_guard: FenceGuard::new(&timeline.timeline, clock),
             frame_selector: FrameSelector::new(node, shard),
+            frame_arrivals: FrameArrivals::default(),
             timeline,
             shift: 0,
             time_offer_period: Period::MIN,
@@ -128,7 +132,9 @@ impl ReplicaShard {
 
     /// Applies the replica's rules, and queues what they yield. `sending_at` is the monotonic time after storing the input.
     pub fn advance_loops(&mut self, clock: Clock, sending_at: Time, effects: &mut VisitEffects) {
-        if self.deferral_count == 0 {
+        if let Some(wait_end) = self.frame_arrivals.find_wait_end(self.timing, clock.now) {
+            self.wake_at = wait_end - clock.get_offset();
+        } else if self.deferral_count == 0 {
             // The replica drops a frame that has become too old.
             self.frame_selector.release_frames(clock, |frame| _ = self.replica.store_frame(frame));
             self.replica.set_sending_time(sending_at);
