@@ -51,6 +51,10 @@ kind = "false_output"
 node = "replica3"
 "#;
 
+/// One loop, with the worker that a deployed node chooses on a host with 2 cores.
+const SMALL_HOST_KEYS: &str =
+    "loop_count = 1\nworker_count = 1\nsensor_worker_count = 1\nactuator_worker_count = 1\npolling = 'sleep'";
+
 const DIVERGENT_SENSORS: &str = "[[fault]]\nkind = 'divergent_sensor'\n";
 
 /// Beside a liar, no loop then has 3 equal observations.
@@ -181,6 +185,8 @@ pub fn create_cases(duration_ms: f64, registry: &Registry) -> Vec<Case> {
         create_liar_case("machine/4-cores", "").with_machine(Machine::Cores(4)),
         create_liar_case("machine/2-cores", "loop_count = 50").with_machine(Machine::Cores(2)),
         create_liar_case("machine/interference", "").with_machine(Machine::Interference(0.01)),
+        create_liar_case("machine/heavy-interference", "").with_machine(Machine::Interference(0.05)),
+        create_liar_case("machine/small-hosts", SMALL_HOST_KEYS),
         Case::new("machine/stalls", "", &["[[fault]]\nkind = 'stall'\n", QUIET_LIAR]),
         create_liar_case("network/offload", "").with_machine(Machine::Namespaces),
         create_liar_case("network/no-offload", "receive_offload = false").with_machine(Machine::Namespaces),
