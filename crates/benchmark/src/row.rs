@@ -57,7 +57,8 @@ impl Row {
     pub fn new(case_name: &str, scenario: &Scenario, result: &RunResult, written_byte_count: u64) -> Self {
         let RunResult { report, resources } = result;
         let period_us = scenario.timing.period_ns as f64 / 1e3;
-        let [sensor_work_us, actuator_work_us] = resources.device_work_core_counts.map(|count| (count * period_us).round());
+        let [sensor_work_us, actuator_work_us] =
+            resources.device_work_core_counts.map(|count| (count * period_us).round());
         let get_work_us = |process_name: &str| {
             let index = resources.memory.process_names.iter().position(|name| name == process_name);
             index.map_or(0.0, |index| resources.work_core_counts[index] * period_us)

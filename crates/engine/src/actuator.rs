@@ -1,27 +1,30 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
+mod actuation;
+mod loop_groups;
+mod visit;
+
 use crate::constants::{SILENT_START_NS, WITNESS_PERIODS};
 use crate::device_kind::DeviceKind;
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
-use crate::pair_feedback::ReportKind;
-use crate::schedule::{Service, WorkerContext, create_workers};
+use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::unused_votes::UnusedVotes;
 use crate::vote_verifier::{SharedLane, VoteVerifier};
 use crate::voters::Voters;
-use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use crate::{BlockWriter, Host, LinkSet, Node, Record, Role, Shard, Worker};
+use actuation::{Actuation, Loop};
+use loop_groups::{LoopGroups, retry_until_timeout};
 use quorumloop_controller::HeldSetpoints;
-use quorumloop_protocol::{Action, Actuator, Clock, LoopSet, Timeline, Timing, allocate_vector};
-use quorumloop_wire::{
-    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, OutputStatement, Period, Sample, SignedBatch, Time, decode_floats,
-    encode_floats,
-};
+use quorumloop_protocol::{Actuator, Clock, LoopSet, Timing};
+use quorumloop_wire::{Kind, LoopId, Period, REPLICA_COUNT, Time};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use visit::Visit;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
+/// The outputs of one loop. It is called under a lock that a few loops share, so it must return within microseconds.
 ///
 /// It gets one call in every period of elapsed time, whatever the wall clocks do. The numbers of applied periods increase
 /// strictly. Those of misses can jump either way while the node learns the time from the replicas.
@@ -68,38 +71,39 @@ impl ActuatorDevice for NoDevice {
     fn signal_miss(&mut self, _: Period, _: &[f32]) {}
 }
 
-struct Loop {
-    actuator: Actuator,
-    device: Box<dyn ActuatorDevice>,
-    /// What the device last applied or was told to hold.
-    held: HeldSetpoints,
-    /// Monotonic. Until then a miss is not signalled, so that a restart of this node alone trips nothing.
-    silent_until: Time,
-    /// The period of the device's last application, or 0. `None` unless the site has two actuator nodes.
-    paired_period: Option<Period>,
-}
-
-struct ActuatorShard {
-    loops: Vec<Loop>,
-    timeline: LaneTimeline,
-    /// The clock's offset when the lane's timer was set.
-    timer_offset: Time,
-    unused_votes: UnusedVotes,
+/// What a visit needs of the [`ActuatorShard`], so that a substitute can do without that.
+#[derive(Clone, Copy, PartialEq)]
+struct ShardView {
+    /// The timeline minus the monotonic clock.
+    offset: Time,
+    /// By replica: the timeline id with which its votes count.
+    voter_ids: [Option<u32>; REPLICA_COUNT],
+    member_generation: u32,
     /// They have no device any more, and nothing is done or recorded for them.
     masked_loops: LoopSet,
+}
+
+/// The state under the lane's lock.
+struct ActuatorShard {
+    timeline: LaneTimeline,
+    /// Equal to the view in the exchange of the [`Loops`].
+    view: ShardView,
+    unused_votes: UnusedVotes,
     voters: Voters,
 }
 
+type Loops = LoopGroups<Loop, ShardView>;
+
 struct ActuatorService {
+    /// These two are by lane.
+    loops: Arc<[Arc<Loops>]>,
     shared: Arc<[Arc<SharedLane>]>,
     verifier: VoteVerifier,
     /// Indexes of the inbox's datagrams whose signature is valid.
     verified: Vec<usize>,
     last_link_index: usize,
-    feedback: DatagramBuffer,
-    feedback_kind: Kind,
     clock_outbox: ClockOutbox,
-    setpoint_bytes: Vec<u8>,
+    actuation: Actuation,
 }
 
 /// A worker drops the device of a loop that a [successor](Node::create_successor) masks, so that must not block.
@@ -128,32 +132,27 @@ pub fn create_actuator_workers(
                 paired_period: shard.devices[0].second_actuator.map(|_| 0),
             }
         });
-        let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
-        Lane::new(
-            &node,
-            shard,
-            ActuatorShard {
-                loops: loops.collect(),
-                timeline,
-                timer_offset,
-                unused_votes,
-                masked_loops: LoopSet::EMPTY,
-                voters: Voters::new(shard),
-            },
-        )
+        let view = ShardView {
+            offset: clock.get_offset(),
+            voter_ids: [None; _],
+            member_generation: shard.member_generation,
+            masked_loops: LoopSet::EMPTY,
+        };
+        let state = ActuatorShard { timeline, view, unused_votes: UnusedVotes::default(), voters: Voters::new(shard) };
+        (Lane::new(&node, shard, state), Loops::new(loops, view, cluster.settings.timing))
     };
-    let lanes = node.get_new_shards().map(create_lane).collect();
+    let (lanes, loops): (Vec<_>, Vec<_>) = node.get_new_shards().map(create_lane).unzip();
+    let loops: Arc<[_]> = node.share_parts(loops).into();
     let shared: Arc<[_]> =
         node.share_parts(node.get_new_shards().map(|shard| SharedLane::new(&node, shard, clock))).into();
     create_workers(node, lanes, |node| ActuatorService {
+        loops: loops.clone(),
         shared: shared.clone(),
         verifier: VoteVerifier::new(),
         verified: Vec::with_capacity(256),
         last_link_index: 0,
-        feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
-        feedback_kind: node.device_kind.get_feedback_kind(),
         clock_outbox: ClockOutbox::new(),
-        setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
+        actuation: Actuation::new(node),
     })
 }
 
@@ -195,68 +194,138 @@ impl ActuatorService {
         host: &mut dyn Host,
     ) {
         self.verify_batches(context, lane_index, host);
-
-        let WorkerContext { pool, inbox, sender, block, .. } = context;
-        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        let Some((mut state, wall)) = lane.lock_state(now, host) else { return };
-        let ActuatorShard { loops, timeline, timer_offset, unused_votes, masked_loops, voters } = &mut *state;
-        for replica in voters.follow_members(&lane.shard).iter() {
-            loops.iter_mut().for_each(|state| state.actuator.discard_votes(replica));
+        if context.pool.lanes[lane_index].is_in_use(now) && self.try_substitute(context, lane_index, host) {
+            return;
         }
-        for loop_index in pool.masked_loops[lane_index] - *masked_loops {
-            loops[loop_index].device = Box::new(NoDevice);
-            self.shared[lane_index].demand.mask_loop(loop_index);
-            masked_loops.add_member(loop_index);
+        if self.visit_as_holder(context, lane_index, now, host) {
+            // The votes that it has not stored may be the ones that a loop lacks.
+            let polled_at = context.pool.lanes[lane_index].visited_at.load(Relaxed);
+            context.inbox.has_clock_messages = false;
+            self.visit_as_holder(context, lane_index, polled_at, host);
+        }
+    }
+
+    /// Returns true if a substitute has interrupted the visit.
+    fn visit_as_holder(
+        &mut self,
+        context: &mut WorkerContext<ActuatorShard>,
+        lane_index: usize,
+        polled_at: Time,
+        host: &mut dyn Host,
+    ) -> bool {
+        let WorkerContext { pool, inbox, sender, block, .. } = context;
+        let (node, lane, loops) = (&pool.node, &pool.lanes[lane_index], &*self.loops[lane_index]);
+        let Some((mut state, mut wall)) = lane.lock_state(polled_at, host) else { return false };
+        let drop_input = || {
+            lane.needs_repeat.store(true, Relaxed);
+            false
+        };
+        let ActuatorShard { timeline, view, unused_votes, voters } = &mut *state;
+        loops.start_holding(wall.monotonic);
+        let was_interrupted = loops.is_interrupted();
+        let new_masked_loops = pool.masked_loops[lane_index] - view.masked_loops;
+        if was_interrupted || !new_masked_loops.is_empty() || lane.shard.member_generation > view.member_generation {
+            let Some(mut exchange) = loops.lock_exchange(host) else { return drop_input() };
+            loops.record_waiting_blocks(&mut exchange, lane.shard.id, host);
+            let (mut cursor, replaced) = (loops.create_cursor(true), voters.follow_members(&lane.shard));
+            for loop_index in 0..lane.shard.loops.len() {
+                let state = cursor.lock_loop(loop_index).expect("no substitute has a group");
+                replaced.iter().for_each(|replica| state.actuator.discard_votes(replica));
+                if new_masked_loops.contains(loop_index) {
+                    state.device = Box::new(NoDevice);
+                    self.shared[lane_index].demand.mask_loop(loop_index);
+                }
+            }
+            view.masked_loops |= new_masked_loops;
+            view.member_generation = view.member_generation.max(lane.shard.member_generation);
+            (exchange.view, wall) = (*view, host.read_clock());
+            loops.start_holding(wall.monotonic);
         }
         let clock = timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
         let timeline = &mut timeline.timeline;
+        let voter_ids = std::array::from_fn(|replica| timeline.find_voter_id(replica));
+        let (new_view, has_moved) =
+            (ShardView { offset: clock.get_offset(), voter_ids, ..*view }, view.offset != clock.get_offset());
+        if new_view != *view {
+            let Some(mut exchange) = loops.lock_exchange(host) else {
+                self.clock_outbox.clear();
+                return drop_input();
+            };
+            (exchange.view, *view) = (new_view, new_view);
+        }
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
-        let has_moved = std::mem::replace(timer_offset, clock.get_offset()) != clock.get_offset();
-        let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic) || has_moved;
-        let timing = &node.cluster.settings.timing;
-        let period = timing.get_period(clock.now);
+        let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic) || has_moved || was_interrupted;
+        let period = node.cluster.settings.timing.get_period(clock.now);
         let admit_unused =
             &mut |replica, payload: &[u8]| unused_votes.admit_batch(replica, payload, period, lane.shard.loops.len());
         if is_witness_period(node, clock) {
             self.record_surplus_votes(lane, inbox, block, admit_unused);
         }
-        let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period, clock.monotonic);
+        let visit = &mut Visit::new((node, lane), (loops, &self.shared[lane_index]), None, clock, block, host);
         let is_verified = |datagram: &Datagram| {
             self.verified.contains(&datagram.index) && voters.has_voter(&lane.links[datagram.link_index])
         };
-        let mut ready_loops = if is_due { LoopSet::ALL } else { LoopSet::EMPTY };
-        inbox.serve_datagrams(lane, host, is_verified, |datagram, host| {
-            let state = (&mut loops[..], &mut ready_loops, &mut *timeline);
-            if let Err(reason) = store_votes(lane, state, datagram, clock, (block, admit_unused), host) {
-                lane.count_drops(&lane.links[datagram.link_index], reason, 1);
-            }
-        });
-        let visit =
-            &mut Visit { lane, timing, is_refusing, clock, latest_clock: clock, is_clock_fresh: false, block, host };
-        if is_due {
-            let missing_loops = loops.iter().filter(|state| state.actuator.get_applied_period() < period - 1);
-            node.cluster.program.prepare_safe_setpoints(missing_loops.map(|state| state.held.get_values()));
+        let check_voter = |replica, timeline_id| timeline.check_voter(replica, timeline_id, clock.monotonic);
+        let ready_loops = visit.store_batches(inbox, is_verified, check_voter, admit_unused);
+        let wake_at = self.actuation.poll_loops(visit, ready_loops, is_due, view.masked_loops);
+        if is_due || timeline.get_request_time() < lane.wake_at.load(Relaxed) {
+            lane.wake_at.store(wake_at.min(timeline.get_request_time()), Relaxed);
         }
-        let loop_count = loops.len();
-        if !ready_loops.is_empty() {
-            for loop_index in (ready_loops - *masked_loops).into_iter().take_while(|&index| index < loop_count) {
-                self.poll_loop(lane.shard.loops.start + loop_index as LoopId, &mut loops[loop_index], visit);
-                self.shared[lane_index].demand.publish_loop(loop_index, &loops[loop_index].actuator);
-            }
-            self.shared[lane_index].demand.publish_needed_replicas(period);
+        visit.record_block();
+        let is_interrupted = loops.is_interrupted();
+        if is_interrupted {
+            lane.wake_at.store(Time::MIN, Relaxed);
         }
-        if is_due {
-            let active_loops = loops.iter().enumerate().filter(|&(index, _)| !masked_loops.contains(index));
-            let wake_times = active_loops.map(|(_, state)| state.actuator.get_wake_time(clock));
-            lane.wake_at.store(wake_times.fold(timeline.get_request_time(), Time::min), Relaxed);
-        } else if timeline.get_request_time() < lane.wake_at.load(Relaxed) {
-            lane.wake_at.store(timeline.get_request_time(), Relaxed);
-        }
-        lane.record_block(block, host);
         drop(state);
-        sender.send_buffer(node, lane, &mut self.feedback, clock.now, host, |role| role == Role::Sensor);
+        sender.send_buffer(node, lane, &mut self.actuation.feedback, clock.now, host, |role| role == Role::Sensor);
         self.clock_outbox.send_messages(node, lane, sender, host);
+        is_interrupted
+    }
+
+    /// Visits the lane without its lock once the holder of that is overdue. Returns false if the caller must wait for the lock.
+    ///
+    /// Clock messages are dropped. So is the feedback, because no datagram may show an action before it is recorded.
+    #[cold]
+    fn try_substitute(
+        &mut self,
+        context: &mut WorkerContext<ActuatorShard>,
+        lane_index: usize,
+        host: &mut dyn Host,
+    ) -> bool {
+        let WorkerContext { pool, inbox, block, .. } = context;
+        let (node, lane, loops) = (&pool.node, &pool.lanes[lane_index], &*self.loops[lane_index]);
+        let attempt = |now| match lane.is_in_use(now) {
+            true => loops.needs_substitute(now).then(|| loops.start_substitution()).flatten().map(Some),
+            false => Some(None),
+        };
+        let timeout = 2 * node.cluster.settings.timing.delay_bound_ns;
+        let Some((mut exchange, is_first)) = retry_until_timeout(timeout, host, attempt).flatten() else {
+            return false;
+        };
+        let ShardView { offset, voter_ids, member_generation, masked_loops } = exchange.view;
+        if (member_generation, masked_loops) != (lane.shard.member_generation, pool.masked_loops[lane_index]) {
+            return false;
+        }
+        let wall = host.read_clock();
+        let clock = Clock { now: wall.monotonic + offset, ..wall };
+        lane.visited_at.store(inbox.polled_at, Relaxed);
+        block.start_shifted_block(clock, clock.now - wall.now);
+        inbox.record_late_hops(node, lane, clock, block);
+        let is_due = lane.take_repeat(block) || is_first || lane.is_due(clock.monotonic);
+        let parts = (loops, &*self.shared[lane_index]);
+        let visit = &mut Visit::new((node, lane), parts, Some(&mut exchange), clock, block, host);
+        let is_verified = |datagram: &Datagram| self.verified.contains(&datagram.index);
+        let check_voter = |replica: usize, timeline_id| voter_ids[replica] == Some(timeline_id);
+        let ready_loops = visit.store_batches(inbox, is_verified, check_voter, &mut |_, _| false);
+        let wake_at = self.actuation.poll_loops(visit, ready_loops, is_due, masked_loops);
+        if is_due {
+            let timing = node.cluster.settings.timing;
+            lane.wake_at.store(wake_at.min(timing.get_tick(timing.get_period(clock.now) + 1) - offset), Relaxed);
+        }
+        visit.record_block();
+        self.actuation.feedback.clear();
+        true
     }
 
     /// The inbox holds one link's datagrams. Early votes are skipped if that replica's final ones have followed them.
@@ -307,109 +376,6 @@ impl ActuatorService {
             }
         }
     }
-
-    /// Applies or signals whatever is due for one loop. Each application is checked against a clock reading that
-    /// follows the previous device call, because that may have blocked. An old reading can only postpone the signal of a miss.
-    #[inline]
-    fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) {
-        loop {
-            if !std::mem::take(&mut visit.is_clock_fresh) && state.actuator.has_quorum() {
-                visit.update_latest_clock();
-            }
-            match state.actuator.poll_action(visit.latest_clock) {
-                None => return,
-                Some(Action::Apply { epoch, period, setpoints, voters }) => {
-                    if visit.is_refusing || !state.held.apply_setpoints(decode_floats(setpoints)) {
-                        let kind = if visit.is_refusing { ReportKind::Missed } else { ReportKind::Refused };
-                        self.signal_miss(loop_id, state, (period, 1), kind, visit);
-                        continue;
-                    }
-                    let deadline = visit.timing.get_tick(period + 1) - visit.clock.get_offset();
-                    state.device.apply_setpoints_before(period, deadline, state.held.get_values());
-                    (state.silent_until, state.paired_period) = (Time::MIN, state.paired_period.map(|_| period));
-                    let delay = visit.latest_clock.monotonic - visit.clock.monotonic;
-                    visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
-                    self.finish_period(loop_id, period, ReportKind::Applied, state);
-                    visit.update_latest_clock();
-                    visit.is_clock_fresh = true;
-                    if let lateness @ 0.. = visit.latest_clock.monotonic - deadline {
-                        visit.block.push_record(&Record::LateOutput { loop_id, period, lateness });
-                    }
-                    if !state.actuator.has_quorum() {
-                        return;
-                    }
-                }
-                Some(Action::SignalMiss { first_period, period_count }) => {
-                    self.signal_miss(loop_id, state, (first_period, period_count), ReportKind::Missed, visit)
-                }
-            }
-        }
-    }
-
-    fn signal_miss(
-        &mut self,
-        loop_id: LoopId,
-        state: &mut Loop,
-        (first_period, period_count): (Period, i64),
-        kind: ReportKind,
-        visit: &mut Visit,
-    ) {
-        let last_period = first_period + period_count - 1;
-        let was_latched = state.held.is_latched();
-        state.held.note_misses(period_count);
-        if visit.latest_clock.monotonic >= state.silent_until {
-            state.device.signal_miss(last_period, state.held.get_values());
-            self.finish_period(loop_id, last_period, kind, state);
-        } else {
-            self.push_empty_feedback();
-        }
-        self.setpoint_bytes.clear();
-        encode_floats(state.held.get_values(), &mut self.setpoint_bytes);
-        let setpoints = &self.setpoint_bytes;
-        visit.update_block_time();
-        if was_latched {
-            visit.block.push_record(&Record::Latched { loop_id });
-        }
-        visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
-    }
-
-    /// Follows each application and each miss.
-    #[inline]
-    fn finish_period(&mut self, loop_id: LoopId, period: Period, kind: ReportKind, state: &mut Loop) {
-        let Loop { held, device, paired_period, .. } = state;
-        if held.is_latched() && device.is_reset_requested(period) {
-            held.reset_latch();
-        }
-        if device.is_output_confirmed() {
-            let source = if paired_period.is_some() { kind } else { ReportKind::Unpaired } as usize;
-            let setpoints = device.get_clamped_setpoints().unwrap_or(held.get_values());
-            self.push_feedback(
-                (loop_id, period, source),
-                setpoints,
-                paired_period.filter(|_| kind != ReportKind::Applied),
-            );
-        } else {
-            self.push_empty_feedback();
-        }
-    }
-
-    /// The kind of an empty datagram still tells a sensor node whether this node is simulated.
-    fn push_empty_feedback(&mut self) {
-        if self.feedback.is_empty() {
-            self.feedback.push_datagram(self.feedback_kind, &[]);
-        }
-    }
-
-    #[inline]
-    fn push_feedback(&mut self, key: (LoopId, Period, usize), setpoints: &[f32], applied_period: Option<Period>) {
-        let value_count = setpoints.len() + applied_period.map_or(0, |_| size_of::<Period>() / size_of::<f32>());
-        Sample::encode_in_buffer(&mut self.feedback, self.feedback_kind, key, value_count, |values| {
-            values.iter_mut().zip(setpoints).for_each(|(bytes, value)| *bytes = value.to_le_bytes());
-            if let Some(period) = applied_period {
-                values[setpoints.len()..].as_flattened_mut().copy_from_slice(&period.to_le_bytes());
-            }
-        });
-    }
 }
 
 /// Selects one period of every [`WITNESS_PERIODS`]. The node's secret seed keeps a replica from predicting which.
@@ -420,73 +386,15 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
     (hash as Period).rem_euclid(WITNESS_PERIODS) == period % WITNESS_PERIODS
 }
 
-/// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock.
-struct Visit<'a> {
-    lane: &'a Lane<ActuatorShard>,
-    timing: &'a Timing,
-    /// A sensor node of the shard is or may be simulated, and this node is real.
-    is_refusing: bool,
-    clock: Clock,
-    latest_clock: Clock,
-    /// Nothing that can block has been called since `latest_clock` was read.
-    is_clock_fresh: bool,
-    block: &'a mut BlockWriter,
-    host: &'a mut dyn Host,
-}
-
-impl Visit<'_> {
-    #[inline]
-    fn update_latest_clock(&mut self) {
-        let monotonic = self.host.read_clock().monotonic;
-        self.latest_clock = Clock { now: monotonic + self.clock.get_offset(), monotonic };
-    }
-
-    /// Gives the following records the time of the latest clock reading.
-    fn update_block_time(&mut self) {
-        if self.clock != self.latest_clock {
-            self.lane.record_block(self.block, self.host);
-            self.clock = self.latest_clock;
-            self.block.start_shifted_block(self.clock, self.lane.timeline.get_shift());
-        }
-    }
-}
-
-/// Stores the votes of a verified batch, and adds the loops that then have a quorum to `ready_loops`.
-fn store_votes(
-    lane: &Lane<ActuatorShard>,
-    (loops, ready_loops, timeline): (&mut [Loop], &mut LoopSet, &mut Timeline),
-    datagram: Datagram,
-    clock: Clock,
-    (block, admit_unused): (&mut BlockWriter, &mut impl FnMut(usize, &[u8]) -> bool),
-    host: &mut dyn Host,
-) -> Result<(), DropReason> {
-    let Role::Replica(replica) = lane.links[datagram.link_index].role else { return Err(DropReason::Malformed) };
-    if !timeline.check_voter(replica, datagram.timeline_id, clock.monotonic) {
-        return Err(DropReason::OutOfRange);
-    }
-    let (mut statements, mut is_used) = (SignedBatch::parse(datagram.payload)?.get_statements(), false);
-    host.note_work(Work::Messages(statements.len()));
-    let result = statements.try_for_each(|statement| {
-        let vote = OutputStatement::parse(statement)?;
-        let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-        let actuator = &mut loops[loop_index].actuator;
-        is_used |= actuator.store_vote(replica, &vote, clock)?;
-        if actuator.has_quorum() {
-            ready_loops.add_member(loop_index);
-        }
-        Ok(())
-    });
-    if is_used || admit_unused(replica, datagram.payload) {
-        block.push_record(&Record::Votes { replica, payload: datagram.payload });
-    }
-    result
-}
-
 impl Service for ActuatorService {
     type State = ActuatorShard;
 
     fn get_lease_duration(timing: Timing) -> Time {
         timing.delay_bound_ns
+    }
+
+    fn is_lane_in_use(&self, pool: &WorkerPool<ActuatorShard>, lane_index: usize, now: Time) -> bool {
+        pool.lanes[lane_index].is_in_use(now) && !self.loops[lane_index].needs_substitute(now)
     }
 
     fn serve_lane(
@@ -503,10 +411,14 @@ impl Service for ActuatorService {
         context.inbox.has_skipped_input |= surplus_links != 0;
         let links = if context.inbox.is_idle { links } else { links & !surplus_links };
         if !self.receive_votes(context, lane_index, links, now, host) {
-            if !context.pool.lanes[lane_index].is_due(now) {
+            let (lane, loops) = (&context.pool.lanes[lane_index], &self.loops[lane_index]);
+            // The holder may have stalled after it has stored a quorum.
+            let needs_first_substitute = lane.is_in_use(now) && loops.needs_substitute(now) && !loops.is_interrupted();
+            if !lane.is_due(now) && !needs_first_substitute {
                 return false;
             }
             context.inbox.clear();
+            context.inbox.polled_at = now;
         }
         self.visit_lane(context, lane_index, now, host);
         true

@@ -311,9 +311,17 @@ impl<State> Lane<State> {
         self.has_drops.store(true, Relaxed);
     }
 
-    /// Adds the drop counts and the busy duration to `block` and passes it to the host. The caller holds the lock.
+    /// Passes the result of [`Self::finish_block`] to the host. The caller holds the lock.
     #[inline]
     pub fn record_block(&self, block: &mut BlockWriter, host: &mut dyn Host) {
+        if let Some(bytes) = self.finish_block(block) {
+            host.record_block(self.shard.id, bytes);
+        }
+    }
+
+    /// Adds the drop counts and the busy duration to `block`, and returns it unless it is empty.
+    #[inline]
+    pub fn finish_block<'a>(&self, block: &'a mut BlockWriter) -> Option<&'a [u8]> {
         if self.has_drops.load(Relaxed) && self.has_drops.swap(false, Relaxed) {
             for link in &self.links {
                 let counts = DropReason::ALL.into_iter().zip(&link.drop_counts);
@@ -328,9 +336,7 @@ impl<State> Lane<State> {
         if self.busy_duration.load(Relaxed) > 0 {
             block.push_record(&Record::Busy { duration: self.busy_duration.swap(0, Relaxed) });
         }
-        if let Some(bytes) = block.find_block() {
-            host.record_block(self.shard.id, bytes);
-        }
+        block.find_block()
     }
 }
 

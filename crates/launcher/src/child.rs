@@ -134,7 +134,8 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     let scheduling =
         Scheduling { polling: process.polling, cores: launch.cores.clone(), is_real_time: plan.is_real_time };
     // All nodes have the same scheduling, so the first process of one reports it.
-    let reports_scheduling = plan.reports_scheduling && process.node_ids.contains(&ACTUATOR_NODE) && (nodes[0].2)().is_none();
+    let reports_scheduling =
+        plan.reports_scheduling && process.node_ids.contains(&ACTUATOR_NODE) && (nodes[0].2)().is_none();
     let runtime = if setup.scenario.find_device(process.node_ids[0]).is_some() {
         let nodes = nodes.into_iter().map(|(open_node, workers, _)| (open_node.host, workers));
         Runtime::start_nodes(nodes.collect(), process.thread_count, &scheduling)?

@@ -297,7 +297,15 @@ impl Supervisor<'_> {
         // All at once, or the survivors would record the others' absence.
         self.processes.iter_mut().for_each(NodeProcess::kill_process);
         let (activities, memory) = (self.read_activities(), self.memory);
-        Ok(Resources { work_core_counts, device_work_core_counts, period_work_us, received_bytes_per_s, stolen_ratio, memory, activities })
+        Ok(Resources {
+            work_core_counts,
+            device_work_core_counts,
+            period_work_us,
+            received_bytes_per_s,
+            stolen_ratio,
+            memory,
+            activities,
+        })
     }
 
     fn read_activities(&self) -> Vec<ProcessActivity> {

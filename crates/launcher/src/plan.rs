@@ -109,7 +109,12 @@ fn allocate_threads<const N: usize>(mut pools: [Pool; N], core_count: usize) -> 
 
 /// Returns the workers of each replica node, of the sensor nodes and of the actuator nodes, and true if the last two share their
 /// threads. They do if `core_count` is too small for the work of either.
-fn count_workers(scenario: &Scenario, workload: &Workload, has_slow_steps: bool, core_count: usize) -> ([usize; 3], bool) {
+fn count_workers(
+    scenario: &Scenario,
+    workload: &Workload,
+    has_slow_steps: bool,
+    core_count: usize,
+) -> ([usize; 3], bool) {
     let hop_us = scenario.timing.delay_bound_ns as f64 / 1e3;
     let create_pool = |process_count, work_us: f64, fixed_count: Option<usize>, count_min| Pool {
         process_count,
@@ -141,7 +146,8 @@ fn count_workers(scenario: &Scenario, workload: &Workload, has_slow_steps: bool,
         return (separate_pools.map(|pool| pool.thread_count), false);
     }
     let device_pool = create_pool(1, workload.sensor_us + workload.actuator_us, None, 2);
-    let [replica_count, device_count] = allocate_threads([pools[0], device_pool], core_count).map(|pool| pool.thread_count);
+    let [replica_count, device_count] =
+        allocate_threads([pools[0], device_pool], core_count).map(|pool| pool.thread_count);
     ([replica_count, device_count, device_count], true)
 }
 

@@ -1,5 +1,6 @@
 //! How a sensor or actuator node follows the replicas. It has no influence on running ones.
 
+use super::bounds::Answer;
 use super::{Timeline, TimelineRole};
 use quorumloop_wire::Time;
 
@@ -46,13 +47,23 @@ impl Timeline {
         replica_offset <= offset + self.timing.delay_bound_ns
     }
 
+    #[inline]
+    fn find_reached_answer(&self, replica: usize) -> Option<&Answer> {
+        self.bounds.find_answer(replica).filter(|answer| self.has_reached(self.offset, answer.highest))
+    }
+
+    /// Returns the timeline id that [`Self::check_voter`] accepts from `replica`.
+    #[inline]
+    pub fn find_voter_id(&self, replica: usize) -> Option<u32> {
+        self.find_reached_answer(replica).filter(|_| !self.is_tentative).map(|answer| answer.timeline_id)
+    }
+
     /// True if an actuator node may count the votes that `replica` sent with `timeline_id`: an answer shows that this
     /// timeline of that replica is not ahead of the node's. Of 2 voters one is correct, so no setpoint is late.
     /// `now` is monotonic.
     #[inline]
     pub fn check_voter(&mut self, replica: usize, timeline_id: u32, now: Time) -> bool {
-        let answer = self.bounds.find_answer(replica).filter(|answer| answer.timeline_id == timeline_id);
-        let is_reached = answer.is_some_and(|answer| self.has_reached(self.offset, answer.highest));
+        let is_reached = self.find_reached_answer(replica).is_some_and(|answer| answer.timeline_id == timeline_id);
         if !is_reached {
             self.bounds.schedule_request(replica, now);
         }

@@ -54,13 +54,27 @@ fn frequent_stalls_leave_both_copies_of_the_state_identical() {
 }
 
 #[test]
-#[should_panic(expected = "one stalled worker stopped a shard")]
-fn known_issue_a_stall_under_an_actuator_nodes_lock_stops_its_shard() {
+fn a_stall_under_an_actuator_nodes_lock_does_not_stop_its_shard() {
     // A stall hits the lock with about every second seed.
     for seed in 2..20 {
         let keys = format!("duration_ms = 600; loop_count = 64; shard_count = 1; worker_count = 4; seed = {seed}");
         let run = Run::simulate(&keys, &["kind = 'stall', node = 'actuators', share = 0.1"]);
         assert!(run.report.missed_count < 64, "one stalled worker stopped a shard\n{run}");
+    }
+}
+
+/// Some stalls outlast the substitution, and some end with a kill.
+#[test]
+fn substitutes_keep_the_promises_through_long_stalls_and_restarts() {
+    for seed in 1..4 {
+        let keys = format!("duration_ms = 600; loop_count = 24; shard_count = 1; worker_count = 3; seed = {seed}");
+        let faults = [
+            "kind = 'stall', node = 'actuators', share = 0.3, longest_us = 500",
+            "kind = 'stall', node = 'actuators', share = 0.2, longest_us = 50000",
+            "kind = 'restart', node = 'actuators', at_ms = 100.5, repeat_ms = 150",
+            QUIET_LIAR,
+        ];
+        assert!(Run::simulate(&keys, &faults).report.applied_count > 24 * 150);
     }
 }
 
