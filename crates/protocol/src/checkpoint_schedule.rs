@@ -1,9 +1,21 @@
 //! The periods in which the loops of a shard take their checkpoints.
 
 use crate::{CHECKPOINT_INTERVAL_MAX, CHECKPOINT_PERIODS, Timing};
-use quorumloop_wire::{BATCH_SIZE_MAX, Period};
+use quorumloop_wire::Period;
 
 const _: () = assert!(CHECKPOINT_PERIODS.count_ones() == 1);
+
+/// The loops that take their checkpoints in the same period. Each group costs a signature and 3 verifications.
+const GROUP_SIZE: usize = 64;
+
+/// Returns the periods by which the checkpoints of loop `index` precede those of the shard's first loop.
+///
+/// A checkpoint costs a loop about two periods' work, so a large shard must neither take all at once nor in consecutive periods;
+/// see `journal/checkpoint-peaks.md`. Reversing the bits of the group's number spreads any number of groups over the interval.
+#[inline(always)]
+pub fn get_checkpoint_offset(index: usize) -> Period {
+    Period::from(((index / GROUP_SIZE) as u8).reverse_bits() >> (u8::BITS - CHECKPOINT_PERIODS.ilog2()))
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct CheckpointSchedule {
@@ -21,10 +33,25 @@ impl CheckpointSchedule {
         Self { interval, phase }
     }
 
-    /// Returns the last period up to `period` in which a checkpoint of loop `index` is due. Each batch of signatures has its own,
-    /// so that a large shard does not take them all at once.
+    /// Returns the last period up to `period` in which a checkpoint of loop `index` is due.
     #[inline(always)]
     pub fn get_checkpoint_period(self, index: usize, period: Period) -> Period {
-        period - ((period + self.phase + (index / BATCH_SIZE_MAX) as Period) & (self.interval - 1))
+        period - ((period + self.phase + get_checkpoint_offset(index)) & (self.interval - 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_without_checkpoints_follows_each_group() {
+        let schedule = CheckpointSchedule::new(Timing::new(2_000_000, 200_000), 3);
+        let count_due_loops = |loop_count, period| {
+            (0..loop_count).filter(|&index| schedule.get_checkpoint_period(index, period) == period).count()
+        };
+        let list_counts = |loop_count| Vec::from_iter((29..45).map(|period| count_due_loops(loop_count, period)));
+        assert_eq!(list_counts(200), [64, 0, 0, 0, 8, 0, 0, 0, 64, 0, 0, 0, 64, 0, 0, 0]);
+        assert_eq!(list_counts(crate::SHARD_SIZE_MAX), [GROUP_SIZE, 0].repeat(8));
     }
 }

@@ -37,6 +37,7 @@ pub use actuator::{Action, Actuator};
 pub use agreement::{Agreement, CandidateValue, CarryContext, Context};
 pub use bit_set::{BitSet, LoopSet, SlotSet};
 pub use certificate::OpenedCertificate;
+pub use checkpoint_schedule::get_checkpoint_offset;
 pub use constants::*;
 pub use effects::{Effects, Event, Evidence, Execution, MessageSink, Milestones, RestartCause};
 pub use frame_layout::FrameLayout;

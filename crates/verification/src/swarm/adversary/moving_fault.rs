@@ -4,8 +4,8 @@ use super::knowledge::EarlierLies;
 use super::{Adversary, SystemView};
 use crate::proposal::{ABSENT, FORGED, Proposal};
 use crate::swarm::packet::Packet;
-use quorumloop_protocol::{CHECKPOINT_PERIODS, DEFERRAL_PERIODS};
-use quorumloop_wire::{BATCH_SIZE_MAX, Body, Checkpoint, CheckpointId, NUMBER_MAX, Period, SlotId};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, DEFERRAL_PERIODS, get_checkpoint_offset};
+use quorumloop_wire::{Body, Checkpoint, CheckpointId, NUMBER_MAX, Period, SlotId};
 
 impl Adversary<'_> {
     /// Acts once per period.
@@ -45,7 +45,7 @@ impl Adversary<'_> {
 
     /// For a later epoch, for a slot that will never come, or for the recipient's last or next checkpoint.
     fn draw_false_checkpoint(&mut self, head: CheckpointId, head_period: Period, period: Period) -> Checkpoint {
-        let phase = self.schedule.checkpoint_phase + (self.schedule.loop_index / BATCH_SIZE_MAX) as Period;
+        let phase = self.schedule.checkpoint_phase + get_checkpoint_offset(self.schedule.loop_index);
         let last_distance = -(head_period + phase) % CHECKPOINT_PERIODS;
         let shift_head = |distance| (CheckpointId { slot: head.slot + distance, ..head }, head_period + distance);
         let (id, period) = self.random.draw_item(&[
