@@ -4,6 +4,7 @@ use crate::cores::are_cores_free;
 use crate::hosting::can_share_process;
 use crate::workload::Workload;
 use quorumloop_controller::{Registration, TRACE_EVENT_KIND};
+use quorumloop_engine::SHARD_SIZE_MAX;
 use quorumloop_node::{Polling, count_cores};
 use quorumloop_scenario::{FaultKind, Scenario};
 use quorumloop_wire::{REPLICA_COUNT, Time};
@@ -14,7 +15,8 @@ const RESERVED_CORE_DIVISOR: usize = 8;
 /// With fewer, all workers of a node stall at once too often.
 const REDUNDANT_WORKER_COUNT: f64 = 3.0;
 /// A shard's system calls and signatures cost a replica as much as about 70 loops, so a worker with up to this many has one
-/// shard. With more loops, shards of half this size miss less, because their stages overlap; see `journal/hosting.md`.
+/// shard. With more loops it still has one if the device nodes have a thread for each. Otherwise shards of half this size miss less,
+/// because their stages overlap; see `journal/thousands-of-loops.md`.
 const SHARD_SIZE: usize = 200;
 /// In datagrams per second. Sending and dropping so many takes under a tenth of a core.
 const LIGHT_FLOOD_RATE_MAX: f64 = 10_000.0;
@@ -183,9 +185,14 @@ impl Plan {
             (_, true) => Polling::Hybrid,
             _ => Polling::Sleep,
         });
-        // Replicas that share a core receive their frames in turn.
-        let shared_delay_ns =
-            (shares_cores && !has_slow_steps).then(|| timing.compute_default_sensor_delay(usize::MAX));
+        let shared_delay_ns = match (shares_cores, shares_device_threads) {
+            _ if has_slow_steps => None,
+            // Replicas that share a core receive their frames in turn.
+            (true, _) => Some(timing.compute_default_sensor_delay(usize::MAX)),
+            // The sensor nodes have fewer threads than their work needs.
+            (_, true) => Some(timing.limit_default_sensor_delay(timing.get_sensor_delay_max())),
+            _ => None,
+        };
         Self {
             core_count,
             replica_worker_count,
@@ -198,6 +205,7 @@ impl Plan {
             shard_size: match scenario.loop_count * REPLICA_COUNT / scenario.replica_node_count.max(REPLICA_COUNT) {
                 _ if !scenario.has_default_shard_size => scenario.shard_size,
                 loop_count if loop_count <= SHARD_SIZE * replica_worker_count => SHARD_SIZE,
+                _ if shares_device_threads && sensor_worker_count >= replica_worker_count => SHARD_SIZE_MAX,
                 _ => SHARD_SIZE / 2,
             },
             sensor_delay_ns: timing

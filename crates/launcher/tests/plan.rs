@@ -22,12 +22,13 @@ fn the_worker_counts_follow_the_loops_and_the_cores() {
         ("loop_count = 200", 16, [2, 3, 3]),
         ("loop_count = 200", 2, [1, 1, 1]),
         ("execution = 'unreplicated'", 32, [3, 3, 3]),
-        ("fault = [{ kind = 'divergent_sensor' }]", 32, [5, 5, 3]),
+        ("fault = [{ kind = 'divergent_sensor' }]", 32, [5, 8, 8]),
         ("loop_count = 1\nload = [{ extra_step_us = 1000 }]", 2, [2, 1, 1]),
         ("loop_count = 1\nload = [{ extra_step_us = 1000 }]\nfault = [{ kind = 'divergent_sensor' }]", 64, [6, 3, 3]),
-        ("loop_count = 64\ndevice_count = 64", 32, [2, 8, 12]),
-        ("loop_count = 2000", 32, [5, 5, 3]),
-        ("loop_count = 2000", 64, [10, 9, 7]),
+        ("loop_count = 64\ndevice_count = 64", 32, [3, 16, 16]),
+        ("loop_count = 200\ndevice_count = 200", 32, [3, 16, 16]),
+        ("loop_count = 2000", 32, [5, 8, 8]),
+        ("loop_count = 2000", 64, [11, 12, 12]),
         ("loop_count = 2000\nsensor_worker_count = 1\nactuator_worker_count = 3", 32, [6, 1, 3]),
         ("replica_node_count = 8", 32, [3, 2, 2]),
         ("replica_node_count = 16", 32, [1, 3, 3]),
@@ -61,11 +62,12 @@ fn every_replica_worker_has_the_same_shard_count() {
 }
 
 #[test]
-fn a_worker_has_one_shard_unless_that_would_exceed_200_loops() {
+fn a_worker_has_one_shard_unless_that_exceeds_200_loops_and_the_device_nodes_have_fewer_threads() {
     for (text, core_count, expected) in [
         ("loop_count = 200", 4, 200),
         ("loop_count = 1000", 32, 200),
-        ("loop_count = 2000", 32, 100),
+        ("loop_count = 2000", 32, 512),
+        ("loop_count = 2000\nsensor_worker_count = 3", 32, 100),
         ("shard_size = 7", 4, 7),
     ] {
         assert_eq!(Plan::for_cores(&parse_scenario(text), core_count, true).shard_size, expected, "{text}");
@@ -89,7 +91,8 @@ fn only_a_load_that_cannot_saturate_the_cores_gets_real_time_priority() {
 #[test]
 fn the_checker_yields_to_the_workers_only_on_few_free_cores_with_time_to_spare() {
     for (text, core_count, are_free, expected) in [
-        ("loop_count = 200", 7, true, (Polling::Busy, false, 300_000)),
+        ("loop_count = 200", 7, true, (Polling::Busy, false, 400_000)),
+        ("loop_count = 200", 32, true, (Polling::Busy, false, 300_000)),
         ("loop_count = 200", 4, true, (Polling::Hybrid, true, 300_000)),
         ("loop_count = 200", 2, true, (Polling::Sleep, false, 300_000)),
         ("loop_count = 50", 2, true, (Polling::Hybrid, true, 300_000)),
@@ -100,5 +103,20 @@ fn the_checker_yields_to_the_workers_only_on_few_free_cores_with_time_to_spare()
     ] {
         let plan = Plan::for_cores(&parse_scenario(text), core_count, are_free);
         assert_eq!((plan.polling, plan.shares_cores, plan.sensor_delay_ns), expected, "{text} on {core_count} cores");
+    }
+}
+
+#[test]
+fn device_nodes_share_their_threads_only_if_they_lack_cores_and_none_is_stopped() {
+    for (text, core_count, expected) in [
+        ("loop_count = 200", 32, (false, 18)),
+        ("loop_count = 200", 4, (false, 6)),
+        ("loop_count = 2000", 32, (true, 28)),
+        ("loop_count = 2000\nactuator_worker_count = 3", 32, (false, 28)),
+        ("loop_count = 2000\nfault = [{ kind = 'restart', node = 'actuators', at_ms = 9 }]", 32, (false, 28)),
+        ("loop_count = 2000\nfault = [{ kind = 'restart', node = 'replica0', at_ms = 9 }]", 32, (true, 28)),
+    ] {
+        let plan = Plan::for_cores(&parse_scenario(text), core_count, true);
+        assert_eq!((plan.shares_device_threads, plan.total_worker_count), expected, "{text} on {core_count} cores");
     }
 }
