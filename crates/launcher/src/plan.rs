@@ -147,7 +147,9 @@ fn count_workers(
     if !shares_threads {
         return (separate_pools.map(|pool| pool.thread_count), false);
     }
-    let device_pool = create_pool(1, workload.sensor_us + workload.actuator_us, None, 2);
+    // A replica gets a further worker only once its shard can have a device thread. The frames of a thread's second shard are late.
+    let device_us = (workload.sensor_us + workload.actuator_us).max(1.25 * workload.replica_us);
+    let device_pool = create_pool(1, device_us, None, 2);
     let [replica_count, device_count] =
         allocate_threads([pools[0], device_pool], core_count).map(|pool| pool.thread_count);
     ([replica_count, device_count, device_count], true)

@@ -28,7 +28,7 @@ fn the_worker_counts_follow_the_loops_and_the_cores() {
         ("loop_count = 64\ndevice_count = 64", 32, [3, 16, 16]),
         ("loop_count = 200\ndevice_count = 200", 32, [3, 16, 16]),
         ("loop_count = 2000", 32, [5, 8, 8]),
-        ("loop_count = 2000", 64, [11, 12, 12]),
+        ("loop_count = 2000", 64, [10, 16, 16]),
         ("loop_count = 2000\nsensor_worker_count = 1\nactuator_worker_count = 3", 32, [6, 1, 3]),
         ("replica_node_count = 8", 32, [3, 2, 2]),
         ("replica_node_count = 16", 32, [1, 3, 3]),
