@@ -59,9 +59,3 @@ pub(crate) fn plan_processes(scenario: &Scenario, plan: &Plan) -> Vec<ProcessPla
     };
     groups.iter().map(plan_process).collect()
 }
-
-/// True if all device nodes can be in one process: the scenario stops none of them.
-pub(crate) fn can_share_process(scenario: &Scenario) -> bool {
-    let actions = plan_process_actions(scenario);
-    actions.iter().all(|&(_, node_id, _)| scenario.find_device(node_id).is_none())
-}

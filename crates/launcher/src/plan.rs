@@ -1,12 +1,12 @@
 //! Fits a scenario to this machine's cores.
 
 use crate::cores::are_cores_free;
-use crate::hosting::can_share_process;
 use crate::workload::Workload;
 use quorumloop_controller::{Registration, TRACE_EVENT_KIND};
 use quorumloop_engine::SHARD_SIZE_MAX;
 use quorumloop_node::{Polling, count_cores};
 use quorumloop_scenario::{FaultKind, Scenario};
+use quorumloop_testbed::orchestration::plan_process_actions;
 use quorumloop_wire::{REPLICA_COUNT, Time};
 use serde::{Deserialize, Serialize};
 
@@ -143,7 +143,8 @@ fn count_workers(
     let shares_threads = used_count <= core_count
         && device_pools.iter().any(|pool| (pool.thread_count as f64) < pool.demand)
         && device_pools.iter().all(|pool| !pool.is_fixed && pool.process_count == 1)
-        && can_share_process(scenario);
+        // They are then one process, so the scenario must stop none of them.
+        && plan_process_actions(scenario).iter().all(|&(_, node_id, _)| scenario.find_device(node_id).is_none());
     if !shares_threads {
         return (separate_pools.map(|pool| pool.thread_count), false);
     }

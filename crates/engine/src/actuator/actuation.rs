@@ -1,25 +1,13 @@
 //! Calls the devices of an actuator node with the actions of their loops.
 
-use super::ActuatorDevice;
+use super::state::Loop;
 use super::visit::Visit;
 use crate::pair_feedback::ReportKind;
 use crate::{Node, Record, SHARD_SIZE_MAX};
-use quorumloop_controller::HeldSetpoints;
-use quorumloop_protocol::{Action, Actuator, LoopSet, allocate_vector};
+use quorumloop_protocol::{Action, LoopSet, allocate_vector};
 use quorumloop_wire::{
     DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, Period, Sample, Time, decode_floats, encode_floats,
 };
-
-pub struct Loop {
-    pub actuator: Actuator,
-    pub device: Box<dyn ActuatorDevice>,
-    /// What the device last applied or was told to hold.
-    pub held: HeldSetpoints,
-    /// Monotonic. Until then a miss is not signalled, so that a restart of this node alone trips nothing.
-    pub silent_until: Time,
-    /// The period of the device's last application, or 0. `None` unless the site has two actuator nodes.
-    pub paired_period: Option<Period>,
-}
 
 /// One worker's buffers.
 pub struct Actuation {

@@ -1,8 +1,7 @@
 //! One visit to a lane of an actuator node, by the holder of its lock or by a substitute.
 
-use super::actuation::Loop;
 use super::loop_groups::{Exchange, LoopCursor};
-use super::{ActuatorShard, Loops, ShardView};
+use super::state::{ActuatorShard, Loop, Loops, ShardView};
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::vote_verifier::SharedLane;
