@@ -21,16 +21,17 @@ fn split_slots(series: &Series, column_count: usize) -> Vec<(i64, Series)> {
 
 impl History {
     /// Saves the rows of `loops` that 2 of `peers` have, with the present columns and rate, from `next_times` on. Those are by
-    /// tier, and `note_progress` gets them after each write. A row that is saved twice counts once.
+    /// tier, and `note_progress` gets them after each write, with the number of rows so far. A row that is saved twice counts once.
     pub fn copy_samples(
         &self,
         (loops, peers): (&[LoopId], &[NodeId]),
         mut next_times: [Time; 2],
-        mut note_progress: impl FnMut([Time; 2]),
+        mut note_progress: impl FnMut([Time; 2], usize),
     ) -> Result<()> {
         let configuration = &*self.read_configuration();
         let (format, send_request) =
             (Format::new(configuration), |node_id, request: &SamplesRequest| request.send_to(configuration, node_id));
+        let mut row_count = 0;
         for (tier, layout) in format.layouts {
             let create_column = |name: &String| OutputColumn { name: name.clone(), is_measured: false };
             let create_loop = |&loop_id: &LoopId| ExportedLoop {
@@ -63,7 +64,8 @@ impl History {
                     self.save_batch(&Batch { tier, slot, layout: layout.clone(), series })?;
                 }
                 next_times[tier as usize] = end;
-                note_progress(next_times);
+                row_count += all_series.iter().map(|series| series.list_rows().len()).sum::<usize>();
+                note_progress(next_times, row_count);
                 Ok(())
             })?;
         }

@@ -4,10 +4,11 @@
 use super::AuditEntry;
 use super::files::LogFiles;
 use super::merging::{TIME_MARGIN, read_logs};
-use super::record::{Record, create_ranges};
+use super::record::{AuditRequest, Record, create_ranges};
 use crate::ServiceContext;
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
+use quorumloop_configuration::management::send_requests;
 use quorumloop_configuration::{NodeConfiguration, NodeKind};
 use quorumloop_node::{read_system_clock, write_atomically};
 use quorumloop_wire::{NodeId, Time};
@@ -26,6 +27,7 @@ const ENTRY_AGE_MIN: Time = 3_000_000_000;
 /// From the start to the first comparison. The intervals then double.
 const FIRST_INTERVAL: Duration = Duration::from_secs(4);
 const INTERVAL_MAX: Duration = Duration::from_secs(600);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Has the time up to which the log has been found complete.
 const PROGRESS_FILE_NAME: &str = "compared_until";
 
@@ -59,7 +61,8 @@ impl Repair {
                 std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok()).filter(|&start| start <= end);
             let (configuration, node_id) = ((self.context.read_configuration)(), (self.context.read_node)().get_id());
             let peers = Vec::from_iter(configuration.get_peers(node_id).filter(|peer| peer.kind == NodeKind::Replica));
-            let result = self.copy_entries(&peers, start.unwrap_or(0).saturating_sub(TIME_MARGIN)..end);
+            let result =
+                self.copy_entries(&peers, start.unwrap_or(0).saturating_sub(TIME_MARGIN)..end, WINDOW_DURATION);
             if !peers.is_empty() && result.is_ok_and(|record_count| record_count == 0) {
                 _ = write_atomically(&path, end.to_string().as_bytes());
             }
@@ -70,16 +73,22 @@ impl Repair {
     pub fn copy_log(&self, peer_ids: &[NodeId]) -> Result<()> {
         let (configuration, end) = ((self.context.read_configuration)(), read_system_clock().now);
         let peers = Vec::from_iter(peer_ids.iter().filter_map(|&node_id| configuration.find_node(node_id)));
-        let is_complete = self.copy_entries(&peers, 0..end)? == 0 || self.copy_entries(&peers, 0..end)? == 0;
+        // Each window costs every peer a pass over its log, so the logs that fit one response are read at once.
+        let request = AuditRequest { times: 0..end, position: Default::default() };
+        let responses = send_requests(&configuration, &peers, &request, REQUEST_TIMEOUT);
+        let are_short = responses.iter().all(|response| response.as_ref().is_ok_and(|it| it.1.is_none()));
+        let copy_entries =
+            || self.copy_entries(&peers, 0..end, if are_short { HISTORY_DURATION } else { WINDOW_DURATION });
+        let is_complete = copy_entries()? == 0 || copy_entries()? == 0;
         ensure!(is_complete, "its disk has not taken the entries");
         Ok(())
     }
 
     /// Returns the number of records that it has copied. It fails, after copying what it can, unless every peer has answered.
-    fn copy_entries(&self, peers: &[&NodeConfiguration], times: Range<Time>) -> Result<usize> {
+    fn copy_entries(&self, peers: &[&NodeConfiguration], times: Range<Time>, window_duration: Time) -> Result<usize> {
         let (append_records, mut result) = (self.append_records.lock(), Ok(0));
-        for start in (times.start.max(times.end - HISTORY_DURATION)..times.end).step_by(WINDOW_DURATION as usize) {
-            let window = start..times.end.min(start + WINDOW_DURATION);
+        for start in (times.start.max(times.end - HISTORY_DURATION)..times.end).step_by(window_duration as usize) {
+            let window = start..times.end.min(start + window_duration);
             let (records, failures) = find_missing_records(&self.context, &self.files, peers, window)?;
             result =
                 result.and_then(|count| failures.first().map_or(Ok(count + records.len()), |it| Err(anyhow!("{it}"))));

@@ -5,11 +5,16 @@ use parking_lot::Mutex;
 use quorumloop_client::{ReplicaServices, ServiceContext};
 use quorumloop_configuration::apply::HandoverRequest;
 use quorumloop_configuration::management::Handlers;
+use quorumloop_engine::Shard;
 use quorumloop_history::History;
-use quorumloop_wire::{ShardId, Time};
-use std::collections::BTreeMap;
+use quorumloop_wire::{NodeId, ShardId, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
+use std::time::Duration;
+
+/// For the requests about the other shards of the same generation.
+const BATCHING_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Default)]
 struct Progress {
@@ -30,26 +35,38 @@ struct Handover {
 }
 
 impl Handover {
-    fn update_progress(&self, shard_id: ShardId, update: impl FnOnce(&mut Progress)) {
-        update(self.progress.lock().entry(shard_id).or_default());
+    fn update_progress(&self, shards: &[&Shard], update: impl Fn(&mut Progress)) {
+        let mut progress = self.progress.lock();
+        shards.iter().for_each(|shard| update(progress.entry(shard.id).or_default()));
     }
 
-    fn copy_data(&self, shard_id: ShardId) -> Result<()> {
-        let configuration = (self.context.read_configuration)();
-        let shard = configuration.cluster.shards.iter().find(|shard| shard.id == shard_id);
-        let (shard, mut peers) =
-            shard.and_then(|it| Some((it, it.find_former_members()?))).context("the replacement has ended")?;
-        peers.retain(|&peer| peer != (self.context.read_node)().get_id() && !configuration.get_node(peer).is_lost());
+    fn copy_data(&self, shards: &[&Shard], peers: &[NodeId]) -> Result<()> {
         self.services.wait_for_artifacts().context("cannot get the artifacts")?;
-        self.services.copy_audit_log(&peers).context("cannot copy the audit log")?;
-        let next_times = self.progress.lock()[&shard_id].next_times;
-        let note_progress = |next_times: [Time; 2]| {
-            let seconds = next_times.map(|time| time / 1_000_000_000).into_iter().filter(|&it| it > 0).min();
-            let task = format!("copies the history, and has reached the Unix time {}", seconds.unwrap_or(0));
-            self.update_progress(shard_id, |progress| (progress.next_times, progress.task) = (next_times, Some(task)));
+        self.services.copy_audit_log(peers).context("cannot copy the audit log")?;
+        let next_times =
+            shards.iter().map(|shard| self.progress.lock()[&shard.id].next_times).min().unwrap_or_default();
+        let note_progress = |next_times, sample_count| {
+            let task = Some(format!("copies the history, and has got {sample_count} samples"));
+            self.update_progress(shards, |progress| (progress.next_times, progress.task) = (next_times, task.clone()));
         };
-        let loops = Vec::from_iter(shard.get_active_loops());
-        self.history.copy_samples((&loops, &peers), next_times, note_progress).context("cannot copy the history")
+        let loops = Vec::from_iter(shards.iter().flat_map(|shard| shard.get_active_loops()));
+        self.history.copy_samples((&loops, peers), next_times, note_progress).context("cannot copy the history")
+    }
+
+    /// Shards with the same former members are copied together.
+    fn copy_shards(&self, shard_ids: &BTreeSet<ShardId>) {
+        let (configuration, node_id) = ((self.context.read_configuration)(), (self.context.read_node)().get_id());
+        let mut shards_by_peers = BTreeMap::<_, Vec<_>>::new();
+        for shard in configuration.cluster.shards.iter().filter(|shard| shard_ids.contains(&shard.id)) {
+            let Some(mut peers) = shard.find_former_members() else { continue };
+            peers.retain(|&peer| peer != node_id && !configuration.get_node(peer).is_lost());
+            peers.sort_unstable();
+            shards_by_peers.entry(peers).or_default().push(shard);
+        }
+        for (peers, shards) in &shards_by_peers {
+            let failure = self.copy_data(shards, peers).err().map(|error| format!("{error:#}"));
+            self.update_progress(shards, |it| (it.has_failed, it.task) = (failure.is_some(), failure.clone()));
+        }
     }
 }
 
@@ -64,11 +81,9 @@ pub fn start_service(
         (Arc::new(Handover { context, services, history, progress: Mutex::default() }), channel());
     let copier = handover.clone();
     std::thread::Builder::new().name("handover".into()).spawn(move || {
-        for shard_id in shard_ids {
-            let failure = copier.copy_data(shard_id).err().map(|error| format!("{error:#}"));
-            copier.update_progress(shard_id, |progress| {
-                (progress.has_failed, progress.task) = (failure.is_some(), failure)
-            });
+        for shard_id in &shard_ids {
+            std::thread::sleep(BATCHING_DELAY);
+            copier.copy_shards(&shard_ids.try_iter().chain([shard_id]).collect());
         }
     })?;
     handlers.add_handler(move |HandoverRequest(shard_id)| {
