@@ -103,6 +103,8 @@ struct ClientView {
     has_commissioned_identity: bool,
     /// The indexes of the points that it has last read as local control.
     local_indexes: BTreeSet<usize>,
+    /// The revert flags of the setpoints that it has last read as disabled.
+    clearable_flags: BTreeSet<&'static str>,
 }
 
 pub struct Equipment {
@@ -443,6 +445,15 @@ impl Equipment {
                 None => {}
             }
         }
+        for (enable_flag, revert_flag) in [("704.WSetEna", "704.WSetEnaRvrt"), ("704.VarSetEna", "704.VarSetEnaRvrt")] {
+            let point = self.find_point(enable_flag);
+            let index = self.model_ranges.get(&point.model_id).map(|range| range.start + usize::from(point.offset));
+            match index.filter(|index| indexes.contains(index)) {
+                Some(index) if self.registers[index] == 0 => _ = view.clearable_flags.insert(revert_flag),
+                Some(_) => _ = view.clearable_flags.remove(revert_flag),
+                None => {}
+            }
+        }
     }
 
     /// Records the write if it breaks a rule, whether or not it takes effect.
@@ -451,7 +462,7 @@ impl Equipment {
             .contains(&name)
             || name.starts_with("704.WMaxLimPct");
         let is_opening = [("802.SetOp", DISCONNECT), ("703.ES", 0), ("715.OpCtl", 0)].contains(&(name, integer));
-        let is_disabling = ["704.WSetEnaRvrt", "704.VarSetEnaRvrt"].contains(&name) && integer == 0;
+        let is_disabling = view.clearable_flags.contains(name) && integer == 0;
         let rules = [
             (view.has_commissioned_identity, "to unverified equipment"),
             (view.local_indexes.is_empty(), "under local control"),
