@@ -6,10 +6,11 @@ import sys
 from pathlib import Path
 
 from calls import Actuations, check_sensor_calls
-from commands import check_commands
+from commands import check_commands, read_operations
 from datagrams import Traffic
 from outputs import check_steps, list_outputs
 from phases import check_phases, check_processes
+from programs import check_programs
 from record import Record
 
 
@@ -24,7 +25,10 @@ def check_run(directory: Path, mutation: str = "") -> Record:
     outputs = list_outputs(traffic.signed_outputs | actuations.applied_outputs, len(record.loops))
     for loop in record.loops:
         check_steps(record, traffic, loop, outputs[loop])
-    check_commands(record, outputs)
+    operations = read_operations(record)
+    check_commands(record, operations, outputs)
+    for loop in record.loops:
+        check_programs(record, loop, operations[loop], outputs[loop])
     check_processes(record)
     check_phases(record, traffic, actuations.calls, outputs)
     record.counts["periods"] = (record.end - record.origin) // record.period_ns

@@ -104,6 +104,21 @@ class Clients:
                 self.dispatch_command([SEQUENCE_LOOP], sequence=sequence - generator.choice([0, 1, 4]))
             time.sleep(generator.choice([0, 0.5, 2]))
 
+    def switch_programs(self, seed: int) -> None:
+        """Runs `set`, `deploy` and `rollback`, one at a time. The first two give the parameter a new value."""
+        generator, labels = random.Random(seed), itertools.count(1)
+        while self.is_running:
+            loops = sorted(generator.sample(self.cold_loops, generator.choice([1, 3, len(self.cold_loops)])))
+            label, version = next(labels), generator.choice([1, 2])
+            library = self.deployment.directory / ["libprobe.so", "libprobe2.so"][version - 1]
+            if generator.random() < 0.5:
+                self.send_request("set", loops, ["set", f"label={label}"], label=label)
+            else:
+                self.send_request("deploy", loops, ["deploy", library, f"label={label}"], label=label, version=version)
+            if generator.random() < 0.3:
+                self.send_request("rollback", loops, ["rollback"])
+            time.sleep(generator.choice([0, 0.3, 1]))
+
     def supervise_loops(self, seed: int) -> None:
         """Reads `status`, and now and then resets the tripped loops and gives the time to those that wait for it."""
         generator = random.Random(seed)

@@ -286,8 +286,7 @@ class LoopCommands:
                 )
 
 
-def check_commands(record: Record, outputs: list[list[Output]]) -> None:
-    operations = read_operations(record)
+def check_commands(record: Record, operations: defaultdict[int, list[Operation]], outputs: list[list[Output]]) -> None:
     loops = [LoopCommands(record, loop, operations[loop], outputs[loop]) for loop in record.loops]
     for loop_commands in loops:
         loop_commands.check_outputs()

@@ -27,11 +27,13 @@ DEVICE_BINARY = os.environ.get("QUORUMLOOP_DEVICES", str(BUILD_DIRECTORY / "exam
 
 # The control block of proxy.c.
 LINKS_SIZE, LOOP_COUNT_MAX = 32 * 32 * 16, 1024
+# The control block of host_faults.c, which starts with the offset of the wall clock.
+HOST_FAULTS_SIZE = 64
 CALL_RECORD = struct.Struct("<cBHIqq16f")
 # probe.c has it in each state.
 MARKER = struct.pack("<Q", 0x7C3A91E5D24B68F0)
 # The command part of a state of probe.c starts with 8 receipts, the first version and the period of the last change.
-COMMAND_HEADER, COMMAND_PART_SIZE, BINDING_SIZE = struct.Struct("<16qQq"), 176 + 6 * 53, 8
+COMMAND_HEADER, COMMAND_PART_SIZE, BINDING_SIZE = struct.Struct("<16qQq"), 176 + 6 * 53 + 40, 8
 PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, WAIT_ALL = 0x4206, 0x4207, 17, 0x40000000
 
 Disk = dict[Path, bytes]
@@ -62,7 +64,7 @@ class SavedState(NamedTuple):
     change_period: int
 
 
-def compile_c(source: str, output: Path, *flags: str) -> None:
+def compile_c(source: str | Path, output: Path, *flags: str) -> None:
     subprocess.run(
         ["cc", "-O2", "-ffp-contract=off", f"-I{ROOT}/include", DIRECTORY / source, "-o", output, *flags], check=True
     )
@@ -92,9 +94,12 @@ def send_signals(process_ids: Iterable[int], number: int) -> None:
 
 
 class Deployment:
-    """`directory` must not exist. The nodes use 8 ports each, from `first_port` on."""
+    """`directory` must not exist. The nodes use 8 ports each, from `first_port` on.
 
-    def __init__(self, directory: Path, first_port: int, layout: Layout) -> None:
+    With `has_own_clocks`, a preloaded library gives each node a wall clock that no time service has synchronized.
+    """
+
+    def __init__(self, directory: Path, first_port: int, layout: Layout, has_own_clocks: bool) -> None:
         self.directory, self.period_ns, self.lock = directory.resolve(), layout.period_us * 1000, threading.Lock()
         self.directory.mkdir(parents=True)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -117,7 +122,15 @@ class Deployment:
         self.configuration_path, self.delay_bound_us = self.directory / "quorumloop.toml", layout.period_us // 9
         self.write_configurations(layout)
         compile_c("probe.c", self.directory / "libprobe.so", "-shared", "-fPIC", *layout.probe_flags)
+        compile_c("probe.c", self.directory / "libprobe2.so", "-shared", "-fPIC", "-DVERSION=2", *layout.probe_flags)
         compile_c("proxy.c", self.directory / "proxy", "-pthread")
+        self.has_own_clocks = has_own_clocks
+        if has_own_clocks:
+            compile_c(
+                ROOT / "tests/data/host_faults.c", self.directory / "libhost_faults.so", "-shared", "-fPIC", "-ldl"
+            )
+            for name in self.names:
+                (self.directory / f"{name}.faults").write_bytes(bytes(HOST_FAULTS_SIZE))
         control_path = self.directory / "control"
         control_path.write_bytes(bytes(LINKS_SIZE + 8 * 8 * LOOP_COUNT_MAX))
         with open(control_path, "r+b") as file:
@@ -196,6 +209,10 @@ class Deployment:
             disk_periods = {loop: state.period for loop, state in self.read_checkpoints(name).items()}
             arguments = [name.rstrip("0123456789_"), name, "--config", str(self.directory / f"{name}.toml")]
             environment = {**os.environ, "DEVICE_LOG": str(self.directory / f"{name}.calls")}
+            if self.has_own_clocks:
+                environment["LD_PRELOAD"] = str(self.directory / "libhost_faults.so")
+                environment["HOST_FAULTS"] = str(self.directory / f"{name}.faults")
+                environment["HOST_BOOT_ID"] = "/proc/sys/kernel/random/boot_id"
             binary, started_at = BINARY if name in self.replicas else DEVICE_BINARY, time.monotonic_ns()
             with open(self.directory / f"{name}.log", "ab") as log:
                 self.processes[name] = subprocess.Popen([binary, *arguments], stdout=log, stderr=log, env=environment)
@@ -228,6 +245,11 @@ class Deployment:
     def resume_node(self, name: str) -> None:
         send_signals([self.processes[name].pid, *self.paused_children.pop(name)], signal.SIGCONT)
         self.log_event("resume", node=name)
+
+    def set_clock_offset(self, name: str, offset_ns: int) -> None:
+        self.log_event("clock", node=name, offset_ns=offset_ns)
+        with open(self.directory / f"{name}.faults", "r+b") as file, mmap.mmap(file.fileno(), 0) as faults:
+            struct.pack_into("<q", faults, 0, offset_ns)
 
     def list_worker_threads(self, name: str) -> list[int]:
         tasks = Path(f"/proc/{self.processes[name].pid}/task").iterdir()

@@ -265,6 +265,21 @@ class Faults:
             repair()
         return Phase(True, faults, excused_sites=[site] * (deployment.actuators[site] in names))
 
+    def run_clock(self) -> Phase:
+        """Steps the wall clocks of any nodes, beside one faulty replica. Each steps back at the end."""
+        deployment, generator = self.deployment, self.generator
+        names = generator.sample(deployment.names, generator.choice([1, 1, 2, 4, len(deployment.names)]))
+        for name in names:
+            scale_s = generator.choice([0.5 * self.period_s, 3 * self.period_s, 1.5, 3600, 400 * 86400])
+            deployment.set_clock_offset(name, int(generator.choice([-1e9, 1e9]) * generator.uniform(0.3, 1) * scale_s))
+            time.sleep(self.draw_duration_s() * 0.1)
+        phase = self.fail_replicas(1)
+        time.sleep(self.draw_duration_s() * 0.3)
+        for name in names:
+            deployment.set_clock_offset(name, 0)
+        phase.faults.append(("variant", f"clocks of {names}"))
+        return phase
+
     def run_worker(self) -> Phase:
         """Stalls the worker threads of one node, one at a time and just after a tick."""
         deployment, generator = self.deployment, self.generator

@@ -73,12 +73,13 @@ def main() -> None:
     parser.add_argument(
         "--unreachable-counts", type=int, nargs="+", default=[0], help="replicas that a client cannot reach"
     )
+    parser.add_argument("--switches", action="store_true", help="a further client runs set, deploy and rollback")
     options = parser.parse_args()
     layout = LAYOUTS[options.layout]
     layout = dataclasses.replace(layout, period_us=options.period_us or layout.period_us)
     with (
-        Deployment(options.output_directory, options.first_port, layout) as deployment,
-        ThreadPoolExecutor(6) as executor,
+        Deployment(options.output_directory, options.first_port, layout, "clock" in options.modes) as deployment,
+        ThreadPoolExecutor(7) as executor,
     ):
         deployment.start_nodes(deployment.devices + deployment.replicas)
         assert deployment.wait_until_voting(30) and deployment.wait_until_applied(30), "no application within 30 s"
@@ -88,6 +89,7 @@ def main() -> None:
         faults.copy_disks()
         futures = [executor.submit(clients.dispatch_continuously, seed + index, index < 3) for index in range(4)]
         futures += [executor.submit(clients.dispatch_sequences, seed), executor.submit(clients.supervise_loops, seed)]
+        futures += [executor.submit(clients.switch_programs, seed)] if options.switches else []
         try:
             run_phases(faults, options.modes, options.duration_s, "step_timeout_us" in layout.settings)
         finally:

@@ -7,12 +7,19 @@ from calls import SAFE_BYTES
 from datagrams import Traffic
 from record import Record
 
-LOOP, PERIOD, PREVIOUS_CHAIN, GAP, ELAPSED, A, _, B, _, MEDIAN, _, FEEDBACK, _, TAG, IS_STATE_LOST, CHAIN = range(16)
+LOOP, PERIOD, PREVIOUS_CHAIN, GAP, ELAPSED, A, _, B, _, MEDIAN, _, FEEDBACK, _, TAG, FLAGS, CHAIN = range(16)
 # The largest integer in a setpoint, and so the gap of a step from the initial state.
 VALUE_MAX = 0xFFFFFF
 AGE_UNKNOWN = 65535
 # The tags of a step without a command, and of the trip setpoints.
 NO_COMMAND, TRIPPED = -1, -7
+
+
+class Program(NamedTuple):
+    """The version of probe.c, and its parameter."""
+
+    version: int
+    label: int
 
 
 class Output(NamedTuple):
@@ -23,6 +30,12 @@ class Output(NamedTuple):
 
     def get_tag(self) -> int:
         return int(self.values[TAG])
+
+    def is_state_lost(self) -> bool:
+        return bool(self.values[FLAGS] % 2)
+
+    def get_program(self) -> Program:
+        return Program(version=int(self.values[FLAGS]) // 2 % 2 + 1, label=int(self.values[FLAGS]) // 4)
 
 
 def list_outputs(outputs: dict[tuple[int, int, int], tuple[bytes, int]], loop_count: int) -> list[list[Output]]:
@@ -60,10 +73,10 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
             # A new epoch can carry another value for the last slot.
             record.report("state chain broken", time_ns, text, is_violation=parent.epoch == epoch)
             parent = None
-        if not values[IS_STATE_LOST] and values[ELAPSED] != values[GAP]:
+        if not output.is_state_lost() and values[ELAPSED] != values[GAP]:
             record.report("wrong elapsed_periods", time_ns, text)
         # A step that a trip has skipped also takes readings.
-        is_after_skip = values[IS_STATE_LOST] or (parent and not trip_periods.isdisjoint(range(parent_period, period)))
+        is_after_skip = output.is_state_lost() or (parent and not trip_periods.isdisjoint(range(parent_period, period)))
         check_readings(record, traffic, loop, output, None if is_after_skip else parent)
         if newest and parent_period < newest.period:
             if newest.epoch == epoch:
@@ -74,7 +87,7 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
             check_rollback(record, loop, first_output, kept_period, newest.period - parent_period)
         if newest and newest.epoch != epoch:
             record.counts["new epochs of loops"] += 1
-            if parent and not values[IS_STATE_LOST] and parent.epoch != epoch:
+            if parent and not output.is_state_lost() and parent.epoch != epoch:
                 record.report("new epoch without is_state_lost", time_ns, text)
         by_period[period] = newest = output
 

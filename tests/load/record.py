@@ -49,7 +49,7 @@ class Record:
         return [event for event in self.events if event["kind"] in kinds]
 
     def get_period(self, time_ns: int) -> int:
-        """No clock is wrong in a run, so the timeline is the wall clock."""
+        """All clocks are right at the start, and no later step may move the timeline."""
         return (time_ns + self.wall_offset_ns) // self.period_ns
 
     def count_periods(self, duration_ms: int) -> int:

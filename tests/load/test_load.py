@@ -1,6 +1,7 @@
 """A short run must keep the safety rules, and the checker must notice each falsification of its record."""
 
 import os
+import platform
 import subprocess
 import sys
 from pathlib import Path
@@ -34,6 +35,7 @@ EXPECTED_RULES = {
     "expiry": "expired command in force",
     "ended_trip": "trip ended without a reset",
     "status": "status differs from the outputs",
+    "program": "wrong program",
     "miss": "miss within the fault limit",
     "recovery": "recovery over 250 periods",
     "rejoin": "rejoin too long",
@@ -49,13 +51,21 @@ def run_load(directory: Path, *arguments: str) -> Path:
 
 @pytest.fixture(scope="module")
 def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return run_load(tmp_path_factory.mktemp("load") / "run", "--modes", "single")
+    return run_load(tmp_path_factory.mktemp("load") / "run", "--modes", "single", "--switches")
 
 
 def test_single_faults_break_no_safety_rule(run_directory: Path) -> None:
     record = check_run(run_directory)
     assert set(record.violations) <= TIMING_RULES, dict(record.violations)
     assert record.counts["dispatch in_effect"] >= 30
+    assert record.counts["set in_effect"] + record.counts["deploy in_effect"] >= 5
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the library that shifts a clock has x86-64 code")
+def test_clock_steps_break_no_safety_rule(tmp_path: Path) -> None:
+    record = check_run(run_load(tmp_path / "run", "--modes", "clock", "--duration-s", "10"))
+    assert set(record.violations) <= TIMING_RULES, dict(record.violations)
+    assert record.counts["dispatch in_effect"] >= 5 and record.counts["phases clock"] > 0
 
 
 def test_power_losses_break_no_safety_rule(tmp_path: Path) -> None:
