@@ -33,8 +33,29 @@ a loop that does not start. They count from 250 periods on, the limit of a recov
 
 With 50 changes beside a liar, the setpoints of the two loops that stay equal those of a run without changes, bit for bit.
 
-## Further kinds of change
+## Replacing a member
 
-- **Switching a program** is a command, so it is in the recorded frames and needs no generation. Re-execution needs the named artifact, and must count a step as unverified without it.
-- **Replacing a member** keeps the replica index. `Revision` gets the pairs of nodes, `find_role` gives both the same role, and `Generations` makes the outgoing one lack the shard
-  and the incoming one get it, which is a restart with an empty disk. The signatures of both verify like those of a replaced host.
+The incoming member keeps the replica index, so the checker treats it as a new process there, and all checks of a restart apply.
+
+The first plan gave both nodes the same role. That fails once the outgoing one returns with an old disk: two processes then write to one role, and its
+restart fences the incoming one. So one node holds an index at a time, from its admission, and a former member's records are ignored. What such a node can do wrong
+shows at the actuator nodes, whose votes are verified under the key of their own generation or a later one.
+
+Nodes get a generation at different times, and a link exists only while both ends name each other. The checker derives that from the `Generation` entries, and counts a replica
+without a link as stopped. A replacement is then one fault, and excuses no miss by itself.
+
+A scenario's generations had fixed times. The steps of a replacement wait for the nodes, so the simulator now issues changes one after another. It uses the engine's `JoinEvidence`,
+but not the code of `apply`, which is tied to TCP and to files. `scripts/measure-changes` and the deployment tests cover that.
+
+## Switching a program
+
+A switch is a command, so it is in the recorded frames. Re-execution also needs the artifact that a state names, which can be older than any incident.
+
+| Where the reader gets it | Why not |
+|---|---|
+| `artifacts/` in the copied data directory | A replica deletes one after 24 h, and an incident stays for 30 days |
+| An entry in the recording | The flight recorder keeps single seconds, so each would have to repeat every program |
+| A file beside each segment (chosen) | It has the programs that the node had during the records in memory, a few hundred bytes each |
+
+The file has a deployed controller's fingerprint and not its code, since a recording must not select code to run. The reader passes each library, as for the configured one.
+A scenario names a deployed controller by the hash of its name and path, because a recorded scenario may not read the file.

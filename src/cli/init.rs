@@ -154,7 +154,7 @@ fn describe_deployment(configuration: &Configuration) -> Value {
 }
 
 pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Result<ExitCode> {
-    let registry = &super::recordings::select_registry(arguments.controller_library.as_deref(), registry)?;
+    let registry = &super::recordings::select_registry(arguments.controller_library.as_slice(), registry)?;
     let configurations = match &arguments.fleet {
         Some(fleet) => arguments.extend_fleet(fleet, registry)?,
         None => vec![arguments.write_deployment(&arguments.directory, &arguments.names, "127.0.0.1", registry)?],

@@ -15,9 +15,10 @@ use std::path::{Path, PathBuf};
 
 #[derive(Args)]
 pub struct RecordingArguments {
-    /// The module or C library that the recording was made with. Loading a library runs its code, so a recording cannot select it
+    /// The module or C library that the recording was made with. Repeat the option for each that was deployed. Loading a
+    /// library runs its code, so a recording cannot select it
     #[arg(long, value_name = "LIBRARY")]
-    controller_library: Option<PathBuf>,
+    controller_library: Vec<PathBuf>,
     /// If a deployment has saved several incidents, or its settings changed: the part to read, from 1 [default: all for
     /// check, else the last that has applied setpoints or more than a minor cause]
     #[arg(long, value_name = "N")]
@@ -53,20 +54,19 @@ pub fn find_loop(text: &str, directory: &Path, registry: &Registry) -> Result<Lo
     loop_id.with_context(|| format!("--loop is {text:?}, expected a recorded loop's number or name, such as {example}"))
 }
 
-/// Returns a registry with only the controller of `library` if there is one, and otherwise `registry`.
-pub fn select_registry(library: Option<&Path>, registry: &Registry) -> Result<Registry> {
-    let Some(path) = library else { return Ok(registry.clone()) };
-    let mut registry = Registry::default();
+/// Returns `registry` without `libraries`, and otherwise one in which a name selects only their controllers.
+pub fn select_registry(libraries: &[PathBuf], registry: &Registry) -> Result<Registry> {
     #[expect(unsafe_code, reason = "this is the C boundary")]
-    // SAFETY: the user has named this library on the command line.
-    registry.insert(unsafe { Registration::load_library(path) }?)?;
-    Ok(registry)
+    // SAFETY: the user has named these libraries on the command line.
+    let libraries = libraries.iter().map(|path| unsafe { Registration::load_library(path) });
+    let libraries = libraries.collect::<Result<Vec<_>, _>>()?;
+    Ok(if libraries.is_empty() { registry.clone() } else { registry.with_libraries(libraries) })
 }
 
 impl RecordingArguments {
-    /// Returns the controllers that a recording may use: the library if one is named, and otherwise `registry`.
+    /// Returns the controllers that a recording may use: the named libraries, and those of `registry`.
     pub fn select_registry(&self, registry: &Registry) -> Result<Registry> {
-        select_registry(self.controller_library.as_deref(), registry)
+        select_registry(&self.controller_library, registry)
     }
 
     /// Calls `merge` for the selected parts of `recordings`, and passes over those without a period.
@@ -159,7 +159,7 @@ impl RecordingArguments {
     ) -> Result<Vec<DamagedSegment>> {
         let mut read_merged = |directory: &Path, notes: &mut dyn Write| {
             let setup = Setup::read_from(directory, registry)?;
-            if let Some(limitation) = setup.controller_match.describe_limitation(&setup.scenario.controller) {
+            if let Some(limitation) = setup.describe_limitation() {
                 _ = writeln!(notes, "{limitation}");
             }
             read_directory(directory)

@@ -2,10 +2,11 @@
 
 use quorumloop_analysis::manifest::{Deployment, NodeKeys};
 use quorumloop_configuration::{Configuration, NodeConfiguration};
+use quorumloop_controller::RecordedProgram;
 use quorumloop_engine::{Cluster, Shard, Sites};
-use quorumloop_scenario::Revision;
+use quorumloop_scenario::{MemberChange, ReplacementStep, Revision};
 use quorumloop_wire::{NodeId, PublicKey};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One configuration of each generation. Another of the same differs at most in keys and in settings that concern one node.
 #[derive(Clone, Default)]
@@ -34,7 +35,30 @@ fn compare_clusters(former: &Cluster, next: &Cluster) -> Revision {
         added_loops: next.get_loops().filter(|&loop_id| !former.has_loop(loop_id)).collect(),
         removed_loops,
         renamed_loops: renamed.map(|(loop_id, name)| (loop_id, name.into())).collect(),
+        member_changes: (next.shards.iter())
+            .filter_map(|shard| Some(compare_members(&former.shards[former.find_shard_index(shard.id)?], shard)))
+            .flatten()
+            .collect(),
     }
+}
+
+/// No node may have recorded the generations in between, so these can be all steps of several replacements.
+fn compare_members(former: &Shard, next: &Shard) -> Vec<MemberChange> {
+    let mut changes = Vec::new();
+    for (index, &node) in next.replicas.iter().enumerate() {
+        let is_new = former.replicas.get(index) != Some(&node);
+        let steps = [
+            (ReplacementStep::Start, is_new),
+            (ReplacementStep::Admit, (is_new || !former.has_member(node)) && next.has_member(node)),
+            (
+                ReplacementStep::End,
+                (is_new || former.find_incoming() == Some(node)) && next.find_incoming() != Some(node),
+            ),
+        ];
+        let steps = steps.into_iter().filter(|&(_, has_happened)| has_happened);
+        changes.extend(steps.map(|(step, _)| MemberChange { shard: next.id, index, node, step }));
+    }
+    changes
 }
 
 impl Generations {
@@ -80,6 +104,17 @@ impl Generations {
 
     pub fn get_nodes(&self) -> &BTreeMap<NodeId, NodeConfiguration> {
         &self.nodes
+    }
+
+    /// Returns the programs of the parameters that a generation changes.
+    pub fn list_configured_programs(&self) -> BTreeSet<RecordedProgram> {
+        let clusters = Vec::from_iter(self.configurations.values().map(|configuration| &*configuration.cluster));
+        let changed_loops = clusters.windows(2).flat_map(|pair| {
+            let get_hash = |index: usize, loop_id| pair[index].program.get_profile(loop_id).program_hash;
+            let kept_loops = pair[0].get_loops().filter(|&loop_id| pair[1].has_loop(loop_id));
+            kept_loops.filter(move |&id| get_hash(0, id) != get_hash(1, id)).map(|loop_id| (&pair[1].program, loop_id))
+        });
+        changed_loops.map(|(program, loop_id)| RecordedProgram::new(&program.get_artifact(loop_id), program)).collect()
     }
 
     /// Returns the keys by node id, and the shards, loops and revisions of all generations.

@@ -10,12 +10,12 @@ pub use part::Part;
 pub use split::{list_damaged_segments, split_recordings};
 
 use anyhow::{Context, Result, bail, ensure};
-use quorumloop_analysis::manifest::{self, Deployment, Driver, Manifest};
+use quorumloop_analysis::manifest::{self, DamagedSegment, Deployment, Driver, Manifest};
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
-use quorumloop_recorder::{IncidentFile, get_cold_start_duration_max};
+use quorumloop_recorder::{IncidentFile, ProgramFile, get_cold_start_duration_max};
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::{NodeId, Period, ShardId, Time};
 use source::{Source, TimedEntry};
@@ -242,17 +242,26 @@ fn write_merged_files(part: &Part, output_directory: &Path, skips_cold_start: bo
     let loop_count = deployment.shards.iter().map(|shard| shard.loops.len()).sum();
     let scenario = format_scenario(configuration, loop_count, period_count)?;
     let scenario = Scenario::parse_recorded(&scenario, &configuration.registration)?;
+    let (mut programs, mut damaged_programs) = (generations.list_configured_programs(), Vec::new());
+    for segment in recordings.iter().flatten() {
+        match ProgramFile::read_from(segment) {
+            Ok(file) => programs.extend(file.programs),
+            Err(error) => damaged_programs.push(DamagedSegment { description: format!("{error:#}"), is_corrupt: true }),
+        }
+    }
     let deployment = Deployment {
         incident: part.describe_incident(),
         damaged_segments: sources
             .into_iter()
             .flat_map(|source| source.damaged_segments)
             .chain(part.unreadable_segments.clone())
+            .chain(damaged_programs)
             .collect(),
         ..deployment
     };
     let manifest = Manifest {
         nodes: keys,
+        programs,
         deployment: Some(deployment),
         records_version: part.records_version,
         has_timeline: part.controller.is_some(),

@@ -12,7 +12,7 @@ impl Site {
         fs::write(self.get_path("quorumloop.toml"), root.to_string()).unwrap();
     }
 
-    fn add_replica(&self, name: &str, host: u8) {
+    pub fn add_replica(&self, name: &str, host: u8) {
         let output = self.run_command(&format!("create-key {name}"), 0);
         let key_line = output.lines().find(|line| line.starts_with("public_key")).unwrap();
         let address = format!("{}.{host}:7400", self.subnet);
@@ -20,12 +20,12 @@ impl Site {
         self.edit_replicas(|replicas| replicas.push(text.parse::<Table>().unwrap().into()));
     }
 
-    fn remove_replica(&self, name: &str) {
+    pub fn remove_replica(&self, name: &str) {
         self.edit_replicas(|replicas| replicas.retain(|replica| replica["name"].as_str() != Some(name)));
     }
 
     /// Runs `apply` for the first time after `name` was added, and installs its host.
-    fn install_replica(&mut self, name: &'static str, options: &str) {
+    pub fn install_replica(&mut self, name: &'static str, options: &str) {
         let output = self.run_command(format!("apply {options}").trim_end(), 1);
         assert!(output.contains(&format!("waits for {name}, which does not answer. Install its host")), "{output}");
         fs::copy(self.get_path("quorumloop.toml"), self.get_path(crate::changes::HOST_FILE)).unwrap();

@@ -20,7 +20,7 @@ struct Application {
 
 impl Site {
     /// Writes `libNAME.so`. Each of `macros` is a name and a value.
-    fn compile_integrator(&self, name: &str, macros: &[&str]) {
+    pub fn compile_integrator(&self, name: &str, macros: &[&str]) {
         let definitions = String::from_iter(macros.iter().map(|text| format!("#define {text}\n")));
         self.compile_library(name, &(definitions + SOURCE));
     }

@@ -79,3 +79,56 @@ fn an_incident_is_checked_across_its_changes() {
     site.stop_all_nodes(Signal::TERM);
     site.check_changed_recording();
 }
+
+#[test]
+fn an_incident_is_checked_and_replayed_across_switches_without_the_artifacts() {
+    let mut site = Site::new(2);
+    site.compile_integrator("first", &[]);
+    site.compile_integrator("second", &["VERSION 2", "CONVERSION 1"]);
+    site.edit_configuration("\"inverter\"", "'integrator'\ncontroller_library = 'libfirst.so'");
+    site.edit_configuration("continuous = true", "history_s = 600");
+    site.start_nodes();
+    for command in ["dispatch --all target=80", "set --all gain=3", "deploy libsecond.so --loop 1", "set --all gain=2"]
+    {
+        site.run_command(command, 0);
+    }
+    // The incident then goes on after the last switch.
+    site.run_command("dispatch --all target=70", 0);
+    wait_until("all nodes have saved", || site.create_command("save-recording").output().unwrap().status.success());
+    site.stop_all_nodes(Signal::TERM);
+    for index in 0..4 {
+        _ = std::fs::remove_dir_all(site.get_path(&format!("data/replica{index}/artifacts")));
+    }
+
+    let libraries = "--controller-library libsecond.so --controller-library libfirst.so";
+    let text = site.run_command(&format!("check data {libraries}"), 0);
+    assert!(!text.contains("Loops can have run"), "{text}");
+    let summary = site.run_command(&format!("replay data --loop 1 {libraries}"), 0);
+    for part in [" to gain=3\n", " to controller \"integrator\" version 2\n", " to gain=2\n", ", 0 differ"] {
+        assert!(summary.contains(part), "expected {part:?} in {summary}");
+    }
+    let summary = site.run_command("replay data --loop 1 --controller-library libfirst.so", 0);
+    assert!(
+        summary.contains("Loops can have run") && summary.contains("skipped") && !summary.contains("gain=2"),
+        "{summary}"
+    );
+}
+
+#[test]
+fn a_continuous_recording_is_checked_across_the_replacement_of_a_member() {
+    let mut site = Site::install_hosts(1);
+    site.add_replica("replica4", 7);
+    site.remove_replica("replica0");
+    site.install_replica("replica4", "");
+    site.run_command("apply", 0);
+    site.stop_node("replica1", Signal::TERM);
+    site.command_loop("site0/0", 700, 1);
+    site.processes.remove("replica0").unwrap().wait().unwrap();
+    site.stop_all_nodes(Signal::TERM);
+
+    let text = site.run_command("check data", 0);
+    assert_eq!(text.lines().filter(|line| line.starts_with("verdict")).count(), 1, "{text}");
+    assert!(text.contains("members replaced 1") && !text.contains("contradict"), "{text}");
+    let summary = site.run_command("replay data --loop 0", 0);
+    assert!(summary.contains("joined by replica4") && summary.contains(", 0 differ"), "{summary}");
+}

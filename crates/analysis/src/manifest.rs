@@ -1,19 +1,24 @@
 //! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
 
+use crate::members::{Members, list_members};
+use crate::placement::place_scenario_shards;
 use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::{Description, ParameterValues, ProfileBuilder, Program, Registration, Registry};
-use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, LOOP_ID_END_MAX, Shard, Sites, place_devices};
+use quorumloop_controller::{
+    ArtifactHash, Description, ParameterValues, ProfileBuilder, Program, RecordedProgram, Registration, Registry,
+};
+use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, LOOP_ID_END_MAX, Shard, Sites};
 use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_files::recording;
-use quorumloop_scenario::{Revision, Scenario, get_replica_node};
+use quorumloop_scenario::{Revision, Scenario};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 pub const FILE_NAME: &str = "manifest.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +69,9 @@ pub struct Manifest {
     /// not always use after a step.
     #[serde(default)]
     pub has_timeline: bool,
+    /// Those to which a loop can have switched.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub programs: BTreeSet<RecordedProgram>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deployment: Option<Deployment>,
 }
@@ -145,6 +153,10 @@ pub struct Setup {
     pub cluster: Arc<Cluster>,
     pub registration: Registration,
     pub controller_match: ControllerMatch,
+    /// The deployed controllers whose steps cannot be executed again, because the reader lacks them.
+    pub missing_controllers: BTreeSet<ArtifactHash>,
+    pub(crate) revisions: Arc<[Revision]>,
+    pub(crate) members: Arc<BTreeMap<ShardId, Members>>,
 }
 
 impl Manifest {
@@ -157,6 +169,10 @@ impl Manifest {
         monotonic_offset: Option<Time>,
     ) -> Self {
         let nodes = secret_keys.iter().map(|key| key.derive_public_key().into()).collect();
+        let programs = scenario.commands.iter().filter_map(|command| command.program.as_ref()).map(|program| {
+            let deployed = program.artifact.setup.controller.and_then(|hash| scenario.deployed_controllers.get(&hash));
+            RecordedProgram::new(&program.artifact, deployed.unwrap_or(&scenario.registration.program))
+        });
         Self {
             version: VERSION,
             records_version: recording::VERSION,
@@ -172,6 +188,7 @@ impl Manifest {
             sensor_delay_ns: scenario.timing.sensor_delay_ns,
             monotonic_offset,
             has_timeline: true,
+            programs: programs.collect(),
             deployment: None,
         }
     }
@@ -240,7 +257,7 @@ impl Setup {
             manifest.records_version,
         )?;
         let scenario = Scenario::parse_recorded(&manifest.scenario, &registration)?;
-        Self::from_scenario(manifest, scenario, controller_match)
+        Self::from_scenario(manifest, scenario, controller_match, registry)
     }
 
     /// As [`Self::new`], for the manifest in `directory`.
@@ -263,7 +280,18 @@ impl Setup {
             scenario.controller,
             hex::encode(manifest.controller_fingerprint)
         );
-        Self::from_scenario(manifest, scenario, ControllerMatch::Same)
+        let deployed = scenario.deployed_controllers.values().map(|program| {
+            let mut registration = scenario.registration.clone();
+            registration.program = program.clone();
+            registration
+        });
+        let registry = &Registry::default().with_libraries(deployed.collect());
+        let setup = Self::from_scenario(manifest, scenario, ControllerMatch::Same, registry)?;
+        ensure!(
+            setup.missing_controllers.is_empty(),
+            "a controller of a [[deploy]] has changed since the run was started"
+        );
+        Ok(setup)
     }
 
     /// Returns the shard of a loop that a user has named.
@@ -276,6 +304,17 @@ impl Setup {
         })
     }
 
+    /// Says which steps cannot be executed again, and why.
+    pub fn describe_limitation(&self) -> Option<String> {
+        let hashes = Vec::from_iter(self.missing_controllers.iter().map(|hash| format!("{hash:.12}"))).join(", ");
+        self.controller_match.describe_limitation(&self.scenario.controller).or((!hashes.is_empty()).then(|| {
+            format!(
+                "Loops can have run the deployed controllers {hashes}, whose steps count as unverified. To execute those again, pass \
+                 each file with another --controller-library."
+            )
+        }))
+    }
+
     pub fn get_node_name(&self, node: NodeId) -> String {
         let name =
             self.manifest.deployment.as_ref().and_then(|deployment| deployment.node_names.get(usize::from(node)));
@@ -283,12 +322,17 @@ impl Setup {
     }
 
     /// The keys that `node` had besides the one in the cluster.
-    pub fn get_alternative_keys(&self, node: NodeId) -> impl Iterator<Item = &NodeKeys> {
+    pub fn get_alternative_keys(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &NodeKeys> {
         let keys = self.manifest.deployment.iter().flat_map(|deployment| &deployment.alternative_keys);
         keys.filter(move |(owner, _)| *owner == node).map(|(_, keys)| keys)
     }
 
-    fn from_scenario(manifest: Manifest, mut scenario: Scenario, controller_match: ControllerMatch) -> Result<Self> {
+    fn from_scenario(
+        manifest: Manifest,
+        mut scenario: Scenario,
+        controller_match: ControllerMatch,
+        registry: &Registry,
+    ) -> Result<Self> {
         scenario.timing.sensor_delay_ns = manifest.sensor_delay_ns;
         if let (Some(deployment), ControllerMatch::Same) = (&manifest.deployment, controller_match) {
             let mut builder = ProfileBuilder::new(&scenario.registration.program, scenario.timing.period_ns);
@@ -302,19 +346,9 @@ impl Setup {
         let registration = scenario.registration.clone();
         ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
         ensure!(manifest.shard_size > 0, "{FILE_NAME}: shard_size is 0, expected at least 1");
-        let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
-        let shards = match &manifest.deployment {
-            Some(deployment) => deployment.shards.clone(),
-            None => {
-                let mut shards = place_devices(
-                    &scenario.list_devices(),
-                    manifest.shard_size,
-                    manifest.shard_count_min,
-                    &replica_nodes,
-                );
-                append_added_shards(&mut shards, &scenario, manifest.shard_size, &replica_nodes)?;
-                shards
-            }
+        let (shards, revisions) = match &manifest.deployment {
+            Some(deployment) => (deployment.shards.clone(), deployment.revisions.clone()),
+            None => place_scenario_shards(&scenario, manifest.shard_size, manifest.shard_count_min)?,
         };
         ensure!(
             shards.iter().map(|shard| shard.loops.len()).sum::<usize>() == scenario.loop_count,
@@ -323,7 +357,9 @@ impl Setup {
         let program =
             &registration.program.with_isolation(scenario.isolate_steps || registration.program.is_isolated());
         let program = if manifest.deployment.is_some() { program.clone() } else { program.with_demonstration() };
-        let cluster = manifest.create_cluster(&scenario, program, shards)?;
+        let cluster = manifest.create_cluster(&scenario, program.without_artifacts(), shards)?;
+        let programs = manifest.programs.iter().filter(|_| controller_match == ControllerMatch::Same);
+        let missing_controllers = cluster.program.add_recorded_programs(programs, registry);
         let cluster = match manifest.deployment.as_ref().and_then(|deployment| deployment.sites.clone()) {
             Some(sites) => {
                 let has_same_loops = sites
@@ -335,27 +371,18 @@ impl Setup {
             }
             None => cluster,
         };
-        let setup =
-            Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration, controller_match };
+        let members = list_members(&cluster, &revisions).context(FILE_NAME)?.into();
+        let (scenario, cluster, revisions) = (scenario.into(), cluster.into(), revisions.into());
+        let setup = Self {
+            manifest,
+            scenario,
+            cluster,
+            registration,
+            controller_match,
+            missing_controllers,
+            revisions,
+            members,
+        };
         setup.check_revisions().map(|()| setup)
     }
-}
-
-/// Appends the shards of the loops that the scenario's changes add. Each continues the round robin over `replica_nodes`.
-fn append_added_shards(
-    shards: &mut Vec<Shard>,
-    scenario: &Scenario,
-    shard_size: usize,
-    replica_nodes: &[NodeId],
-) -> Result<()> {
-    for change in scenario.changes.iter().filter(|change| !change.get_added_loops().is_empty()) {
-        let (device, mut nodes) =
-            (scenario.create_device(change.device_index, change.get_added_loops()), replica_nodes.to_vec());
-        nodes.rotate_left(shards.len() * quorumloop_wire::REPLICA_COUNT % replica_nodes.len());
-        for shard in place_devices(&[device], shard_size, 1, &nodes) {
-            ensure!(shards.len() < ShardId::MAX.into(), "the changes need over {} shards", ShardId::MAX);
-            shards.push(Shard { id: shards.len() as ShardId, generation: change.revision.generation, ..shard });
-        }
-    }
-    Ok(())
 }

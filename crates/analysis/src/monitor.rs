@@ -15,7 +15,7 @@ use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use quorumloop_node::{count_cores, yield_if_idle};
-use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::collections::{BTreeSet, VecDeque};
@@ -288,13 +288,14 @@ fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>)
         return Ok(result);
     }
     let mut violations = result.first_violations.clone();
+    let members = Vec::from_iter(shards.iter().map(|shard| setup.get_members(shard.id).list_nodes()));
     // Each iteration moves every remaining violation ahead by at least `FAULT_GAP_PERIODS`.
     loop {
         let witnesses = find_witnesses(directory, setup, &violations)?;
         let mut explanations = vec![Vec::new(); shards.len()];
-        for replica in 0..REPLICA_COUNT {
+        for rank in 0..members.iter().map(Vec::len).max().unwrap_or(0) {
             let suspects = Vec::from_iter(violations.iter().enumerate().filter_map(|(index, violation)| {
-                Some((index, violation.as_ref()?.period, *shards[index].replicas.get(replica)?))
+                Some((index, violation.as_ref()?.period, *members[index].get(rank)?))
             }));
             let mut extended = exclusions.clone();
             for &(index, period, suspect) in &suspects {

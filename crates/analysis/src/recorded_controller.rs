@@ -8,6 +8,9 @@ use quorumloop_engine::Cluster;
 use quorumloop_files::recording;
 use quorumloop_wire::LoopId;
 
+const MISSING_CONTROLLER_TEXT: &str =
+    "cannot read the recording; if its controller is a library, pass --controller-library";
+
 /// How the controller that reads a recording relates to the one that made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ControllerMatch {
@@ -88,7 +91,7 @@ impl Controller for DescribedController {
 
 /// Returns the registered controller `name`, for a recording of format version 1.
 pub fn select_named_controller<'a>(registry: &'a Registry, name: &str) -> Result<&'a Registration> {
-    registry.get(name).context("cannot read the recording; if its controller is a library, pass --controller-library")
+    registry.get(name).context(MISSING_CONTROLLER_TEXT)
 }
 
 /// Returns the controller with `fingerprint`, or else one with the recorded `description` that cannot execute.
@@ -99,7 +102,10 @@ pub fn select_recorded_controller(
     fingerprint: [u8; 8],
     records_version: u32,
 ) -> Result<(Registration, ControllerMatch)> {
-    let mut registration = select_named_controller(registry, &description.name)?.clone();
+    let mut registration = registry
+        .get_version(&description.name, u64::from_be_bytes(fingerprint))
+        .context(MISSING_CONTROLLER_TEXT)?
+        .clone();
     let select_layout = |program: Program| {
         if records_version < recording::PROGRAM_VERSION { program.with_version_4_layout() } else { program }
     };

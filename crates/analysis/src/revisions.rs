@@ -2,18 +2,28 @@
 //! no id is reused.
 
 use crate::manifest::{FILE_NAME, Setup};
+use crate::members::Members;
 use anyhow::{Result, ensure};
-use quorumloop_engine::{Cluster, LoopName, Shard};
-use quorumloop_scenario::Revision;
-use quorumloop_wire::LoopId;
+use quorumloop_engine::{Cluster, LoopName, Shard, assign_ports};
+use quorumloop_scenario::{ReplacementStep, Revision};
+use quorumloop_wire::{LoopId, NodeId, ShardId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 impl Setup {
     /// Oldest first.
     pub fn get_revisions(&self) -> impl Iterator<Item = &Revision> + Clone {
-        let recorded = self.manifest.deployment.iter().flat_map(|deployment| &deployment.revisions);
-        recorded.chain(self.scenario.changes.iter().map(|change| &change.revision))
+        self.revisions.iter()
+    }
+
+    pub(crate) fn get_members(&self, shard_id: ShardId) -> &Members {
+        &self.members[&shard_id]
+    }
+
+    /// True if `node` has a role in `shard` in any generation.
+    #[inline]
+    pub(crate) fn has_role(&self, shard: &Shard, node: NodeId) -> bool {
+        shard.find_role(node).is_some() || !self.get_members(shard.id).list_indexes(node).is_empty()
     }
 
     /// Returns `None` if `shard` exists from the start of the recording.
@@ -48,6 +58,17 @@ impl Setup {
             for (loop_id, name) in revision.renamed_loops.iter().filter(|_| revision.generation <= generation) {
                 shards[find_index(loop_id)].renamed_loops.insert(*loop_id, name.clone());
             }
+            for change in revision.member_changes.iter().filter(|_| revision.generation <= generation) {
+                let shard = &mut shards[self.cluster.find_shard_index(change.shard).expect("the shard has members")];
+                match change.step {
+                    ReplacementStep::Start => shard.start_replacement(change.index, change.node, revision.generation),
+                    ReplacementStep::Admit => shard.admit_incoming(),
+                    ReplacementStep::End => shard.end_replacement(),
+                }
+            }
+            if !revision.member_changes.is_empty() {
+                assign_ports(&mut shards);
+            }
         }
         shards.retain(|shard| shard.get_active_loops().next().is_some());
         let loop_ids = shards.iter().flat_map(|shard| shard.loops.clone());
@@ -60,7 +81,7 @@ impl Setup {
         let is_ordered =
             self.get_revisions().map(|revision| revision.generation).is_sorted_by(|left, right| left < right);
         ensure!(is_ordered, "{FILE_NAME}: the generations of the revisions do not increase");
-        for Revision { added_loops, removed_loops, renamed_loops, generation } in self.get_revisions() {
+        for Revision { added_loops, removed_loops, renamed_loops, generation, .. } in self.get_revisions() {
             let mut loop_ids = added_loops.iter().chain(removed_loops).chain(renamed_loops.keys());
             let are_known = loop_ids.all(|&loop_id| self.cluster.find_shard(loop_id).is_some());
             ensure!(are_known, "{FILE_NAME}: generation {generation} names a loop that is in no shard");

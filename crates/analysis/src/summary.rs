@@ -21,15 +21,17 @@ fn format_changes(changes: &[ChangeReport]) -> String {
     }
     let count_loops =
         |count: fn(&Revision) -> usize| changes.iter().map(|change| count(&change.revision)).sum::<usize>();
+    let replacement_count = count_loops(|revision| revision.list_admissions().count());
     let measure_start = |change: &ChangeReport| Some(change.start_period? - change.find_arrival_periods()?.start());
     let start_periods_max = changes.iter().filter_map(measure_start).max();
     format!(
-        "{}; loops added {}, removed {}, renamed {}{}",
+        "{}; loops added {}, removed {}, renamed {}{}{}",
         changes.len(),
         count_loops(|revision| revision.added_loops.len()),
         count_loops(|revision| revision.removed_loops.len()),
         count_loops(|revision| revision.renamed_loops.len()),
-        start_periods_max.map_or(String::new(), |count| format!("; longest start {count} periods"))
+        start_periods_max.map_or(String::new(), |count| format!("; longest start {count} periods")),
+        if replacement_count > 0 { format!("; members replaced {replacement_count}") } else { String::new() }
     )
 }
 

@@ -51,7 +51,7 @@ pub use module::ModuleCache;
 pub use module_interface::{ModuleHash, ModuleProbe};
 pub use parameters::{LoopProfile, ParameterError, ParameterSet, ParameterValues};
 pub use profile_builder::ProfileBuilder;
-pub use program::{Column, LoopProgram, Program, StoredParts, SwitchError};
+pub use program::{Column, LoopProgram, Program, RecordedProgram, StoredParts, SwitchError};
 pub use program_artifact::{LoopSetup, PROGRAM_MAGIC, ProgramArtifact};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};

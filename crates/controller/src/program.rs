@@ -6,6 +6,7 @@ mod commands;
 mod conversion;
 mod loop_checks;
 mod module;
+mod recorded;
 mod revision;
 mod staging;
 mod switching;
@@ -13,6 +14,7 @@ mod table;
 
 pub use columns::Column;
 pub use conversion::StoredParts;
+pub use recorded::RecordedProgram;
 pub use staging::SwitchError;
 pub use table::LoopProgram;
 

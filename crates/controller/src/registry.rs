@@ -78,6 +78,8 @@ pub enum RegistryError {
 #[derive(Clone, Debug, Default)]
 pub struct Registry {
     registrations: BTreeMap<String, Registration>,
+    /// Only a fingerprint selects these.
+    other_versions: Vec<Registration>,
 }
 
 fn copy_names(names: &[&str]) -> Vec<String> {
@@ -114,6 +116,26 @@ impl Registry {
         }
         self.registrations.insert(name, registration);
         Ok(())
+    }
+
+    /// Returns a registry in which a name selects only the first of `libraries` that has it. A fingerprint also selects the
+    /// others, and the controllers of `self`.
+    #[must_use]
+    pub fn with_libraries(&self, libraries: Vec<Registration>) -> Self {
+        let named = libraries.iter().rev().map(|it| (it.program.get_description().name.clone(), it.clone()));
+        let former = self.registrations.values().chain(&self.other_versions).cloned();
+        Self { registrations: named.collect(), other_versions: libraries.into_iter().chain(former).collect() }
+    }
+
+    /// Returns the controller with `fingerprint`.
+    pub fn find_version(&self, fingerprint: u64) -> Option<&Registration> {
+        self.registrations.values().chain(&self.other_versions).find(|it| it.program.get_fingerprint() == fingerprint)
+    }
+
+    /// Returns the controller `name` with `fingerprint`, or else the one that this name selects.
+    pub fn get_version(&self, name: &str, fingerprint: u64) -> Result<&Registration, RegistryError> {
+        let mut versions = self.other_versions.iter().filter(|it| it.program.get_description().name == name);
+        versions.find(|it| it.program.get_fingerprint() == fingerprint).map_or_else(|| self.get(name), Ok)
     }
 
     /// Returns the controller whose description has `name`.

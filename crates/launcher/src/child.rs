@@ -13,7 +13,7 @@ use quorumloop_faults::Injector;
 use quorumloop_faults::origin::{Origin, get_scenario_time};
 use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Runtime, Scheduling, read_system_clock};
 use quorumloop_scenario::{ACTUATOR_NODE, Disk, FaultKind, get_replica_node};
-use quorumloop_testbed::assembly::assemble_workers;
+use quorumloop_testbed::assembly::{assemble_workers, create_process_cluster};
 use quorumloop_testbed::orchestration::find_disk_fault;
 use quorumloop_wire::{SecretKey, Time};
 use rustix::process::{Signal, getppid, set_parent_process_death_signal};
@@ -67,7 +67,8 @@ type AssembledNode = (OpenNode, Vec<Box<dyn Worker>>, Origin);
 
 /// Opens the node at `index` in the process, and assembles its workers.
 fn assemble_node(launch: &Launch, setup: &Setup, index: usize, meter: &MeterTarget) -> Result<AssembledNode> {
-    let (cluster, node_id) = (&setup.cluster, launch.process.node_ids[index]);
+    let cluster = &create_process_cluster(&setup.scenario, &setup.cluster, launch.process.node_worker_count)?;
+    let node_id = launch.process.node_ids[index];
     let rings_file = launch.open_descriptor(launch.rings_descriptors[index], true)?;
     if let Some(&descriptor) = launch.namespace_descriptors.get(index) {
         enter_namespace(&launch.open_descriptor(descriptor, false)?)?;

@@ -109,6 +109,10 @@ impl Recorder {
     pub fn record_input(&mut self, input: RecorderInput) -> Option<Announcement> {
         let is_continuous = self.configuration.flight_recorder.continuous;
         let may_write = self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL);
+        if let RecorderInput::Entries(_, time_s) = input {
+            let first_s = self.history.find_start_s().unwrap_or(time_s);
+            self.writer.programs.follow_program(&self.configuration.cluster.program, first_s, time_s);
+        }
         match input {
             RecorderInput::Entries(entries, time_s) if is_continuous => {
                 self.now_s = time_s;

@@ -1,6 +1,7 @@
 //! Writes a node's entries to rotating segments.
 
 use super::history::Second;
+use super::program_file::{ProgramFile, RecentPrograms};
 use super::retention::{StoredSegment, select_replaced_segments};
 use super::time_marker::{read_time_marker, remove_time_marker, write_time_marker};
 use super::{ControllerFile, DIRECTORY_NAME, IncidentFile, Severity, list_segments};
@@ -33,6 +34,7 @@ struct Segment {
     directory: PathBuf,
     configuration: Arc<Configuration>,
     writer: RecordingWriter,
+    program_file: ProgramFile,
     /// Of the files besides the recording.
     metadata_size: u64,
     synced_size: u64,
@@ -66,6 +68,7 @@ pub struct SegmentWriter {
     marked_segments: Vec<(u64, PathBuf)>,
     /// It also applies to seconds that were recorded under an earlier configuration.
     pub budget_mib: u64,
+    pub programs: RecentPrograms,
 }
 
 fn measure_directory(directory: &Path) -> u64 {
@@ -139,6 +142,7 @@ impl SegmentWriter {
             is_time_confirmed: false,
             marked_segments: Vec::new(),
             budget_mib,
+            programs: RecentPrograms::default(),
         }
     }
 
@@ -349,8 +353,28 @@ impl SegmentWriter {
         disk_size.min(configuration.recording_budget_mib << 20) / SEGMENT_COUNT
     }
 
-    /// Returns the open segment if `size` more bytes belong in it, and otherwise a new one.
+    /// As [`Self::select_segment`], once that has the recent programs.
     fn take_segment(
+        &mut self,
+        size: u64,
+        configuration: &Arc<Configuration>,
+        write: Option<IncidentWrite>,
+        is_continued: impl Fn(&Segment) -> bool,
+    ) -> Result<Segment> {
+        let (_, program_size) = self.programs.list_missing_programs(self.segment.as_ref().map(|it| &it.program_file));
+        let mut segment = self.select_segment(size + program_size, configuration, write, is_continued)?;
+        if let (programs, size @ 1..) = self.programs.list_missing_programs(Some(&segment.program_file)) {
+            segment.program_file.programs.extend(programs);
+            segment.metadata_size += size;
+            (segment.program_file.write_to(&segment.directory))
+                .inspect_err(|_| _ = segment.sync_file())
+                .with_context(|| format!("cannot write in {}", segment.directory.display()))?;
+        }
+        Ok(segment)
+    }
+
+    /// Returns the open segment if `size` more bytes belong in it, and otherwise a new one.
+    fn select_segment(
         &mut self,
         size: u64,
         configuration: &Arc<Configuration>,
@@ -366,7 +390,7 @@ impl SegmentWriter {
         };
         self.segment.take_if(is_complete).iter_mut().try_for_each(Segment::sync_file)?;
         if self.segment.is_none() {
-            let size = size + measure_metadata(configuration)?;
+            let size = size + measure_metadata(configuration)? + self.programs.list_missing_programs(None).1;
             // The operator may have moved all segments out, and a number that is used again would overwrite its copy.
             let number_path = self.data_directory.join(LAST_NUMBER_FILE_NAME);
             let saved_number = fs::read_to_string(&number_path).ok().and_then(|text| text.parse().ok());
@@ -417,6 +441,7 @@ impl SegmentWriter {
             directory,
             configuration: configuration.clone(),
             writer,
+            program_file: ProgramFile::default(),
             synced_size: 0,
             synced_at: Instant::now(),
             incident: None,

@@ -1,14 +1,15 @@
 //! Validates the `[[change]]` tables of a scenario file: what `quorumloop apply` does to running nodes.
 
-use crate::Scenario;
 use crate::ranges::{Checked, DURATION_MS_MAX, check_range, convert_time};
-use crate::revision::{Change, Revision};
+use crate::revision::{Change, NodeReplacement, ReplacementStep, Revision};
+use crate::{Scenario, get_replica_node};
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Each is a generation of every node.
 const CHANGE_COUNT_MAX: usize = 10_000;
+pub const REPLICA_NODE_COUNT_MAX: usize = 256;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,6 +23,10 @@ pub struct ChangeTable {
     remove_loops: Vec<LoopId>,
     #[serde(default)]
     rename: BTreeMap<String, String>,
+    outgoing: Option<String>,
+    incoming: Option<String>,
+    #[serde(default)]
+    is_outgoing_lost: bool,
     #[serde(default)]
     delays_ms: BTreeMap<String, f64>,
 }
@@ -62,15 +67,55 @@ impl Scenario {
         let locate = |index: usize| move |reason| format!("[[change]] number {}: {reason}", index + 1);
         let by_id = BTreeMap::from_iter((0..self.loop_count as LoopId).map(|loop_id| (loop_id, loop_id.to_string())));
         let mut names = LoopNames { used: by_id.values().cloned().collect(), by_id };
+        let mut change_indexes = Vec::new();
         for (index, table) in tables.iter().enumerate() {
+            let first_index = self.changes.len();
             let change = self.convert_change(table, &mut names, count_maximums).map_err(locate(index))?;
-            self.changes.push(change);
+            self.push_steps(change);
+            change_indexes.push(first_index..self.changes.len());
         }
         // A delay may name a node that only a later table adds.
-        for (index, table) in tables.iter().enumerate() {
-            self.changes[index].delays = self.convert_delays(&table.delays_ms).map_err(locate(index))?;
+        for (index, (table, change_indexes)) in tables.iter().zip(change_indexes).enumerate() {
+            let delays = self.convert_delays(&table.delays_ms).map_err(locate(index))?;
+            self.changes[change_indexes].iter_mut().for_each(|change| change.delays = delays.clone());
         }
         Ok(())
+    }
+
+    /// Appends `change`, and the further generations of its replacement.
+    fn push_steps(&mut self, change: Change) {
+        self.changes.push(change.clone());
+        let Some(replacement) = change.replacement else { return };
+        for step in [ReplacementStep::Admit, ReplacementStep::End] {
+            let revision = Revision { generation: self.changes.len() as u32 + 1, ..Revision::default() };
+            let replacement = Some(NodeReplacement { step, ..replacement });
+            self.changes.push(Change { revision, replacement, ..change.clone() });
+        }
+    }
+
+    /// The next number as `incoming` adds a replica node.
+    fn convert_replacement(&mut self, table: &ChangeTable) -> Checked<Option<NodeReplacement>> {
+        let (outgoing, incoming) = match (&table.outgoing, &table.incoming) {
+            (Some(outgoing), Some(incoming)) => (outgoing, incoming),
+            (None, None) if !table.is_outgoing_lost => return Ok(None),
+            _ => return Err("a replacement needs both of the keys outgoing and incoming".into()),
+        };
+        if table.add_loop_count > 0 || !table.remove_loops.is_empty() || !table.rename.is_empty() {
+            return Err("a replacement needs a table of its own, without a change of the loops".into());
+        }
+        let convert_number = |key: &str, name: &str, count: usize| {
+            let number = (0..count).find(|number| name.eq_ignore_ascii_case(&format!("replica{number}")));
+            number.ok_or_else(|| format!("{key} = {name:?}: expected replica0 to replica{}", count - 1))
+        };
+        let outgoing = convert_number("outgoing", outgoing, self.replica_node_count)?;
+        let incoming = convert_number("incoming", incoming, REPLICA_NODE_COUNT_MAX.min(self.replica_node_count + 1))?;
+        if outgoing == incoming {
+            return Err(format!("outgoing and incoming are both replica{incoming}"));
+        }
+        self.replica_node_count = self.replica_node_count.max(incoming + 1);
+        let [outgoing, incoming] = [outgoing, incoming].map(get_replica_node);
+        let (is_outgoing_lost, step) = (table.is_outgoing_lost, ReplacementStep::Start);
+        Ok(Some(NodeReplacement { outgoing, incoming, is_outgoing_lost, step }))
     }
 
     fn convert_change(
@@ -111,10 +156,11 @@ impl Scenario {
         }
         self.loop_count += added_count;
         self.device_count = self.device_count.max(device_index + 1);
-        Ok(Change { at, revision, device_index, delays: BTreeMap::new() })
+        let replacement = self.convert_replacement(table)?;
+        Ok(Change { at, revision, replacement, device_index, delays: BTreeMap::new() })
     }
 
-    fn convert_delays(&self, delays_ms: &BTreeMap<String, f64>) -> Checked<BTreeMap<NodeId, Time>> {
+    pub(crate) fn convert_delays(&self, delays_ms: &BTreeMap<String, f64>) -> Checked<BTreeMap<NodeId, Time>> {
         let mut delays = BTreeMap::new();
         for (name, &delay_ms) in delays_ms {
             let delay = convert_time("delays_ms", delay_ms, 0.0..=DURATION_MS_MAX)?;
@@ -126,9 +172,14 @@ impl Scenario {
 
     /// Returns the first generation that has the node.
     pub fn find_first_generation(&self, node_id: NodeId) -> u32 {
-        let device_index =
-            self.find_device(node_id).map(|(_, index)| index).filter(|&index| index >= self.initial_counts.1);
-        let change = device_index.and_then(|index| self.changes.iter().find(|change| change.device_index == index));
+        let adds_node = |change: &&Change| match self.find_device(node_id) {
+            Some((_, index)) => index >= self.initial_counts.1 && change.device_index == index,
+            None => {
+                node_id >= get_replica_node(self.initial_replica_node_count)
+                    && change.replacement.is_some_and(|replacement| replacement.incoming == node_id)
+            }
+        };
+        let change = self.changes.iter().find(adds_node);
         change.map_or(0, |change| change.revision.generation)
     }
 

@@ -40,9 +40,9 @@ pub struct ScheduleTable {
 #[serde(deny_unknown_fields)]
 pub struct TripTable {
     #[serde(default)]
-    at_ms: f64,
-    loops: Option<Vec<LoopId>>,
-    to: Option<Vec<String>>,
+    pub at_ms: f64,
+    pub loops: Option<Vec<LoopId>>,
+    pub to: Option<Vec<String>>,
 }
 
 impl Scenario {
@@ -119,7 +119,16 @@ impl Scenario {
             return Err(format!("to lists {:?}, which is not a replica", self.get_node_name(node_id)));
         }
         let (period_ns, loops) = (self.timing.period_ns, self.convert_loops(table.loops)?);
-        Ok(ScheduledCommand { id: 0, start_period, period_ns, action, schedule: None, loops, recipients })
+        Ok(ScheduledCommand {
+            id: 0,
+            start_period,
+            period_ns,
+            action,
+            schedule: None,
+            program: None,
+            loops,
+            recipients,
+        })
     }
 
     /// True if the operator resets the ride-through latch in `period`, counted from time 0.

@@ -1,12 +1,13 @@
 //! Parses and validates a scenario file. Every error names the key and its value.
 
-use crate::changes::ChangeTable;
+use crate::changes::{ChangeTable, REPLICA_NODE_COUNT_MAX};
 use crate::commands::{CommandTable, ScheduleTable, TripTable};
 use crate::events::EventTable;
 use crate::faults::{FaultTable, end_faults_at_restarts};
 use crate::random_faults::RandomFaultsTable;
 use crate::ranges::{Checked, DURATION_MS_MAX, check_optional, check_range, convert_duration, convert_time};
 use crate::scheduled_command::order_commands;
+use crate::switches::{SwitchKind, SwitchTable};
 use crate::*;
 use quorumloop_controller::commands::Action;
 use quorumloop_controller::{ParameterValues, ProfileBuilder, Registry, RideThroughSettings};
@@ -77,6 +78,9 @@ struct ScenarioTable {
     latch_resets_ms: Vec<f64>,
     command: Vec<CommandTable>,
     schedule: Vec<ScheduleTable>,
+    set: Vec<SwitchTable>,
+    deploy: Vec<SwitchTable>,
+    rollback: Vec<SwitchTable>,
     trip: Vec<TripTable>,
     reset: Vec<TripTable>,
     change: Vec<ChangeTable>,
@@ -124,6 +128,9 @@ impl Default for ScenarioTable {
             latch_resets_ms: Vec::new(),
             command: Vec::new(),
             schedule: Vec::new(),
+            set: Vec::new(),
+            deploy: Vec::new(),
+            rollback: Vec::new(),
             trip: Vec::new(),
             reset: Vec::new(),
             change: Vec::new(),
@@ -207,10 +214,18 @@ impl Scenario {
             Execution::Eager => ExecutionMode::Eager,
             Execution::Sequential | Execution::Unreplicated => ExecutionMode::Sequential,
         };
-        let replica_node_count = check_range("replica_node_count", table.replica_node_count, 4..=256)?;
+        let replica_node_count =
+            check_range("replica_node_count", table.replica_node_count, 4..=REPLICA_NODE_COUNT_MAX)?;
+        let replica_node_count =
+            if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count };
         let directory = directory.canonicalize().unwrap_or_else(|_| directory.into());
         let registration = match access {
-            Access::Files(registry) => table.select_controller(&directory, registry)?,
+            Access::Files(registry) => select_controller(
+                table.controller.as_deref(),
+                table.controller_library.as_deref(),
+                &directory,
+                registry,
+            )?,
             Access::Recorded(registration) => registration.clone(),
         };
         // Repeated and random faults take memory in proportion to the duration. A deployment's recording has none.
@@ -234,7 +249,8 @@ impl Scenario {
             receive_offload: table.receive_offload,
             cost_model: table.cost_model,
             host_slowdown: check_range("host_slowdown", table.host_slowdown, 0.1..=100.0)?,
-            replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
+            replica_node_count,
+            initial_replica_node_count: replica_node_count,
             device_count: check_range("device_count", table.device_count, 1..=table.loop_count.min(DEVICE_COUNT_MAX))?,
             network_count: check_range("network_count", table.network_count, 1..=quorumloop_engine::NETWORK_COUNT_MAX)?,
             sensor_node_count: check_range("sensor_node_count", table.sensor_node_count, 1..=2)?,
@@ -251,6 +267,7 @@ impl Scenario {
             ride_through: None,
             latch_resets: Vec::new(),
             commands: Vec::new(),
+            deployed_controllers: BTreeMap::new(),
             initial_counts: (table.loop_count, table.device_count),
             changes: Vec::new(),
             loads: Vec::new(),
@@ -289,9 +306,17 @@ impl Scenario {
         let convert_reset = |at_ms| convert_time("latch_resets_ms", at_ms, 0.0..=table.duration_ms);
         scenario.latch_resets = table.latch_resets_ms.into_iter().map(convert_reset).collect::<Checked<_>>()?;
         let is_recorded = matches!(access, Access::Recorded(_));
+        let (directory, registry) =
+            (scenario.directory.clone(), if let Access::Files(it) = access { Some(it) } else { None });
+        let load_controller = registry.map(|registry| {
+            move |name: Option<&str>, path: Option<&Path>| select_controller(name, path, &directory, registry)
+        });
+        let switches =
+            [(SwitchKind::Set, table.set), (SwitchKind::Deploy, table.deploy), (SwitchKind::Rollback, table.rollback)];
         // At one time, a reset comes first and a trip last.
         scenario.commands = [
             convert_tables("reset", table.reset, |reset| scenario.convert_action(reset, Action::Reset))?,
+            scenario.convert_switches(switches, load_controller.as_ref().map(|it| it as _))?,
             convert_tables("schedule", table.schedule, |schedule| scenario.convert_schedule(schedule, is_recorded))?,
             convert_tables("command", table.command, |command| scenario.convert_command(command, is_recorded))?,
             convert_tables("trip", table.trip, |trip| scenario.convert_action(trip, Action::Trip))?,
@@ -365,22 +390,30 @@ impl ScenarioTable {
         };
         Ok(Timing { sensor_delay_ns, ..timing })
     }
+}
 
-    fn select_controller(&self, directory: &Path, registry: &Registry) -> Checked<Registration> {
-        let Some(path) = &self.controller_library else {
-            let name = self.controller.as_deref().unwrap_or(DEFAULT_CONTROLLER);
-            return registry.get(name).cloned().map_err(|error| format!("controller: {error}"));
-        };
-        #[expect(unsafe_code, reason = "this is the C boundary")]
-        // SAFETY: the user has named this library in the scenario.
-        let registration = unsafe { registry.load_library(&directory.join(path)) }
-            .map_err(|error| format!("controller_library: {error}"))?;
-        let library_name = &registration.program.get_description().name;
-        match &self.controller {
-            Some(name) if name != library_name => {
-                Err(format!("controller = {name:?}, but controller_library = {path:?} contains {library_name:?}"))
-            }
-            _ => Ok(registration),
+/// `name` and `path` are the keys `controller` and `controller_library`.
+fn select_controller(
+    name: Option<&str>,
+    path: Option<&Path>,
+    directory: &Path,
+    registry: &Registry,
+) -> Checked<Registration> {
+    let Some(path) = path else {
+        return registry
+            .get(name.unwrap_or(DEFAULT_CONTROLLER))
+            .cloned()
+            .map_err(|error| format!("controller: {error}"));
+    };
+    #[expect(unsafe_code, reason = "this is the C boundary")]
+    // SAFETY: the user has named this library in the scenario.
+    let registration = unsafe { registry.load_library(&directory.join(path)) }
+        .map_err(|error| format!("controller_library: {error}"))?;
+    let library_name = &registration.program.get_description().name;
+    match name {
+        Some(name) if name != library_name => {
+            Err(format!("controller = {name:?}, but controller_library = {path:?} contains {library_name:?}"))
         }
+        _ => Ok(registration),
     }
 }

@@ -12,19 +12,21 @@ mod random_faults;
 mod ranges;
 mod revision;
 mod scheduled_command;
+mod switches;
 
 pub use file::ScenarioError;
 pub use loops::Loops;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
-pub use revision::{Change, Revision};
-pub use scheduled_command::ScheduledCommand;
+pub use revision::{Change, MemberChange, NodeReplacement, ReplacementStep, Revision};
+pub use scheduled_command::{ScheduledCommand, ScheduledProgram};
 
-use quorumloop_controller::{Registration, RideThrough};
+use quorumloop_controller::{ArtifactHash, Program, Registration, RideThrough};
 use quorumloop_engine::{ExecutionMode, StepFailure, Timing};
 use quorumloop_node::Polling;
 use quorumloop_trace::TraceFile;
 use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Time};
 use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -62,7 +64,9 @@ pub struct Scenario {
     pub cost_model: CostModel,
     /// Multiplies the simulator's costs of computation.
     pub host_slowdown: f64,
+    /// With those that `changes` add.
     pub replica_node_count: usize,
+    pub initial_replica_node_count: usize,
     /// Pairs of a sensor node and an actuator node, among which the loops are divided evenly.
     pub device_count: usize,
     /// With 2, each datagram is sent on both.
@@ -86,6 +90,8 @@ pub struct Scenario {
     pub latch_resets: Vec<Time>,
     /// In order of their activation.
     pub commands: Vec<ScheduledCommand>,
+    /// Those that `commands` switch to. Empty in a scenario that was read from a recording.
+    pub deployed_controllers: BTreeMap<ArtifactHash, Program>,
     /// In order. Each makes the next generation.
     pub changes: Vec<Change>,
     pub loads: Vec<Load>,
@@ -372,7 +378,8 @@ impl Scenario {
 
     /// By default, enough shards that every worker of every replica node has one.
     pub fn get_shard_count_min(&self, worker_count: usize) -> usize {
-        self.shard_count.unwrap_or(worker_count * self.replica_node_count.div_ceil(quorumloop_wire::REPLICA_COUNT))
+        self.shard_count
+            .unwrap_or(worker_count * self.initial_replica_node_count.div_ceil(quorumloop_wire::REPLICA_COUNT))
     }
 
     pub fn get_simulated_worker_count(&self) -> usize {

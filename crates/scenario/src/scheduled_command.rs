@@ -1,9 +1,11 @@
-//! A validated command, schedule, trip or reset of a scenario.
+//! A validated command, schedule, switch, trip or reset of a scenario.
 
 use crate::Loops;
-use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::{Action, Command, NO_SIGNER, Row, Schedule, ScheduleError, count_valid_periods};
+use quorumloop_controller::{ArtifactHash, ProgramArtifact};
 use quorumloop_wire::{NodeId, Period, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// One thing that the scenario's operator does. It reads no state, so its commands are ordered by their ids.
 #[derive(Clone, Debug)]
@@ -15,9 +17,18 @@ pub struct ScheduledCommand {
     pub action: Action,
     /// The field names and the rows of [`Action::LoadSchedule`], with times that count from time 0.
     pub(crate) schedule: Option<(Vec<String>, Vec<Row>)>,
+    /// What [`Action::Switch`] names.
+    pub program: Option<ScheduledProgram>,
     pub loops: Loops,
     /// The nodes that it reaches.
     pub recipients: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ScheduledProgram {
+    pub artifact: Arc<ProgramArtifact>,
+    /// The replicas that get it only this long after the command's start. The others have it before.
+    pub delays: BTreeMap<NodeId, Time>,
 }
 
 impl ScheduledCommand {

@@ -2,10 +2,11 @@
 
 use crate::operator::{FirstPeriod, OperatorWorker};
 use crate::unreplicated::create_unreplicated_workers;
+use anyhow::Result;
 use quorumloop_analysis::manifest::Setup;
 use quorumloop_controller::PlantSettings;
 use quorumloop_engine::{
-    ActuatorDevice, Host, Node, PublishedTimeline, Role, SensorDevice, Worker, create_actuator_workers,
+    ActuatorDevice, Cluster, Host, Node, PublishedTimeline, Role, SensorDevice, Worker, create_actuator_workers,
     create_replica_workers, create_sensor_workers,
 };
 use quorumloop_faults::Injector;
@@ -83,6 +84,24 @@ impl ActuatorDevice for ScenarioActuator {
         let period = period - self.scenario.timing.round_to_periods(self.timeline.get_offset() - self.clock_offset);
         (self.first_period)().is_some_and(|first_period| self.scenario.is_latch_reset(period - first_period))
     }
+}
+
+/// Returns `cluster` for one process, which has the scenario's controllers but gets each program from the operator.
+pub fn create_process_cluster(
+    scenario: &Scenario,
+    cluster: &Arc<Cluster>,
+    worker_count: usize,
+) -> Result<Arc<Cluster>> {
+    if scenario.commands.iter().all(|command| command.program.is_none()) {
+        return Ok(cluster.clone());
+    }
+    let mut cluster = Cluster::clone(cluster);
+    cluster.program = cluster.program.without_artifacts();
+    for (&hash, controller) in &scenario.deployed_controllers {
+        let controller = controller.with_isolation(scenario.isolate_steps || controller.is_isolated());
+        cluster.program.add_controller(hash, &controller, worker_count)?;
+    }
+    Ok(cluster.into())
 }
 
 pub fn assemble_workers(

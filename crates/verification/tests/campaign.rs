@@ -40,11 +40,21 @@ fn the_most_loaded_large_shards_miss_nothing() {
     });
 }
 
+#[test]
+#[should_panic(expected = "missed in an overload")]
+fn known_issue_recovery_ballots_beside_a_fault_overload_a_shard_of_128_loops() {
+    let generate_case = |seed| {
+        let case = Case::generate_from_seed(Family::LargeShard, seed);
+        Case { text: case.text.replace("'optimistic'", "'measured'"), ..case }
+    };
+    assert_eq!(run_generated_cases(generate_case, 1..2, 1).failures.get(&1), None);
+}
+
 /// One of the case's 4 liars sends as many variants as a replica can without flooding, and all 64 loops run ballots.
 #[test]
 fn a_liar_just_below_a_flood_delays_no_loop_of_another_liar() {
     let generate_case = |simulator_seed| {
-        let case = Case::generate_from_seed(Family::SelectiveLiar, 2250);
+        let case = Case::generate_from_seed(Family::SelectiveLiar, 2250).with_optimistic_costs();
         let (old_keys, new_keys) =
             ("seed = 2250\nduration_ms = 714", format!("seed = {simulator_seed}\nduration_ms = 90"));
         assert!(case.text.contains(old_keys) && case.text.contains("variant_count = 21,"), "{}", case.text);
@@ -58,7 +68,10 @@ fn a_liar_just_below_a_flood_delays_no_loop_of_another_liar() {
 /// The flooding replica's true vote follows false ones that the actuator has ignored, and is part of the quorum.
 #[test]
 fn the_checker_keeps_a_timely_vote_that_follows_a_flood() {
-    let summary =
-        run_generated_cases(|seed| Case::generate_with_delivery(Family::ExcessInput, seed, true), 799..800, 1);
+    let summary = run_generated_cases(
+        |seed| Case::generate_with_delivery(Family::ExcessInput, seed, true).with_optimistic_costs(),
+        799..800,
+        1,
+    );
     assert_eq!((summary.case_count, summary.failures.get(&799)), (1, None));
 }

@@ -1,13 +1,13 @@
 //! Checks one loop's operator commands: that a confirmed one is never lost, and that a scenario lists each one.
 
 use super::findings::Context;
+use crate::members::Members;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use quorumloop_controller::UTC_MAX;
 use quorumloop_controller::commands::{Action, Command, Setting};
 use quorumloop_scenario::{Disk, Fault, FaultKind, Scenario};
-use quorumloop_wire::{Certificate, LoopId, NodeId, Period, QUORUM_SIZE, REPLICA_COUNT};
-use std::collections::BTreeSet;
+use quorumloop_wire::{Certificate, LoopId, Period, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet};
 
 /// A command that a replica has on its disk, by the period that accepted it and its id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,17 +25,22 @@ pub struct CommandDurability {
 }
 
 impl CommandDurability {
-    pub fn note_saved_command(&mut self, replica: usize, effect_period: Period, sequence: u64) {
+    /// `peers` are the replicas whose reports count together with that of `replica`.
+    pub fn note_saved_command(&mut self, replica: usize, peers: ReplicaSet, effect_period: Period, sequence: u64) {
         let command = Some(SavedCommand { effect_period, sequence });
         self.saved[replica] = command;
-        if self.saved.iter().filter(|&&saved| saved == command).count() >= QUORUM_SIZE {
+        if peers.iter().filter(|&peer| self.saved[peer] == command).count() >= QUORUM_SIZE {
             self.confirmed = self.confirmed.max(command);
         }
     }
 
+    pub fn forget_saved_command(&mut self, replica: usize) {
+        self.saved[replica] = None;
+    }
+
     /// Checks that an epoch which starts after the confirmed command has it, or a later one. A replica has installed
     /// `certificate`, whose signatures have been verified.
-    pub fn check_installation(&mut self, certificate: &Certificate, replicas: &[NodeId], context: &mut Context) {
+    pub fn check_installation(&mut self, certificate: &Certificate, members: &Members, context: &mut Context) {
         let epoch = certificate.checkpoint.id.epoch;
         let Some(SavedCommand { effect_period, sequence }) = self.confirmed else { return };
         if context.controller_match == ControllerMatch::FormerRelease {
@@ -53,7 +58,7 @@ impl CommandDurability {
             return;
         }
         *self = Self::default();
-        if count_unreliable_replicas(context.scenario, context.loop_id, replicas) <= 1 {
+        if count_unreliable_replicas(context.scenario, context.loop_id, members) <= 1 {
             let detail = format_args!(
                 "3 replicas had saved command {sequence} of period {effect_period}, but a new epoch starts without it"
             );
@@ -62,14 +67,14 @@ impl CommandDurability {
     }
 }
 
-/// Counts those of `replicas` that lie about the loop or lose their disk at any time of the scenario.
-fn count_unreliable_replicas(scenario: &Scenario, loop_id: LoopId, replicas: &[NodeId]) -> usize {
+/// Counts the replica indexes at which a member lies about the loop or loses its disk at any time of the scenario.
+fn count_unreliable_replicas(scenario: &Scenario, loop_id: LoopId, members: &Members) -> usize {
     let is_unreliable = |fault: &&Fault| match fault.kind {
         FaultKind::Restart(disk) => disk != Disk::Intact,
         _ => fault.kind.is_lie() && fault.loops.contains(loop_id),
     };
     let nodes = scenario.faults.iter().filter(is_unreliable).filter_map(|fault| fault.node);
-    nodes.filter(|node_id| replicas.contains(node_id)).collect::<BTreeSet<_>>().len()
+    nodes.map(|node_id| members.list_indexes(node_id)).fold(ReplicaSet::EMPTY, ReplicaSet::add_replicas).len()
 }
 
 /// True if only a replica's record can give `frame`: it is a time offer, has rows of one of the scenario's schedules for the

@@ -136,8 +136,10 @@ impl Coverage {
 
     fn check_role(&self, node: NodeId, shard_id: ShardId) -> Result<()> {
         let cluster = &self.setup.cluster;
-        let role = cluster.find_shard_index(shard_id).and_then(|index| cluster.shards[index].find_role(node));
-        role.map(drop).with_context(|| format!("{} has no role in shard {shard_id}", self.setup.get_node_name(node)))
+        let has_role =
+            cluster.find_shard_index(shard_id).is_some_and(|index| self.setup.has_role(&cluster.shards[index], node));
+        ensure!(has_role, "{} has no role in shard {shard_id}", self.setup.get_node_name(node));
+        Ok(())
     }
 
     fn note_time(&mut self, time: Time) -> Result<()> {

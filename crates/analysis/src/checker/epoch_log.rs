@@ -214,7 +214,7 @@ impl EpochLog {
             .clone()
             .filter(|_| self.executed.slot + 1 == slot && context.controller_match == ControllerMatch::Same)?;
         let step = create_step_context(slot, outcome.period, self.executed.period, context);
-        repeat_step(&step, &readings, &mut state, context);
+        repeat_step(&step, &readings, &mut state, context)?;
         Some(hash_state(&state))
     }
 
@@ -229,9 +229,11 @@ impl EpochLog {
         let mut command = CommandFrame::new();
         let readings = find_input(&outcome, frames, &mut command, context);
         let (mut reexecution, mut setpoints) = (Reexecution::Skipped, Setpoints::new());
-        if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
-            let step = create_step_context(index, period, previous_period, context);
-            setpoints = repeat_step(&step, &readings, state, context);
+        if let (Some(readings), Some(state)) = (readings, &mut self.executed.state)
+            && let step = create_step_context(index, period, previous_period, context)
+            && let Some(repeated) = repeat_step(&step, &readings, state, context)
+        {
+            setpoints = repeated;
             let expected = Outcome {
                 output_hash: hash_output(setpoints.as_flattened()),
                 state_hash: hash_state(state),
@@ -262,16 +264,20 @@ impl EpochLog {
         if let Some((time_series, state)) = context.statistics.time_series.as_mut().zip(self.executed.state.as_ref()) {
             time_series.note_state(context.loop_id, period - context.periods.start, state);
         }
-        let conditions = context.cluster.program.get_conditions();
-        let list_conditions =
-            |state| conditions.list_conditions(conditions.read_mask(state)).map(ToString::to_string).collect();
+        let (program, loop_id) = (&context.cluster.program, context.loop_id);
+        let list_conditions = |state| {
+            let program = program.find_loop_program(loop_id, state)?;
+            let conditions = program.get_conditions();
+            Some(conditions.list_conditions(conditions.read_mask(state)).map(ToString::to_string).collect())
+        };
         context.statistics.probe.note_step(context.loop_id, || Step {
             position: CheckpointId { epoch: self.epoch, slot: index },
             outcome: self.slots[position].outcome,
             readings: readings.unwrap_or_default().map(<[u8]>::to_vec),
             setpoints: if reexecution == Reexecution::Skipped { Vec::new() } else { setpoints.concat() },
             reexecution,
-            conditions: self.executed.state.as_deref().map(list_conditions).unwrap_or_default(),
+            conditions: self.executed.state.as_deref().and_then(list_conditions).unwrap_or_default(),
+            program: self.executed.state.as_deref().map(|state| program.get_command_state(state).program.hash),
         });
         // A reproduced slot is needed again only to reach a later one whose records came out of order.
         if reexecution == Reexecution::Reproduced && !context.findings.has_gaps() {
@@ -333,13 +339,13 @@ fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<Co
 }
 
 /// Executes a step as the replicas did, with any failure that the scenario injects into all of them. The result is empty
-/// after a failure.
+/// after a failure, and `None` without the program that the state or the command names.
 fn repeat_step(
     step: &StepContext,
     frames: &[&[u8]; SOURCE_COUNT_MAX],
     state: &mut [u8],
     context: &Context,
-) -> Setpoints {
+) -> Option<Setpoints> {
     let program = &context.cluster.program;
     let setpoints = &mut [0.0; SETPOINT_COUNT_MAX][..context.cluster.settings.setpoint_count];
     let failure = context.scenario.find_common_failure(step.loop_id, step.period - context.periods.start);
@@ -353,8 +359,9 @@ fn repeat_step(
     } else {
         program.execute_step(step, frames, state, setpoints)
     };
-    if result.is_ok() {
-        return setpoints.iter().map(|value| value.to_le_bytes()).collect();
+    match result {
+        Ok(()) => Some(setpoints.iter().map(|value| value.to_le_bytes()).collect()),
+        Err(StepError::MissingArtifact) => None,
+        Err(_) => Some(Setpoints::new()),
     }
-    Setpoints::new()
 }

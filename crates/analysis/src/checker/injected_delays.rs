@@ -104,7 +104,7 @@ impl InjectedDelays {
                 let step_times = times.iter().map(|&time| scenario.get_extra_step_time(loop_id, time));
                 if timeouts.iter().any(is_hung) { HUNG_STEP_TIME } else { step_times.max().unwrap_or(0) }
             };
-            let shards = setup.cluster.shards.iter().filter(|shard| shard.replicas.contains(&node));
+            let shards = setup.cluster.shards.iter().filter(|shard| setup.has_role(shard, node));
             let step_times: Vec<_> = shards.flat_map(|shard| shard.loops.clone()).map(get_step_time).collect();
             let slow_loop_count = step_times.iter().filter(|&&time| time > 0).count();
             let runs_all_candidates = scenario.mode == quorumloop_protocol::ExecutionMode::Eager

@@ -49,6 +49,8 @@ pub struct Liveness {
     is_down: [bool; ROLE_COUNT],
     /// By actuator node.
     are_actuators_down: [bool; 2],
+    /// The conditions and the injected delays are those of other replica nodes, or of none yet.
+    has_new_members: bool,
     /// The last period that a stopped sensor node affects.
     sensor_down_until: Period,
     /// The last period in which an interruption is attributed to a new generation.
@@ -65,7 +67,8 @@ fn select_overlong_loads(scenario: &Scenario, period: Period) -> impl Iterator<I
 }
 
 fn misses_a_replica(command: &ScheduledCommand, shard: &Shard) -> bool {
-    shard.replicas.iter().any(|node| !command.recipients.contains(node))
+    let lacks_program = |node| command.program.as_ref().is_some_and(|program| program.delays.contains_key(node));
+    shard.replicas.iter().any(|node| !command.recipients.contains(node) || lacks_program(node))
 }
 
 impl Liveness {
@@ -92,6 +95,7 @@ impl Liveness {
             injected_delays: InjectedDelays::default(),
             is_down: [false; _],
             are_actuators_down: [false; _],
+            has_new_members: true,
             sensor_down_until: 0,
             changed_until: Period::MIN,
             stalled_until: Period::MIN,
@@ -103,6 +107,10 @@ impl Liveness {
         if let Some(state) = shard_index.checked_sub(self.first_index).and_then(|index| self.loops.get_mut(index)) {
             state.step_failure_until = period + RECOVERY_PERIODS_MAX;
         }
+    }
+
+    pub fn note_new_member(&mut self) {
+        self.has_new_members = true;
     }
 
     /// Adds the evidence of periods before time 0. Call it before the first period is checked.
@@ -138,8 +146,8 @@ impl Liveness {
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
-        let has_other_faults =
-            self.faults.enter_interval(scenario, interval.clone()).is_some() || period == self.first_period;
+        let has_other_faults = self.faults.enter_interval(scenario, interval.clone()).is_some()
+            | std::mem::take(&mut self.has_new_members);
         if setup.manifest.deployment.is_none() {
             self.injected_delays.update_delays(setup, shard, &self.faults, interval, has_other_faults);
         }

@@ -2,9 +2,10 @@
 
 use super::faults::{FaultCursor, is_corruption};
 use super::roles::{RoleIndex, find_role};
+use crate::manifest::Setup;
 use quorumloop_engine::Shard;
 use quorumloop_protocol::LoopSet;
-use quorumloop_scenario::{Fault, Scenario};
+use quorumloop_scenario::Fault;
 use quorumloop_wire::{Period, Time};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -17,8 +18,12 @@ pub struct NodeState {
     /// The sum of its recorded host stalls.
     pub stalled_time: Time,
     pub down_since: Option<Time>,
+    /// Since when it has had no link to some other member, because they run different generations.
+    pub disconnected_since: Option<Time>,
     /// When a process was created that has not recorded a block yet.
     pub created_at: Option<Time>,
+    /// If that is a running node which has got the shard: its last entry before, after which it has set its fence.
+    pub earliest_creation: Option<Time>,
     /// The scenario's faults at the time of the last block.
     pub faults: FaultCursor,
     /// Of the last block, and the true period in which it last changed.
@@ -47,9 +52,10 @@ impl NodeState {
         self.output_offsets.range(..=period).next_back().map_or(0, |(_, &offset)| offset)
     }
 
-    pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex, role_count: usize) -> Self {
-        let mut faults =
-            scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));
+    pub fn new(setup: &Setup, shard: &Shard, role: RoleIndex, role_count: usize) -> Self {
+        let members = setup.get_members(shard.id).get_members(role);
+        let has_role = |node| find_role(shard, node) == Some(role) || members.iter().any(|member| member.node == node);
+        let mut faults = setup.scenario.faults.iter().filter(|fault| fault.node.is_some_and(has_role));
         let is_wrong = |fault: &Fault| fault.kind.is_lie() || is_corruption(&fault.kind);
         let is_always_correct = !faults.any(is_wrong);
         Self {

@@ -25,6 +25,8 @@ pub struct Step {
     pub reexecution: Reexecution,
     /// The text of each condition that holds after the step. Empty if re-execution was skipped.
     pub conditions: Vec<String>,
+    /// The program that the state names after the step, if that state is known.
+    pub program: Option<quorumloop_controller::ArtifactHash>,
 }
 
 /// Why a period was missed, and the stage and the node that were last or absent.

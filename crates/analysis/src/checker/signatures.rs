@@ -15,6 +15,7 @@ use quorumloop_wire::{
 };
 use sha2::{Digest, Sha256, Sha512};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// Roots remembered per replica. The datagrams and certificates that share a root arrive close together.
 const RECENT_ROOT_COUNT: usize = 8;
@@ -47,14 +48,18 @@ impl Signer {
 /// The root of votes that an actuator stored in `period`.
 pub struct QueuedRoot {
     pub replica: usize,
+    /// The member of that index whose key the actuator node had at its last entry. It may have had a later one's since.
+    signer_index: usize,
     pub period: Period,
     root: Root,
 }
 
 pub struct SignatureVerifier {
     cluster_id: ClusterId,
-    /// By replica index.
+    /// By replica index, and then by member index.
     signers: Vec<Signer>,
+    /// By replica index: its part of `signers`.
+    signer_indexes: Vec<Range<usize>>,
     tree: MerkleTree,
     digest_cache: DigestCache,
     queue: Vec<QueuedRoot>,
@@ -63,7 +68,13 @@ pub struct SignatureVerifier {
 impl SignatureVerifier {
     pub fn new(setup: &Setup, shard: &Shard) -> Result<Self, KeyError> {
         let cluster = &setup.cluster;
-        let signers = shard.replicas.iter().map(|&node| {
+        let (mut nodes, mut signer_indexes) = (Vec::new(), Vec::new());
+        for replica in 0..shard.replicas.len() {
+            let first_index = nodes.len();
+            nodes.extend(setup.get_members(shard.id).get_members(replica).iter().map(|member| member.node));
+            signer_indexes.push(first_index..nodes.len());
+        }
+        let signers = nodes.into_iter().map(|node| {
             let public_key = &cluster.public_keys[usize::from(node)];
             Ok(Signer {
                 node,
@@ -83,6 +94,7 @@ impl SignatureVerifier {
         Ok(Self {
             cluster_id: cluster.id,
             signers,
+            signer_indexes,
             tree: MerkleTree::default(),
             digest_cache: DigestCache::default(),
             queue: Vec::new(),
@@ -90,12 +102,14 @@ impl SignatureVerifier {
     }
 
     /// Returns false if `batch` has no root. Otherwise [`Self::take_invalid_roots`] gives the verdict.
-    pub fn queue_votes(&mut self, replica: usize, period: Period, batch: &SignedBatch) -> bool {
+    pub fn queue_votes(&mut self, replica: usize, member_index: usize, period: Period, batch: &SignedBatch) -> bool {
         let root = self.digest_cache.compute_root(batch, &mut self.tree);
-        let (Some(signer), Some(root)) = (self.signers.get_mut(replica), root) else {
+        let (Some(indexes), Some(root)) = (self.signer_indexes.get(replica), root) else {
             return false;
         };
-        self.queue.extend(signer.remember_root(root).then_some(QueuedRoot { replica, period, root }));
+        let signer_index = indexes.start + member_index;
+        let is_new = self.signers[signer_index].remember_root(root);
+        self.queue.extend(is_new.then_some(QueuedRoot { replica, signer_index, period, root }));
         true
     }
 
@@ -109,7 +123,9 @@ impl SignatureVerifier {
             self.queue.clear();
         }
         let mut roots: Vec<_> = self.queue.drain(..).collect();
-        roots.retain(|queued| !self.verify_root(queued.replica, &queued.root));
+        roots.retain(|QueuedRoot { replica, signer_index, root, .. }| {
+            !(*signer_index..self.signer_indexes[*replica].end).any(|index| self.verify_root(index, root))
+        });
         roots
     }
 
@@ -129,7 +145,7 @@ impl SignatureVerifier {
             let random_bytes = Sha256::new().chain_update(seed).chain_update(index.to_le_bytes()).finalize();
             let weight = Scalar::from(u128::from_le_bytes(*random_bytes.first_chunk()?));
             let (commitment, response) = (queued.root.signature.first_chunk()?, queued.root.signature.last_chunk()?);
-            scalars[queued.replica] += weight * hash;
+            scalars[queued.signer_index] += weight * hash;
             scalars[self.signers.len()] += weight * Scalar::from_canonical_bytes(*response).into_option()?;
             scalars.push(weight);
             points.push(CompressedEdwardsY(*commitment).decompress()?);
@@ -139,25 +155,24 @@ impl SignatureVerifier {
 
     /// The scalar `h` of RFC 8032.
     fn compute_challenge(&self, queued: &QueuedRoot) -> Scalar {
-        let signer = &self.signers[queued.replica];
+        let signer = &self.signers[queued.signer_index];
         let message = queued.root.get_signed_bytes(&self.cluster_id, signer.node);
         let hasher = Sha512::new().chain_update(&queued.root.signature[..32]).chain_update(signer.key_bytes);
         Scalar::from_bytes_mod_order_wide(&hasher.chain_update(message).finalize().into())
     }
 
-    fn verify_root(&self, replica: usize, root: &Root) -> bool {
-        let Signer { node, key, alternative_keys, .. } = &self.signers[replica];
+    fn verify_root(&self, signer_index: usize, root: &Root) -> bool {
+        let Signer { node, key, alternative_keys, .. } = &self.signers[signer_index];
         std::iter::once(key).chain(alternative_keys).any(|key| root.verify_signature(&self.cluster_id, *node, key))
     }
 
     fn verify_statement(&mut self, replica: usize, proof: &Proof, statement: &[u8]) -> bool {
         let root = proof.compute_root([statement].into_iter(), &mut self.tree);
-        let (Some(signer), Ok(root)) = (self.signers.get(replica), root) else { return false };
-        let is_valid = signer.recent_roots.contains(&root) || self.verify_root(replica, &root);
-        if is_valid {
-            self.signers[replica].remember_root(root);
-        }
-        is_valid
+        let (Some(indexes), Ok(root)) = (self.signer_indexes.get(replica), root) else { return false };
+        let has_signed =
+            |&index: &usize| self.signers[index].recent_roots.contains(&root) || self.verify_root(index, &root);
+        let signer_index = indexes.clone().find(has_signed);
+        signer_index.inspect(|&index| _ = self.signers[index].remember_root(root)).is_some()
     }
 
     /// True if a quorum of the signatures is valid. Parsing has checked the state's digest.
@@ -191,7 +206,7 @@ mod tests {
             let keyring = Keyring::new(cluster.id, node, &secret_keys[usize::from(node)], []).unwrap();
             let mut root = Root { leaf_count: 1, digest: Digest([index as u8; _]), signature: [0; _] };
             root.signature = keyring.sign_bytes(&root.get_signed_bytes(&cluster.id, node));
-            verifier.queue.push(QueuedRoot { replica, period: index as Period, root });
+            verifier.queue.push(QueuedRoot { replica, signer_index: replica, period: index as Period, root });
         }
         assert!(verifier.sum_equations().unwrap().is_identity());
 

@@ -3,8 +3,9 @@
 mod digests;
 mod line;
 
-use crate::checker::{Coverage, StepMeter, Vote, VoteStore};
+use crate::checker::{Coverage, StepMeter, Vote, VoteStore, get_true_time};
 use crate::manifest::{NodeKeys, Setup};
+use crate::members::{Member, MemberTracker};
 use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
 pub(crate) use digests::FrameDigests;
@@ -15,7 +16,7 @@ use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_scenario::find_replica_number;
 use quorumloop_wire::{
-    LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
+    LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample, ShardId,
     SignedBatch, Time, VerifyingKey, truncate_frame_digest,
 };
 use serde_json::value::to_raw_value;
@@ -139,25 +140,33 @@ impl<W: Write> Printer<'_, W> {
     }
 }
 
-/// A node has several keys only if its host was replaced.
-fn find_signing_key<'a>(setup: &'a Setup, node_id: NodeId, batch: &SignedBatch) -> &'a [u8] {
-    let has_signed = |keys: &&NodeKeys| {
-        let parts =
-            batch.compute_root(&mut MerkleTree::default()).ok().zip(VerifyingKey::new(node_id, &(*keys).into()).ok());
-        parts.is_some_and(|(root, key)| root.verify_signature(&setup.cluster.id, node_id, &key))
+/// Returns the one of `members` that has signed `batch`, and its key. A node has several keys only if its host was replaced.
+fn find_signer<'a>(setup: &'a Setup, members: &[Member], batch: &SignedBatch) -> Option<(NodeId, &'a NodeKeys)> {
+    let mut candidates = members.iter().flat_map(|&Member { node, .. }| {
+        setup.get_alternative_keys(node).chain([&setup.manifest.nodes[usize::from(node)]]).map(move |keys| (node, keys))
+    });
+    let last_candidate = candidates.next_back()?;
+    let has_signed = |&(node, keys): &(NodeId, &NodeKeys)| {
+        let parts = batch.compute_root(&mut MerkleTree::default()).ok().zip(VerifyingKey::new(node, &keys.into()).ok());
+        parts.is_some_and(|(root, key)| root.verify_signature(&setup.cluster.id, node, &key))
     };
-    let keys = setup.get_alternative_keys(node_id).find(has_signed);
-    &keys.unwrap_or(&setup.manifest.nodes[usize::from(node_id)]).signing_key
+    candidates.find(has_signed).or(Some(last_candidate))
 }
 
-fn create_signed_vote<'a>(setup: &'a Setup, node_id: NodeId, batch: &'a Batch, index: usize) -> SignedVote<'a> {
+fn create_signed_vote<'a>(
+    setup: &'a Setup,
+    members: &[Member],
+    batch: &'a Batch,
+    index: usize,
+) -> Option<SignedVote<'a>> {
     let signed = SignedBatch::parse(&batch.payload).expect("the payload was parsed before it was stored");
     let leaf_index = usize::from(signed.proof.first_index) + index;
     let statement = signed.get_statements().nth(index).expect("the index is that of a statement");
-    SignedVote {
+    let (node_id, keys) = find_signer(setup, members, &signed)?;
+    Some(SignedVote {
         replica: get_replica_number(node_id),
         node_id,
-        public_key: Hex(find_signing_key(setup, node_id, &signed)),
+        public_key: Hex(&keys.signing_key),
         cluster_id: Hex(&setup.cluster.id),
         slot: OutputStatement::parse(statement).ok().and_then(|vote| vote.early_slot),
         statement: Hex(statement),
@@ -165,7 +174,7 @@ fn create_signed_vote<'a>(setup: &'a Setup, node_id: NodeId, batch: &'a Batch, i
         leaf_count: signed.proof.leaf_count,
         path: batch.tree.get_path(leaf_index..leaf_index + 1).into_iter().map(Hex).collect(),
         signature: Hex(signed.proof.signature),
-    }
+    })
 }
 
 struct Exporter<'a, W: Write> {
@@ -183,17 +192,22 @@ impl<W: Write> Exporter<'_, W> {
         let (mut reader, mut coverage) = (RecordingReader::open(directory)?, Coverage::new(setup)?);
         let shards = &setup.cluster.shards;
         let is_selected = |shard: &Shard| shard.loops.clone().any(|loop_id| self.loops[loop_id as usize].is_some());
-        let selection: Vec<_> = shards.iter().map(|shard| is_selected(shard).then_some(shard)).collect();
+        let create_tracker = |shard: &Shard| MemberTracker::new(setup.get_members(shard.id), setup.scenario.timing);
+        let selected_shards = shards.iter().filter(|shard| is_selected(shard));
+        let mut selection = BTreeMap::from_iter(selected_shards.map(|it| (it.id, (it.clone(), create_tracker(it)))));
         let mut generations = BTreeMap::new();
         while reader.read_chunk(|entry| {
             coverage.note_entry(&entry)?;
             self.printer.periods = coverage.scheduled_periods.clone();
+            let shard_ids = if let Entry::Block { shard, .. } = entry { shard..=shard } else { 0..=ShardId::MAX };
+            for (_, (shard, members)) in selection.range_mut(shard_ids).filter(|(_, it)| it.1.has_replacements()) {
+                members.note_entry(&entry, |clock| get_true_time(&setup.manifest, clock))?;
+                shard.replicas = members.get_replicas(Period::MAX).collect();
+            }
             match entry {
-                Entry::Block { node, shard, bytes } => setup
-                    .cluster
-                    .find_shard_index(shard)
-                    .and_then(|index| selection[index])
-                    .map_or(Ok(()), |shard| self.export_block(shard, node, bytes)),
+                Entry::Block { node, shard, bytes } => {
+                    selection.get(&shard).map_or(Ok(()), |(shard, _)| self.export_block(shard, node, bytes))
+                }
                 Entry::Generation { node, generation, at }
                     if generations.insert(node, generation).is_some_and(|previous| previous != generation)
                         && !self.printer.periods.is_empty() =>
@@ -204,7 +218,8 @@ impl<W: Write> Exporter<'_, W> {
                 _ => Ok(()),
             }
         })? {}
-        for (shard, loop_id) in shards.iter().flat_map(|shard| shard.loops.clone().map(move |id| (shard, id))) {
+        for (shard, loop_id) in selection.values().flat_map(|(shard, _)| shard.loops.clone().map(move |id| (shard, id)))
+        {
             if let Some(state) = &mut self.loops[loop_id as usize] {
                 self.printer.period_shift = self.period_shifts[loop_id as usize];
                 self.printer.flush_frames(shard, loop_id, state)?;
@@ -294,7 +309,7 @@ impl<W: Write> Exporter<'_, W> {
                     let support = state.votes.find_support(vote, voters, setup.cluster.settings.get_vote_quorum());
                     let votes = voters.iter().filter_map(|replica| {
                         let (batch, index) = state.votes.find_vote(replica, vote, support.early_slot)?;
-                        Some(create_signed_vote(setup, *shard.replicas.get(replica)?, batch, *index))
+                        create_signed_vote(setup, setup.get_members(shard.id).get_members(replica), batch, *index)
                     });
                     let (votes, setpoints) = (votes.collect(), Floats(setpoints));
                     let time_us = printer.convert_time(time.saturating_add(delay));

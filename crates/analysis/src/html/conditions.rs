@@ -3,6 +3,7 @@
 use super::chart::convert_to_seconds;
 use crate::manifest::Setup;
 use maud::{Markup, html};
+use quorumloop_controller::{ArtifactHash, Program};
 use quorumloop_wire::{LoopId, Period};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -20,48 +21,64 @@ pub fn format_loops<'a>(loop_ids: impl ExactSizeIterator<Item = &'a LoopId>) -> 
     format!("{} {}{rest}", if loop_count == 1 { "loop" } else { "loops" }, named.join(", "))
 }
 
-/// By the index of a condition, and then by loop: the first and the last period, from time 0, in which it held.
+/// The text of a condition depends on the program.
+type ConditionKey = (ArtifactHash, u32);
+
+/// By condition, and then by loop: the first and the last period, from time 0, in which it held.
 #[derive(Default)]
-pub struct ConditionSpans(BTreeMap<u32, BTreeMap<LoopId, RangeInclusive<Period>>>);
+pub struct ConditionSpans(BTreeMap<ConditionKey, BTreeMap<LoopId, RangeInclusive<Period>>>);
+
+fn extend_span(spans: &mut BTreeMap<LoopId, RangeInclusive<Period>>, loop_id: LoopId, periods: RangeInclusive<Period>) {
+    let span = spans.entry(loop_id).or_insert(periods.clone());
+    *span = *span.start().min(periods.start())..=*span.end().max(periods.end());
+}
 
 impl ConditionSpans {
-    fn add_span(&mut self, index: u32, loop_id: LoopId, periods: RangeInclusive<Period>) {
-        let span = self.0.entry(index).or_default().entry(loop_id).or_insert(periods.clone());
-        *span = *span.start().min(periods.start())..=*span.end().max(periods.end());
+    fn add_span(&mut self, key: ConditionKey, loop_id: LoopId, periods: RangeInclusive<Period>) {
+        extend_span(self.0.entry(key).or_default(), loop_id, periods);
     }
 
-    /// `mask` is that of the state after the step of `period`.
-    pub fn note_mask(&mut self, loop_id: LoopId, period: Period, mut mask: u64) {
+    /// `state` is that after the step of `period`, and names `program`.
+    #[inline]
+    pub fn note_state(&mut self, loop_id: LoopId, period: Period, program: &Program, state: &[u8]) {
+        let mut mask = program.get_conditions().read_mask(state);
         while mask != 0 {
-            self.add_span(mask.trailing_zeros(), loop_id, period..=period);
+            self.add_span((program.get_profile(loop_id).program_hash, mask.trailing_zeros()), loop_id, period..=period);
             mask &= mask - 1;
         }
     }
 
     pub fn note_operator_trip(&mut self, loop_id: LoopId, period: Period) {
-        self.add_span(OPERATOR_TRIP_INDEX, loop_id, period..=period);
+        self.add_span((ArtifactHash::default(), OPERATOR_TRIP_INDEX), loop_id, period..=period);
     }
 
     pub fn merge_spans(&mut self, other: Self) {
-        for (index, spans) in other.0 {
-            spans.into_iter().for_each(|(loop_id, periods)| self.add_span(index, loop_id, periods));
+        for (key, spans) in other.0 {
+            spans.into_iter().for_each(|(loop_id, periods)| self.add_span(key, loop_id, periods));
         }
     }
 
     /// Returns a table with one row per condition, the earliest first, or nothing if none held.
     pub fn render_table(&self, setup: &Setup) -> Markup {
-        let conditions = setup.cluster.program.get_conditions();
-        let mut rows = Vec::from_iter(self.0.iter().filter_map(|(index, spans)| {
+        let describe_condition = |(hash, index): ConditionKey, loop_id| {
+            if index == OPERATOR_TRIP_INDEX {
+                return Some((OPERATOR_TRIP_TEXT.into(), true));
+            }
+            let program = setup.cluster.program.find_program(loop_id, hash)?;
+            let condition = program.get_conditions().list_conditions(1 << index).next()?;
+            Some((condition.to_string(), condition.is_critical))
+        };
+        let mut described = BTreeMap::<(String, bool), BTreeMap<_, _>>::new();
+        for (&key, spans) in &self.0 {
+            for (&loop_id, periods) in spans {
+                let spans =
+                    describe_condition(key, loop_id).map(|description| described.entry(description).or_default());
+                spans.into_iter().for_each(|spans| extend_span(spans, loop_id, periods.clone()));
+            }
+        }
+        let mut rows = Vec::from_iter(described.into_iter().filter_map(|(description, spans)| {
             let first_period = spans.values().map(|span| *span.start()).min()?;
             let last_period = spans.values().map(|span| *span.end()).max()?;
-            let description = if *index == OPERATOR_TRIP_INDEX {
-                (OPERATOR_TRIP_TEXT.into(), true)
-            } else {
-                conditions
-                    .list_conditions(1 << index)
-                    .next()
-                    .map(|condition| (condition.to_string(), condition.is_critical))?
-            };
             Some((first_period, last_period, description, spans))
         }));
         rows.sort_by_key(|&(first_period, ..)| first_period);

@@ -179,7 +179,9 @@ impl TimeSeries {
     #[inline]
     pub fn note_state(&mut self, loop_id: LoopId, period: Period, state: &[u8]) {
         if (0..self.periods.end - self.periods.start).contains(&period) {
-            self.conditions.note_mask(loop_id, period, self.cluster.program.get_conditions().read_mask(state));
+            if let Some(program) = self.cluster.program.find_loop_program(loop_id, state) {
+                self.conditions.note_state(loop_id, period, &program, state);
+            }
             if CommandState::read_trip_flag(self.cluster.program.get_command_bytes(state)) {
                 self.conditions.note_operator_trip(loop_id, period);
             }

@@ -103,7 +103,9 @@ impl<'a> CsvFile<'a> {
             ),
             row.miss.map(|miss| get_variant_name(miss.cause)),
             actuation.and_then(|actuation| actuation.latency).map(|latency| (latency / 1000).to_string()),
-            actuation.map(|actuation| self.subject.format_replicas(actuation.voters)),
+            actuation.map(|actuation| {
+                self.subject.format_nodes(&self.subject.list_replicas(row.absolute_period, row.shift), actuation.voters)
+            }),
             step.map(|step| step.position.epoch.to_string()),
             step.map(|step| step.position.slot.to_string()),
             reexecution.map(String::from),

@@ -113,7 +113,7 @@ impl<'a> Evidence<'a> {
         self.select_period(periods);
         let (Entry::Process { node, change, at }, Subject { setup, shard, .. }) = (entry, self.subject) else { return };
         let is_later = self.find_tick().is_some_and(|tick| at >= tick + setup.scenario.timing.period_ns);
-        if is_later || shard.find_role(node).is_none() {
+        if is_later || !setup.has_role(shard, node) {
             return;
         }
         let text = match change {

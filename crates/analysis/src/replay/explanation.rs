@@ -59,13 +59,13 @@ impl Explanation<'_> {
     }
 
     fn write_faults(&self, formatter: &mut Formatter) -> fmt::Result {
-        let Subject { setup, shard, loop_id } = self.subject;
+        let Subject { setup, shard, loop_id, .. } = self.subject;
         let [tick, deadline] = [0, 1].map(|offset| setup.scenario.timing.get_tick(self.row.period + offset));
         let faults =
             setup.scenario.faults.iter().filter(|fault| fault.interval.start < deadline && fault.interval.end >= tick);
-        for fault in faults.filter(|fault| {
-            fault.loops.contains(loop_id) && fault.node.is_none_or(|node| shard.find_role(node).is_some())
-        }) {
+        for fault in faults
+            .filter(|fault| fault.loops.contains(loop_id) && fault.node.is_none_or(|node| setup.has_role(shard, node)))
+        {
             let target = fault.node.map_or("the network".into(), |node| self.subject.get_name(node));
             let start_s = fault.interval.start as f64 / 1e9;
             writeln!(formatter, "  injected  {} on {target}, from {start_s} s", fault.kind.get_name())?;
@@ -95,12 +95,8 @@ impl Explanation<'_> {
             let (time_us, name) = (time.div_euclid(1000), self.subject.get_name(*node));
             writeln!(formatter, "{time_us:>12}  {name:<10} {text}{}", self.compare_claim(*claim))?;
         }
-        let undecided = self
-            .subject
-            .shard
-            .replicas
-            .iter()
-            .filter(|node| !deciders.contains(node) && !unrecorded_nodes.contains(node));
+        let replicas = self.subject.list_replicas(self.row.absolute_period, self.row.shift);
+        let undecided = replicas.iter().filter(|node| !deciders.contains(node) && !unrecorded_nodes.contains(node));
         let remarks = (undecided.map(|node| (node, "recorded no decision for this period")))
             .chain(unrecorded_nodes.iter().map(|node| (node, "has no records of this time")));
         for (&node, text) in remarks {

@@ -15,17 +15,19 @@ pub use summary::Summary;
 
 use crate::checker::{Checker, Coverage, Probe, StepMeter, get_true_time};
 use crate::manifest::Setup;
+use crate::members::MemberTracker;
 use anyhow::{Context, Result};
 use csv_file::CsvFile;
 use evidence::Evidence;
 use explanation::Explanation;
-use quorumloop_controller::Registry;
+use quorumloop_controller::{Program, Registry};
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{LoopId, Period, Time};
 use rows::{Row, RowQueue};
 use shifts::Shift;
+use std::cell::RefCell;
 use std::path::Path;
 use subject::Subject;
 
@@ -48,7 +50,9 @@ pub struct Replay {
 pub fn replay_directory(directory: &Path, registry: &Registry, request: Request) -> Result<Replay> {
     let setup = Setup::read_from(directory, registry)?;
     let mut reader = RecordingReader::open(directory)?;
-    let mut replayer = Replayer::new(&setup, request)?;
+    let members =
+        MemberTracker::new(setup.get_members(setup.get_shard(request.loop_id)?.id), setup.scenario.timing).into();
+    let mut replayer = Replayer::new(&setup, &members, request)?;
     while reader.read_chunk(|entry| replayer.push_entry(entry))? {}
     replayer.finish_replay()
 }
@@ -64,6 +68,7 @@ struct Replayer<'a> {
 
 /// Everything that consumes complete rows.
 struct Results<'a> {
+    program: &'a Program,
     rows: RowQueue,
     summary: Summary,
     csv_file: Option<CsvFile<'a>>,
@@ -76,7 +81,7 @@ impl Results<'_> {
         probe.steps.drain(..).for_each(|step| self.rows.store_step(step));
         for (true_period, miss) in probe.verdicts.drain(..) {
             let row = self.rows.take_row(true_period, miss);
-            self.summary.note_row(&row);
+            self.summary.note_row(&row, self.program);
             self.csv_file.as_mut().map_or(Ok(()), |file| file.write_row(&row))?;
             if self.requested_period.is_some_and(|period| period == row.period || period == row.absolute_period) {
                 self.requested_row = Some(row);
@@ -90,14 +95,19 @@ impl Results<'_> {
 }
 
 impl<'a> Replayer<'a> {
-    fn new(setup: &'a Setup, Request { loop_id, period, csv_path }: Request<'a>) -> Result<Self> {
+    fn new(
+        setup: &'a Setup,
+        members: &'a RefCell<MemberTracker>,
+        Request { loop_id, period, csv_path }: Request<'a>,
+    ) -> Result<Self> {
         let shard = setup.get_shard(loop_id)?;
         let mut device_shards = setup.cluster.get_shards_of(shard.get_device(loop_id).actuator);
         let device_shard = device_shards.find(|part| part.id == shard.id).expect("the actuator node is in the shard");
-        let subject = Subject { setup, shard: device_shard, loop_id };
+        let subject = Subject { setup, shard: device_shard, members, loop_id };
         let mut checker = Checker::new(setup, shard, None)?;
         checker.get_probe().loop_id = Some(loop_id);
         let results = Results {
+            program: &setup.cluster.program,
             rows: RowQueue::new(loop_id, &setup.cluster.settings),
             summary: Summary::new(setup, loop_id),
             csv_file: csv_path.map(|path| CsvFile::create(path, subject)).transpose()?,
@@ -123,6 +133,8 @@ impl<'a> Replayer<'a> {
             return Ok(());
         }
         self.checker.check_entry(entry)?;
+        let manifest = &self.subject.setup.manifest;
+        self.subject.members.borrow_mut().note_entry(&entry, |clock| get_true_time(manifest, clock))?;
         self.results.rows.periods = self.coverage.scheduled_periods.clone();
         if let Entry::Block { node, bytes, .. } = entry {
             let block = Block::parse(bytes)?;
@@ -136,7 +148,7 @@ impl<'a> Replayer<'a> {
                 let peer =
                     if let Record::LateHop { peer, .. } | Record::Dropped { peer, .. } = record { peer } else { node };
                 if let Some(evidence) = &mut self.evidence
-                    && [node, peer].iter().all(|&node| self.subject.shard.find_role(node).is_some())
+                    && [node, peer].iter().all(|&node| self.subject.setup.has_role(self.subject.shard, node))
                 {
                     evidence.note_record(node, block.clock, time, record);
                 }

@@ -2,9 +2,11 @@
 
 use super::shifts::Shift;
 use crate::manifest::{Driver, Setup};
+use crate::members::MemberTracker;
 use crate::utc_time::UtcTime;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet};
+use std::cell::RefCell;
 
 /// The replayed loop.
 #[derive(Clone, Copy)]
@@ -12,6 +14,7 @@ pub struct Subject<'a> {
     pub setup: &'a Setup,
     /// With only the loop's device.
     pub shard: &'a Shard,
+    pub members: &'a RefCell<MemberTracker>,
     pub loop_id: LoopId,
 }
 
@@ -27,9 +30,19 @@ impl Subject<'_> {
         is_real.then(|| UtcTime(tick - shift.from_wall_clock))
     }
 
-    /// Lists the names of the nodes that hold `replicas`.
+    /// Returns the node of each replica index in `absolute_period`.
+    pub fn list_replicas(&self, absolute_period: Period, shift: Shift) -> Vec<NodeId> {
+        let true_period = absolute_period - self.setup.scenario.timing.round_to_periods(shift.from_true_time);
+        self.members.borrow().get_replicas(true_period).collect()
+    }
+
+    /// Lists the names of those of `nodes` whose indexes are among `replicas`.
+    pub fn format_nodes(&self, nodes: &[NodeId], replicas: ReplicaSet) -> String {
+        Vec::from_iter(replicas.iter().filter_map(|replica| Some(self.get_name(*nodes.get(replica)?)))).join(" ")
+    }
+
+    /// Lists the names of the nodes that hold `replicas` at the last entry that was read.
     pub fn format_replicas(&self, replicas: ReplicaSet) -> String {
-        let nodes = replicas.iter().filter_map(|replica| self.shard.replicas.get(replica));
-        nodes.map(|&node| self.get_name(node)).collect::<Vec<_>>().join(" ")
+        self.format_nodes(&Vec::from_iter(self.members.borrow().get_replicas(Period::MAX)), replicas)
     }
 }

@@ -5,8 +5,10 @@ use crate::checker::Reexecution;
 use crate::manifest::Setup;
 use crate::report::{EXAMPLE_COUNT_MAX, MissCause, get_variant_name};
 use crate::utc_time::UtcTime;
+use quorumloop_controller::{ArtifactHash, Description, Program};
 use quorumloop_wire::{LoopId, Period};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
@@ -35,6 +37,11 @@ pub struct Summary {
     pub is_complete: bool,
     /// What the controller has reported, in the order of the first occurrences.
     pub conditions: Vec<ConditionSpan>,
+    /// The first periods whose steps had another program than the step before, each with the difference.
+    pub switches: Vec<(Period, String)>,
+    /// Of the last step that was executed again.
+    #[serde(skip)]
+    program: Option<ArtifactHash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -46,20 +53,44 @@ pub struct ConditionSpan {
     pub step_count: u64,
 }
 
+fn describe_switch(former: &Program, next: &Program, loop_id: LoopId) -> String {
+    let [former_setup, setup] = [former, next].map(|program| program.get_artifact(loop_id).setup);
+    let Description { name, version, .. } = next.get_description();
+    let controller =
+        (former_setup.controller != setup.controller).then(|| format!("controller {name:?} version {version}"));
+    let names = BTreeSet::from_iter(former_setup.parameters.keys().chain(setup.parameters.keys()));
+    let changed_names =
+        names.into_iter().filter(|&name| former_setup.parameters.get(name) != setup.parameters.get(name));
+    let values = changed_names
+        .map(|name| format!("{name}={}", setup.parameters.get(name).map_or("default".into(), ToString::to_string)));
+    let differences = Vec::from_iter(controller.into_iter().chain(values));
+    if differences.is_empty() { "the same controller and parameters".into() } else { differences.join(", ") }
+}
+
 impl Summary {
     pub(super) fn new(setup: &Setup, loop_id: LoopId) -> Self {
+        let shard_id = setup.cluster.find_shard(loop_id).map(|shard| shard.id);
         let changes = setup.get_revisions().flat_map(|revision| {
+            let admission = revision.list_admissions().find(|change| Some(change.shard) == shard_id);
             let verbs = [
                 revision.added_loops.contains(&loop_id).then(|| "added".into()),
                 revision.renamed_loops.get(&loop_id).map(|name| format!("renamed to {name:?}")),
                 revision.removed_loops.contains(&loop_id).then(|| "removed".into()),
+                admission.map(|change| format!("joined by {}", setup.get_node_name(change.node))),
             ];
             verbs.into_iter().flatten().map(|verb| format!("{verb} in generation {}", revision.generation))
         });
         Self { loop_id, changes: changes.collect(), ..Self::default() }
     }
 
-    pub(super) fn note_row(&mut self, row: &Row) {
+    pub(super) fn note_row(&mut self, row: &Row, program: &Program) {
+        if let Some(hash) = row.step.as_ref().and_then(|step| step.program)
+            && let Some(former_hash) = self.program.replace(hash).filter(|&former_hash| former_hash != hash)
+            && self.switches.len() < EXAMPLE_COUNT_MAX
+            && let [Some(former), Some(next)] = [former_hash, hash].map(|hash| program.find_program(self.loop_id, hash))
+        {
+            self.switches.push((row.period, describe_switch(&former, &next, self.loop_id)));
+        }
         let reexecution = row.step.as_ref().map(|step| step.reexecution);
         if self.period_count == 0 {
             self.first_period = row.period;
@@ -117,6 +148,9 @@ impl fmt::Display for Summary {
         }
         if unlisted_count > 0 {
             writeln!(formatter, "  and {unlisted_count} more, which --csv lists")?;
+        }
+        for (period, text) in &self.switches {
+            writeln!(formatter, "switched in period {period} to {text}")?;
         }
         for ConditionSpan { text, first_period, last_period, step_count } in &self.conditions {
             writeln!(formatter, "condition in {step_count} of periods {first_period} to {last_period}: {text}")?;

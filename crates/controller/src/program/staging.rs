@@ -121,7 +121,7 @@ impl Program {
         refusal.map_or(Ok(()), |reason| Err(SwitchError::Parameters(reason)))
     }
 
-    fn compile_program(&self, artifact: &ProgramArtifact) -> Result<Arc<Self>, SwitchError> {
+    pub(super) fn compile_program(&self, artifact: &ProgramArtifact) -> Result<Arc<Self>, SwitchError> {
         let find_controller = |hash| {
             self.table.entries.load().controllers.get(&hash).cloned().ok_or(SwitchError::MissingController(hash))
         };
@@ -164,7 +164,7 @@ impl Program {
         Self { variant: Some(variant.into()), ..self.without_artifacts() }.into()
     }
 
-    fn insert_programs(&self, programs: impl IntoIterator<Item = Arc<Self>>) {
+    pub(super) fn insert_programs(&self, programs: impl IntoIterator<Item = Arc<Self>>) {
         let programs = programs.into_iter().map(|program| (program.get_profile(0).program_hash, program));
         self.table.update_entries(|entries| entries.programs.extend(programs));
     }

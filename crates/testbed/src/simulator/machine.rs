@@ -115,6 +115,8 @@ impl Process {
         }
         for (lane_index, shard) in node.get_shards().enumerate() {
             self.usual_workers[usize::from(shard.id)] = node.get_usual_worker(lane_index);
+            let links = sockets[usize::from(shard.id)].iter_mut().zip(shard.get_peers(node.get_id()));
+            links.filter(|(socket, peer)| socket.peer != *peer).for_each(|(socket, peer)| *socket = Socket::new(peer));
         }
     }
 
@@ -173,6 +175,7 @@ impl Process {
         if was_changing && !self.is_changing() {
             effects.completed_change = Some((self.node.cluster.generation, progress.now));
             self.close_stopped_sockets();
+            self.node.finish_succession();
         }
         if effects.wakes_workers {
             self.wake_workers(now, event_count);

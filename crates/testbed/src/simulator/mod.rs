@@ -7,21 +7,24 @@ mod disk;
 mod host;
 mod machine;
 mod mode_selector;
+mod polls;
 mod preemption;
 mod probe;
+mod replacements;
 mod threads;
 mod windows;
 
 pub use host::SlowLink;
 pub use probe::{Delivery, ExecutedStep, Probe};
 
-use crate::assembly::assemble_workers;
+use crate::assembly::{assemble_workers, create_process_cluster};
 use crate::orchestration::{self, ProcessAction, StartDetector};
 use anyhow::Result;
 use fastrand::Rng;
 use host::{CLOCK_OFFSET, Peripherals, VirtualHost};
 use machine::{EventKey, Machine, Process};
 use mode_selector::ModeSelector;
+use polls::PollHistory;
 use quorumloop_analysis::manifest::{Driver, Manifest, Setup};
 use quorumloop_analysis::monitor::Monitor;
 use quorumloop_analysis::report::Report;
@@ -53,6 +56,8 @@ enum Event {
     Act(NodeId, ProcessAction),
     /// The process created at this time starts its workers.
     Boot(NodeId, Time),
+    /// The operator tries to issue the change of this index.
+    Issue(usize),
     /// This generation reaches the node.
     Deliver(NodeId, u32),
     Redeliver(NodeId),
@@ -85,6 +90,7 @@ pub struct Simulator {
     last_arrivals: HashMap<(NodeId, NodeId, ShardId, usize), Time>,
     origin: Arc<OnceLock<Time>>,
     start_detector: StartDetector,
+    polls: PollHistory,
     /// The workers' total busy time from time 0.
     busy_time: Time,
     probe: Option<Probe>,
@@ -123,6 +129,7 @@ impl Simulator {
             booting_nodes: BTreeSet::new(),
             last_arrivals: HashMap::new(),
             origin: Arc::default(),
+            polls: PollHistory::default(),
             busy_time: 0,
             probe: None,
             threads: None,
@@ -182,6 +189,7 @@ impl Simulator {
             match event {
                 Event::Act(node, action) => self.apply_action(node, action, sink)?,
                 Event::Boot(node, created_at) => self.boot_process(node, created_at)?,
+                Event::Issue(index) => self.issue_change(index, sink)?,
                 Event::Deliver(node, generation) => self.deliver_generation(node, generation, sink)?,
                 Event::Redeliver(node) => {
                     self.machines[usize::from(node)].is_delivery_pending = false;
@@ -216,7 +224,7 @@ impl Simulator {
         for (at, node, action) in orchestration::plan_process_actions(&scenario) {
             self.schedule_event(origin + at, Event::Act(node, action));
         }
-        self.schedule_changes(origin);
+        self.schedule_change(0, origin);
         self.schedule_event(origin + scenario.duration + timing.get_tick(orchestration::TRAILING_PERIODS), Event::End);
         for node in 0..self.machines.len() as NodeId {
             self.save_checkpoints_of(node, sink)?;
@@ -279,6 +287,7 @@ impl Simulator {
         let secret_key = &self.secret_keys[usize::from(node_id)];
         let cluster = self.cluster_overrides.get(&node_id).cloned();
         let cluster = cluster.map_or_else(|| setup.create_cluster(machine.disk.generation), Ok)?;
+        let cluster = create_process_cluster(&setup.scenario, &cluster, worker_count)?;
         let mut node = Node::new(cluster, node_id, secret_key, worker_count, self.random.u128(..))?;
         node.network_count = setup.scenario.network_count;
         node.saved_timelines =

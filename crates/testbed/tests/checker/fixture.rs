@@ -29,10 +29,7 @@ pub fn create_registry() -> Registry {
 /// Each of `faults` is the content of an inline TOML table.
 pub fn format_scenario(duration_ms: u32, loop_count: u32, faults: &[&str]) -> String {
     let faults: String = faults.iter().map(|fault| format!("{{ {fault} }},")).collect();
-    format!(
-        "duration_ms = {duration_ms}\nloop_count = {loop_count}\ncontroller = 'droop'\ncost_model = 'optimistic'\n\
- fault = [{faults}]\n"
-    )
+    format!("duration_ms = {duration_ms}\nloop_count = {loop_count}\ncontroller = 'droop'\nfault = [{faults}]\n")
 }
 
 /// The node that recorded a block, and the block's period from time 0.

@@ -7,7 +7,7 @@ use quorumloop_wire::{Body, Kind, LoopId, OutputStatement, SignedBatch};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
-const KEYS: &str = "cost_model = 'optimistic'; duration_ms = 200; loop_count = 4; shard_count = 1";
+const KEYS: &str = "duration_ms = 200; loop_count = 4; shard_count = 1";
 static WITHOUT_FAULT: LazyLock<Run> = LazyLock::new(|| Run::simulate_with_probe(KEYS, NO_FAULT));
 
 #[track_caller]
@@ -145,7 +145,11 @@ fn votes_that_are_aimed_at_timeouts_are_masked() {
 
 #[test]
 fn replayed_messages_are_dropped() {
-    let run = simulate_lies(&["kind = 'replay', node = 'replica3'"]);
+    // With the measured costs, this seed has no drop for an invalid signature.
+    let keys = format!("{KEYS}; cost_model = 'optimistic'");
+    let run = Run::simulate_with_probe(&keys, &["kind = 'replay', node = 'replica3'"]).expect_no_miss();
+    let without_fault = Run::simulate(&keys, NO_FAULT);
+    assert!((0..4).all(|loop_id| run.get_setpoints(loop_id) == without_fault.get_setpoints(loop_id)), "{run}");
     // The liar repeats an observation and a commit in each of 100 periods, and most are for slots that are gone.
     assert!(run.count_drops("out_of_range") > 100 * 3 && run.count_drops("invalid_signature") > 0, "{run}");
 }

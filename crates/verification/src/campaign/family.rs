@@ -56,6 +56,13 @@ pub enum Family {
     /// Any faults of one of two sensor nodes and of one of two actuator nodes, and later of the others, beside one faulty
     /// replica. No deadline may be missed.
     DevicePairs,
+    /// One replica index gets new members, which have any faults, and then another replica stops. No deadline may be missed.
+    Replacements,
+    /// As `single-fault`, while loops get other parameters and controllers and return to former ones, from a client that reaches only
+    /// some replicas. No deadline may be missed, and no trip may end.
+    Switches,
+    /// Changes of every kind during outages and beside a liar, while any nodes stop or lose their disks.
+    AllChanges,
 }
 
 impl Family {
@@ -73,6 +80,8 @@ impl Family {
                 | SelectiveLiar
                 | LargestShard
                 | DevicePairs
+                | Replacements
+                | Switches
         )
     }
 }

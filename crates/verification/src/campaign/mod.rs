@@ -17,6 +17,7 @@ use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
+use quorumloop_wire::decode_floats;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -57,22 +58,44 @@ pub fn run_generated_cases(
 
 fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {
     let scenario = Scenario::parse(&case.text, "the generated scenario", registry).map_err(|x| x.to_string())?;
-    let (mut has_started, mut unexpected_miss) = (false, None);
+    let simulator = Simulator::new(&scenario, registry).map_err(|error| format!("{error:#}"))?;
+    let monotonic_offset = simulator.setup.manifest.monotonic_offset.unwrap_or(0);
+    let (mut first_period, mut unexpected_miss, mut untripped_period) = (None, None, None);
     let observe_entry = |entry: &Entry| match *entry {
-        Entry::Start { .. } => has_started = true,
-        Entry::Block { bytes, .. } if has_started && !case.reliable_loops.is_empty() => {
-            for record in Block::parse(bytes).into_iter().flatten().flatten() {
-                if let Record::Missed { loop_id, .. } = record {
-                    unexpected_miss = unexpected_miss.or(case.reliable_loops.contains(&loop_id).then_some(loop_id));
+        Entry::Start { first_period: period } => first_period = Some(period),
+        Entry::Block { bytes, .. }
+            if first_period.is_some() && (!case.reliable_loops.is_empty() || case.tripped_loop.is_some()) =>
+        {
+            let Ok(block) = Block::parse(bytes) else { return };
+            let period =
+                scenario.timing.get_period(block.clock.monotonic + monotonic_offset) - first_period.unwrap_or(0);
+            for record in block.flatten() {
+                match record {
+                    Record::Missed { loop_id, .. } if case.reliable_loops.contains(&loop_id) => {
+                        unexpected_miss.get_or_insert(loop_id);
+                    }
+                    Record::Applied { loop_id, setpoints, .. }
+                        if case
+                            .tripped_loop
+                            .is_some_and(|(tripped_id, start)| tripped_id == loop_id && start <= period)
+                            && !decode_floats(setpoints).eq(scenario
+                                .registration
+                                .program
+                                .get_trip_setpoints()
+                                .iter()
+                                .copied()) =>
+                    {
+                        untripped_period.get_or_insert(period);
+                    }
+                    _ => {}
                 }
             }
         }
         _ => {}
     };
-    let report =
-        catch_unwind(AssertUnwindSafe(|| Simulator::new(&scenario, registry)?.run_and_check(None, observe_entry)))
-            .map_err(|_| "the simulation panicked")?
-            .map_err(|error| format!("{error:#}"))?;
+    let report = catch_unwind(AssertUnwindSafe(|| simulator.run_and_check(None, observe_entry)))
+        .map_err(|_| "the simulation panicked")?
+        .map_err(|error| format!("{error:#}"))?;
     let (first_period, mut missed_periods) = (case.first_reliable_period, report.missed_periods.iter());
     let reason = if report.violation_count > 0 {
         "a promise was violated".into()
@@ -80,6 +103,10 @@ fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {
         "checks lacked their records".into()
     } else if let Some(missed) = missed_periods.find(|missed| missed.period >= first_period) {
         format!("period {} was missed, expected no miss from period {first_period} on", missed.period)
+    } else if let Some(change) = report.changes.iter().find(|change| change.arrival_periods.is_empty()) {
+        format!("generation {} has reached no node, although all faults have ended", change.revision.generation)
+    } else if let Some(period) = untripped_period {
+        format!("the tripped loop has other setpoints than those of a trip in period {period}")
     } else if let Some(loop_id) = unexpected_miss {
         format!("loop {loop_id} missed a period, although it is within the fault limit")
     } else {

@@ -43,7 +43,9 @@ impl ShardChecker {
     }
 
     fn check_votes(&mut self, visit: &Visit, replica: usize, batch: SignedBatch, statistics: &mut Statistics) {
-        if !self.verifier.queue_votes(replica, visit.period, &batch) {
+        let generation = self.generations.nodes[visit.role].generation.map_or(0, |(generation, _)| generation);
+        let member_index = self.members.members.get_member_index(replica, generation);
+        if !self.verifier.queue_votes(replica, member_index, visit.period, &batch) {
             return self.report_false_votes(replica, visit.period, statistics);
         }
         if self.verifier.is_queue_full() {

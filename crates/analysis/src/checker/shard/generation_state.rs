@@ -11,6 +11,8 @@ pub struct NodeGeneration {
     pub generation: Option<(u32, Time)>,
     pub lacks_shard: bool,
     pub has_had_shard: bool,
+    /// It has taken over the role with a block, so its next entry must be of a generation that admits it.
+    pub awaits_admission: bool,
     /// The node has certainly never had the shard before this time.
     pub lacked_shard_until: Time,
 }

@@ -43,7 +43,7 @@ impl ShardChecker {
             state.lacked_shard_until = at;
         }
         if matches!(change, ProcessChange::Killed | ProcessChange::Created) {
-            (state.generation, state.lacks_shard) = (None, false);
+            (state.generation, state.lacks_shard, state.awaits_admission) = (None, false, false);
         }
         if change == ProcessChange::Created {
             self.generations.removals.values_mut().for_each(|removal| removal.times[role] = Time::MAX);
@@ -51,23 +51,36 @@ impl ShardChecker {
         if !state.lacks_shard {
             self.note_process_change(node, change, at, statistics);
         }
+        self.update_disconnections(at, at);
     }
 
     pub fn note_generation(&mut self, node: NodeId, generation: u32, at: Time, statistics: &mut Statistics) {
+        if let Some(replica) = self.members.note_generation(node, generation, at) {
+            self.replace_member(replica, node, at, statistics);
+        }
         let Some(role) = find_role(&self.shard, node) else { return };
         let state = &mut self.generations.nodes[role];
         let previous = state.generation.replace((generation, at));
         if previous.is_some_and(|(previous, _)| previous == generation) {
             return;
         }
-        if Some(generation) >= self.generations.adding_generation {
+        // The change has begun after the previous entry.
+        let earliest_time = previous.map_or(at, |(_, time)| time);
+        let is_member = role >= REPLICA_COUNT || self.members.find_replica_index(node, generation) == Some(role);
+        if std::mem::take(&mut state.awaits_admission) && !is_member {
+            let detail =
+                format_args!("replica {role} ran the shard before the former members had acknowledged its replacement");
+            let context = &mut self.reporter.open_context(self.shard.loops.start, statistics);
+            context.report_absence(Check::VoteBeforeRejoin, self.timing.get_period(at), detail);
+        }
+        if is_member && Some(generation) >= self.generations.adding_generation {
             self.admit_node(node, role, at, statistics);
-        } else if previous.is_none() && !std::mem::replace(&mut state.lacks_shard, true) {
-            self.note_process_change(node, ProcessChange::Killed, at, statistics);
+        } else if (previous.is_none() || !is_member) && !std::mem::replace(&mut state.lacks_shard, true) {
+            self.note_process_change(node, ProcessChange::Killed, earliest_time, statistics);
         }
         self.advance_time(at, statistics);
-        // The change has begun after the previous entry.
-        let period = self.timing.get_period(previous.map_or(at, |(_, time)| time));
+        self.update_disconnections(earliest_time, at);
+        let period = self.timing.get_period(earliest_time);
         if let Some(facts) = self.timeline.find_facts(period).filter(|_| previous.is_some()) {
             facts.has_new_generation = true;
         }

@@ -4,6 +4,7 @@ mod actuator_records;
 mod decisions;
 mod generation_state;
 mod generations;
+mod members;
 mod nodes;
 mod pending_votes;
 mod replica_records;
@@ -24,7 +25,7 @@ use super::node_state::NodeState;
 use super::replica::ReplicaState;
 use super::reused_periods::ReusedPeriods;
 use super::roles::{
-    ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, get_pair_index, select_replicas, split_role,
+    ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, get_device_role, get_pair_index, select_replicas, split_role,
 };
 use super::signatures::SignatureVerifier;
 use super::statistics::Statistics;
@@ -32,7 +33,8 @@ use super::timeline::Timeline;
 use super::timing_evidence::{Delay, TimingEvidence};
 use crate::checker::votes::PendingVote;
 use crate::manifest::Setup;
-use anyhow::{Context as _, Error, Result, anyhow, bail};
+use crate::members::MemberTracker;
+use anyhow::{Error, Result, anyhow, bail};
 use generation_state::Generations;
 use quorumloop_engine::{Block, Clock, Item, Record, Shard, Timing};
 use quorumloop_protocol::LoopSet;
@@ -128,7 +130,9 @@ fn reject_loop(loop_id: LoopId, is_in_shard: bool) -> Error {
 }
 
 pub struct ShardChecker {
+    /// With the replicas whose records count now.
     shard: Shard,
+    members: MemberTracker,
     timing: Timing,
     step_meter: StepMeter,
     /// The actuator's blocks have the times on which it acted.
@@ -186,6 +190,7 @@ impl ShardChecker {
             lifetimes: shard.loops.clone().map(create_lifetime).collect(),
             generations,
             shard: shard.clone(),
+            members: MemberTracker::new(setup.get_members(shard.id), scenario.timing),
             timing: scenario.timing,
             knows_deadlines,
             step_meter: StepMeter::new(setup),
@@ -200,7 +205,7 @@ impl ShardChecker {
             verifier: SignatureVerifier::new(setup, shard)?,
             feedback_layout: FeedbackLayout::new(cluster.program.get_description()),
             loops: loops.collect(),
-            nodes: (0..role_count).map(|role| NodeState::new(scenario, shard, role, role_count)).collect(),
+            nodes: (0..role_count).map(|role| NodeState::new(setup, shard, role, role_count)).collect(),
             timeline: Timeline::default(),
             liveness: Vec::new(),
             generation_started_at: 0,
@@ -285,8 +290,8 @@ impl ShardChecker {
 
     pub fn check_block(&mut self, node: NodeId, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
         let block = Block::parse(bytes)?;
-        let role = find_role(&self.shard, node).context("the node has no role in the shard")?;
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
+        let Some(role) = self.find_recording_role(node, time, statistics) else { return Ok(()) };
         self.admit_node(node, role, time, statistics);
         self.advance_time(time, statistics);
         if role < REPLICA_COUNT && !self.pending_votes.is_empty() {
@@ -401,6 +406,10 @@ impl ShardChecker {
             };
             let mut missed_count = 0;
             for (shard, liveness) in &mut self.liveness {
+                if !self.members.get_replicas(period).eq(shard.replicas.iter().copied()) {
+                    shard.replicas = self.members.get_replicas(period).collect();
+                    liveness.note_new_member();
+                }
                 missed_count += liveness.check_period(setup, shard, period, &facts, &mut self.lifetimes, context);
             }
             if missed_count > 0 {

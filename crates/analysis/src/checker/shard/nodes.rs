@@ -156,6 +156,7 @@ impl ShardChecker {
             let is_down = state.down_since.is_some_and(|down_since| down_since < deadline && is_silent(down_since))
                 || split_role(role).0 == ACTUATOR_ROLE
                     && state.created_at.is_some_and(|at| at < deadline && now - at < HANG_TIME)
+                || state.disconnected_since.is_some_and(|since| since < deadline)
                 || self.suspended_periods.contains(&period);
             facts.mark_stop(role, is_down);
             let silence = self.find_actuator_silence(role, now);
@@ -238,12 +239,14 @@ impl ShardChecker {
     #[cold]
     fn start_process(&mut self, visit: &Visit, created_period: Period) {
         let (cluster, indexes) = (&self.reporter.setup.cluster, self.get_loop_indexes(visit.role));
+        let earliest_creation = self.nodes[visit.role].earliest_creation.take();
+        let fenced_period = earliest_creation.map_or(created_period, |at| self.timing.get_period(at));
         for state in &mut self.loops[indexes] {
             match split_role(visit.role).0 {
                 SENSOR_ROLE => {}
                 ACTUATOR_ROLE => state.get_actuation(visit.role).note_new_process(cluster),
                 replica => {
-                    state.replicas[replica].note_restart(created_period);
+                    state.replicas[replica].note_restart(fenced_period);
                     state.aborts[replica] = Default::default();
                     state.history.positions[replica] = Default::default();
                 }

@@ -37,8 +37,8 @@ impl ShardChecker {
                         sample.values,
                     ) => {}
             Record::CommandSaved { loop_id, effect_period, sequence } => {
-                let index = self.get_loop_index(loop_id)?;
-                self.loops[index].commands.note_saved_command(visit.role, effect_period, sequence);
+                let (index, peers) = (self.get_loop_index(loop_id)?, self.list_matching_replicas(visit.role));
+                self.loops[index].commands.note_saved_command(visit.role, peers, effect_period, sequence);
             }
             Record::Command(sample) => {
                 let index = self.get_loop_index(sample.loop_id)?;
@@ -90,7 +90,7 @@ impl ShardChecker {
         }
         match certificate.filter(|certificate| self.verifier.verify_certificate(certificate)) {
             Some(certificate) => {
-                state.commands.check_installation(&certificate, &self.shard.replicas, context);
+                state.commands.check_installation(&certificate, &self.members.members, context);
                 state.history.store_certificate(&certificate, context);
                 self.check_inheritance(visit, &certificate, statistics);
                 self.timeline.update_periods(visit.period..=visit.period, |facts| {

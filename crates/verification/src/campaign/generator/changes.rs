@@ -5,7 +5,7 @@ use crate::campaign::faults::draw_stop;
 use quorumloop_wire::{LoopId, Period, REPLICA_COUNT};
 
 /// The simulator gives a restarted node the newest generation within this time.
-const DELIVERY_PERIODS: Period = 30;
+pub(super) const DELIVERY_PERIODS: Period = 30;
 
 impl Generator {
     pub(super) fn add_changes_within_limit(&mut self) {
@@ -30,13 +30,13 @@ impl Generator {
     }
 
     /// Returns the keys of `delays_ms`, and the longest delay. A node that is late lacks the new loops, and keeps the removed ones.
-    fn draw_delays(&mut self) -> (String, i64) {
-        let replicas = (0..REPLICA_COUNT).map(|replica| format!("replica{replica}"));
+    pub(super) fn draw_delays(&mut self, replica_count: usize, scales_ms: &[i64]) -> (String, i64) {
+        let replicas = (0..replica_count).map(|replica| format!("replica{replica}"));
         let (percent, mut delay_ms_max) = (self.random.draw_item(&[0, 20, 50, 100]), 0);
         let mut keys = Vec::new();
         for name in replicas.chain(["sensors".into(), "actuators".into()]) {
             if self.random.draw_chance(percent) {
-                let scale_ms = self.random.draw_item(&[3, 40, 200, 700]);
+                let scale_ms = self.random.draw_item(scales_ms);
                 let delay_ms = self.random.draw_number(0..=scale_ms);
                 delay_ms_max = delay_ms_max.max(delay_ms);
                 keys.push(format!("{name} = {delay_ms}"));
@@ -69,8 +69,9 @@ impl Generator {
                 loops.extend(next_loop..next_loop + loop_count);
                 (next_loop, device_count) = (next_loop + loop_count, device_count.max(device + 1));
             }
-            let (delays, delay_ms_max) = self.draw_delays();
-            self.changes.push(format!("{keys}, delays_ms = {{ {delays} }}"));
+            let (delays, delay_ms_max) = self.draw_delays(REPLICA_COUNT, &[3, 40, 200, 700]);
+            self.changes.push((at_us, format!("{keys}, delays_ms = {{ {delays} }}")));
+            self.delay_periods_max = self.delay_periods_max.max(1000 * delay_ms_max / PERIOD_US);
             self.end_period = self.end_period.max((at_us + 1000 * delay_ms_max) / PERIOD_US + 1);
         }
         self.end_period += DELIVERY_PERIODS;

@@ -2,6 +2,8 @@
 
 mod changes;
 mod past_limit;
+mod replacements;
+mod switches;
 mod timelines;
 mod within_limit;
 
@@ -10,10 +12,11 @@ use super::faults::*;
 use crate::random::Random;
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
 use quorumloop_wire::{BATCH_SIZE_MAX, LoopId, Period, REPLICA_COUNT};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
-/// The loops per shard and [`PERIOD_US`] for which `docs/scenarios.md` says that the simulated workers suffice.
+/// The loops per shard and [`PERIOD_US`] for which the simulated workers suffice at the optimistic costs.
 const LOOP_CAPACITY: usize = 128;
 const LOOP_CAPACITY_WITHOUT_OFFLOAD: usize = 80;
 /// Periods without a fault at the start of some scenarios, so that their faults meet a steady state.
@@ -31,6 +34,8 @@ pub struct Case {
     pub first_reliable_period: Period,
     /// These may miss no deadline at all.
     pub reliable_loops: Vec<LoopId>,
+    /// This loop must output an operator's trip from this period on.
+    pub tripped_loop: Option<(LoopId, Period)>,
 }
 
 struct Generator {
@@ -45,7 +50,13 @@ struct Generator {
     replica_node_count_max: usize,
     faults: Vec<String>,
     loads: Vec<String>,
-    changes: Vec<String>,
+    /// Each with its time.
+    changes: Vec<(i64, String)>,
+    /// By the name of the table.
+    operator_tables: BTreeMap<&'static str, Vec<String>>,
+    tripped_loop: Option<(LoopId, Period)>,
+    /// The longest delay of a change of the loops.
+    delay_periods_max: Period,
     /// Fault-free periods at the start. All other periods of the generator count from their end.
     lead_periods: Period,
     /// The first period after the last fault.
@@ -60,7 +71,8 @@ impl Case {
     pub fn generate_with_delivery(family: Family, seed: u64, receive_offload: bool) -> Self {
         let random = Random::new(seed ^ (family as u64) << 56);
         let mut generator = Generator { receive_offload, ..Generator::new(random, family) };
-        let has_lead_periods = seed % 3 == 2 && !matches!(family, Family::LargeShard | Family::LargestShard);
+        let is_large = matches!(family, Family::LargeShard | Family::LargestShard);
+        let has_lead_periods = seed % 3 == 2 && !is_large;
         generator.lead_periods = if has_lead_periods { LEAD_PERIODS } else { 0 };
         match family {
             Family::SingleFault | Family::LargeShard => generator.add_single_faults(),
@@ -87,6 +99,9 @@ impl Case {
             Family::Stalls => generator.add_stalls(),
             Family::Changes => generator.add_changes_within_limit(),
             Family::ChangesInOutage => generator.add_changes_past_limit(),
+            Family::Replacements => generator.add_replacements_within_limit(),
+            Family::Switches => generator.add_switches_within_limit(),
+            Family::AllChanges => generator.add_all_changes(),
         }
         let is_within_limit = family.is_within_fault_limit();
         let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
@@ -96,11 +111,18 @@ impl Case {
         generator.add_tight_timing();
         let recovered_period = generator.lead_periods + recovered_period;
         let text = generator.format_scenario(seed, recovered_period + TRAILING_PERIODS);
-        Self {
+        let case = Self {
             text,
             first_reliable_period: if is_within_limit { 0 } else { recovered_period },
             reliable_loops: generator.reliable_loops,
-        }
+            tripped_loop: generator.tripped_loop,
+        };
+        // These shards are at the limit of the optimistic costs, and miss deadlines with the measured ones.
+        if is_large { case.with_optimistic_costs() } else { case }
+    }
+
+    pub fn with_optimistic_costs(self) -> Self {
+        Self { text: self.text + "cost_model = 'optimistic'\n", ..self }
     }
 }
 
@@ -136,6 +158,9 @@ impl Generator {
             faults: Vec::new(),
             loads: Vec::new(),
             changes: Vec::new(),
+            operator_tables: BTreeMap::new(),
+            tripped_loop: None,
+            delay_periods_max: 0,
             lead_periods: 0,
             end_period: 0,
         }
@@ -194,6 +219,10 @@ impl Generator {
     /// Adds up to 3 faults of any kind to one replica.
     fn add_faulty_replica(&mut self, starts: Range<Period>) {
         let replica = self.random.draw_index(REPLICA_COUNT);
+        self.add_replica_faults(replica, starts);
+    }
+
+    fn add_replica_faults(&mut self, replica: usize, starts: Range<Period>) {
         let node = &format_replica(replica);
         for _ in 0..=self.random.draw_index(3) {
             self.add_fault(starts.clone(), |random| match random.draw_index(10) {
@@ -216,6 +245,7 @@ impl Generator {
 
     fn format_scenario(&mut self, seed: u64, period_count: Period) -> String {
         let period_us = self.scale_time(PERIOD_US);
+        self.changes.sort_by_key(|&(at_us, _)| at_us);
         let (random, is_large) = (&mut self.random, self.loop_count > DEFAULT_SHARD_SIZE);
         let commands: Vec<_> = (0..random.draw_index(3)).map(|_| draw_command(random)).collect();
         let keys = [
@@ -235,11 +265,9 @@ impl Generator {
             ("shard_count", random.draw_item(if is_large { &[1] } else { &[1, 1, 2] }).to_string()),
             ("shard_size", SHARD_SIZE_MAX.to_string()),
             ("receive_offload", self.receive_offload.to_string()),
-            // The families' loop counts are at the limit of these costs.
-            ("cost_model", "'optimistic'".into()),
             ("command", format_tables(&commands)),
             ("load", format_tables(&self.loads)),
-            ("change", format_tables(&self.changes)),
+            ("change", format_tables(&Vec::from_iter(self.changes.iter().map(|(_, keys)| keys.clone())))),
             ("fault", format_tables(&self.faults)),
         ];
         let ride_through = random.draw_chance(33).then(|| ("ride_through", "{}".into()));
@@ -247,7 +275,8 @@ impl Generator {
             true => Vec::from(["sensor_node_count", "actuator_node_count"].map(|key| (key, "2".into()))),
             false => Vec::from_iter(ride_through),
         };
-        keys.into_iter().chain(other_keys).map(|(key, value)| format!("{key} = {value}\n")).collect()
+        let tables = self.operator_tables.iter().map(|(&name, tables)| (name, format_tables(tables)));
+        keys.into_iter().chain(other_keys).chain(tables).map(|(key, value)| format!("{key} = {value}\n")).collect()
     }
 }
 
