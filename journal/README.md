@@ -105,6 +105,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [descriptors](descriptors.md): ids are stable, and the operator signs each change instead of nodes inferring it.
 - [live-changes](live-changes.md): new workers share the runtimes of the retained shards, and a removed loop is masked.
 - [flight-recorder](flight-recorder.md): nodes keep their records in memory, and save only incidents.
+- [fleet-at-size](fleet-at-size.md): 200 sites on one machine, 500 behind slow links, and a deployment in stages.
 - [telemetry](telemetry.md): where samples come from, what 30 days cost, a replica's memory, incidents of one site, and fleets.
 - [incident-retention](incident-retention.md): incidents are limited by bytes, and the more severe one stays.
 - [missing-evidence](missing-evidence.md): a missing record or vote is reported as missing, not as an event.
