@@ -44,6 +44,20 @@ migration, and no step copies more. A loop with a schedule keeps 3 pending comma
 A schedule counts as a timed entry for `set-time` and for `dispatch`, so no undeclared clock resumes it. It does not for offers of synchronized replicas:
 a lower bound that a wrong clock has pushed ahead would otherwise block the right time until the last row.
 
+## Whose rows
+
+The client put the previous schedule's remaining rows into the new artifact, so they counted as the new key's: revoking the previous key left them, and revoking the new one removed them.
+
+| Option | Why not |
+|---|---|
+| A signer in each row of the artifact | The loading key writes it, so each replica would have to compare the rows with the previous artifact. The state must still name all signers, for the revocation |
+| Replicas offer only the rows of keys that they accept | A key that is added again would get its rows back, and replicas with different lists would offer different frames |
+| Refuse to continue another key's schedule | Shifts could not hand over |
+| **The step copies the previous hash and signer within the state** | Chosen. No command can name another signer |
+
+The copy and the time at which it ends take 44 bytes, which is a third entry, and only while two keys' schedules overlap. Flags and bytes that were zero carry the rest, so every stored
+state and frame keeps its meaning. Rows that an earlier version has merged stay the loading key's, since nothing shows where they end.
+
 ## Reading files
 
 `01/02/2027` and `01/03/2027` are one day or one month apart. The nearer reading is almost always right, but a wrong one commands megawatts in

@@ -2,19 +2,22 @@
 
 use super::deployment::{ConfigurationArguments, read_operator_configuration};
 use super::dispatch::{RequestArguments, Targets, find_controller};
-use super::dispatch_output::{print_failure, print_line};
-use super::schedule_output::{describe_rows, print_schedules};
-use anyhow::{Context, Result};
+use super::dispatch_output::{format_table, print_failure, print_line};
+use super::fleet::{run_with_progress, select_members};
+use super::schedule_output::{SUMMARY_HEADER, ScheduleOverview, create_failure_summary, describe_rows};
+use anyhow::{Context, Result, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use quorumloop_client::artifacts::UPLOAD_QUORUM_DELAY;
 use quorumloop_client::dispatch::{Request, describe_loops};
-use quorumloop_client::schedule::{DateOrder, FileOptions, ScheduleFile, load_schedule, read_schedules};
+use quorumloop_client::fleet::find_obstacle;
+use quorumloop_client::schedule::{DateOrder, FileOptions, ScheduleFile, load_schedule};
 use quorumloop_client::times::{TimeZone, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, RunningController};
 use quorumloop_controller::Registry;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::LoopId;
+use serde_json::json;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -52,6 +55,9 @@ pub struct LoadArguments {
 pub struct ShowArguments {
     #[command(flatten)]
     targets: Targets,
+    /// Print a line for each site of this fleet, or those of --site, in place of --config
+    #[arg(long, value_name = "DIR", conflicts_with = "loops")]
+    fleet: Option<PathBuf>,
     /// Of the printed times
     #[arg(long, value_name = "ZONE", value_parser = parse_time_zone, allow_hyphen_values = true, default_value = "UTC")]
     time_zone: TimeZone,
@@ -137,18 +143,63 @@ impl LoadArguments {
     }
 }
 
-fn show_schedules(arguments: &ShowArguments, registry: &Registry) -> Result<ExitCode> {
-    let configuration = &read_operator_configuration(&arguments.configuration.path, registry)?;
-    let loops = arguments.targets.select_loops(configuration)?;
-    let schedules = Vec::from_iter(loops.iter().copied().zip(read_schedules(configuration, &loops)?));
-    let is_complete = print_schedules(configuration, &schedules, &arguments.time_zone, arguments.json);
-    Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+impl ShowArguments {
+    fn show_schedules(&self, registry: &Registry) -> Result<bool> {
+        if let Some(directory) = &self.fleet {
+            return self.show_fleet_schedules(directory, registry);
+        }
+        let configuration = &read_operator_configuration(&self.configuration.path, registry)?;
+        let overview = ScheduleOverview::read_from_replicas(configuration, &self.targets.select_loops(configuration)?)?;
+        if self.json {
+            print_line(&overview.create_json(configuration).to_string());
+        } else {
+            overview.print_rows(configuration, &self.time_zone);
+        }
+        Ok(overview.is_complete())
+    }
+
+    /// Prints a line for each schedule of each site. Returns false if one cannot be read.
+    fn show_fleet_schedules(&self, directory: &Path, registry: &Registry) -> Result<bool> {
+        let members = select_members(directory, &self.targets.sites)?;
+        let results = run_with_progress(&members, registry, |_, configuration| {
+            find_obstacle(&configuration)?.map_or(Ok(()), |obstacle| Err(anyhow!("unreachable: {obstacle}")))?;
+            let configuration = configuration.find_running_configuration(registry).unwrap_or(configuration);
+            let loops = Targets::ALL.select_loops(&configuration)?;
+            Ok((ScheduleOverview::read_from_replicas(&configuration, &loops)?, configuration))
+        });
+        let is_complete =
+            results.iter().all(|result| result.as_ref().is_ok_and(|(overview, _)| overview.is_complete()));
+        let sites = members.iter().zip(&results);
+        print_line(&if self.json {
+            let sites = sites.map(|(member, result)| {
+                let mut entry = match result {
+                    Ok((overview, configuration)) => overview.create_json(configuration),
+                    Err(error) => json!({ "loops": [], "schedules": {}, "cause": format!("{error:#}") }),
+                };
+                entry["name"] = json!(member.name);
+                entry
+            });
+            json!({ "sites": Vec::from_iter(sites) }).to_string()
+        } else {
+            let rows = sites.flat_map(|(member, result)| {
+                let summaries = match result {
+                    Ok((overview, configuration)) => overview.list_summaries(configuration, &self.time_zone),
+                    Err(error) => vec![create_failure_summary("-", &format!("{error:#}"))],
+                };
+                summaries
+                    .into_iter()
+                    .map(|cells| [member.name.escape_debug().to_string()].into_iter().chain(cells).collect())
+            });
+            format_table(&[&["SITE"], &SUMMARY_HEADER[..]].concat(), rows)
+        });
+        Ok(is_complete)
+    }
 }
 
 pub fn run_command(command: ScheduleCommand, registry: &Registry) -> Result<ExitCode> {
     match command {
         ScheduleCommand::Load(arguments) => arguments.load_file(registry),
-        ScheduleCommand::Show(arguments) => show_schedules(&arguments, registry),
+        ScheduleCommand::Show(arguments) => Ok(ExitCode::from(u8::from(!arguments.show_schedules(registry)?))),
         ScheduleCommand::Clear(arguments) => arguments.send_request(registry, |_, _| Ok(Request::ClearSchedule)),
     }
 }

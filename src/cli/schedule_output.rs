@@ -1,8 +1,9 @@
 //! Prints schedules, and what each means to its loops.
 
 use super::dispatch_output::{format_table, print_failure, print_line};
+use anyhow::Result;
 use quorumloop_client::dispatch::describe_loops;
-use quorumloop_client::schedule::LoopSchedule;
+use quorumloop_client::schedule::{LoopSchedule, read_schedules};
 use quorumloop_client::times::{TimeZone, format_time, format_timestamp};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::commands::{Row, Schedule};
@@ -10,6 +11,7 @@ use quorumloop_controller::{ArtifactHash, ValueNames};
 use quorumloop_wire::LoopId;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// What a loop does with its schedule.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,62 +93,123 @@ pub fn describe_rows(
     format_table(&header, schedule.get_rows().iter().enumerate().map(create_row))
 }
 
-/// Prints each schedule once. Returns false if some loop's cannot be read.
-pub fn print_schedules(
-    configuration: &Configuration,
-    schedules: &[(LoopId, Result<LoopSchedule, Vec<String>>)],
-    zone: &TimeZone,
-    is_json: bool,
-) -> bool {
-    let (mut groups, mut failures) = (BTreeMap::<_, Vec<LoopId>>::new(), BTreeMap::<_, Vec<LoopId>>::new());
-    let mut artifacts = BTreeMap::<ArtifactHash, &Schedule>::new();
-    for (loop_id, result) in schedules {
-        let (state, schedule) = match result.as_ref().map(|state| (state, state.schedule.as_ref())) {
-            Ok((state, None)) => (state, None),
-            Ok((state, Some(Ok(schedule)))) => (state, Some(&**schedule)),
-            Ok((_, Some(Err(reason)))) => {
-                failures.entry(vec![reason.clone()]).or_default().push(*loop_id);
-                continue;
-            }
-            Err(replies) => {
-                failures.entry(replies.clone()).or_default().push(*loop_id);
-                continue;
-            }
-        };
-        let hash = state.commands.schedule.as_ref().map(|schedule| schedule.hash);
-        artifacts.extend(hash.zip(schedule));
-        groups.entry((hash, Usage::new(state, schedule))).or_default().push(*loop_id);
+/// A schedule of some loops, and what they do with it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ScheduleUse {
+    hash: Option<ArtifactHash>,
+    usage: Usage,
+}
+
+impl ScheduleUse {
+    fn create_json(self) -> Value {
+        json!({ "schedule": self.hash, "state": self.usage.describe_usage().0, "row": self.usage.find_row_index() })
     }
-    if is_json {
-        let create_entry =
-            |loop_id: LoopId| json!({ "loop": loop_id, "name": configuration.get_loop_name(loop_id).to_string() });
-        let mut loops = BTreeMap::new();
-        for (&(hash, usage), &loop_id) in groups.iter().flat_map(|(key, ids)| ids.iter().map(move |id| (key, id))) {
-            let entry = loops.entry(loop_id).or_insert(create_entry(loop_id));
-            (entry["schedule"], entry["state"], entry["row"]) =
-                (json!(hash), json!(usage.describe_usage().0), json!(usage.find_row_index()));
+}
+
+/// The schedules of one deployment. Equal loops form one group.
+#[derive(Default)]
+pub struct ScheduleOverview {
+    /// By the kept schedule and the present one.
+    groups: BTreeMap<(Option<ScheduleUse>, ScheduleUse), Vec<LoopId>>,
+    /// By what the replicas have said.
+    failures: BTreeMap<Vec<String>, Vec<LoopId>>,
+    artifacts: BTreeMap<ArtifactHash, Arc<Schedule>>,
+}
+
+impl ScheduleOverview {
+    pub fn read_from_replicas(configuration: &Configuration, loops: &[LoopId]) -> Result<Self> {
+        let mut overview = Self::default();
+        for (&loop_id, result) in loops.iter().zip(read_schedules(configuration, loops)?) {
+            match result.and_then(|state| overview.classify_loop(&state).map_err(|reason| vec![reason])) {
+                Ok(key) => overview.groups.entry(key).or_default().push(loop_id),
+                Err(replies) => overview.failures.entry(replies).or_default().push(loop_id),
+            }
         }
-        for (replies, &loop_id) in failures.iter().flat_map(|(key, ids)| ids.iter().map(move |id| (key, id))) {
-            let entry = loops.entry(loop_id).or_insert(create_entry(loop_id));
-            (entry["state"], entry["replies"]) = (json!("unknown"), json!(replies));
-        }
-        let rows =
-            Value::from_iter(artifacts.iter().map(|(hash, schedule)| (hash.to_string(), create_json_rows(schedule))));
-        print_line(&json!({ "loops": Vec::from_iter(loops.into_values()), "schedules": rows }).to_string());
-        return failures.is_empty();
+        Ok(overview)
     }
-    for ((hash, usage), loops) in groups {
-        let (loops, text) = (describe_loops(configuration, &loops), usage.describe_usage().1);
-        let Some(hash) = hash else {
-            print_line(&format!("On {loops}: {text}."));
-            continue;
+
+    fn classify_loop(&mut self, state: &LoopSchedule) -> Result<(Option<ScheduleUse>, ScheduleUse), String> {
+        let mut create_use = |artifact: Option<(ArtifactHash, Result<Arc<Schedule>, String>)>| {
+            let artifact = artifact.map(|(hash, result)| result.map(|schedule| (hash, schedule))).transpose()?;
+            self.artifacts.extend(artifact.clone());
+            let (hash, schedule) = artifact.unzip();
+            Ok::<_, String>(ScheduleUse { hash, usage: Usage::new(state, schedule.as_deref()) })
         };
-        print_line(&format!("Schedule {hash:.12} on {loops}: {text}."));
+        let kept = state.kept_schedule.clone().map(|kept| create_use(Some(kept))).transpose()?;
+        Ok((kept, create_use(state.commands.schedule.as_ref().map(|it| it.hash).zip(state.schedule.clone()))?))
+    }
+
+    /// False if some loop's schedule cannot be read.
+    pub fn is_complete(&self) -> bool {
+        self.failures.is_empty()
+    }
+
+    pub fn create_json(&self, configuration: &Configuration) -> Value {
+        let groups = self.groups.iter().map(|(&(kept, present), loops)| {
+            let mut entry = present.create_json();
+            entry["previous"] = json!(kept.map(ScheduleUse::create_json));
+            (entry, loops)
+        });
+        let failures =
+            self.failures.iter().map(|(replies, ids)| (json!({ "state": "unknown", "replies": replies }), ids));
+        let mut entries = BTreeMap::new();
+        for (entry, loops) in groups.chain(failures) {
+            for &loop_id in loops {
+                let entry = entries.entry(loop_id).or_insert(entry.clone());
+                (entry["loop"], entry["name"]) =
+                    (json!(loop_id), json!(configuration.get_loop_name(loop_id).to_string()));
+            }
+        }
+        let schedules = self.artifacts.iter().map(|(hash, schedule)| (hash.to_string(), create_json_rows(schedule)));
+        json!({ "loops": Vec::from_iter(entries.into_values()), "schedules": Value::from_iter(schedules) })
+    }
+
+    fn list_uses(&self) -> impl Iterator<Item = (ScheduleUse, &[LoopId])> {
+        (self.groups.iter())
+            .flat_map(|(&(kept, present), ids)| kept.into_iter().chain([present]).map(|it| (it, &ids[..])))
+    }
+
+    pub fn print_rows(&self, configuration: &Configuration, zone: &TimeZone) {
+        for (ScheduleUse { hash, usage }, loops) in self.list_uses() {
+            let (loops, text) = (describe_loops(configuration, loops), usage.describe_usage().1);
+            let Some(hash) = hash else {
+                print_line(&format!("On {loops}: {text}."));
+                continue;
+            };
+            print_line(&format!("Schedule {hash:.12} on {loops}: {text}."));
+            let names = configuration.cluster.program.get_value_names();
+            print_line(&describe_rows(&self.artifacts[&hash], names, zone, usage.find_row_index(), false));
+        }
+        for (replies, loops) in &self.failures {
+            print_failure(
+                &format!("The schedule of {} cannot be read.", describe_loops(configuration, loops)),
+                replies,
+            );
+        }
+    }
+
+    /// Returns the cells under [`SUMMARY_HEADER`] for each schedule of each group.
+    pub fn list_summaries(&self, configuration: &Configuration, zone: &TimeZone) -> Vec<[String; 6]> {
         let names = configuration.cluster.program.get_value_names();
-        print_line(&describe_rows(artifacts[&hash], names, zone, usage.find_row_index(), false));
+        let summarize_use = |(ScheduleUse { hash, usage }, loops): (ScheduleUse, &[LoopId])| {
+            let [count, state] = [loops.len().to_string(), usage.describe_usage().0.into()];
+            let Some((hash, schedule)) = hash.map(|hash| (hash, &self.artifacts[&hash])) else {
+                return [count, state, "-".into(), "-".into(), "-".into(), String::new()];
+            };
+            let rows = schedule.get_rows();
+            let [first, last] = [0, rows.len() - 1].map(|index| format_time(rows[index].time, zone));
+            let values = usage.find_row_index().into_iter().flat_map(|index| &rows[index].values);
+            let format_field = |(field, &value): (&String, _)| format!("{field}={}", names.format_value(field, value));
+            let fields = Vec::from_iter(schedule.get_field_names().iter().zip(values).map(format_field));
+            [count, state, format!("{hash:.12}"), first, last, fields.join(" ").escape_debug().to_string()]
+        };
+        let failures = self.failures.iter().map(|(replies, loops)| create_failure_summary(loops.len(), &replies[0]));
+        self.list_uses().map(summarize_use).chain(failures).collect()
     }
-    for (replies, loops) in &failures {
-        print_failure(&format!("The schedule of {} cannot be read.", describe_loops(configuration, loops)), replies);
-    }
-    failures.is_empty()
+}
+
+pub const SUMMARY_HEADER: [&str; 6] = ["LOOPS", "STATE", "SCHEDULE", "FIRST ROW", "LAST ROW", "IN FORCE"];
+
+pub fn create_failure_summary(loop_count: impl ToString, cause: &str) -> [String; 6] {
+    [&loop_count.to_string(), "unknown", "-", "-", "-", cause].map(String::from)
 }

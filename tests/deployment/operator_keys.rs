@@ -164,22 +164,27 @@ fn a_revocation_on_running_nodes_removes_only_that_keys_pending_commands_and_sch
 }
 
 #[test]
-#[should_panic(expected = "a row of the revoked key is in force")]
-fn known_issue_a_revocation_removes_the_rows_that_another_keys_schedule_continues() {
-    let mut site = Site::new(1);
+fn a_revocation_removes_only_that_keys_rows_where_one_keys_schedule_continues_anothers() {
+    let mut site = Site::new(2);
     site.run_command("key add alice --actions dispatch,schedule", 0);
     site.start_nodes();
-    fs::write(site.get_path("plan.csv"), PLAN).unwrap();
-    fs::write(site.get_path("later.csv"), PLAN.replace("2020", "2100")).unwrap();
-    site.run_command("schedule load plan.csv --all --key-file keys/alice.key", 0);
-    site.run_command("schedule load later.csv --all", 0);
-    // Its removal shows when the revocation has taken effect.
-    site.run_command(&format!("{} --duration-ms 1000", site.format_distant_dispatch("alice")), 0);
+    for year in ["2020", "2100", "2101"] {
+        fs::write(site.get_path(&format!("{year}.csv")), PLAN.replace("2020", year)).unwrap();
+    }
+    for (year, loop_id, key) in [(2020, 0, "alice"), (2100, 0, "operator"), (2020, 1, "operator"), (2100, 1, "alice")] {
+        site.run_command(&format!("schedule load {year}.csv --loop {loop_id} --key-file keys/{key}.key"), 0);
+    }
+    // A key may add to its own rows, but the state has no room for a third schedule.
+    let output = site.run_command("schedule load 2101.csv --all", 1);
+    assert!(output.contains("took effect on loop 0") && output.contains("the schedules of 2 keys"), "{output}");
+    let read_states = || {
+        let status: Value = site.read_json_output("schedule show --json");
+        [0, 1].map(|index| json!([status["loops"][index]["previous"]["state"], status["loops"][index]["state"]]))
+    };
+    assert_eq!(read_states(), [0, 1].map(|_| json!(["in_force", "not_started"])));
     site.run_command("key revoke alice", 0);
     site.run_command("apply", 0);
-    wait_until("the revocation", || site.list_audit_entries().contains(&"alice dispatch [0] cancelled".into()));
-    let status: Value = site.read_json_output("schedule show --json");
-    assert_ne!(status["loops"][0]["state"], "in_force", "a row of the revoked key is in force");
+    wait_until("the revocation", || read_states() == [json!([null, "not_started"]), json!([null, "in_force"])]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl ScheduledCommand {
             setting.utc = Some(period * self.period_ns);
         } else if let Some(Ok(schedule)) = self.create_schedule(first_period) {
             let (hash, utc) = (ArtifactHash::compute(&schedule.encode()), Some(period * self.period_ns));
-            action = Action::LoadSchedule { hash, utc };
+            action = Action::LoadSchedule { hash, utc, continuation: Default::default() };
         }
         let mut command = Command { id: self.id, signer: NO_SIGNER, base: None, periods: 0..=0, action };
         command.periods =

@@ -2,7 +2,7 @@
 
 use super::{LEAD_DAY_COUNT_MAX, LEAD_TIME_MAX_S, to_time};
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::commands::{Action, CommandValues, Refusal, SequenceRule, Setting, Target};
+use quorumloop_controller::commands::{Action, CommandValues, Continuation, Refusal, SequenceRule, Setting, Target};
 use quorumloop_controller::{ArtifactHash, CLOCK_TOLERANCE};
 use quorumloop_engine::Timing;
 use quorumloop_wire::{Period, Time};
@@ -29,8 +29,10 @@ pub enum Request {
     LoadSchedule {
         /// Of its artifact.
         hash: ArtifactHash,
-        /// The schedule that the loop must still have, because the new one may contain its rows.
+        /// The schedule that the loop must still have, because the new one may continue it.
         previous: Option<ArtifactHash>,
+        /// What gives the rows until its first.
+        continuation: Continuation,
     },
     /// Remove the schedule.
     ClearSchedule,
@@ -180,9 +182,12 @@ impl Request {
             Self::Reset => Action::Reset,
             Self::CancelPending => Action::CancelPending,
             Self::ClearSchedule => Action::ClearSchedule,
-            Self::LoadSchedule { hash, .. } => {
-                let action =
-                    Action::LoadSchedule { hash, utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)) };
+            Self::LoadSchedule { hash, continuation, .. } => {
+                let action = Action::LoadSchedule {
+                    hash,
+                    continuation,
+                    utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)),
+                };
                 return Plan { first_period, action, timing_result: time.select_offset(offset).map(drop) };
             }
             Self::SetTime { utc, instant } => {

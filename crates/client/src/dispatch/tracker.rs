@@ -271,7 +271,7 @@ impl Tracker {
         let is_superseded = self.is_superseded(&state, time);
         self.has_equal_command = match &self.request {
             Request::Command(command) => state.list_entries().any(|entry| entry.target.values == command.values),
-            Request::LoadSchedule { hash, .. } => state.list_artifacts().any(|other| other == *hash),
+            Request::LoadSchedule { hash, .. } => state.schedule.as_ref().is_some_and(|it| it.hash == *hash),
             _ => false,
         };
         loop_time.advance(first_period, period_ns, false);

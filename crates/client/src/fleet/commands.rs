@@ -59,7 +59,7 @@ pub struct FleetResults {
 }
 
 /// Returns why no loop of the site can get a command now.
-fn find_obstacle(configuration: &Configuration) -> Result<Option<String>> {
+pub fn find_obstacle(configuration: &Configuration) -> Result<Option<String>> {
     let configuration = configuration.clone();
     let probe_replicas = move || {
         let loops = Vec::from_iter(configuration.cluster.shards.iter().map(|shard| shard.loops.start));

@@ -3,7 +3,7 @@
 mod commands;
 mod status;
 
-pub use commands::{Delivery, FleetResults, LoopResult, SiteOutcome, SiteResult, deliver_to_site};
+pub use commands::{Delivery, FleetResults, LoopResult, SiteOutcome, SiteResult, deliver_to_site, find_obstacle};
 pub use status::{FleetOverview, MemberState, MemberStatus, fetch_member_status};
 
 use anyhow::{Context, Result, anyhow, ensure};

@@ -3,9 +3,10 @@
 use crate::artifacts::{fetch_artifact, upload_to_shards};
 use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
 use crate::times::format_timestamp;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use quorumloop_configuration::Configuration;
-use quorumloop_controller::commands::{CommandState, Schedule};
+use quorumloop_configuration::operators::get_signer_id;
+use quorumloop_controller::commands::{CommandState, Continuation, Schedule, ScheduleState, SignerId};
 use quorumloop_controller::{ArtifactHash, LoopTime};
 use quorumloop_engine::Shard;
 use quorumloop_node::read_system_clock;
@@ -28,6 +29,8 @@ pub struct LoopSchedule {
     pub time: LoopTime,
     /// The rows, or why they cannot be read. `None` if the loop has no schedule.
     pub schedule: Option<FetchResult>,
+    /// Another key's schedule that gives the rows until the first of `schedule`, with its hash.
+    pub kept_schedule: Option<(ArtifactHash, FetchResult)>,
 }
 
 /// What [`load_schedule`] has done.
@@ -68,14 +71,36 @@ pub fn read_schedules(
     );
     let read_schedule = |&loop_id| {
         let (commands, time) = states.find_state(loop_id)?;
-        let fetch_schedule = |hash| cache.fetch_schedule(hash, get_shard(configuration, loop_id));
+        let mut fetch_schedule = |hash| cache.fetch_schedule(hash, get_shard(configuration, loop_id));
+        let is_ahead = |state: &&ScheduleState| state.window.kept_until > Some(time.get_interval().earliest);
+        let kept = commands.schedule.as_ref().filter(is_ahead).and_then(|state| state.kept);
         Ok(LoopSchedule {
-            schedule: commands.schedule.as_ref().map(|state| state.hash).map(fetch_schedule),
+            schedule: commands.schedule.as_ref().map(|state| fetch_schedule(state.hash)),
+            kept_schedule: kept.map(|kept| (kept.hash, fetch_schedule(kept.hash))),
             commands,
             time,
         })
     };
     Ok(loops.iter().map(read_schedule).collect())
+}
+
+/// Returns the artifact with which `signer` makes `schedule` follow the rows `present` of `state`, and what gives the rows
+/// before that artifact's. It includes only rows that `signer` has signed, so that a revocation removes the right ones.
+fn plan_continuation(
+    schedule: &Schedule,
+    signer: SignerId,
+    (state, present): (&ScheduleState, &Schedule),
+    now: Time,
+) -> Result<(Schedule, Continuation)> {
+    let present_start = present.get_rows()[0].time;
+    let is_kept = state.kept.is_some() && now - HISTORY_DURATION < present_start;
+    let continuation = if is_kept { Continuation::Kept } else { Continuation::Nothing };
+    if state.signer == signer || schedule.find_preceding_rows(present).is_empty() {
+        return Ok((schedule.continue_schedule(present, now - HISTORY_DURATION)?, continuation));
+    } else if is_kept && now < present_start {
+        bail!("until {} the loop has the schedules of 2 keys, which is the limit", format_timestamp(present_start));
+    }
+    Ok((schedule.clone(), Continuation::Present))
 }
 
 /// Makes `loops` follow `schedule`. Until its first row, each keeps to its previous schedule. After an error, no command has
@@ -91,33 +116,37 @@ pub fn load_schedule(
     let (states, now) = (LoopStates::read_from_replicas(configuration, loops)?, read_system_clock().now);
     let mut cache = ScheduleCache { configuration, schedules: BTreeMap::new() };
     let (own_hash, first_time) = (ArtifactHash::compute(&schedule.encode()), schedule.get_rows()[0].time);
-    // By the schedule that is continued.
-    let mut artifacts = BTreeMap::<Option<ArtifactHash>, (ArtifactHash, Arc<[u8]>)>::new();
+    let signer = get_signer_id(&key.derive_public_key());
+    // By the schedule that is continued, its signer, and whether it keeps another.
+    let mut artifacts = BTreeMap::<_, (ArtifactHash, Arc<[u8]>, Continuation)>::new();
     let (mut uploads, mut upload_indexes, mut plans) = (Vec::new(), BTreeMap::new(), Vec::new());
     for &loop_id in loops {
         let shard = get_shard(configuration, loop_id);
         let mut plan_loop = || {
             let (commands, _) = states.find_state(loop_id).map_err(|replies| Outcome::Unreachable { replies })?;
             let previous = commands.schedule.as_ref().map(|state| state.hash);
-            let continued = previous.filter(|_| now < first_time && !commands.is_schedule_superseded());
+            let continued =
+                commands.schedule.as_ref().filter(|_| now < first_time && !commands.is_schedule_superseded());
             let mut create_schedule = || {
-                let Some(hash) = continued else { return Ok(schedule.clone()) };
-                let rows = cache.fetch_schedule(hash, shard).map_err(anyhow::Error::msg);
-                rows.and_then(|rows| Ok(schedule.continue_schedule(&rows, now - HISTORY_DURATION)?))
+                let Some(state) = continued else { return Ok((schedule.clone(), Continuation::Nothing)) };
+                let rows = cache.fetch_schedule(state.hash, shard).map_err(anyhow::Error::msg);
+                rows.and_then(|rows| plan_continuation(schedule, signer, (state, &rows), now))
                     .context("cannot keep the present schedule until the first new row; `schedule clear` removes it")
             };
-            let (hash, bytes) = match artifacts.entry(continued) {
+            let artifact_key = continued.map(|state| (state.hash, state.signer, state.kept.is_some()));
+            let (hash, bytes, continuation) = match artifacts.entry(artifact_key) {
                 Entry::Occupied(entry) => &*entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let schedule =
+                    let (schedule, continuation) =
                         create_schedule().map_err(|error| Outcome::Refused { replies: vec![format!("{error:#}")] })?;
                     let bytes = schedule.encode();
-                    entry.insert((ArtifactHash::compute(&bytes), bytes.into()))
+                    entry.insert((ArtifactHash::compute(&bytes), bytes.into(), continuation))
                 }
             };
+            let is_continued = *hash != own_hash || *continuation != Continuation::Nothing;
             // The state does not show where the continued rows end, so no row could replace that command.
             let permanent_start = commands.find_permanent_start().filter(|&start| start <= first_time);
-            if let Some(start) = permanent_start.filter(|_| *hash != own_hash) {
+            if let Some(start) = permanent_start.filter(|_| is_continued) {
                 let reason = format!(
                     "a pending command without an expiry would override both schedules from {}; first run \
                      `schedule clear` or `dispatch --cancel-pending`",
@@ -129,16 +158,19 @@ pub fn load_schedule(
                 uploads.push((bytes.clone(), shard));
                 uploads.len() - 1
             });
-            Ok((*hash, previous, upload_index))
+            Ok((
+                Request::LoadSchedule { hash: *hash, previous, continuation: *continuation },
+                is_continued,
+                upload_index,
+            ))
         };
         plans.push(plan_loop());
     }
     let upload_results = upload_to_shards(configuration, key, &uploads, note_delay)?;
-    let continued_loops =
-        loops.iter().zip(&plans).filter(|(_, plan)| plan.as_ref().is_ok_and(|plan| plan.0 != own_hash));
+    let continued_loops = loops.iter().zip(&plans).filter(|(_, plan)| plan.as_ref().is_ok_and(|plan| plan.1));
     let continued_loops = continued_loops.map(|(&loop_id, _)| loop_id).collect();
-    let create_request = |(hash, previous, upload_index): (_, _, usize)| match upload_results[upload_index].clone() {
-        Ok(()) => Ok(Request::LoadSchedule { hash, previous }),
+    let create_request = |(request, _, upload_index): (_, _, usize)| match upload_results[upload_index].clone() {
+        Ok(()) => Ok(request),
         Err(replies) => {
             Err(Outcome::Refused { replies: [vec!["fewer than 3 replicas have saved it".into()], replies].concat() })
         }

@@ -1,7 +1,7 @@
 //! The bytes of a [`CommandState`], and the step's path through them.
 //!
 //! A header is followed by the started entries, the pending ones, and zeros for unused ones. A schedule takes the
-//! bytes of the last two. The reference to the loop's program ends the part. All zeros is the default state.
+//! bytes of the last two, or three if it keeps another. The reference to the loop's program ends the part. All zeros is the default state.
 //!
 //! A step without a frame, a start or an expiry reads only the header's first fields and the values in force.
 
@@ -13,8 +13,8 @@ use super::schedule::find_row_index;
 use super::state::SCHEDULE_ENTRY_COUNT;
 use super::values::{decode_values, encode_value_pair};
 use super::{
-    Action, Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, ProgramOrigin, ProgramReference,
-    RECEIPT_COUNT_MAX, Receipt, RowDemand, ScheduleState, StepTime, Target,
+    Action, Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, KeptSchedule, ProgramOrigin,
+    ProgramReference, RECEIPT_COUNT_MAX, Receipt, RowDemand, ScheduleState, StepTime, Target,
 };
 use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, CommandField, LoopTime};
 
@@ -38,6 +38,7 @@ struct Header {
 const IS_TRIPPED: u8 = 1;
 const HAS_HAD_COMMAND: u8 = 2;
 const HAS_SCHEDULE: u8 = 4;
+const HAS_KEPT_SCHEDULE: u8 = 8;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
@@ -115,7 +116,28 @@ struct ScheduleTrailer {
     hash: [u8; 32],
 }
 
-const _: () = assert!(size_of::<ScheduleTrailer>() <= SCHEDULE_ENTRY_COUNT * size_of::<EntryTrailer>());
+/// It precedes the values of the two rows.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredKeptSchedule {
+    until: I64,
+    signer: U32,
+    hash: [u8; 32],
+}
+
+const _: () = assert!(get_schedule_size(1) <= SCHEDULE_ENTRY_COUNT * get_entry_size(1));
+const _: () =
+    assert!(get_schedule_size(1) + size_of::<StoredKeptSchedule>() <= (SCHEDULE_ENTRY_COUNT + 1) * get_entry_size(1));
+
+const fn get_schedule_size(field_count: usize) -> usize {
+    size_of::<ScheduleTrailer>() + 2 * field_count * size_of::<f32>()
+}
+
+fn find_kept_schedule(bytes: &[u8], field_count: usize) -> Option<&StoredKeptSchedule> {
+    let (_, entries) = Header::ref_from_prefix(bytes).ok().filter(|(it, _)| it.flags & HAS_KEPT_SCHEDULE != 0)?;
+    let end = entries.len().checked_sub(get_schedule_size(field_count))?;
+    Some(StoredKeptSchedule::ref_from_suffix(&entries[..end]).ok()?.1)
+}
 
 /// Returns the values and the trailer of the schedule in the command part `bytes`, if that has one.
 #[inline]
@@ -130,6 +152,10 @@ fn encode_schedule(schedule: &ScheduleState, field_count: usize, entries: &mut [
         ScheduleTrailer::mut_from_suffix(entries).expect("only a controller with fields has a schedule");
     let offset = rest.len() - 2 * field_count * size_of::<f32>();
     encode_value_pair(schedule.window.values.each_ref().map(Option::as_ref), &mut rest[offset..]);
+    if let Some((KeptSchedule { hash, signer }, until)) = schedule.kept.zip(schedule.window.kept_until) {
+        let kept = StoredKeptSchedule { until: until.into(), signer: signer.into(), hash: hash.0 };
+        kept.write_to_suffix(&mut rest[..offset]).expect("the entries have room for it");
+    }
     *trailer = ScheduleTrailer {
         times: schedule.window.times.map(I64::new),
         has_own_rows: schedule.has_own_rows.into(),
@@ -148,7 +174,8 @@ pub(crate) fn find_row_demand(bytes: &[u8], field_count: usize, time: i64) -> Op
         [_, next_start, end] if next_start <= time && end != i64::MAX => end.saturating_sub(time),
         _ => return None,
     };
-    Some(RowDemand { hash: ArtifactHash(trailer.hash), id: trailer.id.get(), time, slack })
+    let kept_hash = find_kept_schedule(bytes, field_count).map(|kept| ArtifactHash(kept.hash));
+    Some(RowDemand { hash: ArtifactHash(trailer.hash), kept_hash, id: trailer.id.get(), time, slack })
 }
 
 const fn get_entry_size(field_count: usize) -> usize {
@@ -230,6 +257,7 @@ impl CommandState {
                 period => Effect::InEffect(period),
             },
         };
+        let kept = find_kept_schedule(bytes, field_count);
         let state = Self {
             epoch: header.epoch.get(),
             trip_count: header.trip_count.get(),
@@ -243,7 +271,8 @@ impl CommandState {
                 hash: ArtifactHash(trailer.hash),
                 id: trailer.id.get(),
                 signer: trailer.signer.get(),
-                window: decode_window(trailer.times, numbers),
+                window: decode_window(trailer.times, kept.map_or(0, |kept| kept.until.get()), numbers),
+                kept: kept.map(|kept| KeptSchedule { hash: ArtifactHash(kept.hash), signer: kept.signer.get() }),
                 has_own_rows: trailer.has_own_rows != 0,
             }),
             first_version: header.first_version.get(),
@@ -283,7 +312,8 @@ impl CommandState {
             started_count: self.started.len() as u8,
             flags: (u8::from(self.is_tripped) * IS_TRIPPED)
                 | (u8::from(self.has_had_command) * HAS_HAD_COMMAND)
-                | (u8::from(self.schedule.is_some()) * HAS_SCHEDULE),
+                | (u8::from(self.schedule.is_some()) * HAS_SCHEDULE)
+                | (u8::from(self.schedule.as_ref().is_some_and(|it| it.kept.is_some())) * HAS_KEPT_SCHEDULE),
             epoch: self.epoch.into(),
             next_change: self.find_next_change().unwrap_or(0).into(),
         };

@@ -11,8 +11,8 @@ use arrayvec::ArrayVec;
 use zerocopy::little_endian::{F32, I64, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
 
-use super::RowWindow;
 use super::values::{CommandValues, NO_SIGNER, SignerId, decode_values, encode_value_pair};
+use super::{Continuation, RowWindow};
 use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, TimeOffer};
 
 /// The bytes of an encoded [`Command`].
@@ -70,6 +70,8 @@ pub enum Action {
         hash: ArtifactHash,
         /// As [`Setting::utc`].
         utc: Option<i64>,
+        /// What gives the rows until its first.
+        continuation: Continuation,
     },
     /// Removes the schedule.
     ClearSchedule,
@@ -190,17 +192,20 @@ const IS_LATCHING: u8 = 2;
 const HAS_FALLBACK: u8 = 4;
 const IS_FALLBACK_LATCHING: u8 = 8;
 const CANCELS_PENDING: u8 = 16;
+const CONTINUES_PRESENT: u8 = 32;
+const CONTINUES_KEPT: u8 = 64;
 
 /// Returns the size of every frame of a controller with `field_count` command fields.
 pub const fn get_frame_size(field_count: usize) -> usize {
     size_of::<Header>() + 2 * field_count * size_of::<F32>()
 }
 
-/// `numbers` is the result of [`encode_value_pair`]. The times show which rows exist.
-pub(super) fn decode_window(times: [I64; 3], numbers: &[u8]) -> RowWindow {
+/// `numbers` is the result of [`encode_value_pair`]. The times show which rows exist. A `kept_until` of 0 is none.
+pub(super) fn decode_window(times: [I64; 3], kept_until: i64, numbers: &[u8]) -> RowWindow {
     let (times, (current, next)) = (times.map(I64::get), numbers.split_at(numbers.len() / 2));
     let decode_row = |start, bytes| (![0, i64::MAX].contains(&start)).then(|| decode_values(bytes));
-    RowWindow { times, values: [decode_row(times[0], current), decode_row(times[1], next)] }
+    let kept_until = (kept_until != 0).then_some(kept_until);
+    RowWindow { times, values: [decode_row(times[0], current), decode_row(times[1], next)], kept_until }
 }
 
 impl Command {
@@ -258,7 +263,9 @@ impl Command {
                 body = transmute!(signers.map(U32::new));
                 REVOKE
             }
-            Action::LoadSchedule { hash, utc } => {
+            Action::LoadSchedule { hash, utc, continuation } => {
+                flags |= (u8::from(*continuation == Continuation::Present) * CONTINUES_PRESENT)
+                    | (u8::from(*continuation == Continuation::Kept) * CONTINUES_KEPT);
                 body = transmute!(hash.0);
                 // Only a controller without fields has no room, and it takes no schedule.
                 _ = I64::new(utc.unwrap_or(0)).write_to_prefix(numbers);
@@ -269,8 +276,8 @@ impl Command {
                 body = transmute!(hash.0);
                 SWITCH
             }
-            Action::ScheduleRows(RowWindow { times, values }) => {
-                times.map(I64::new).write_to_prefix(body.as_mut_bytes()).expect("the times fit the body");
+            Action::ScheduleRows(RowWindow { times: [start, next_start, end], values, kept_until }) => {
+                body = transmute!([*start, *next_start, *end, kept_until.unwrap_or(0)].map(I64::new));
                 encode_value_pair(values.each_ref().map(Option::as_ref), numbers);
                 SCHEDULE_ROWS
             }
@@ -322,11 +329,17 @@ impl Command {
             LOAD_SCHEDULE => Action::LoadSchedule {
                 hash: ArtifactHash(header.body),
                 utc: Some(I64::read_from_prefix(numbers).ok()?.0.get()).filter(|&utc| utc != 0),
+                continuation: match (has_flag(CONTINUES_PRESENT), has_flag(CONTINUES_KEPT)) {
+                    (true, _) => Continuation::Present,
+                    (_, true) => Continuation::Kept,
+                    _ => Continuation::Nothing,
+                },
             },
             CLEAR_SCHEDULE => Action::ClearSchedule,
             SWITCH => Action::Switch(ArtifactHash(header.body)),
             SCHEDULE_ROWS => {
-                Action::ScheduleRows(decode_window(FromBytes::read_from_prefix(&header.body).ok()?.0, numbers))
+                let [times @ .., kept_until]: [I64; 4] = transmute!(header.body);
+                Action::ScheduleRows(decode_window(times, kept_until.get(), numbers))
             }
             TIME_OFFER => Action::TimeOffer(TimeOffer::read_from_prefix(&header.body).ok()?.0),
             _ => return None,

@@ -5,6 +5,7 @@ mod encoding;
 mod frame;
 mod rules;
 mod schedule;
+mod schedule_rules;
 mod state;
 mod validation;
 mod values;
@@ -14,7 +15,8 @@ pub(crate) use encoding::{PROGRAM_SIZE, Selection, advance_commands, find_row_de
 pub use frame::{Action, Base, Command, CommandFrame, SequenceRule, Setting, SignerIds, Target, get_frame_size};
 pub use rules::{Refusal, StepTime};
 pub use schedule::{
-    ROW_COUNT_MAX, ROW_INTERVAL_MIN, Row, RowDemand, RowWindow, SCHEDULE_MAGIC, Schedule, ScheduleError, ScheduleState,
+    Continuation, KeptSchedule, ROW_COUNT_MAX, ROW_INTERVAL_MIN, Row, RowDemand, RowWindow, SCHEDULE_MAGIC, Schedule,
+    ScheduleError, ScheduleState,
 };
 pub use state::{
     CommandState, ENTRY_COUNT_MAX, Effect, Entry, ProgramOrigin, ProgramReference, RECEIPT_COUNT_MAX, Receipt, Verdict,

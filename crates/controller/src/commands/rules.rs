@@ -3,10 +3,10 @@
 
 use super::state::{EVENT_ID, SCHEDULE_ENTRY_COUNT};
 use super::{
-    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, RowWindow, ScheduleState,
-    SequenceRule, Setting, SignerId,
+    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, ScheduleState, SequenceRule,
+    Setting, SignerId,
 };
-use crate::{ArtifactHash, LoopTime, SetTimeError, UTC_MAX};
+use crate::{LoopTime, SetTimeError, UTC_MAX};
 
 /// The step in which a rule applies.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +52,8 @@ pub enum Refusal {
     /// The loop has no room for it.
     #[error(
         "a loop keeps at most {ENTRY_COUNT_MAX} commands that are pending or that it can return to, and at most {} \
-         pending ones, where a schedule counts as {SCHEDULE_ENTRY_COUNT}; use --cancel-pending, or give this one a fallback or no expiry",
+         pending ones, where a schedule counts as {SCHEDULE_ENTRY_COUNT}, and another key's that it \
+         continues as 1; use --cancel-pending, or give this one a fallback or no expiry",
         ENTRY_COUNT_MAX - 1
     )]
     TooManyEntries,
@@ -117,22 +118,20 @@ impl CommandState {
             Action::Revoke(signers) => {
                 let is_revoked = |signer| ![NO_SIGNER, command.signer].contains(&signer) && !signers.contains(&signer);
                 self.remove_pending(|entry| entry.is_revocable() && is_revoked(entry.signer));
-                if self.schedule.as_ref().is_some_and(|schedule| is_revoked(schedule.signer)) {
-                    self.remove_schedule();
-                }
+                self.revoke_schedules(command.id, time, is_revoked);
             }
-            &Action::LoadSchedule { hash, utc } => self.load_schedule(command, hash, utc, time, step)?,
+            &Action::LoadSchedule { hash, utc, continuation } => {
+                if self.is_tripped {
+                    return Err(Refusal::Tripped);
+                }
+                self.adopt_time(command, utc, time, step)?;
+                time.find_offset().ok_or(Refusal::TimeUnknown)?;
+                self.load_schedule(command, hash, continuation)?;
+            }
             Action::ClearSchedule => _ = self.remove_schedule(),
             // Only a prediction gets here. A step converts the state first, which can fail.
             &Action::Switch(hash) => self.program.hash = hash,
-            Action::ScheduleRows(window) => {
-                // A replica whose state still has another time offers the rows of that time.
-                let is_present = (window.times[0]..window.times[2]).contains(&time.get_interval().earliest);
-                let schedule = self.schedule.as_mut().filter(|schedule| schedule.id == command.id && is_present);
-                let schedule = schedule.ok_or(Refusal::OutdatedBase)?;
-                (schedule.window, schedule.has_own_rows) = (window.clone(), true);
-                self.note_effect(command.id, Effect::InEffect(step.period));
-            }
+            Action::ScheduleRows(window) => self.store_rows(command.id, window, time, step.period)?,
             &Action::TimeOffer(offer) => {
                 // A schedule's times come from no offset, so they cannot contradict synchronized clocks.
                 let has_timed_entries = self.find_next_change().is_some();
@@ -209,40 +208,11 @@ impl CommandState {
             || self.schedule.as_ref().is_some_and(|schedule| schedule.is_timed(time.get_interval().earliest))
     }
 
-    fn load_schedule(
-        &mut self,
-        command: &Command,
-        hash: ArtifactHash,
-        utc: Option<i64>,
-        time: &mut LoopTime,
-        step: StepTime,
-    ) -> Result<(), Refusal> {
-        if self.is_tripped {
-            return Err(Refusal::Tripped);
-        }
-        self.adopt_time(command, utc, time, step)?;
-        time.find_offset().ok_or(Refusal::TimeUnknown)?;
-        let window = self.remove_schedule().unwrap_or_default();
-        self.schedule =
-            Some(ScheduleState { hash, id: command.id, signer: command.signer, window, has_own_rows: false });
-        for entry in self.started.iter_mut().chain(&mut self.pending) {
-            entry.precedes_schedule = entry.get_end() == i64::MAX;
-        }
-        let has_room = self.started.len().max(1) + self.pending.len() <= self.get_entry_limit();
-        has_room.then_some(()).ok_or(Refusal::TooManyEntries)
-    }
-
-    /// Returns the rows that the state held.
-    fn remove_schedule(&mut self) -> Option<RowWindow> {
-        let ScheduleState { id, window, .. } = self.schedule.take()?;
-        self.note_effect(id, Effect::Removed);
-        Some(window)
-    }
-
     /// Lists the keys whose revocation would remove something.
     pub fn list_revocable_signers(&self) -> impl Iterator<Item = SignerId> {
         let signers = self.pending.iter().filter(|entry| entry.is_revocable()).map(|entry| entry.signer);
-        signers.chain(self.schedule.as_ref().map(|schedule| schedule.signer)).filter(|&signer| signer != NO_SIGNER)
+        let schedule_signers = self.schedule.iter().flat_map(|it| [Some(it.signer), it.kept.map(|kept| kept.signer)]);
+        signers.chain(schedule_signers.flatten()).filter(|&signer| signer != NO_SIGNER)
     }
 
     fn use_sequence(&mut self, &Setting { sequence, sequence_rule, .. }: &Setting) -> Result<(), Refusal> {
@@ -296,7 +266,7 @@ impl CommandState {
     }
 
     /// Only a command's first effect counts.
-    fn note_effect(&mut self, id: u64, effect: Effect) {
+    pub(super) fn note_effect(&mut self, id: u64, effect: Effect) {
         for receipt in self.receipts.iter_mut().filter(|receipt| receipt.id == id && receipt.effect == Effect::Pending)
         {
             receipt.effect = effect;
@@ -325,6 +295,7 @@ impl CommandState {
     /// Does what a step of `period` without a command does. `time` has advanced for it.
     pub fn advance_to(&mut self, time: &LoopTime, period: i64) {
         self.apply_due_changes(time, period);
+        self.drop_ended_schedule(time);
         if let Some(&Entry { id, effect_period: None, .. }) = self.find_entry_in_force(time.get_interval()) {
             (self.started[0].effect_period, self.has_had_command) = (Some(period), true);
             self.note_effect(id, Effect::InEffect(period));

@@ -131,20 +131,32 @@ impl Schedule {
 
     /// Returns the row that is in force at `time`, and the next one.
     pub fn get_window(&self, time: i64) -> RowWindow {
-        let next_index = self.count_started_rows(time);
-        let (current, next) = (self.rows[..next_index].last(), self.rows.get(next_index));
-        let get_start = |index: usize| self.rows.get(index).map_or(i64::MAX, |row| row.time);
+        self.get_window_after(None, time)
+    }
+
+    /// As [`Self::get_window`], where `kept` gives the rows before this schedule's first.
+    pub fn get_window_after(&self, kept: Option<&Self>, time: i64) -> RowWindow {
+        let kept_rows = kept.map_or(&[][..], |kept| self.find_preceding_rows(kept));
+        let find_row = |index: usize| kept_rows.get(index).or_else(|| self.rows.get(index - kept_rows.len()));
+        let next_index = kept_rows.partition_point(|row| row.time <= time) + self.count_started_rows(time);
+        let (current, next) = (next_index.checked_sub(1).and_then(find_row), find_row(next_index));
+        let get_start = |index: usize| find_row(index).map_or(i64::MAX, |row| row.time);
         RowWindow {
             times: [current.map_or(0, |row| row.time), get_start(next_index), get_start(next_index + 1)],
             values: [current, next].map(|row| row.map(|row| row.values.clone())),
+            kept_until: kept.map(|_| self.rows[0].time),
         }
+    }
+
+    /// Returns the rows of `previous` that start early enough to precede this schedule's first.
+    pub fn find_preceding_rows<'a>(&self, previous: &'a Self) -> &'a [Row] {
+        &previous.rows[..previous.count_started_rows(self.rows[0].time - ROW_INTERVAL_MIN)]
     }
 
     /// Returns this schedule, preceded by the rows of `previous` that are in force between `time` and its first row.
     pub fn continue_schedule(&self, previous: &Self, time: i64) -> Result<Self, ScheduleError> {
-        let first_time = self.rows[0].time;
-        let rows = previous.rows[previous.count_started_rows(time).saturating_sub(1)..].iter();
-        let rows = rows.take_while(|row| time < first_time && row.time <= first_time - ROW_INTERVAL_MIN);
+        let rows = self.find_preceding_rows(previous).iter().filter(|_| time < self.rows[0].time);
+        let rows = rows.skip(previous.count_started_rows(time).saturating_sub(1));
         Self::new(self.field_names.clone(), rows.chain(&self.rows).cloned().collect())
     }
 }
@@ -156,6 +168,8 @@ pub struct RowWindow {
     pub times: [i64; 3],
     /// `None` before the schedule's first row and after its last.
     pub values: [Option<CommandValues>; 2],
+    /// The rows before this time are those of a [`KeptSchedule`].
+    pub kept_until: Option<i64>,
 }
 
 /// Returns the index of the row of a window with `times` that is in force at every time of `interval`.
@@ -196,6 +210,30 @@ pub struct ScheduleState {
     pub window: RowWindow,
     /// `window` is of this schedule.
     pub has_own_rows: bool,
+    /// It is present exactly if [`RowWindow::kept_until`] is.
+    pub kept: Option<KeptSchedule>,
+}
+
+/// Another key's schedule, which gives the rows until the first one of the present schedule. A step copies it from the state,
+/// so no command can name a signer other than its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeptSchedule {
+    /// Of the artifact.
+    pub hash: ArtifactHash,
+    /// The key that has loaded it.
+    pub signer: SignerId,
+}
+
+/// Which schedule of the state becomes the [`KeptSchedule`] of a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Continuation {
+    /// None.
+    #[default]
+    Nothing,
+    /// The one that the new schedule replaces.
+    Present,
+    /// The one that the replaced schedule keeps.
+    Kept,
 }
 
 impl ScheduleState {
@@ -210,6 +248,8 @@ impl ScheduleState {
 pub struct RowDemand {
     /// [`ScheduleState::hash`].
     pub hash: ArtifactHash,
+    /// [`KeptSchedule::hash`].
+    pub kept_hash: Option<ArtifactHash>,
     /// [`ScheduleState::id`].
     pub id: u64,
     /// The argument of [`Schedule::get_window`].

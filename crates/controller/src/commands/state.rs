@@ -8,7 +8,7 @@ use crate::{ArtifactHash, UtcInterval};
 
 /// The started and the pending commands that a loop keeps. Each one adds to the state that every step copies.
 pub const ENTRY_COUNT_MAX: usize = 6;
-/// The entries whose bytes a schedule takes.
+/// The entries whose bytes a schedule takes. One that it keeps takes those of a further entry.
 pub(super) const SCHEDULE_ENTRY_COUNT: usize = 2;
 /// The last accepted commands whose outcome a client can read.
 pub const RECEIPT_COUNT_MAX: usize = 8;
@@ -179,13 +179,14 @@ impl CommandState {
 
     /// Returns the number of entries for which the state has room.
     pub(super) fn get_entry_limit(&self) -> usize {
-        ENTRY_COUNT_MAX - if self.schedule.is_some() { SCHEDULE_ENTRY_COUNT } else { 0 }
+        ENTRY_COUNT_MAX - self.schedule.as_ref().map_or(0, |it| SCHEDULE_ENTRY_COUNT + usize::from(it.kept.is_some()))
     }
 
     /// Lists the artifacts that the state names. See also [`ProgramArtifact::list_controllers`](crate::ProgramArtifact::list_controllers).
     pub fn list_artifacts(&self) -> impl Iterator<Item = ArtifactHash> + use<> {
+        let hashes = self.schedule.as_ref().map(|schedule| [Some(schedule.hash), schedule.kept.map(|kept| kept.hash)]);
         let program_hash = Some(self.program.hash).filter(|&hash| hash != ArtifactHash::default());
-        self.schedule.as_ref().map(|schedule| schedule.hash).into_iter().chain(program_hash)
+        hashes.into_iter().flatten().flatten().chain(program_hash)
     }
 
     /// Returns when the started `entry` ends or falls back.

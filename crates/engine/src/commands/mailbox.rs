@@ -93,8 +93,10 @@ pub(super) struct CommandTables {
 
 impl CommandTables {
     #[cold]
-    pub fn create_rows_frame(&self, RowDemand { hash, id, time, .. }: RowDemand) -> Option<Command> {
-        Some(Command::from_rows(id, self.schedules.try_read().ok()?.get(&hash)?.get_window(time)))
+    pub fn create_rows_frame(&self, RowDemand { hash, kept_hash, id, time, .. }: RowDemand) -> Option<Command> {
+        let schedules = self.schedules.try_read().ok()?;
+        let kept = if let Some(hash) = kept_hash { Some(&**schedules.get(&hash)?) } else { None };
+        Some(Command::from_rows(id, schedules.get(&hash)?.get_window_after(kept, time)))
     }
 }
 

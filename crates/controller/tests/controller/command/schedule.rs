@@ -15,7 +15,7 @@ fn create_schedule(rows: &[(i64, f32)]) -> Result<Schedule, ScheduleError> {
 impl Loop {
     fn load_schedule(&mut self, schedule: &Schedule) -> (Command, f32) {
         let (hash, utc) = (ArtifactHash::compute(&schedule.encode()), Some((self.period + 1) * PERIOD_NS));
-        let command = self.sign_action(Action::LoadSchedule { hash, utc });
+        let command = self.sign_action(Action::LoadSchedule { hash, utc, continuation: Continuation::Nothing });
         let output = self.apply_command(&command);
         (command, output)
     }
@@ -137,6 +137,54 @@ fn a_trip_and_the_revocation_of_its_key_remove_the_schedule() {
     control_loop.apply_action(Action::Trip);
     control_loop.load_schedule(schedule);
     assert_eq!(control_loop.get_commands().schedule, None);
+}
+
+#[test]
+fn a_revocation_removes_exactly_the_rows_of_its_key_from_a_schedule_and_the_one_that_it_keeps() {
+    let first = &create_schedule(&[(1, 1.0), (2 * STEP, 2.0), (5 * STEP, 3.0)]).unwrap();
+    let second = &create_schedule(&[(4 * STEP, 11.0), (6 * STEP, 12.0)]).unwrap();
+    let find_schedule =
+        |hash| [first, second].into_iter().find(|it| ArtifactHash::compute(&it.encode()) == hash).unwrap();
+    let create_rows_frame = |control_loop: &Loop, period| {
+        let demand =
+            control_loop.program.find_row_demand(&control_loop.state, StepTime { period, period_ns: PERIOD_NS })?;
+        let window = find_schedule(demand.hash).get_window_after(demand.kept_hash.map(find_schedule), demand.time);
+        Some(Command::from_rows(demand.id, window))
+    };
+    let follow_schedules = |control_loop: &mut Loop, period| {
+        let frame = create_rows_frame(control_loop, period);
+        control_loop.execute_step(period, false, frame.as_ref(), None).unwrap()
+    };
+    // The first schedule has the signer 1, and the second 2. The first output is that of the revocation's step.
+    for (accepted_signers, period, expected) in [
+        ([1, 2], STEP, [1.0, 2.0, 11.0, 11.0, 12.0]),
+        ([1, 1], STEP, [1.0, 2.0, 2.0, 3.0, 3.0]),
+        ([2, 2], STEP, [NO_COMMAND, NO_COMMAND, 11.0, 11.0, 12.0]),
+        ([3, 3], STEP, [NO_COMMAND; 5]),
+        ([1, 1], 3 * STEP - 2, [2.0, 2.0, 2.0, 3.0, 3.0]),
+        ([1, 1], 4 * STEP, [NO_COMMAND; 5]),
+        ([2, 2], 4 * STEP, [11.0, 11.0, 11.0, 11.0, 12.0]),
+    ] {
+        let mut control_loop = Loop::new();
+        control_loop.load_schedule(first);
+        follow_schedules(&mut control_loop, START + 1);
+        let hash = ArtifactHash::compute(&second.encode());
+        let command =
+            control_loop.sign_action(Action::LoadSchedule { hash, utc: None, continuation: Continuation::Present });
+        assert_eq!(control_loop.apply_command(&Command { signer: 2, ..command }), 1.0);
+        let outdated_frame = create_rows_frame(&control_loop, period).unwrap();
+        follow_schedules(&mut control_loop, period);
+        let signers = std::array::from_fn(|index| accepted_signers[index % 2]);
+        let revocation = Command { signer: NO_SIGNER, ..control_loop.sign_action(Action::Revoke(signers)) };
+        let mut outputs = vec![control_loop.apply_command(&revocation)];
+        assert_eq!(control_loop.apply_command(&outdated_frame), outputs[0]);
+        for next_period in [3, 4, 5, 6].map(|index| index * STEP + 10) {
+            let next_period = next_period.max(control_loop.period + 1);
+            outputs.push(follow_schedules(&mut control_loop, next_period));
+        }
+        assert_eq!(outputs, expected, "accepted_signers={accepted_signers:?}, period={period}");
+        assert!(control_loop.get_commands().list_artifacts().count() <= 1);
+    }
 }
 
 #[test]
