@@ -23,8 +23,9 @@ pub struct WaitForClockArguments {
 }
 
 pub fn run_set_time(arguments: RequestArguments, registry: &Registry) -> Result<ExitCode> {
-    arguments
-        .send_request(registry, |_, _| Ok(Request::SetTime { utc: read_system_clock().now, instant: Instant::now() }))
+    arguments.send_request(registry, |_, _, _| {
+        Ok(Request::SetTime { utc: read_system_clock().now, instant: Instant::now() })
+    })
 }
 
 pub fn wait_for_clock(arguments: WaitForClockArguments) -> Result<ExitCode> {

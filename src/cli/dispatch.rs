@@ -2,6 +2,7 @@
 
 use super::deployment::OperatorArguments;
 use super::dispatch_output::{describe_request, print_results};
+use super::fleet::Recipient;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_client::dispatch::{
@@ -17,7 +18,7 @@ use std::collections::BTreeSet;
 use std::io::{Write, stderr};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::{Once, OnceLock};
+use std::sync::Once;
 use std::time::Duration;
 
 type Assignment = (String, String);
@@ -64,7 +65,7 @@ pub struct DispatchArguments {
     values: Vec<Assignment>,
     #[command(flatten)]
     request: RequestArguments,
-    /// From now until the activation; at least 4 periods [default: 250, or for a fleet 1500 and up to the next second]
+    /// From now until the activation; at least 4 periods [default: 250, or for a fleet 1500 after the slowest site can have it, up to the next second]
     #[arg(long, conflicts_with = "activation_period", requires = "values")]
     delay_ms: Option<u32>,
     /// The activation as a period number
@@ -150,20 +151,27 @@ impl RequestArguments {
     pub fn send_request(
         &self,
         registry: &Registry,
-        create_request: impl Fn(&Configuration, &[LoopId]) -> Result<Request> + Sync,
+        create_request: impl Fn(&Configuration, &[LoopId], Option<&Recipient>) -> Result<Request> + Sync,
     ) -> Result<ExitCode> {
         let send_request = |configuration: &_, key: &_, loops: &[LoopId], request: &Request, issued_at| {
             let requests = loops.iter().map(|&id| (id, request.clone())).collect();
             dispatch_delayed_commands(configuration, key, requests, issued_at)
         };
         if let Some(directory) = &self.fleet {
-            return self.send_to_fleet(directory, registry, |_, configuration, key, loops, issued_at| {
-                send_request(configuration, key, loops, &create_request(configuration, loops)?, issued_at)
+            return self.send_to_fleet(directory, registry, |recipient| {
+                let &Recipient { configuration, key, loops, issued_at, .. } = recipient;
+                send_request(
+                    configuration,
+                    key,
+                    loops,
+                    &create_request(configuration, loops, Some(recipient))?,
+                    issued_at,
+                )
             });
         }
         let (configuration, key) = self.operator.read_files(registry)?;
         let loops = self.targets.select_loops(&configuration)?;
-        let request = create_request(&configuration, &loops)?;
+        let request = create_request(&configuration, &loops, None)?;
         let report = send_request(&configuration, &key, &loops, &request, None)?;
         self.print_report(&configuration, describe_request(&request), &loops, report)
     }
@@ -196,11 +204,19 @@ impl RequestArguments {
 }
 
 /// Returns the controller of `loops`, which must take commands. A library file may be missing, or newer than the build that
-/// the replicas run.
-pub fn find_controller(configuration: &Configuration, loops: &[LoopId]) -> Result<RunningController> {
-    let controller = match configuration.controller_library {
-        Some(_) => LoopClocks::read_available_times(configuration, loops)?.0.get_running_controller(),
-        None => RunningController::new(&configuration.cluster),
+/// the replicas run. A `recipient` has already reported that build.
+pub fn find_controller(
+    configuration: &Configuration,
+    loops: &[LoopId],
+    recipient: Option<&Recipient>,
+) -> Result<RunningController> {
+    let reported = recipient
+        .map(|it| &it.probe.controller)
+        .filter(|it| it.name == RunningController::new(&configuration.cluster).name);
+    let controller = match (&configuration.controller_library, reported) {
+        (Some(_), Some(controller)) => controller.clone(),
+        (Some(_), None) => LoopClocks::read_available_times(configuration, loops)?.0.get_running_controller(),
+        (None, _) => RunningController::new(&configuration.cluster),
     };
     let RunningController { name, field_names, .. } = &controller;
     ensure!(
@@ -213,15 +229,13 @@ pub fn find_controller(configuration: &Configuration, loops: &[LoopId]) -> Resul
 /// A time of day that has passed by less than this is late, and does not mean the next day.
 const LATENESS_MAX: Time = 3_600_000_000_000;
 
-/// Until the activation on a fleet, so that sites behind slow links can take the command in time.
-const FLEET_DELAY: Time = 1_500_000_000;
+/// The margin of the activation on a fleet, for lost packets.
+const FLEET_DELAY: Duration = Duration::from_millis(1500);
 
 /// Equal for all sites of a fleet.
 struct CommandTimes {
     start: Option<Time>,
     expiry: Option<Time>,
-    /// Without `start`. It is set when the first site has answered.
-    fleet_start: OnceLock<Time>,
 }
 
 impl DispatchArguments {
@@ -230,33 +244,30 @@ impl DispatchArguments {
             time.as_ref().map(|it| self.request.resolve_future_time(it, start)).transpose()
         };
         let start = resolve_time(&self.at, None).context("--at")?;
-        Ok(CommandTimes {
-            start,
-            expiry: resolve_time(&self.until, start).context("--until")?,
-            fleet_start: OnceLock::new(),
-        })
+        Ok(CommandTimes { start, expiry: resolve_time(&self.until, start).context("--until")? })
     }
 
-    fn select_activation(&self, times: &CommandTimes) -> Activation {
+    fn select_activation(&self, times: &CommandTimes, recipient: Option<&Recipient>) -> Activation {
         let delay = self.delay_ms.map(|delay_ms| Duration::from_millis(delay_ms.into()));
-        // A whole second is the tick of most periods, so small errors of the sites' times do not select different ones.
-        let compute_fleet_start = || {
-            let time = read_system_clock().now + delay.map_or(FLEET_DELAY, |delay| delay.as_nanos() as Time);
-            (time as u64).next_multiple_of(1_000_000_000) as Time
-        };
-        match (times.start, self.activation_period) {
-            (Some(start), _) => Activation::Time(start),
-            (_, Some(period)) => Activation::Period(period),
-            _ if self.request.fleet.is_some() => Activation::Time(*times.fleet_start.get_or_init(compute_fleet_start)),
+        match (times.start, self.activation_period, recipient) {
+            (Some(start), ..) => Activation::Time(start),
+            (_, Some(period), _) => Activation::Period(period),
+            (.., Some(recipient)) => Activation::Time(recipient.wait_for_start(delay.unwrap_or(FLEET_DELAY))),
             _ => Activation::Delay(delay.unwrap_or(DEFAULT_DELAY)),
         }
     }
 
-    fn create_request(&self, configuration: &Configuration, loops: &[LoopId], times: &CommandTimes) -> Result<Request> {
+    fn create_request(
+        &self,
+        configuration: &Configuration,
+        loops: &[LoopId],
+        times: &CommandTimes,
+        recipient: Option<&Recipient>,
+    ) -> Result<Request> {
         if self.cancel_pending && self.values.is_empty() {
             return Ok(Request::CancelPending);
         }
-        let (controller, expiry) = (&find_controller(configuration, loops)?, times.expiry);
+        let (controller, expiry) = (&find_controller(configuration, loops, recipient)?, times.expiry);
         let values = order_values(&self.values, controller)?;
         let fallback = self.fallback.as_ref().map(|values| order_values(values, controller).context("--fallback"));
         if (self.duration_ms.is_some() || expiry.is_some())
@@ -269,7 +280,7 @@ impl DispatchArguments {
         }
         Ok(Request::Command(Command {
             values,
-            activation: self.select_activation(times),
+            activation: self.select_activation(times, recipient),
             expiry,
             duration: self.duration_ms.map(Duration::from_millis),
             fallback: fallback.transpose()?,
@@ -283,13 +294,13 @@ impl DispatchArguments {
 
 pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result<ExitCode> {
     let times = &arguments.resolve_times()?;
-    arguments
-        .request
-        .send_request(registry, |configuration, loops| arguments.create_request(configuration, loops, times))
+    arguments.request.send_request(registry, |configuration, loops, recipient| {
+        arguments.create_request(configuration, loops, times, recipient)
+    })
 }
 
 pub fn run_trip(arguments: RequestArguments, registry: &Registry) -> Result<ExitCode> {
-    arguments.send_request(registry, |_, _| Ok(Request::Trip))
+    arguments.send_request(registry, |_, _, _| Ok(Request::Trip))
 }
 
 pub fn run_reset(arguments: RequestArguments, registry: &Registry) -> Result<ExitCode> {
@@ -297,5 +308,5 @@ pub fn run_reset(arguments: RequestArguments, registry: &Registry) -> Result<Exi
         arguments.retry_until.is_none(),
         "reset takes no --retry-until: it could end a trip that is made meanwhile"
     );
-    arguments.send_request(registry, |_, _| Ok(Request::Reset))
+    arguments.send_request(registry, |_, _, _| Ok(Request::Reset))
 }

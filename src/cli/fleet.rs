@@ -6,7 +6,8 @@ use super::progress_bar::create_progress_bar;
 use anyhow::{Context, Result, ensure};
 use quorumloop_client::dispatch::DispatchReport;
 use quorumloop_client::fleet::{
-    Delivery, FleetResults, LoopResult, Member, SiteResult, deliver_to_site, list_members, run_on_members,
+    CommonStart, Delivery, FleetResults, LoopResult, Member, Probe, SiteResult, deliver_to_site, list_members,
+    run_on_members,
 };
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::Registry;
@@ -14,6 +15,7 @@ use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, SecretKey, Time};
 use std::path::Path;
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// Returns the members of the fleet in `directory` that `names` lists, or all if it is empty.
 pub fn select_members(directory: &Path, names: &[String]) -> Result<Vec<Member>> {
@@ -33,47 +35,95 @@ pub fn run_with_progress<T: Send>(
     registry: &Registry,
     job: impl Fn(&Member, Configuration) -> Result<T> + Sync,
 ) -> Vec<Result<T>> {
+    run_and_report(members, registry, job, |_| ())
+}
+
+fn run_and_report<T: Send>(
+    members: &[Member],
+    registry: &Registry,
+    job: impl Fn(&Member, Configuration) -> Result<T> + Sync,
+    report_result: impl Fn(&Member) + Sync,
+) -> Vec<Result<T>> {
     let progress_bar = create_progress_bar(members.len() as u64, "{pos} of {len} sites");
-    let results = run_on_members(members, registry, job, || progress_bar.inc(1));
+    let results = run_on_members(members, registry, job, |member| (report_result(member), progress_bar.inc(1)).0);
     progress_bar.finish_and_clear();
     results
 }
 
+/// A site of a fleet that has answered, and is about to get a command.
+pub struct Recipient<'a> {
+    pub member: &'a Member,
+    pub configuration: &'a Configuration,
+    pub key: &'a SecretKey,
+    pub loops: &'a [LoopId],
+    /// With `--retry-until`, when this command was issued.
+    pub issued_at: Option<Time>,
+    pub probe: Probe,
+    start: &'a CommonStart,
+}
+
+impl Recipient<'_> {
+    /// See [`CommonStart::wait_for_start`].
+    pub fn wait_for_start(&self, delay: Duration) -> Time {
+        self.start.wait_for_start(self.member, self.probe.duration, delay)
+    }
+}
+
+/// The times of `--retry-until`.
+#[derive(Clone, Copy)]
+pub struct Retry {
+    issued_at: Time,
+    until: Time,
+}
+
 impl RequestArguments {
-    /// Passes the addressed loops of each site of the fleet in `directory` to `send_request`, prints the outcomes, and returns the
-    /// exit status. With `--retry-until`, it also passes the time at which this command was issued.
+    pub fn resolve_retry(&self) -> Result<Option<Retry>> {
+        let until = self.retry_until.as_ref().map(|time| self.resolve_future_time(time, None)).transpose();
+        Ok(until.context("--retry-until")?.map(|until| Retry { issued_at: read_system_clock().now, until }))
+    }
+
+    /// Calls `send_request` for each site of the fleet in `directory`, prints the outcomes, and returns the exit status.
     pub fn send_to_fleet(
         &self,
         directory: &Path,
         registry: &Registry,
-        send_request: impl Fn(&Member, &Configuration, &SecretKey, &[LoopId], Option<Time>) -> Result<DispatchReport> + Sync,
+        send_request: impl Fn(&Recipient) -> Result<DispatchReport> + Sync,
     ) -> Result<ExitCode> {
-        let retry_until = self.retry_until.as_ref().map(|time| self.resolve_future_time(time, None)).transpose();
-        let (retry_until, members) =
-            (retry_until.context("--retry-until")?, select_members(directory, &self.targets.sites)?);
-        let issued_at = retry_until.map(|_| read_system_clock().now);
-        let results = run_with_progress(&members, registry, |member, configuration| {
-            let key = self.operator.read_key(&configuration)?;
-            deliver_to_site(&configuration, retry_until, || {
+        let (retry, members) = (self.resolve_retry()?, select_members(directory, &self.targets.sites)?);
+        let results = FleetResults::new(self.send_to_members(&members, registry, retry, send_request));
+        print_line(&if self.json { serde_json::to_string(&results)? } else { results.to_string() });
+        Ok(ExitCode::from(u8::from(!results.is_confirmed)))
+    }
+
+    /// Returns the results in the order of `members`.
+    pub fn send_to_members(
+        &self,
+        members: &[Member],
+        registry: &Registry,
+        retry: Option<Retry>,
+        send_request: impl Fn(&Recipient) -> Result<DispatchReport> + Sync,
+    ) -> Vec<SiteResult> {
+        let (start, issued_at) = (&CommonStart::new(members), retry.map(|retry| retry.issued_at));
+        let send_to_member = |member: &Member, configuration: Configuration| {
+            let key = &self.operator.read_key(&configuration)?;
+            let deliver = |probe| {
                 let running = configuration.find_running_configuration(registry);
                 let (configuration, targets) = (running.as_ref().unwrap_or(&configuration), Targets::ALL);
-                let loops = targets.select_loops(configuration)?;
-                let report = send_request(member, configuration, &key, &loops, issued_at)?;
-                let create_result = |(loop_id, result)| LoopResult {
+                let loops = &targets.select_loops(configuration)?;
+                let report = send_request(&Recipient { member, configuration, key, loops, issued_at, probe, start })?;
+                let create_result = |(&loop_id, result)| LoopResult {
                     loop_id,
                     name: configuration.get_loop_name(loop_id).to_string(),
                     result,
                 };
                 Ok(Delivery {
                     omissions: targets.describe_omitted_loops(configuration, &report.clocks)?,
-                    loops: loops.into_iter().zip(report.results).map(create_result).collect(),
+                    loops: loops.iter().zip(report.results).map(create_result).collect(),
                 })
-            })
-        });
-        let results = FleetResults::new(
-            members.into_iter().zip(results).map(|(it, result)| SiteResult::new(it.name, result)).collect(),
-        );
-        print_line(&if self.json { serde_json::to_string(&results)? } else { results.to_string() });
-        Ok(ExitCode::from(u8::from(!results.is_confirmed)))
+            };
+            deliver_to_site(&configuration, retry.map(|retry| retry.until), deliver, || start.release_member(member))
+        };
+        let results = run_and_report(members, registry, send_to_member, |member| start.release_member(member));
+        members.iter().zip(results).map(|(member, result)| SiteResult::new(member.name.clone(), result)).collect()
     }
 }

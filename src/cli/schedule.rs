@@ -3,14 +3,14 @@
 use super::deployment::{ConfigurationArguments, read_operator_configuration};
 use super::dispatch::{RequestArguments, Targets, find_controller};
 use super::dispatch_output::{format_table, print_failure, print_line};
-use super::fleet::{run_with_progress, select_members};
+use super::fleet::{Recipient, run_with_progress, select_members};
 use super::schedule_output::{SUMMARY_HEADER, ScheduleOverview, create_failure_summary, describe_rows};
 use anyhow::{Context, Result, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use quorumloop_client::artifacts::UPLOAD_QUORUM_DELAY;
 use quorumloop_client::dispatch::{Request, describe_loops};
-use quorumloop_client::fleet::find_obstacle;
+use quorumloop_client::fleet::probe_site;
 use quorumloop_client::schedule::{DateOrder, FileOptions, ScheduleFile, load_schedule};
 use quorumloop_client::times::{TimeZone, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, RunningController};
@@ -101,16 +101,22 @@ impl LoadArguments {
 
     fn load_file(&self, registry: &Registry) -> Result<ExitCode> {
         if let Some(directory) = &self.request.fleet {
-            return self.request.send_to_fleet(directory, registry, |member, configuration, key, loops, issued_at| {
+            return self.request.send_to_fleet(directory, registry, |recipient| {
+                let &Recipient { member, configuration, key, loops, issued_at, .. } = recipient;
                 let path =
                     self.file.to_str().map_or(self.file.clone(), |path| path.replace("{name}", &member.name).into());
-                let file = self.read_file(&path, configuration, &find_controller(configuration, loops)?, loops)?;
+                let file = self.read_file(
+                    &path,
+                    configuration,
+                    &find_controller(configuration, loops, Some(recipient))?,
+                    loops,
+                )?;
                 Ok(load_schedule(configuration, key, loops, &file.schedule, issued_at, |_| ())?.dispatch)
             });
         }
         let ((configuration, key), is_json) = (&self.request.operator.read_files(registry)?, self.request.json);
         let loops = &self.request.targets.select_loops(configuration)?;
-        let controller = &find_controller(configuration, loops)?;
+        let controller = &find_controller(configuration, loops, None)?;
         let schedule = &self.read_file(&self.file, configuration, controller, loops)?.schedule;
         let zone = &self.request.time_zone.clone().unwrap_or(TimeZone::UTC);
         if self.dry_run {
@@ -162,7 +168,7 @@ impl ShowArguments {
     fn show_fleet_schedules(&self, directory: &Path, registry: &Registry) -> Result<bool> {
         let members = select_members(directory, &self.targets.sites)?;
         let results = run_with_progress(&members, registry, |_, configuration| {
-            find_obstacle(&configuration)?.map_or(Ok(()), |obstacle| Err(anyhow!("unreachable: {obstacle}")))?;
+            probe_site(&configuration)?.map_err(|obstacle| anyhow!("unreachable: {obstacle}"))?;
             let configuration = configuration.find_running_configuration(registry).unwrap_or(configuration);
             let loops = Targets::ALL.select_loops(&configuration)?;
             Ok((ScheduleOverview::read_from_replicas(&configuration, &loops)?, configuration))
@@ -200,6 +206,6 @@ pub fn run_command(command: ScheduleCommand, registry: &Registry) -> Result<Exit
     match command {
         ScheduleCommand::Load(arguments) => arguments.load_file(registry),
         ScheduleCommand::Show(arguments) => Ok(ExitCode::from(u8::from(!arguments.show_schedules(registry)?))),
-        ScheduleCommand::Clear(arguments) => arguments.send_request(registry, |_, _| Ok(Request::ClearSchedule)),
+        ScheduleCommand::Clear(arguments) => arguments.send_request(registry, |_, _, _| Ok(Request::ClearSchedule)),
     }
 }

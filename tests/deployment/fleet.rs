@@ -6,6 +6,9 @@ use serde_json::{Value, json};
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
 
 const RUN_VALUES: &str = "reactive_power_kvar=0 mode=run";
 
@@ -128,9 +131,36 @@ fn a_command_reaches_each_site_that_answers_and_says_what_became_of_the_others()
         json!(["confirmed", "refused"])
     );
 
+    let (loops, result) = fleet.run_with_fleet("schedule show --site east,north,south", "loops");
+    assert_eq!([&loops[0][0]["state"], &loops[1][0]["state"]], ["not_started", "none"], "{result}");
+    let text = fleet.workstation.run_command("schedule show --fleet fleet --site east,west", 1);
+    let [east, west] = [1, 2].map(|index| text.lines().nth(index).unwrap());
+    assert!(east.contains("not_started") && west.starts_with("west") && west.contains("unreachable"), "{text}");
+
+    // One replica alone cannot take a command, so the client does not go on to read the states.
+    kill_process(Pid::from_child(&fleet.sites[2].processes["replica0"]), Signal::CONT).unwrap();
+    let (loops, result) = fleet.run_with_fleet("trip --site south", "loops");
+    assert!(loops == json!([[]]) && result["sites"][0]["outcome"] == "unknown", "{result}");
+
     fleet.send_signal(2, Signal::CONT);
     let commands = &fleet.sites[2].wait_for_recovery()["commands"][0];
     assert_eq!((&commands["state"], &commands["pending"]), (&json!("none"), &json!([])));
+}
+
+#[test]
+fn a_site_behind_a_slow_link_that_loses_requests_starts_a_command_in_the_same_period() {
+    let mut fleet = Fleet::new(&["far", "near"]);
+    fleet.sites.iter_mut().for_each(|site| _ = site.start_nodes());
+    let has_lost_request = [const { AtomicBool::new(false) }; 4];
+    fleet.sites[0].start_proxies(move |request| {
+        // A round trip of 520 ms, of which the handshake takes one.
+        let is_lost = !has_lost_request[request.replica].swap(true, Relaxed);
+        sleep(Duration::from_millis(if is_lost { 10_000 } else { 780 }));
+        request.forward_to_replica().inspect(|_| sleep(Duration::from_millis(260)))
+    });
+    fs::copy(fleet.sites[0].get_path("proxied.toml"), fleet.workstation.get_path("fleet/far/quorumloop.toml")).unwrap();
+    let (loops, result) = fleet.run_with_fleet(&format!("dispatch active_power_kw=400 {RUN_VALUES}"), "loops");
+    assert!(result["is_confirmed"] == true && loops[0][0]["period"] == loops[1][0]["period"], "{result}");
 }
 
 #[test]

@@ -9,6 +9,7 @@ pub mod audit;
 #[warn(missing_docs)]
 pub mod dispatch;
 pub mod fleet;
+mod hedged_requests;
 #[warn(missing_docs)]
 pub mod programs;
 mod replica_services;

@@ -74,7 +74,7 @@ impl Handlers {
     pub fn start_serving_on(self, listeners: Vec<TcpListener>, keyring: Arc<Keyring>) -> io::Result<()> {
         let cache = (listeners.len() > 1).then(ResponseCache::default);
         start_server("management", listeners, move |mut connection| {
-            let request = read_message(&mut connection, REQUEST_SIZE_MAX)?;
+            let request = read_message(&mut connection, REQUEST_SIZE_MAX, compute_transfer_time)?;
             let shared_message = cache.as_ref().map_or_else(Arc::default, |cache| cache.share_response(&request));
             let message = shared_message.get_or_init(|| {
                 let response = self.answer_request(&request).map_err(|error| format!("{error:#}"));
@@ -89,6 +89,13 @@ impl Handlers {
     }
 }
 
+/// Returns the time that both ends allow for a request of `size` bytes, besides their timeouts. At a round trip of 600 ms and 2%
+/// loss, TCP carries about 20 kB a second.
+pub fn compute_transfer_time(size: usize) -> Duration {
+    const BYTES_PER_MS: usize = 8;
+    Duration::from_millis((size / BYTES_PER_MS) as u64)
+}
+
 fn get_signed_bytes(cluster_id: &ClusterId, request: &[u8], response: &[u8]) -> Vec<u8> {
     [SIGNATURE_CONTEXT, cluster_id, &(request.len() as u32).to_le_bytes(), request, response].concat()
 }
@@ -97,11 +104,16 @@ fn write_message(connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
     connection.write_all(&[&(bytes.len() as u32).to_le_bytes(), bytes].concat())
 }
 
-fn read_message(connection: &mut Connection, size_max: usize) -> Result<Vec<u8>> {
+fn read_message(
+    connection: &mut Connection,
+    size_max: usize,
+    extend_deadline: fn(usize) -> Duration,
+) -> Result<Vec<u8>> {
     let mut header = [0; 4];
     connection.read_exact(&mut header)?;
     let size = u32::from_le_bytes(header) as usize;
     ensure!(size <= size_max, "the message has {size} bytes, expected at most {size_max}");
+    connection.deadline += extend_deadline(size);
     let mut bytes = vec![0; size];
     connection.read_exact(&mut bytes)?;
     Ok(bytes)
@@ -153,8 +165,11 @@ fn exchange_messages(
     timeout: Duration,
 ) -> Result<Vec<u8>> {
     let connection = &mut Connection::connect_socket(address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
+    connection.deadline += compute_transfer_time(request.len());
     write_message(connection, request)?;
-    let message = read_message(connection, RESPONSE_SIZE_MAX + loop_count * LOOP_RESPONSE_SIZE_MAX)?;
+    // The size of a response extends nothing, or else a faulty node could delay its client.
+    let message =
+        read_message(connection, RESPONSE_SIZE_MAX + loop_count * LOOP_RESPONSE_SIZE_MAX, |_| Duration::ZERO)?;
     let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
     let signed_bytes = get_signed_bytes(cluster_id, request, response);
     ensure!(

@@ -4,7 +4,7 @@ use super::ARTIFACT_SIZE_MAX;
 use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UPLOAD_CHUNK_SIZE, UploadRequest};
 use anyhow::{Result, bail, ensure};
 use quorumloop_configuration::Configuration;
-use quorumloop_configuration::management::repeat_request_while_busy;
+use quorumloop_configuration::management::{compute_transfer_time, repeat_request_while_busy};
 use quorumloop_configuration::operators::get_signer_id;
 use quorumloop_controller::{ArtifactHash, MODULE_MAGIC};
 use quorumloop_engine::Shard;
@@ -137,12 +137,13 @@ pub fn upload_to_shards(
             if let Some((text, _)) = known.clone().flatten().next().filter(|_| saved_count == QUORUM_SIZE) {
                 note_delay.take().into_iter().for_each(|note_delay| note_delay(text));
             }
-            // A replica that compiles lets the request time out, whereas one that is down refuses the connection.
-            let may_be_compiling = uploads[index].0.starts_with(MODULE_MAGIC)
-                && deadline.elapsed() < COMPILATION_TIMEOUT
+            // A replica that compiles, or is behind a slow link, lets the request time out. One that is down refuses the connection.
+            let bytes = &uploads[index].0;
+            let compilation_time = if bytes.starts_with(MODULE_MAGIC) { COMPILATION_TIMEOUT } else { Duration::ZERO };
+            let may_be_slow = deadline.elapsed() < compilation_time + compute_transfer_time(2 * bytes.len())
                 && known.clone().flatten().filter(|(_, kind)| *kind != FailureKind::Timeout).count() < WEAK_QUORUM_SIZE;
             saved_count < REPLICA_COUNT
-                && (Instant::now() < deadline || saved_count < QUORUM_SIZE && may_be_compiling)
+                && (Instant::now() < deadline || saved_count < QUORUM_SIZE && may_be_slow)
                 && known.flatten().filter(|(_, kind)| *kind == FailureKind::Refusal).count() < WEAK_QUORUM_SIZE
         });
     }

@@ -2,6 +2,7 @@
 
 use super::messages::{ClockResponse, ReadRequest};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT, to_time};
+use crate::hedged_requests::send_hedged_requests;
 use anyhow::{Context, Result, anyhow};
 use quorumloop_configuration::management::{repeat_call_while_busy, send_request};
 use quorumloop_configuration::{Configuration, RunningController, Site};
@@ -21,8 +22,8 @@ const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(20);
 /// The periods for which it is asked again, besides [`REQUEST_TIMEOUT`]. A confirmation after a boot takes up to 32.
 pub(super) const CONFIRMATION_PERIOD_COUNT: Period = 64;
 
-/// A time is precise if the round trips and the differences of 3 replicas' answers are at most these.
-const PRECISE_ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+/// A time is precise if the requests' durations and the differences of 3 replicas' answers are at most these.
+const PRECISE_ROUND_TRIP_MAX: Duration = Duration::from_nanos(CLOCK_TOLERANCE as u64);
 const PRECISE_DIFFERENCE_MAX: Time = 250_000_000;
 
 /// A response with the instants of its request and its arrival, or why there is none.
@@ -83,6 +84,31 @@ impl LoopClocks {
         Ok((clocks, loops.iter().copied().filter(|loop_id| delayed_loops.contains(loop_id)).collect()))
     }
 
+    /// Returns the controller once 2 replicas of one shard agree on it, without which no loop can get a command. Otherwise
+    /// returns, within `timeout`, why a replica has not answered.
+    pub fn probe_replicas(
+        configuration: &Configuration,
+        timeout: Duration,
+    ) -> Result<Result<RunningController, String>> {
+        let (mut clocks, started_at) = (Self::new(configuration), Instant::now());
+        let node_ids = BTreeSet::from_iter(configuration.cluster.shards.iter().flat_map(|shard| shard.replicas));
+        let request = ReadRequest(Vec::new());
+        for (node_id, result) in send_hedged_requests(clocks.configuration.clone(), node_ids.clone(), request, timeout)?
+        {
+            let response = result.map(|response| (response.clock, started_at..Instant::now()));
+            clocks.responses.insert(node_id, response.map_err(|error| format!("{error:#}")));
+            if clocks.find_agreed_value(|response| Some(response.controller.clone())).is_some() {
+                return Ok(Ok(clocks.get_running_controller()));
+            }
+        }
+        let describe_failure = |&node_id: &NodeId| {
+            let cause =
+                clocks.responses.get(&node_id).map_or(Some("timed out"), |it| it.as_ref().err().map(String::as_str))?;
+            Some(format!("{} did not answer: {}", configuration.get_node(node_id).name, cause.escape_debug()))
+        };
+        Ok(Err(node_ids.iter().find_map(describe_failure).unwrap_or("no 2 replicas run the same controller".into())))
+    }
+
     /// Returns a value that `find_value` finds in the responses of 2 replicas of one shard.
     fn find_agreed_value<T: PartialEq>(&self, find_value: impl Fn(&ClockResponse) -> Option<T>) -> Option<T> {
         self.configuration.cluster.shards.iter().find_map(|shard| {
@@ -112,10 +138,14 @@ impl LoopClocks {
             .unwrap_or(configured)
     }
 
-    /// Lists the response of each replica of `shard` that has answered, with its age and its round trip.
+    /// Lists the response of each replica of `shard` that has answered, with its age and its round trip. The replica has read its
+    /// clocks during the request. If its wall clock agrees with this host's, that shows when, so a slow link adds no error.
     fn list_responses(&self, shard: &Shard) -> impl Iterator<Item = (&ClockResponse, Time, Duration)> {
         let responses = shard.replicas.iter().filter_map(|node_id| self.responses.get(node_id)?.as_ref().ok());
-        responses.map(|(response, Range { start, end })| (response, to_time(end.elapsed()), *end - *start))
+        responses.map(|(response, Range { start, end })| {
+            let (age, age_min) = (read_system_clock().now.saturating_sub(response.wall_time), to_time(end.elapsed()));
+            (response, age.clamp(age_min, age_min + to_time(*end - *start)), *end - *start)
+        })
     }
 
     /// Returns the current time of each replica of `shard` that has one, in ascending order.

@@ -135,9 +135,11 @@ impl SigningTime {
         self.timing.get_period(self.loop_time).saturating_add(self.count_periods(delay).max(DELAY_PERIOD_COUNT_MIN))
     }
 
-    /// Returns the first period whose tick is not before `utc`, on a timeline that is `offset` behind UTC.
+    /// Returns the first period whose tick is not before `utc`, on a timeline that is `offset` behind UTC. The offset is
+    /// rounded to whole periods, or else its error would decide in which period each site takes a `utc` that is a tick.
     fn convert_to_period(&self, utc: Time, offset: Time) -> Period {
-        self.timing.get_period(utc.saturating_sub(offset).saturating_add(self.timing.period_ns - 1))
+        let offset_period_count = offset.saturating_add(self.timing.period_ns / 2).div_euclid(self.timing.period_ns);
+        self.timing.get_period(utc.saturating_add(self.timing.period_ns - 1)).saturating_sub(offset_period_count)
     }
 
     /// Returns the loop's `offset` from its timeline to UTC, or else the one that the command gives it. It fails if the loop

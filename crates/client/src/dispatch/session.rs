@@ -326,6 +326,7 @@ impl Session {
         progress.clocks.responses.insert(node_id, Ok((response.clock, sent_at..now)));
         for (&(index, replica), state) in deliveries.iter().zip(states) {
             progress.trackers[index].store_state(replica, state, now);
+            progress.trackers[index].note_request_duration(now - sent_at);
         }
         self.has_response.notify_one();
         Ok(())

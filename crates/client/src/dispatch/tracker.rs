@@ -24,6 +24,8 @@ const CERTIFICATE_PERIOD_COUNT: Period = 32;
 const ATTEMPT_COUNT_MAX: usize = 32;
 /// The attempts that an outage or a new epoch may end. Each costs an epoch if the command makes the step crash.
 const LAPSE_COUNT_MAX: usize = 4;
+/// Each timeout grows by this many of the shortest requests: a submission and a poll, and one repetition of each.
+const EXTENSION_REQUEST_COUNT: u32 = 4;
 /// A replica is asked again after a quarter of a period or of the distance to the expected change, within these limits.
 const POLL_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(250)];
 
@@ -124,6 +126,8 @@ pub(super) struct Tracker {
     lapse_count: usize,
     /// A new epoch may have followed an attempt, which may so have been in force in steps that were lost.
     may_have_acted: bool,
+    /// The shortest so far, which a faulty replica cannot prolong.
+    request_duration: Option<Duration>,
     views: [ReplicaView; REPLICA_COUNT],
     pub result: Option<DispatchResult>,
 }
@@ -151,6 +155,7 @@ impl Tracker {
             attempt_count: 0,
             lapse_count: 0,
             may_have_acted: false,
+            request_duration: None,
             views: names.map(|name| ReplicaView { name, ..ReplicaView::default() }),
             result: None,
         }
@@ -208,6 +213,15 @@ impl Tracker {
             }
         }
         (view.state, view.failure, view.polled_at) = (state.map(Box::new), None, Some(now));
+    }
+
+    pub fn note_request_duration(&mut self, duration: Duration) {
+        self.request_duration = Some(self.request_duration.map_or(duration, |shortest| shortest.min(duration)));
+    }
+
+    /// Returns what a slow link adds to each timeout.
+    fn get_link_extension(&self) -> Duration {
+        EXTENSION_REQUEST_COUNT * self.request_duration.unwrap_or_default()
     }
 
     fn count_views(&self, is_counted: impl Fn(&ReplicaView) -> bool) -> usize {
@@ -278,12 +292,14 @@ impl Tracker {
         let result = state.apply_command(&command, &mut loop_time, StepTime { period: first_period, period_ns });
         // A scheduled trip starts before the first period. The attempt then ends in a conflict, or passes if that is cancelled.
         let result = if result == Err(commands::Refusal::OutdatedBase) { Ok(()) } else { result };
-        let needs_time = matches!(command.action, Action::SetTime(_)) || result == Err(commands::Refusal::TimeUnknown);
+        let refusals = [result.as_ref().err(), timing_result.as_ref().err().and_then(|error| error.downcast_ref())];
+        let needs_time =
+            matches!(command.action, Action::SetTime(_)) || refusals.contains(&Some(&commands::Refusal::TimeUnknown));
         let reason = match (result, timing_result) {
             _ if is_superseded => "a later command, trip or reset has reached the loop first".into(),
             _ if needs_time && !time.is_precise => {
                 // A third replica may still answer.
-                if time.now < self.reading_since + REQUEST_TIMEOUT {
+                if time.now < self.reading_since + REQUEST_TIMEOUT + self.get_link_extension() {
                     return;
                 }
                 "setting the loop's time needs prompt answers of 3 replicas that agree on the period".into()
@@ -336,7 +352,7 @@ impl Tracker {
     pub fn update_result(&mut self, now: Instant) {
         // A busy replica may have more to report.
         let is_busy = self.count_views(|view| view.failure.as_ref().is_some_and(|failure| failure.is_busy)) > 0;
-        let extension = if is_busy { BUSY_TIMEOUT } else { Duration::ZERO };
+        let extension = self.get_link_extension() + if is_busy { BUSY_TIMEOUT } else { Duration::ZERO };
         let outcome = match self.attempt {
             _ if self.result.is_some() => return,
             None => self.find_reading_failure(now, extension),

@@ -1,8 +1,8 @@
 //! Sends a command to each site of a fleet, and classifies what became of it.
 
+use super::UNREACHABLE_TIMEOUT;
 use super::status::format_group;
-use super::{UNREACHABLE_TIMEOUT, call_with_timeout};
-use crate::dispatch::{DispatchResult, LoopClocks, Outcome};
+use crate::dispatch::{DispatchResult, LoopClocks, Outcome, RunningController};
 use crate::status::write_table;
 use anyhow::Result;
 use quorumloop_configuration::Configuration;
@@ -10,7 +10,7 @@ use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, Time};
 use serde::Serialize;
 use std::fmt::{self, Display, Formatter};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -58,35 +58,41 @@ pub struct FleetResults {
     pub sites: Vec<SiteResult>,
 }
 
-/// Returns why no loop of the site can get a command now.
-pub fn find_obstacle(configuration: &Configuration) -> Result<Option<String>> {
-    let configuration = configuration.clone();
-    let probe_replicas = move || {
-        let loops = Vec::from_iter(configuration.cluster.shards.iter().map(|shard| shard.loops.start));
-        let (clocks, _) = LoopClocks::read_available_times(&configuration, &loops)?;
-        let failures = loops.iter().map(|&loop_id| clocks.read_time(loop_id).err()).collect::<Option<Vec<_>>>();
-        anyhow::Ok(failures.map(|failures| failures.concat().into_iter().next().unwrap_or_default()))
-    };
-    call_with_timeout(UNREACHABLE_TIMEOUT, probe_replicas)?.unwrap_or_else(|| Ok(Some("timed out".into())))
+/// What a site has answered before a command is sent to it.
+pub struct Probe {
+    /// The one that its replicas run.
+    pub controller: RunningController,
+    /// How long that answer took.
+    pub duration: Duration,
+}
+
+/// Returns why no loop of the site can get a command now, unless one can.
+pub fn probe_site(configuration: &Configuration) -> Result<Result<Probe, String>> {
+    let started_at = Instant::now();
+    let result = LoopClocks::probe_replicas(configuration, UNREACHABLE_TIMEOUT)?;
+    Ok(result.map(|controller| Probe { controller, duration: started_at.elapsed() }))
 }
 
 /// Calls `deliver` once the site answers, or returns why it has not by `retry_until`. An attempt is repeated only if it has sent
-/// nothing, so a command takes effect at most once. An error of `deliver` must mean that nothing was sent.
+/// nothing, so a command takes effect at most once. An error of `deliver` must mean that nothing was sent. `note_retry` is
+/// called before each wait.
 pub fn deliver_to_site(
     configuration: &Configuration,
     retry_until: Option<Time>,
-    deliver: impl Fn() -> Result<Delivery>,
+    deliver: impl Fn(Probe) -> Result<Delivery>,
+    note_retry: impl Fn(),
 ) -> Result<Result<Delivery, String>> {
     let is_unsent = |it: &LoopResult| matches!(it.result.outcome, Outcome::Unreachable { .. });
     loop {
-        let result = match find_obstacle(configuration)? {
-            Some(obstacle) => Err(obstacle),
-            None => Ok(deliver()?),
+        let result = match probe_site(configuration)? {
+            Ok(probe) => Ok(deliver(probe)?),
+            Err(obstacle) => Err(obstacle),
         };
         let retry_at = read_system_clock().now + RETRY_INTERVAL.as_nanos() as Time;
         if result.as_ref().is_ok_and(|delivery| !delivery.loops.iter().all(is_unsent)) || retry_until < Some(retry_at) {
             return Ok(result);
         }
+        note_retry();
         std::thread::sleep(RETRY_INTERVAL);
     }
 }

@@ -1,9 +1,11 @@
 //! Runs one job on many independent deployments at once. There is no coordinator, so a fleet is only a directory.
 
 mod commands;
+mod start;
 mod status;
 
-pub use commands::{Delivery, FleetResults, LoopResult, SiteOutcome, SiteResult, deliver_to_site, find_obstacle};
+pub use commands::{Delivery, FleetResults, LoopResult, Probe, SiteOutcome, SiteResult, deliver_to_site, probe_site};
+pub use start::CommonStart;
 pub use status::{FleetOverview, MemberState, MemberStatus, fetch_member_status};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -13,7 +15,6 @@ use quorumloop_configuration::keys::get_key_path;
 use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_controller::Registry;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::channel;
 use std::time::Duration;
 
 /// The most by which a site that does not answer delays a result.
@@ -63,7 +64,7 @@ pub fn run_on_members<T: Send>(
     members: &[Member],
     registry: &Registry,
     job: impl Fn(&Member, Configuration) -> Result<T> + Sync,
-    report_result: impl Fn() + Sync,
+    report_result: impl Fn(&Member) + Sync,
 ) -> Vec<Result<T>> {
     quorumloop_node::raise_descriptor_limit();
     // All files are read first, so that this work takes nothing from any site's timeout.
@@ -73,20 +74,10 @@ pub fn run_on_members<T: Send>(
         let start_job = |(member, configuration): (_, Result<_>)| {
             let (job, report_result) = (&job, &report_result);
             let run_job =
-                move || (configuration.and_then(|configuration| job(member, configuration)), report_result()).0;
+                move || (configuration.and_then(|configuration| job(member, configuration)), report_result(member)).0;
             std::thread::Builder::new().spawn_scoped(scope, run_job).context("cannot start a thread")
         };
         let threads = Vec::from_iter(members.iter().zip(configurations).map(start_job));
         threads.into_iter().map(|thread| thread?.join().map_err(|_| anyhow!("the job has panicked"))?).collect()
     })
-}
-
-/// Returns `None` after `timeout`, and leaves `call` running. So it must change nothing.
-pub fn call_with_timeout<T: Send + 'static>(
-    timeout: Duration,
-    call: impl FnOnce() -> T + Send + 'static,
-) -> Result<Option<T>> {
-    let (sender, result) = channel();
-    std::thread::Builder::new().spawn(move || _ = sender.send(call())).context("cannot start a thread")?;
-    Ok(result.recv_timeout(timeout).ok())
 }

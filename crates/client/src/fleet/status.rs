@@ -1,18 +1,16 @@
 //! One row for each site of a fleet, and their totals.
 
-use super::{Member, UNREACHABLE_TIMEOUT, call_with_timeout};
+use super::{Member, UNREACHABLE_TIMEOUT, probe_site};
+use crate::hedged_requests::send_hedged_requests;
 use crate::report::{ColumnReport, ReportRequest, compute_loop_timeout};
 use crate::status::{FleetStatus, LoopStatus, State, format_values, write_first_rows};
 use anyhow::{Result, anyhow};
-use quorumloop_configuration::management::repeat_request_while_busy;
-use quorumloop_configuration::{Configuration, NodeKind};
+use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::ValueNames;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
-use std::sync::mpsc::channel;
-use std::time::Instant;
 
 const ROW_COUNT_MAX: usize = 30;
 const LISTED_NAME_COUNT_MAX: usize = 8;
@@ -60,25 +58,21 @@ pub struct FleetOverview {
 /// A node that has not answered after [`UNREACHABLE_TIMEOUT`] counts as unreachable, even if only its name is slow to resolve.
 pub fn fetch_member_status(configuration: Configuration) -> Result<FleetStatus> {
     let timeout = UNREACHABLE_TIMEOUT + compute_loop_timeout(configuration.cluster.get_loop_count() as usize);
-    let (deadline, mut configuration, (sender, responses)) =
-        (Instant::now() + timeout, Arc::new(configuration), channel());
-    for index in 0..configuration.nodes.len() {
-        let (configuration, sender) = (configuration.clone(), sender.clone());
-        std::thread::Builder::new().spawn(move || {
-            let node = &configuration.nodes[index];
-            _ = sender.send((index, repeat_request_while_busy(&configuration, node, &ReportRequest, timeout, timeout)));
-        })?;
-    }
-    drop(sender);
-    let mut reports = Vec::from_iter(configuration.nodes.iter().map(|_| Err(anyhow!("timed out"))));
-    let wait_for_response = || responses.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
-    std::iter::from_fn(wait_for_response).for_each(|(index, report)| reports[index] = report);
-    if configuration.has_placeholder && reports.iter().any(Result::is_ok) {
-        let path = configuration.path.clone();
-        let running = call_with_timeout(UNREACHABLE_TIMEOUT, move || crate::read_running_configuration(&path))?;
-        configuration = running.and_then(Result::ok).map_or(configuration, Arc::new);
-    }
-    Ok(FleetStatus::new(&configuration, &reports))
+    let configuration = Arc::new(configuration);
+    let node_ids = configuration.nodes.iter().map(|node| node.id).collect();
+    std::thread::scope(|scope| {
+        let probe = configuration.has_placeholder.then(|| scope.spawn(|| probe_site(&configuration)));
+        let mut results =
+            BTreeMap::from_iter(send_hedged_requests(configuration.clone(), node_ids, ReportRequest, timeout)?);
+        let take_report =
+            |node: &NodeConfiguration| results.remove(&node.id).unwrap_or_else(|| Err(anyhow!("timed out")));
+        let reports = Vec::from_iter(configuration.nodes.iter().map(take_report));
+        let controller = probe.and_then(|thread| Some(thread.join().ok()?.ok()?.ok()?.controller));
+        let running = controller.and_then(|controller| {
+            Configuration::parse_with_placeholder(&configuration.text, &configuration.path, controller).ok()
+        });
+        Ok(FleetStatus::new(running.as_ref().unwrap_or(&configuration), &reports))
+    })
 }
 
 fn find_cause(status: &FleetStatus) -> Option<String> {

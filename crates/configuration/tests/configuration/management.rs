@@ -2,7 +2,7 @@ use crate::fixture::{create_blueprint, initialize_directory};
 use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_configuration::management::{Handlers, Request, send_request};
 use quorumloop_configuration::{Address, NodeConfiguration};
-use quorumloop_wire::Keyring;
+use quorumloop_wire::{Keyring, SecretKey};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
@@ -49,4 +49,16 @@ fn a_response_counts_only_for_the_node_that_signed_it() {
     assert!(error.to_string().contains("not signed with the key"), "{error}");
     let error = send_request(&configuration, &node, &ReportRequest, timeout).unwrap_err();
     assert!(error.to_string().contains("does not answer the request \"report\""), "{error}");
+}
+
+#[test]
+fn a_large_request_may_take_longer_than_the_timeout_of_a_small_one() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let keyring = Keyring::new([0; 16], 0, &SecretKey([1; 32]), []).unwrap();
+    Handlers::default().start_serving(listener, keyring.into()).unwrap();
+    client.write_all(&200_000_u32.to_le_bytes()).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    client.write_all(&[b' '; 200_000]).unwrap();
+    client.read_exact(&mut [0; 4]).unwrap();
 }
