@@ -1,5 +1,6 @@
 //! The commands `apply`, `restore` and `create-key`.
 
+use super::backup::restore_artifacts;
 use super::deployment::ConfigurationArguments;
 use super::file_parameters::{check_parameters, follow_file};
 use super::output::OutputArguments;
@@ -137,7 +138,9 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
     };
     let mut output = arguments.output.start_output();
     let mut outcome = apply_file(&arguments.configuration.path, &options, registry, &mut output)?;
-    if !options.is_dry_run && !options.defers_activation && options.backup_directory.is_none() {
+    if let Some(directory) = options.backup_directory.as_ref().filter(|_| !options.is_dry_run) {
+        restore_artifacts(directory, &arguments.configuration.path, options.key_path, registry, &mut output)?;
+    } else if !options.is_dry_run && !options.defers_activation {
         outcome.is_complete &= follow_file(&arguments.configuration.path, options.key_path, registry, &mut output)?;
     }
     let is_complete = outcome.is_complete;

@@ -2,13 +2,13 @@
 
 use super::deployment::OperatorArguments;
 use super::dispatch_output::{describe_request, print_results};
-use super::fleet::Recipient;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_client::dispatch::{
     Activation, Command, DEFAULT_DELAY, DispatchReport, LoopClocks, Request, RunningController, Sequence,
     dispatch_delayed_commands,
 };
+use quorumloop_client::fleet::Recipient;
 use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, Site};
 use quorumloop_controller::{CommandValues, Registry};

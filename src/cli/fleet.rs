@@ -6,16 +6,15 @@ use super::progress_bar::create_progress_bar;
 use anyhow::{Context, Result, ensure};
 use quorumloop_client::dispatch::DispatchReport;
 use quorumloop_client::fleet::{
-    CommonStart, Delivery, FleetResults, LoopResult, Member, Probe, SiteResult, deliver_to_site, list_members,
-    run_on_members,
+    CommonStart, Delivery, FleetResults, LoopResult, Member, MemberStatus, Recipient, SiteResult, deliver_to_site,
+    fetch_member_status, list_members, run_on_members,
 };
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::Registry;
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, SecretKey, Time};
+use quorumloop_wire::Time;
 use std::path::Path;
 use std::process::ExitCode;
-use std::time::Duration;
 
 /// Returns the members of the fleet in `directory` that `names` lists, or all if it is empty.
 pub fn select_members(directory: &Path, names: &[String]) -> Result<Vec<Member>> {
@@ -50,23 +49,10 @@ fn run_and_report<T: Send>(
     results
 }
 
-/// A site of a fleet that has answered, and is about to get a command.
-pub struct Recipient<'a> {
-    pub member: &'a Member,
-    pub configuration: &'a Configuration,
-    pub key: &'a SecretKey,
-    pub loops: &'a [LoopId],
-    /// With `--retry-until`, when this command was issued.
-    pub issued_at: Option<Time>,
-    pub probe: Probe,
-    start: &'a CommonStart,
-}
-
-impl Recipient<'_> {
-    /// See [`CommonStart::wait_for_start`].
-    pub fn wait_for_start(&self, delay: Duration) -> Time {
-        self.start.wait_for_start(self.member, self.probe.duration, delay)
-    }
+/// Returns the statuses in the order of `members`.
+pub fn fetch_statuses(members: &[Member], registry: &Registry) -> Vec<MemberStatus> {
+    let results = run_with_progress(members, registry, |_, configuration| fetch_member_status(configuration));
+    members.iter().zip(results).map(|(member, result)| MemberStatus::new(member, result)).collect()
 }
 
 /// The times of `--retry-until`.

@@ -30,6 +30,7 @@ mod recordings;
 mod replay;
 mod schedule;
 mod schedule_output;
+mod staged_deployment;
 mod status;
 mod sunspec;
 mod telemetry;

@@ -2,13 +2,15 @@
 
 use super::dispatch::RequestArguments;
 use super::dispatch_output::{create_json_results, print_failure, print_line, print_results};
+use super::staged_deployment::StageArguments;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use quorumloop_client::artifacts::{ARTIFACT_SIZE_MAX, UPLOAD_QUORUM_DELAY};
 use quorumloop_client::dispatch::describe_loops;
+use quorumloop_client::fleet::Recipient;
 use quorumloop_client::programs::{ChangeReport, ParameterEdits, ProgramChange, change_programs};
 use quorumloop_configuration::Configuration;
-use quorumloop_controller::{LIBRARY_MAGIC, Registration, Registry, Retention};
+use quorumloop_controller::{ArtifactHash, LIBRARY_MAGIC, Registration, Registry, Retention};
 use quorumloop_wire::LoopId;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -46,6 +48,8 @@ pub struct DeployArguments {
     /// What to keep if the controller does not convert the loop's state [default: refuse the switch]
     #[arg(long, value_enum)]
     keep: Option<KeptState>,
+    #[command(flatten)]
+    stages: StageArguments,
     #[command(flatten)]
     request: RequestArguments,
 }
@@ -144,9 +148,13 @@ fn send_change(
     registry: &Registry,
 ) -> Result<ExitCode> {
     if let Some(directory) = &request.fleet {
-        return request.send_to_fleet(directory, registry, |_, configuration, key, loops, issued_at| {
-            Ok(change_programs(configuration, key, loops, change, issued_at, |_| ())?.dispatch)
-        });
+        return request.send_to_fleet(
+            directory,
+            registry,
+            |&Recipient { configuration, key, loops, issued_at, .. }| {
+                Ok(change_programs(configuration, key, loops, change, issued_at, |_| ())?.dispatch)
+            },
+        );
     }
     let (configuration, key) = &request.operator.read_files(registry)?;
     let loops = &request.targets.select_loops(configuration)?;
@@ -165,12 +173,17 @@ pub fn run_set(arguments: SetArguments, registry: &Registry) -> Result<ExitCode>
 }
 
 pub fn run_deploy(
-    DeployArguments { file, values, keep, request }: DeployArguments,
+    DeployArguments { file, values, keep, stages, request }: DeployArguments,
     registry: &Registry,
 ) -> Result<ExitCode> {
     let (parameters, subject) = (collect_edits(&values)?, format!("The controller {}", file.display()));
-    let change = ProgramChange::Deploy { file: read_controller(&file)?, parameters, retention: keep.map(Into::into) };
-    send_change(&request, &subject, &change, registry)
+    let file = read_controller(&file)?;
+    let file_hash = ArtifactHash::compute(&file);
+    let change = &ProgramChange::Deploy { file, parameters, retention: keep.map(Into::into) };
+    match &request.fleet {
+        Some(directory) => stages.deploy_to_fleet(&request, directory, (change, file_hash), registry),
+        None => send_change(&request, &subject, change, registry),
+    }
 }
 
 pub fn run_rollback(

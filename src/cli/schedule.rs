@@ -3,15 +3,15 @@
 use super::deployment::{ConfigurationArguments, read_operator_configuration};
 use super::dispatch::{RequestArguments, Targets, find_controller};
 use super::dispatch_output::{format_table, print_failure, print_line};
-use super::fleet::{Recipient, run_with_progress, select_members};
+use super::fleet::{run_with_progress, select_members};
 use super::schedule_output::{SUMMARY_HEADER, ScheduleOverview, create_failure_summary, describe_rows};
 use anyhow::{Context, Result, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use quorumloop_client::artifacts::UPLOAD_QUORUM_DELAY;
 use quorumloop_client::dispatch::{Request, describe_loops};
-use quorumloop_client::fleet::probe_site;
-use quorumloop_client::schedule::{DateOrder, FileOptions, ScheduleFile, load_schedule};
+use quorumloop_client::fleet::{Recipient, probe_site};
+use quorumloop_client::schedule::{DateOrder, FileOptions, LoopSchedule, ScheduleFile, load_schedule, read_schedules};
 use quorumloop_client::times::{TimeZone, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, RunningController};
 use quorumloop_controller::Registry;
@@ -81,14 +81,28 @@ impl LoadArguments {
         let file = ScheduleFile::read_file(path, controller, &FileOptions { time_zone, date_order, decimal_mark })?;
         // Only the replicas can check the values for another build of the controller.
         if *controller == RunningController::new(&configuration.cluster) {
-            let (program, mut parameter_hashes) = (configuration.cluster.program.without_warm_up(), BTreeSet::new());
-            for &loop_id in
-                loops.iter().filter(|&&id| parameter_hashes.insert(program.get_profile(id).parameter_set.get_hash()))
-            {
-                let result =
-                    program.validate_schedule(loop_id, &file.schedule).map_err(|error| file.locate_error(error));
-                result.with_context(|| format!("{}, for {}", path.display(), configuration.get_loop_name(loop_id)))?;
-            }
+            let program = configuration.cluster.program.without_warm_up();
+            let validate_rows = |loops: &[LoopId]| {
+                let mut parameter_hashes = BTreeSet::new();
+                let is_distinct =
+                    |id: &&LoopId| parameter_hashes.insert(program.get_profile(**id).parameter_set.get_hash());
+                loops.iter().filter(is_distinct).try_for_each(|&loop_id| {
+                    let result =
+                        program.validate_schedule(loop_id, &file.schedule).map_err(|error| file.locate_error(error));
+                    result.with_context(|| format!("{}, for {}", path.display(), configuration.get_loop_name(loop_id)))
+                })
+            };
+            // The same holds for a loop whose ranges `set` or `deploy` may have changed.
+            validate_rows(loops).or_else(|_| {
+                let has_configured_program = |(id, state): &(&LoopId, Result<LoopSchedule, _>)| {
+                    state
+                        .as_ref()
+                        .ok()
+                        .is_none_or(|it| it.commands.program.hash == program.get_profile(**id).program_hash)
+                };
+                let states = loops.iter().zip(read_schedules(configuration, loops)?);
+                validate_rows(&Vec::from_iter(states.filter(has_configured_program).map(|(&id, _)| id)))
+            })?;
         }
         if !file.ignored_columns.is_empty() {
             print_failure(

@@ -1,11 +1,11 @@
 //! The command `status`.
 
 use super::deployment::ConfigurationArguments;
-use super::fleet::{run_with_progress, select_members};
+use super::fleet::{fetch_statuses, select_members};
 use super::loop_selection::LoopSelection;
 use anyhow::Result;
 use clap::Args;
-use quorumloop_client::fleet::{FleetOverview, MemberStatus, fetch_member_status};
+use quorumloop_client::fleet::FleetOverview;
 use quorumloop_client::status::fetch_status;
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::Registry;
@@ -88,10 +88,7 @@ impl StatusArguments {
     }
 
     fn query_fleet(&self, directory: &Path, registry: &Registry) -> Result<(String, bool)> {
-        let members = select_members(directory, &self.selection.sites)?;
-        let results = run_with_progress(&members, registry, |_, configuration| fetch_member_status(configuration));
-        let overview =
-            FleetOverview::new(members.iter().zip(results).map(|(it, result)| MemberStatus::new(it, result)).collect());
+        let overview = FleetOverview::new(fetch_statuses(&select_members(directory, &self.selection.sites)?, registry));
         Ok((self.format_status(&overview, !self.selection.sites.is_empty())?, overview.is_healthy))
     }
 }

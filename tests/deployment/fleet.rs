@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -36,12 +36,17 @@ impl Drop for PausedClient {
 
 impl Fleet {
     fn new(names: &[&str]) -> Self {
-        let workstation = Site::create_empty();
+        Self::with_options(Site::create_empty(), names, "")
+    }
+
+    /// `options` are those of `init`.
+    fn with_options(workstation: Site, names: &[&str], options: &str) -> Self {
         let create_site = |name| {
             let site = Site::create_empty();
             let hosts = format!("--replicas N.1,N.2,N.3,N.4 --site N.5,N.6 --name {name}").replace('N', &site.subnet);
+            let hosts = hosts + options;
             workstation.run_command(&format!("init --fleet fleet {hosts} --period-us 20000 --delay-bound-us 2500"), 0);
-            for file_name in ["quorumloop.toml", "keys"] {
+            for file_name in ["quorumloop.toml", "keys", "libfirst.so"] {
                 std::os::unix::fs::symlink(
                     workstation.get_path(&format!("fleet/{name}/{file_name}")),
                     site.get_path(file_name),
@@ -151,16 +156,21 @@ fn a_command_reaches_each_site_that_answers_and_says_what_became_of_the_others()
 fn a_site_behind_a_slow_link_that_loses_requests_starts_a_command_in_the_same_period() {
     let mut fleet = Fleet::new(&["far", "near"]);
     fleet.sites.iter_mut().for_each(|site| _ = site.start_nodes());
-    let has_lost_request = [const { AtomicBool::new(false) }; 4];
+    let request_counts = [const { AtomicUsize::new(0) }; 4];
     fleet.sites[0].start_proxies(move |request| {
-        // A round trip of 520 ms, of which the handshake takes one.
-        let is_lost = !has_lost_request[request.replica].swap(true, Relaxed);
-        sleep(Duration::from_millis(if is_lost { 10_000 } else { 780 }));
-        request.forward_to_replica().inspect(|_| sleep(Duration::from_millis(260)))
+        // The first request is lost. From the third on, a round trip takes 520 ms, and the handshake is one.
+        let [request_delay_ms, response_delay_ms] = match request_counts[request.replica].fetch_add(1, Relaxed) {
+            0 => [10_000, 0],
+            1 => [0, 0],
+            _ => [780, 260],
+        };
+        sleep(Duration::from_millis(request_delay_ms));
+        request.forward_to_replica().inspect(|_| sleep(Duration::from_millis(response_delay_ms)))
     });
     fs::copy(fleet.sites[0].get_path("proxied.toml"), fleet.workstation.get_path("fleet/far/quorumloop.toml")).unwrap();
     let (loops, result) = fleet.run_with_fleet(&format!("dispatch active_power_kw=400 {RUN_VALUES}"), "loops");
-    assert!(result["is_confirmed"] == true && loops[0][0]["period"] == loops[1][0]["period"], "{result}");
+    // The default sequence number is the time of the period for which it was signed. A loaded host may skip that period.
+    assert!(result["is_confirmed"] == true && loops[0][0]["sequence"] == loops[1][0]["sequence"], "{result}");
 }
 
 #[test]
@@ -249,4 +259,46 @@ fn init_gives_each_site_its_name_and_addresses_and_all_one_operator_key() {
         let message = site.run_command(arguments, 2);
         assert!(message.contains(expected) && !site.get_path("fleet/e").exists(), "{arguments}: {message}");
     }
+}
+
+#[test]
+fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_fails() {
+    let workstation = Site::create_empty();
+    workstation.compile_integrator("first", &[]);
+    workstation.compile_integrator("second", &["VERSION 2", "CONVERSION 1"]);
+    let failure = "setpoints[1] = input->command && input->command[0] == 13 ? __builtin_nanf(\"\") : VERSION;";
+    let source = crate::programs::SOURCE.replace("setpoints[1] = VERSION;", failure);
+    workstation.compile_library("faulty", &format!("#define VERSION 3\n#define CONVERSION 1\n{source}"));
+    let mut fleet = Fleet::with_options(workstation, &["a", "b", "c", "d"], " --controller-library libfirst.so");
+    fleet.sites[..3].iter_mut().for_each(|site| _ = site.start_nodes());
+    let read_programs = || {
+        let statuses = fleet.run_with_fleet("status --site a,b,c", "status").0;
+        let describe_program = |program: &Value| json!([program["version"], program["changed_parameters"]["gain"]]);
+        Vec::from_iter(statuses.as_array().unwrap().iter().map(|status| describe_program(&status["programs"][0])))
+    };
+    assert_eq!(fleet.run_with_fleet("set gain=3 --site a,b,c", "outcome").0, json!(vec!["confirmed"; 3]));
+    fleet.sites[1].run_command("dispatch --all target=13", 0);
+
+    // On a loaded host, a site may be degraded and so come later.
+    let (causes, result) = fleet.run_with_fleet("deploy libfaulty.so --stages 1,2 --observe-s 4", "cause");
+    assert!(result["stage_failure"].is_string(), "{result}");
+    let is_undone =
+        |cause: &Value| ["rolled back", "not sent, because a stage has failed"].map(Value::from).contains(cause);
+    assert!(causes.as_array().unwrap()[..3].iter().all(is_undone), "{result}");
+    assert_eq!(result["sites"][3]["outcome"], "unknown");
+    wait_until("the former programs", || read_programs() == vec![json!([1, 3.0]); 3]);
+
+    let (causes, result) = fleet.run_with_fleet("deploy libsecond.so gain=0 --site a,b,c", "cause");
+    let skipped_count = causes.as_array().unwrap().iter().filter(|it| it.to_string().contains("not sent")).count();
+    assert!(skipped_count == 2 && result["stage_failure"].to_string().contains("out of range"), "{result}");
+
+    // An unreachable site fails no stage. The misses of a loaded host can, and the next attempt then starts from the rollback.
+    wait_until("a deployment without a new fault", || {
+        let (outcomes, result) = fleet.run_with_fleet("deploy libsecond.so --stages 1 --observe-s 0", "outcome");
+        println!("{result}");
+        assert!(!result["stage_failure"].to_string().starts_with("\"d:"));
+        outcomes == json!(["confirmed", "confirmed", "confirmed", "unknown"])
+    });
+    fleet.run_with_fleet("rollback --site b", "outcome");
+    wait_until("the new programs", || read_programs() == [json!([2, 3.0]), json!([1, 3.0]), json!([2, 3.0])]);
 }

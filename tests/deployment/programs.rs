@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
 
-const SOURCE: &str = include_str!("../data/integrator.c");
+pub(crate) const SOURCE: &str = include_str!("../data/integrator.c");
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
 
 /// What the actuator node has applied in one period.
@@ -243,4 +243,66 @@ fn a_change_with_a_restart_keeps_the_parameters_and_needs_the_deployed_controlle
     assert_eq!(site.read_programs(), json!([[[0], 2, { "gain": 5.0 }], [[1], 2, { "gain": 7.0 }]]));
     site.run_command("rollback --all --to-file", 0);
     assert_eq!(site.read_programs(), json!([]));
+}
+
+#[test]
+fn a_backup_has_the_deployed_programs_and_a_restore_gives_them_to_running_and_to_stopped_replicas() {
+    let mut site = Site::start_integrators(1, "");
+    site.change_program("deploy libsecond.so gain=4 --all");
+    fs::create_dir(site.get_path("volume")).unwrap();
+    std::os::unix::fs::symlink("volume", site.get_path("backup")).unwrap();
+    site.run_command("backup backup", 0);
+    assert_eq!(site.get_path("volume/artifacts").read_dir().unwrap().count(), 2);
+    let check_restored_program = |site: &Site| {
+        site.wait_for_recovery();
+        site.run_command("reset --all", 0);
+        site.wait_for_program(0, 2.0, 4.0, -1.0);
+    };
+
+    // The nodes run on empty disks, and do not share the directory of the operator's file.
+    site.stop_all_nodes(Signal::KILL);
+    fs::remove_dir_all(site.get_path("data")).unwrap();
+    site.start_nodes();
+    fs::create_dir(site.get_path("workstation")).unwrap();
+    for name in ["quorumloop.toml", "libfirst.so"] {
+        fs::copy(site.get_path(name), site.get_path(&format!("workstation/{name}"))).unwrap();
+    }
+    let output =
+        site.run_command("restore backup --config workstation/quorumloop.toml --key-file keys/operator.key", 0);
+    assert!(!output.contains("Copy "), "{output}");
+    fs::copy(site.get_path("workstation/quorumloop.toml"), site.get_path("quorumloop.toml")).unwrap();
+    check_restored_program(&site);
+
+    site.stop_all_nodes(Signal::KILL);
+    fs::remove_dir_all(site.get_path("data")).unwrap();
+    let path = site.get_path("volume/artifacts").read_dir().unwrap().next().unwrap().unwrap().path();
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[1..]).unwrap();
+    assert!(site.run_command("restore backup", 2).contains("is damaged"));
+    fs::write(&path, bytes).unwrap();
+    assert!(site.run_command("restore backup", 0).contains("artifacts beside the configuration file"));
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    check_restored_program(&site);
+}
+
+#[test]
+fn a_switched_loop_takes_a_schedule_in_its_own_ranges_and_has_its_own_names_for_states() {
+    let site = Site::start_integrators(2, "");
+    let indicators = r#"
+const quorumloop_indicator *quorumloop_get_indicators(size_t *count) {
+    static const quorumloop_indicator indicators[] = {{QUORUMLOOP_STATE, 1, "upgraded", 2}};
+    *count = 1;
+    return indicators;
+}
+"#;
+    site.compile_library("named", &format!("#define VERSION 2\n#define CONVERSION 1\n{SOURCE}{indicators}"));
+    site.change_program("deploy libnamed.so limit=200 --loop 1");
+    fs::write(site.get_path("plan.csv"), "time,target\n2020-01-01T00:00Z,150\n").unwrap();
+    assert!(site.run_command("schedule load plan.csv --loop 0", 2).contains("line 2: target = 150 is out of range"));
+    site.run_command("schedule load plan.csv --loop 1", 0);
+    wait_until("the states", || {
+        let status: Value =
+            serde_json::from_slice(&site.create_command("status --json").output().unwrap().stdout).unwrap();
+        [&status["loops"][0]["state"], &status["loops"][1]["state"]] == ["running", "upgraded"]
+    });
 }

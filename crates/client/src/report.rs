@@ -5,6 +5,7 @@ use quorumloop_alarm::{Alarm, AlarmKind};
 use quorumloop_configuration::management::{Request, send_requests};
 use quorumloop_configuration::settings::NodeSettings;
 use quorumloop_configuration::{Configuration, NodeConfiguration};
+use quorumloop_controller::Condition;
 use quorumloop_engine::{Cluster, hash_state};
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -84,7 +85,7 @@ pub struct NodeReport {
     pub setpoints: BTreeMap<LoopId, Vec<f32>>,
     /// By loop: the controller's conditions that hold on a replica. Only for the metrics.
     #[serde(skip)]
-    pub condition_masks: BTreeMap<LoopId, u64>,
+    pub conditions: BTreeMap<LoopId, Vec<Condition>>,
     /// By loop and source: a replica's age of the oldest reading that the controller uses. Only for the metrics.
     #[serde(skip)]
     pub reading_ages_s: BTreeMap<(LoopId, usize), f64>,

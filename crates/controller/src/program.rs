@@ -294,7 +294,7 @@ impl Program {
     /// Overwrites `state` with the state of loop `loop_id` before its first step. It panics unless
     /// [`check_loops`](Self::check_loops) accepts that loop.
     pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
-        match self.start_states.get(&loop_id).filter(|start_state| start_state.len() == state.len()) {
+        match self.find_start_state(loop_id) {
             Some(start_state) => {
                 state.copy_from_slice(start_state);
                 self.write_binding(loop_id, state);
@@ -314,6 +314,11 @@ impl Program {
 
     fn get_configured_reference(&self, loop_id: u32) -> ProgramReference {
         ProgramReference { hash: self.get_profile(loop_id).program_hash, ..Default::default() }
+    }
+
+    /// Returns the state that [`Self::with_start_states`] has set for the loop.
+    pub fn find_start_state(&self, loop_id: u32) -> Option<&[u8]> {
+        self.start_states.get(&loop_id).map(Vec::as_slice).filter(|state| state.len() == self.get_state_size())
     }
 
     /// As [`Self::write_initial_state`], whatever [`Self::with_start_states`] has set.

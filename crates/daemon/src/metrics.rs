@@ -87,13 +87,13 @@ impl Exposition<'_> {
 
     /// A condition has a series only while it holds, because a replica node can have hundreds of sites.
     fn add_condition_metrics(&mut self, report: &NodeReport) {
-        let (conditions, mut samples) = (self.configuration.cluster.program.get_conditions(), Vec::new());
+        let mut samples = Vec::new();
         for site in list_sites(self.configuration, self.node) {
             let mut loops = BTreeMap::<_, BTreeSet<_>>::new();
-            for (loop_id, &mask) in
-                site.loops.iter().filter_map(|loop_id| report.condition_masks.get_key_value(loop_id))
+            for (loop_id, conditions) in
+                site.loops.iter().filter_map(|loop_id| report.conditions.get_key_value(loop_id))
             {
-                for Condition { name, cause, is_critical, .. } in conditions.list_conditions(mask) {
+                for Condition { name, cause, is_critical, .. } in conditions {
                     let severity = if *is_critical { "critical" } else { "warning" };
                     let labels = [("condition", &**name), ("cause", cause), ("severity", severity)];
                     loops.entry(labels).or_default().insert(loop_id);

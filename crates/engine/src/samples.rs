@@ -5,7 +5,7 @@
 
 use crate::Timing;
 use crossbeam_utils::CachePadded;
-use quorumloop_controller::{Column, Program};
+use quorumloop_controller::{ArtifactHash, Column, Program};
 use quorumloop_wire::{LoopId, Period, Time};
 use spin::mutex::SpinMutex;
 use std::sync::Arc;
@@ -40,6 +40,8 @@ pub struct SampleHeader {
     pub utc_offset: Option<Time>,
     /// The sample has [`SamplePlan::all_columns`].
     pub has_all_columns: bool,
+    /// Names the controller and the parameters of the step, for [`Program::find_program`].
+    pub program_hash: ArtifactHash,
 }
 
 /// Samples, and the plan that they follow.
@@ -111,6 +113,9 @@ impl SampleQueues {
         state: &[u8],
         setpoints: &[f32],
     ) {
+        // Without the artifact, the replica has not executed the step.
+        let Some(program) = program.find_loop_program(loop_id, state) else { return };
+        let program_hash = program.get_profile(loop_id).program_hash;
         let has_all_columns = is_sample_period(period, timing.period_ns, 1);
         let (before, after) = self.queues.split_at(queue_hint % self.queues.len());
         for mut buffer in after.iter().chain(before).filter_map(|queue| queue.try_lock()) {
@@ -118,7 +123,7 @@ impl SampleQueues {
             let columns = plan.get_columns(has_all_columns);
             if headers.len() < headers.capacity() && values.len() + columns.len() <= values.capacity() {
                 let utc_offset = program.get_loop_time(state).find_offset();
-                headers.push(SampleHeader { loop_id, period, utc_offset, has_all_columns });
+                headers.push(SampleHeader { loop_id, period, utc_offset, has_all_columns, program_hash });
                 return values.extend(program.read_columns((loop_id, timing.period_ns), (state, setpoints), columns));
             }
         }

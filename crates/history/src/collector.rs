@@ -3,6 +3,7 @@
 use crate::segment::{Batch, Layout, SECOND, SLOT_DURATION, Tier};
 use crate::series::{Series, Stamp};
 use quorumloop_configuration::Configuration;
+use quorumloop_controller::ArtifactHash;
 use quorumloop_engine::{SampleHeader, SamplePlan};
 use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -24,6 +25,8 @@ pub struct RecentSample {
     /// UTC minus the timeline, if the loop knows it.
     pub utc_offset: Option<Time>,
     pub values: Vec<f32>,
+    /// [`SampleHeader::program_hash`].
+    pub program_hash: ArtifactHash,
     /// On the monotonic clock.
     received_at: Time,
 }
@@ -81,7 +84,7 @@ pub struct Collector {
 impl Collector {
     /// `now` is on the monotonic clock.
     pub fn add_sample(&mut self, format: &Format, header: SampleHeader, values: &[f32], now: Time) {
-        let SampleHeader { loop_id, period, utc_offset, has_all_columns } = header;
+        let SampleHeader { loop_id, period, utc_offset, has_all_columns, program_hash } = header;
         let time = period.saturating_mul(format.period_ns).saturating_add(utc_offset.unwrap_or(0)).max(0);
         let (stamp, slot) = (Stamp { time, utc_offset, period_ns: format.period_ns }, time / SLOT_DURATION);
         for (tier, layout) in format.layouts.iter().filter(|(tier, _)| has_all_columns || *tier == Tier::Fast) {
@@ -102,7 +105,13 @@ impl Collector {
             let samples = self.recent_samples.entry(loop_id).or_default();
             if samples.iter().all(|sample| sample.period != period) {
                 samples.drain(..samples.len().saturating_sub(RECENT_SAMPLE_COUNT - 1));
-                samples.push_back(RecentSample { period, utc_offset, values: values.into(), received_at: now });
+                samples.push_back(RecentSample {
+                    period,
+                    utc_offset,
+                    values: values.into(),
+                    program_hash,
+                    received_at: now,
+                });
             }
         }
     }

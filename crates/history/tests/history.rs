@@ -76,7 +76,13 @@ impl Site {
                 let has_all_columns = is_sample_period(period, PERIOD_NS, 1);
                 for loop_id in self.loops.clone().chain(self.loops.clone()) {
                     let values = vec![compute_value(loop_id, period); format.plan.get_columns(has_all_columns).len()];
-                    let header = SampleHeader { loop_id, period, utc_offset: self.utc_offset, has_all_columns };
+                    let header = SampleHeader {
+                        loop_id,
+                        period,
+                        utc_offset: self.utc_offset,
+                        has_all_columns,
+                        ..Default::default()
+                    };
                     replica.collector.add_sample(&format, header, &values, period * PERIOD_NS);
                 }
                 replica.save_batches(period * PERIOD_NS, self.limits)?;
@@ -381,7 +387,7 @@ fn the_memory_of_a_replica_without_a_disk_does_not_grow_with_the_time_or_with_re
             for period in periods.filter(|&period| is_sample_period(period, PERIOD_NS, 60)) {
                 let (has_all_columns, loop_id) = (is_sample_period(period, PERIOD_NS, 1), (period / 5000) as LoopId);
                 let values = vec![1.0; format.plan.get_columns(has_all_columns).len()];
-                let header = SampleHeader { loop_id, period, utc_offset: None, has_all_columns };
+                let header = SampleHeader { loop_id, period, utc_offset: None, has_all_columns, ..Default::default() };
                 collector.add_sample(&format, header, &values, period * PERIOD_NS);
                 collector.close_batches(period * PERIOD_NS);
             }

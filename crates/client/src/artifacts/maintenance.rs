@@ -4,6 +4,7 @@ use super::{ArtifactStore, fetch_artifact, list_dependencies};
 use crate::ServiceContext;
 use anyhow::Result;
 use quorumloop_alarm::AlarmKind;
+use quorumloop_configuration::apply::read_artifact_file;
 use quorumloop_controller::commands::{Action, CommandState};
 use quorumloop_controller::{ArtifactHash, ProgramArtifact};
 use quorumloop_node::CheckpointFile;
@@ -77,14 +78,19 @@ pub(super) fn start_maintenance(store: Arc<ArtifactStore>, context: ServiceConte
 }
 
 impl Maintenance {
-    /// Returns the artifacts that the certified and the saved states name, and the programs of the submitted switches. The flag
+    /// Returns the artifacts that the certified, the saved and the restored states name, and the programs of the submitted switches. The flag
     /// says that every loop has a certified state.
     fn list_named_artifacts(&self) -> (Sources, bool) {
         let (node, mut named, mut is_complete) = ((self.context.read_node)(), Sources::new(), true);
+        let program = &node.cluster.program;
         for shard in node.get_shards() {
-            for status in shard.loops.clone().filter_map(|loop_id| node.command_mailbox.read_status(loop_id)) {
+            for (loop_id, status) in
+                shard.loops.clone().filter_map(|id| Some((id, node.command_mailbox.read_status(id)?)))
+            {
                 is_complete &= !status.certified.bytes.is_empty();
-                let states = [&status.certified.bytes, &status.saved_bytes].map(|bytes| CommandState::decode(bytes));
+                let start_state = program.find_start_state(loop_id).filter(|_| status.certified.bytes.is_empty());
+                let start_bytes = start_state.map_or(&[][..], |state| program.get_command_bytes(state));
+                let states = [&status.certified.bytes, &status.saved_bytes, start_bytes].map(CommandState::decode);
                 let switches = status.submitted.iter().filter_map(|command| match command.action {
                     Action::Switch(hash) => Some(hash),
                     _ => None,
@@ -97,7 +103,7 @@ impl Maintenance {
         (named, is_complete)
     }
 
-    /// Returns the artifact from the disk, from the configuration or from a peer. The flag says that the disk has it.
+    /// Returns the artifact from the disk, from the configuration, from a restored backup or from a peer. The flag says that the disk has it.
     fn read_artifact(&self, hash: ArtifactHash, peers: &BTreeSet<NodeId>) -> Result<(Vec<u8>, bool)> {
         if let Ok(bytes) = self.store.read_file(hash) {
             return Ok((bytes, true));
@@ -107,7 +113,11 @@ impl Maintenance {
         if let Some((loop_id, program)) = programs.next() {
             return Ok((program.get_artifact(loop_id).encode(), false));
         }
-        let bytes = fetch_artifact(&(self.context.read_configuration)(), &Vec::from_iter(peers.iter().copied()), hash)?;
+        let configuration = (self.context.read_configuration)();
+        if let Ok(bytes) = read_artifact_file(&configuration.get_directory(), hash) {
+            return Ok((bytes, false));
+        }
+        let bytes = fetch_artifact(&configuration, &Vec::from_iter(peers.iter().copied()), hash)?;
         tracing::info!("fetched the artifact {hash:.12} from a peer");
         Ok((bytes, false))
     }

@@ -7,6 +7,7 @@ use crate::programs::describe_switch;
 use crate::service_context::wait_for_disk;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use quorumloop_configuration::apply::ARTIFACT_DIRECTORY_NAME;
 use quorumloop_controller::commands::{Action, Schedule};
 use quorumloop_controller::{ArtifactHash, Registration};
 use quorumloop_engine::Node;
@@ -47,7 +48,7 @@ impl ArtifactStore {
     pub fn new(ServiceContext { data_directory, read_node, .. }: &ServiceContext) -> Self {
         let (compiled, controller_turn, used_size, completeness) = Default::default();
         Self {
-            directory: data_directory.join("artifacts"),
+            directory: data_directory.join(ARTIFACT_DIRECTORY_NAME),
             read_node: read_node.clone(),
             compiled,
             controller_turn,

@@ -152,7 +152,10 @@ pub fn upload_to_shards(
             Some(failure) => failure.as_ref().map(|(text, _)| text.clone()),
             None => Some(format!("{}: no answer", configuration.get_node(node_id).name)),
         };
-        let failures = Vec::from_iter(shard.replicas.iter().filter_map(describe_replica));
+        // A summary shows only the first, and two refusals end the wait for the others.
+        let mut replicas = shard.replicas.clone();
+        replicas.sort_by_key(|&node_id| !answers.contains_key(&(node_id, hash)));
+        let failures = Vec::from_iter(replicas.iter().filter_map(describe_replica));
         if failures.len() <= REPLICA_COUNT - QUORUM_SIZE { Ok(()) } else { Err(failures) }
     };
     Ok(uploads.iter().zip(&hashes).map(create_result).collect())

@@ -91,7 +91,8 @@ impl LoopClocks {
         timeout: Duration,
     ) -> Result<Result<RunningController, String>> {
         let (mut clocks, started_at) = (Self::new(configuration), Instant::now());
-        let node_ids = BTreeSet::from_iter(configuration.cluster.shards.iter().flat_map(|shard| shard.replicas));
+        let node_ids =
+            BTreeSet::from_iter(configuration.cluster.shards.iter().flat_map(|shard| shard.replicas.clone()));
         let request = ReadRequest(Vec::new());
         for (node_id, result) in send_hedged_requests(clocks.configuration.clone(), node_ids.clone(), request, timeout)?
         {

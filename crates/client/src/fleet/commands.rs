@@ -1,16 +1,16 @@
 //! Sends a command to each site of a fleet, and classifies what became of it.
 
-use super::UNREACHABLE_TIMEOUT;
 use super::status::format_group;
-use crate::dispatch::{DispatchResult, LoopClocks, Outcome, RunningController};
+use super::{CommonStart, Member, Probe, probe_site};
+use crate::dispatch::{DispatchResult, Outcome};
 use crate::status::write_table;
 use anyhow::Result;
 use quorumloop_configuration::Configuration;
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, Period, Time};
+use quorumloop_wire::{LoopId, Period, SecretKey, Time};
 use serde::Serialize;
 use std::fmt::{self, Display, Formatter};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -58,19 +58,23 @@ pub struct FleetResults {
     pub sites: Vec<SiteResult>,
 }
 
-/// What a site has answered before a command is sent to it.
-pub struct Probe {
-    /// The one that its replicas run.
-    pub controller: RunningController,
-    /// How long that answer took.
-    pub duration: Duration,
+/// A site of a fleet that has answered, and is about to get a command.
+pub struct Recipient<'a> {
+    pub member: &'a Member,
+    pub configuration: &'a Configuration,
+    pub key: &'a SecretKey,
+    pub loops: &'a [LoopId],
+    /// With `--retry-until`, when this command was issued.
+    pub issued_at: Option<Time>,
+    pub probe: Probe,
+    pub start: &'a CommonStart,
 }
 
-/// Returns why no loop of the site can get a command now, unless one can.
-pub fn probe_site(configuration: &Configuration) -> Result<Result<Probe, String>> {
-    let started_at = Instant::now();
-    let result = LoopClocks::probe_replicas(configuration, UNREACHABLE_TIMEOUT)?;
-    Ok(result.map(|controller| Probe { controller, duration: started_at.elapsed() }))
+impl Recipient<'_> {
+    /// See [`CommonStart::wait_for_start`].
+    pub fn wait_for_start(&self, delay: Duration) -> Time {
+        self.start.wait_for_start(self.member, self.probe.duration, delay)
+    }
 }
 
 /// Calls `deliver` once the site answers, or returns why it has not by `retry_until`. An attempt is repeated only if it has sent

@@ -1,10 +1,14 @@
 //! Runs one job on many independent deployments at once. There is no coordinator, so a fleet is only a directory.
 
 mod commands;
+mod probe;
+mod stages;
 mod start;
 mod status;
 
-pub use commands::{Delivery, FleetResults, LoopResult, Probe, SiteOutcome, SiteResult, deliver_to_site, probe_site};
+pub use commands::{Delivery, FleetResults, LoopResult, Recipient, SiteOutcome, SiteResult, deliver_to_site};
+pub use probe::{Probe, probe_site};
+pub use stages::{FaultMonitor, StageSize};
 pub use start::CommonStart;
 pub use status::{FleetOverview, MemberState, MemberStatus, fetch_member_status};
 

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::{ArtifactHash, LoopSetup, ParameterValues, ProgramArtifact, Retention};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// New values by name. `None` is the controller's default.
@@ -30,6 +30,8 @@ pub enum ProgramChange {
         /// With `None`, the state is kept if the last change has kept it, and otherwise only the commands are.
         retention: Option<Retention>,
     },
+    /// Rolls back only the loops whose program is one of these, so it can be repeated.
+    Undo(BTreeSet<ArtifactHash>),
     /// Takes the values that the configuration has edited since the loop last followed a file. `apply` ends with it.
     FollowFile,
 }
@@ -99,6 +101,11 @@ impl ProgramChange {
                 let declared = present.retention.filter(|&retention| is_undone && retention == Retention::Everything);
                 present.create_successor(setup, retention.or(declared).or(Some(Retention::Commands)))
             }
+            Self::Undo(hashes) if hashes.contains(&present.compute_hash()) => {
+                return Self::Rollback { is_to_file: false, retention: None }
+                    .create_artifact(present, configured, None);
+            }
+            Self::Undo(_) => return Ok(None),
             Self::FollowFile => {
                 let mut edits = list_edits(&present.file_parameters, configured);
                 let stated =

@@ -10,16 +10,19 @@ use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
+use quorumloop_controller::{ArtifactHash, ProgramArtifact};
 use quorumloop_engine::{CertificateOpener, Layout, Sites};
 use quorumloop_node::{create_directory_durably, sync_parent_directory, write_atomically};
 use quorumloop_wire::{Certificate, ClusterId, Keyring, LoopId, NodeId, QUORUM_SIZE, SecretKey};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const VERSION: u32 = 1;
 const STATES_FILE_NAME: &str = "states.json";
+/// Has a file for each artifact, in a backup, in a replica's data directory, and beside a restored configuration.
+pub const ARTIFACT_DIRECTORY_NAME: &str = "artifacts";
 const CONFIGURATION_FILE_NAME: &str = "quorumloop.toml";
 /// Files beside the configuration that the nodes need, if they exist.
 const OPTIONAL_FILE_NAMES: [&str; 1] = ["equipment.toml"];
@@ -36,6 +39,12 @@ pub struct Backup {
     pub(super) layout: Layout,
     /// The newest certified checkpoint of each loop.
     pub(super) certificates: BTreeMap<LoopId, Bytes>,
+    /// Those that the states name, and their dependencies.
+    #[serde(default)]
+    artifact_hashes: Vec<ArtifactHash>,
+    /// The contents of `artifact_hashes`.
+    #[serde(skip)]
+    pub artifacts: BTreeMap<ArtifactHash, Vec<u8>>,
     /// The present names of the loops that are not masked, from the backup's `applied.toml`. `layout` has the bound names.
     #[serde(skip)]
     pub(super) loop_names: Sites,
@@ -134,13 +143,54 @@ fn read_companion_files(configuration: &Configuration) -> Result<Vec<(String, Ve
     texts.into_iter().map(|(name, text)| Ok((name.into(), text.into_bytes()))).chain(paths.map(read_file)).collect()
 }
 
-/// `directory` appears with all of `files`, or not at all.
+/// Returns the artifact with this hash from one of these replicas.
+pub type FetchArtifact = fn(&Configuration, &[NodeId], ArtifactHash) -> Result<Vec<u8>>;
+
+/// Returns the file `hash` of the artifacts in `directory`, unless it is corrupt.
+pub fn read_artifact_file(directory: &Path, hash: ArtifactHash) -> Result<Vec<u8>> {
+    let path = directory.join(ARTIFACT_DIRECTORY_NAME).join(hash.to_string());
+    let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(ArtifactHash::compute(&bytes) == hash, "{} is damaged", path.display());
+    Ok(bytes)
+}
+
+/// Returns what the states of `certificates` name, with the controllers of their programs and of those that a rollback returns to.
+fn collect_artifacts(
+    configuration: &Configuration,
+    certificates: &BTreeMap<LoopId, Bytes>,
+    fetch_artifact: FetchArtifact,
+) -> Result<BTreeMap<ArtifactHash, Vec<u8>>> {
+    let (cluster, mut artifacts) = (&configuration.cluster, BTreeMap::new());
+    for (&loop_id, Bytes(certificate)) in certificates {
+        let replicas = &cluster.find_shard(loop_id).context("a certificate is of no shard")?.replicas;
+        let mut hashes =
+            Vec::from_iter(cluster.program.get_command_state(Certificate::parse_state(certificate)?).list_artifacts());
+        while let Some(hash) = hashes.pop() {
+            let Entry::Vacant(entry) = artifacts.entry(hash) else { continue };
+            let is_configured = hash == cluster.program.get_profile(loop_id).program_hash;
+            let configured = is_configured.then(|| cluster.program.create_configured_artifact(loop_id).encode());
+            let mut directories =
+                replicas.iter().map(|&id| configuration.data_directory.join(&configuration.get_node(id).name));
+            let local = configured.or_else(|| directories.find_map(|path| read_artifact_file(&path, hash).ok()));
+            let bytes = (local.map_or_else(|| fetch_artifact(configuration, replicas, hash), Ok))
+                .with_context(|| format!("cannot save what the state of {} names", cluster.get_loop_name(loop_id)))?;
+            hashes.extend(
+                ProgramArtifact::decode(entry.insert(bytes)).iter().flat_map(ProgramArtifact::list_controllers),
+            );
+        }
+    }
+    Ok(artifacts)
+}
+
+/// `directory` appears with all of `files`, or not at all. If it is a symbolic link, its target does.
 fn write_directory(directory: &Path, files: &[(String, Vec<u8>)]) -> std::io::Result<()> {
-    let directory = &std::path::absolute(directory)?;
+    let directory = &directory.canonicalize().or_else(|_| std::path::absolute(directory))?;
     let parent = directory.parent().unwrap_or(directory);
     create_directory_durably(parent)?;
     let temporary = tempfile::Builder::new().prefix(".incomplete-backup").tempdir_in(parent)?;
-    files.iter().try_for_each(|(name, bytes)| write_atomically(&temporary.path().join(name), bytes))?;
+    for (path, bytes) in files.iter().map(|(name, bytes)| (temporary.path().join(name), bytes)) {
+        path.parent().map_or(Ok(()), create_directory_durably).and_then(|()| write_atomically(&path, bytes))?;
+    }
     std::fs::rename(temporary.path(), directory)?;
     sync_parent_directory(directory)
 }
@@ -150,6 +200,7 @@ pub fn create_backup(
     configuration: &Configuration,
     operator_key: &SecretKey,
     directory: &Path,
+    fetch_artifact: FetchArtifact,
 ) -> Result<BackupSummary> {
     let is_free = !directory.exists() || directory.read_dir().is_ok_and(|mut entries| entries.next().is_none());
     ensure!(is_free, "{} exists and is not an empty directory: name a new one", directory.display());
@@ -166,15 +217,20 @@ pub fn create_backup(
     let (loop_count, uncertain_loop_count) =
         (newest.len(), newest.values().filter(|(_, replica_count)| *replica_count < QUORUM_SIZE).count());
     let certificates = newest.into_iter().map(|(loop_id, (bytes, _))| (loop_id, Bytes(bytes))).collect();
+    let artifacts = collect_artifacts(configuration, &certificates, fetch_artifact)?;
     let backup = Backup {
         version: VERSION,
         cluster_id: cluster.id,
         layout: cluster.get_layout(),
         certificates,
+        artifact_hashes: artifacts.keys().copied().collect(),
+        artifacts,
         loop_names: cluster.get_sites().clone(),
         generation: cluster.generation,
     };
     files.push((STATES_FILE_NAME.into(), serde_json::to_vec(&backup)?));
+    files
+        .extend(backup.artifacts.into_iter().map(|(hash, bytes)| (format!("{ARTIFACT_DIRECTORY_NAME}/{hash}"), bytes)));
     write_directory(directory, &files).with_context(|| format!("cannot write {}", directory.display()))?;
     let files = files.into_iter().map(|(name, _)| name).collect();
     Ok(BackupSummary {
@@ -187,7 +243,7 @@ pub fn create_backup(
 }
 
 impl Backup {
-    /// Checks each state against its digest.
+    /// Checks each state and each artifact against its digest.
     pub fn read_from_directory(directory: &Path) -> Result<Self> {
         #[derive(Deserialize)]
         struct Header {
@@ -212,7 +268,19 @@ impl Backup {
             }
             Ok(backup)
         };
-        parse_text().with_context(|| path.display().to_string())
+        let backup = parse_text().with_context(|| path.display().to_string())?;
+        let artifacts = backup.artifact_hashes.iter().map(|&hash| Ok((hash, read_artifact_file(directory, hash)?)));
+        Ok(Self { artifacts: artifacts.collect::<Result<_>>()?, ..backup })
+    }
+
+    /// Puts the artifacts beside the configuration file in `directory`, where a replica finds those that it lacks.
+    pub(super) fn install_artifacts(&self, directory: &Path) -> Result<()> {
+        let directory = &directory.join(ARTIFACT_DIRECTORY_NAME);
+        let write_file = |(hash, bytes): (&ArtifactHash, &Vec<u8>)| {
+            create_directory_durably(directory)
+                .and_then(|()| write_atomically(&directory.join(hash.to_string()), bytes))
+        };
+        self.artifacts.iter().try_for_each(write_file).with_context(|| format!("cannot write {}", directory.display()))
     }
 
     pub(super) fn find_certificate(&self, loop_id: LoopId) -> Option<Certificate<'_>> {

@@ -16,7 +16,7 @@ mod summary;
 mod survey;
 
 pub use crate::configuration::revision::RevisionOptions;
-pub use backup::{BackupSummary, create_backup};
+pub use backup::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup, read_artifact_file};
 pub use catch_up::{fetch_applied_text, fetch_later_file};
 pub use member_changes::{FaultLister, MemberFault, MemberFaults};
 pub use messages::{ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
@@ -33,7 +33,6 @@ use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeKind};
 use activation::Activation;
 use anyhow::{Context, Result, bail, ensure};
-use backup::Backup;
 use distribution::{distribute_file, report_distribution, sort_views, upload_file};
 use member_changes::MemberChanges;
 use messages::Order;
@@ -476,6 +475,7 @@ fn apply_revision(
         replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
     };
     ensure!(read_text(path)? == stored_text, "{} has been edited meanwhile: run `apply` again", path.display());
+    backup.iter().try_for_each(|backup| backup.install_artifacts(&configuration.get_directory()))?;
     // The file is first, so that a run after a crash sends the same generation.
     write_file(&new_text)?;
     let (file, mut failures) = (&configuration.create_applied_file()?, Vec::new());

@@ -60,7 +60,10 @@ impl SharedObserver {
     /// For `status` and the metrics.
     pub fn create_report_with_samples(&self) -> NodeReport {
         match &self.history {
-            Some(history) => add_samples(self.create_report(), &history.read_configuration().cluster.program, history),
+            Some(history) => {
+                let cluster = self.lock_observer().get_node().cluster.clone();
+                add_samples(self.create_report(), &cluster.program, history)
+            }
             None => self.create_report(),
         }
     }

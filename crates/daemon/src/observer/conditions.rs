@@ -1,8 +1,10 @@
 //! Turns what a loop's state reports into alarms: the controller's conditions, an unknown time and a clamped command.
 
 use quorumloop_alarm::{AlarmKind, Alarms};
+use quorumloop_controller::Condition;
 use quorumloop_engine::Node;
 use quorumloop_wire::LoopId;
+use std::collections::BTreeMap;
 
 /// Describes the first value of the loop's command in force that a step clamps to the range of its field.
 fn describe_clamped_command(node: &Node, loop_id: LoopId) -> Option<String> {
@@ -19,6 +21,14 @@ fn describe_clamped_command(node: &Node, loop_id: LoopId) -> Option<String> {
 const TIME_UNKNOWN_CAUSE: &str = "the controller gets no command, because it has a timed one or a schedule and no 2 replicas \
     have synchronized clocks that agree with the loop's stored time. Repair their time service, or run `quorumloop set-time` on \
     a host whose clock is right";
+
+/// Returns the conditions that hold on each loop, as its own controller names them.
+pub fn list_loop_conditions(node: &Node) -> BTreeMap<LoopId, Vec<Condition>> {
+    let list_conditions = |(loop_id, mask)| {
+        Some((loop_id, node.find_loop_program(loop_id)?.get_conditions().list_conditions(mask).cloned().collect()))
+    };
+    node.command_mailbox.read_condition_masks().filter(|&(_, mask)| mask != 0).filter_map(list_conditions).collect()
+}
 
 /// Returns `alarms` with the conditions in the recent certified states of each loop of which `node` is a replica.
 pub fn add_condition_alarms(node: &Node, mut alarms: Alarms) -> Alarms {

@@ -331,6 +331,10 @@ impl Observer {
         self.totals.peers.entry(peer).or_default()
     }
 
+    pub fn get_node(&self) -> &Node {
+        &self.node
+    }
+
     pub fn create_report(&self, clock: Clock) -> NodeReport {
         let timing = self.node.cluster.settings.timing;
         let timeout = get_evidence_timeout(timing);
@@ -383,7 +387,7 @@ impl Observer {
             generation: Some(self.node.cluster.generation),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
             alarms: conditions::add_condition_alarms(&self.node, alarms).list_alarms(),
-            condition_masks: self.node.command_mailbox.read_condition_masks().collect(),
+            conditions: conditions::list_loop_conditions(&self.node),
             initial_state_loops: self.lost_state.list_loops(),
             tripped_loops: self.loop_values.list_tripped_loops(),
             setpoints: self.loop_values.list_setpoints(),

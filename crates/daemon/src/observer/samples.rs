@@ -21,18 +21,20 @@ pub fn add_samples(mut report: NodeReport, program: &Program, history: &History)
     }
     let (channels, columns) = (&program.get_description().channels, program.list_columns());
     let reconnection_index = columns.iter().position(|&column| column == Column::Reconnection).expect("it is listed");
-    let convert_sample = |RecentSample { period, values, .. }: &RecentSample| {
+    let convert_sample = |loop_id, RecentSample { period, values, program_hash, .. }: &RecentSample| {
         let find_value = |index: usize| Some(values[index]).filter(|value| value.is_finite());
-        LoopSample {
+        Some(LoopSample {
             period: *period,
-            state: program.describe_state(values).into(),
+            state: program.find_program(loop_id, *program_hash)?.describe_state(values).into(),
             values: list_status_channels(program).map(|(index, _)| find_value(index)).collect(),
             reconnection_s: find_value(reconnection_index).map(|remaining_s| remaining_s as u32),
-        }
+        })
     };
     history.read_recent_samples(|samples| {
         for (&loop_id, samples) in samples {
-            report.samples.insert(loop_id, samples.iter().map(convert_sample).collect());
+            report
+                .samples
+                .insert(loop_id, samples.iter().filter_map(|sample| convert_sample(loop_id, sample)).collect());
             report.readings.extend(samples.back().map(|sample| (loop_id, sample.values[..channels.len()].into())));
         }
     });
