@@ -197,7 +197,7 @@ impl StageArguments {
         if let Some(cause) = &failure {
             print_failure(
                 &format!("Stage {} has failed, so all stages are rolled back.", deployment.stage_count),
-                &[cause.clone()],
+                std::slice::from_ref(cause),
             );
             deployment.roll_back_sites(retry);
         }

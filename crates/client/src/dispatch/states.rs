@@ -36,6 +36,11 @@ fn read_views(configuration: &Configuration, node_id: NodeId, loops: &[LoopId]) 
     Ok(views)
 }
 
+/// On a slow link, one lost packet causes it.
+fn is_timeout(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::TimedOut)
+}
+
 impl LoopStates {
     /// Returns once 3 replicas agree on each of `loops`. It waits only briefly for a third, and gives up after a timeout.
     pub fn read_from_replicas(configuration: &Configuration, loops: &[LoopId]) -> Result<Self> {
@@ -48,12 +53,13 @@ impl LoopStates {
                 .for_each(|&id| loops_by_node.entry(id).or_default().push(loop_id));
         }
         for (node_id, loops) in loops_by_node {
-            // These threads are not joined. Each ends after a failure, or once nobody receives its answers.
+            // These threads are not joined. Each ends after a failure other than a timeout, or once nobody receives its answers.
             let (configuration, sender) = (states.configuration.clone(), sender.clone());
             std::thread::Builder::new().spawn(move || {
                 loop {
-                    let answer = read_views(&configuration, node_id, &loops).map_err(|error| format!("{error:#}"));
-                    let has_failed = answer.is_err();
+                    let answer = read_views(&configuration, node_id, &loops);
+                    let has_failed = answer.as_ref().is_err_and(|error| !is_timeout(error));
+                    let answer = answer.map_err(|error| format!("{error:#}"));
                     if sender.send((node_id, answer)).is_err() || has_failed {
                         return;
                     }
@@ -62,7 +68,7 @@ impl LoopStates {
             })?;
         }
         drop(sender);
-        let mut deadline = Instant::now() + REQUEST_TIMEOUT + BATCHING_TIMEOUT;
+        let mut deadline = Instant::now() + 2 * REQUEST_TIMEOUT + BATCHING_TIMEOUT;
         let has_views = |states: &Self, count| loops.iter().all(|&loop_id| states.find_view(loop_id, count).is_some());
         while !has_views(&states, QUORUM_SIZE) && Instant::now() < deadline {
             match answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {

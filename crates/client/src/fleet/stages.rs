@@ -1,9 +1,7 @@
 //! The stages of a deployment to a fleet, and what makes one fail.
 
 use super::MemberStatus;
-use crate::status::State;
 use anyhow::{Context, Result};
-use quorumloop_configuration::NodeKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
@@ -35,14 +33,12 @@ impl StageSize {
     }
 }
 
-/// Lists what a new controller can cause. Alarms are left out, since the grid and the equipment raise them at any time.
+/// Lists what a new controller can cause. Alarms and absent replicas are left out, since a large fleet always has new ones.
 fn list_faults(MemberStatus { status, .. }: &MemberStatus) -> BTreeSet<String> {
     let Some(status) = status else { return ["it does not answer".into()].into() };
     let loops = status.loops.iter().filter(|it| it.find_fault_rank().is_some());
-    let replicas = status.nodes.iter().filter(|node| node.kind == NodeKind::Replica && node.state != State::Voting);
     let misses = status.sites.iter().filter(|site| site.has_recurring_misses);
     (loops.map(|it| format!("{} is {}", it.name, it.state)))
-        .chain(replicas.map(|node| format!("{} does not vote", node.name)))
         .chain(misses.map(|site| format!("{} keeps missing deadlines", site.name)))
         .collect()
 }
