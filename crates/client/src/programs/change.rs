@@ -102,8 +102,11 @@ impl ProgramChange {
                 present.create_successor(setup, retention.or(declared).or(Some(Retention::Commands)))
             }
             Self::Undo(hashes) if hashes.contains(&present.compute_hash()) => {
-                return Self::Rollback { is_to_file: false, retention: None }
-                    .create_artifact(present, configured, None);
+                return Self::Rollback { is_to_file: false, retention: None }.create_artifact(
+                    present,
+                    [configured, stated_defaults],
+                    None,
+                );
             }
             Self::Undo(_) => return Ok(None),
             Self::FollowFile => {
