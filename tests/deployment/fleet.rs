@@ -155,7 +155,7 @@ fn a_command_reaches_each_site_that_answers_and_says_what_became_of_the_others()
 #[test]
 fn a_site_behind_a_slow_link_that_loses_requests_starts_a_command_in_the_same_period() {
     let mut fleet = Fleet::new(&["far", "near"]);
-    fleet.sites.iter_mut().for_each(|site| _ = site.start_nodes());
+    fleet.sites.iter_mut().for_each(Site::start_nodes);
     let request_counts = [const { AtomicUsize::new(0) }; 4];
     fleet.sites[0].start_proxies(move |request| {
         // The first request is lost. From the third on, a round trip takes 520 ms, and the handshake is one.
@@ -270,7 +270,7 @@ fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_
     let source = crate::programs::SOURCE.replace("setpoints[1] = VERSION;", failure);
     workstation.compile_library("faulty", &format!("#define VERSION 3\n#define CONVERSION 1\n{source}"));
     let mut fleet = Fleet::with_options(workstation, &["a", "b", "c", "d"], " --controller-library libfirst.so");
-    fleet.sites[..3].iter_mut().for_each(|site| _ = site.start_nodes());
+    fleet.sites[..3].iter_mut().for_each(Site::start_nodes);
     let read_programs = || {
         let statuses = fleet.run_with_fleet("status --site a,b,c", "status").0;
         let describe_program = |program: &Value| json!([program["version"], program["changed_parameters"]["gain"]]);
