@@ -232,6 +232,7 @@ impl Equivocator {
     /// Adds each claim with its readings, and the peer's share of the other variants. Each pass over the loops sends one
     /// type of message, so that they form groups.
     fn push_variants(&mut self, plan: &RewritePlan, store: &ClaimStore, outgoing: &mut Outgoing) {
+        outgoing.buffer.take_overflow_count();
         let mut push_pass = |rank: u16, has_readings: bool, rank_min: u16| {
             let mut is_sent = false;
             for &(loop_id, slot) in &self.observed_slots {
@@ -250,7 +251,8 @@ impl Equivocator {
                     is_sent = true;
                 }
             }
-            is_sent
+            // Hashing variants that cannot be sent would only make this replica late, also in the loops in which it is correct.
+            is_sent && outgoing.buffer.take_overflow_count() == 0
         };
         let mut rank = 0;
         while push_pass(rank, false, 0) && push_pass(rank, true, 0) {

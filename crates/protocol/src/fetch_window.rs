@@ -7,6 +7,9 @@
 use crate::{CHECKPOINT_PERIODS, LOG_LENGTH, LoopSet, QUEUE_PERIODS_MAX, TRANSFER_COUNT_MAX};
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, WEAK_QUORUM_SIZE};
 
+/// A peer that leads has voted within this many periods.
+const PRESUMPTION_PERIODS: Period = 2;
+
 #[derive(Clone)]
 pub struct FetchWindow {
     /// They wait for a reply.
@@ -25,6 +28,10 @@ pub struct FetchWindow {
     unmoved_periods: Period,
     /// By peer: the loops in which it has voted in a later slot than the open one, in this period and in the last.
     leading_loops: [[LoopSet; 2]; REPLICA_COUNT],
+    /// The ticks for which the peers count as leading in all loops, because this process has not heard their votes.
+    presumption_periods: Period,
+    /// They have meanwhile voted in an open slot of this replica.
+    stalled_peers: ReplicaSet,
     /// Only then can certificates fill a queue.
     has_large_states: bool,
     /// The ticks since a peer's datagram arrived within a period of its cause.
@@ -46,7 +53,9 @@ impl FetchWindow {
             waiting_loops: LoopSet::EMPTY,
             sending_peers: ReplicaSet::EMPTY,
             unmoved_periods: 0,
-            leading_loops: [[LoopSet::ALL; _]; _],
+            leading_loops: Default::default(),
+            presumption_periods: PRESUMPTION_PERIODS,
+            stalled_peers: ReplicaSet::EMPTY,
             has_large_states,
             delayed_periods: 0,
             silent_periods: 0,
@@ -74,8 +83,12 @@ impl FetchWindow {
         self.admitted_loops = self.admitted_loops.keep_if(self.unmoved_periods < timeout_periods);
         self.waiting_loops = self.admitted_loops;
         for loops in &mut self.leading_loops {
-            *loops = if was_stopped { [LoopSet::ALL; _] } else { [LoopSet::EMPTY, loops[0]] };
+            *loops = [LoopSet::EMPTY, loops[0]];
         }
+        (self.presumption_periods, self.stalled_peers) = match was_stopped {
+            true => (PRESUMPTION_PERIODS, ReplicaSet::EMPTY),
+            false => ((self.presumption_periods - 1).max(0), self.stalled_peers),
+        };
     }
 
     /// Call when datagrams of peers have arrived. `is_timely`: one has within a period of its cause. Returns true if that ends a freeze.
@@ -120,9 +133,23 @@ impl FetchWindow {
         self.leading_loops[peer][0] |= loops;
     }
 
+    /// Call when `peer` has voted in an open slot of a loop that is late. Returns true if that can end the presumption. The
+    /// certificates of large states always need the window.
+    pub fn note_stalled_vote(&mut self, peer: usize) -> bool {
+        let is_new = self.presumption_periods > 0 && !self.has_large_states && !self.stalled_peers.contains(peer);
+        if is_new {
+            self.stalled_peers = self.stalled_peers.add_replica(peer);
+        }
+        is_new
+    }
+
     /// The loops in which 2 peers lead. A loop that has stalled everywhere gets no reply, and would block the window.
     pub fn get_overtaken_loops(&self) -> LoopSet {
         let peer_loops = self.leading_loops.iter().map(|&[current, last]| current | last);
+        let is_waiting = |&peer: &usize| self.leading_loops[peer].iter().all(|loops| loops.is_empty());
+        if self.presumption_periods > 0 && self.stalled_peers.iter().filter(is_waiting).count() < WEAK_QUORUM_SIZE {
+            return LoopSet::ALL;
+        }
         let unite = |(once, twice), loops: LoopSet| (once | loops, twice | (once & loops));
         peer_loops.fold((LoopSet::EMPTY, LoopSet::EMPTY), unite).1
     }

@@ -18,13 +18,13 @@ pub struct LateJoinBudget {
 
 impl LateJoinBudget {
     /// Call when a contested slot decides `decided_period`. Returns the earliest period of the next slot.
-    /// `was_timely`: the slot before was decided at least Δ before its deadline.
-    pub fn note_decision(&mut self, timing: Timing, decided_period: Period, now: Time, was_timely: bool) -> Period {
+    /// `is_isolated`: the slot before was decided at least Δ before its deadline, or an overload explains why not.
+    pub fn note_decision(&mut self, timing: Timing, decided_period: Period, now: Time, is_isolated: bool) -> Period {
         let period = timing.get_period(now);
         let strict_period = period + 1 + Period::from(now > timing.get_hop_time(period, DECISION_HOP_COUNT));
         // Peers may decide up to Δ later, and must be able to join too. A single late decision is exempt from that.
         let joinable_period = period + 1 + Period::from(!timing.is_proposal_timely(period, now));
-        let relaxed_period = if was_timely { decided_period + 1 } else { joinable_period };
+        let relaxed_period = if is_isolated { decided_period + 1 } else { joinable_period };
         if relaxed_period < strict_period && period != self.last_used_period {
             if self.used_count == LATE_JOIN_COUNT_MAX {
                 return strict_period;

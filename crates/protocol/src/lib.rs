@@ -19,6 +19,7 @@ mod late_joins;
 mod log;
 mod memory;
 mod output_tally;
+mod overload;
 mod quorum;
 mod rejection;
 mod replica;

@@ -50,6 +50,8 @@ pub enum Body<'a> {
     Stable(Ballot),
     /// Readings that the recipient may lack. This is no vote.
     Readings(Input<'a>),
+    /// The sender lacks frames, and asks for the readings of the recipient's observation.
+    Missing,
     /// Asks for everything from the message's slot on.
     Fetch(Request),
     Checkpoint(CheckpointPart<'a>),
@@ -108,10 +110,11 @@ pub enum MessageType {
     PrepareShared,
     CommitShared,
     Stable,
+    Missing,
 }
 
 impl MessageType {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Prepare,
         Self::Commit,
         Self::CommitObserved,
@@ -129,6 +132,7 @@ impl MessageType {
         Self::PrepareShared,
         Self::CommitShared,
         Self::Stable,
+        Self::Missing,
     ];
 
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -163,6 +167,7 @@ impl<'a> Body<'a> {
             Self::Relay(..) => MessageType::Relay,
             Self::Stable(_) => MessageType::Stable,
             Self::Readings(_) => MessageType::Readings,
+            Self::Missing => MessageType::Missing,
             Self::Fetch(_) => MessageType::Fetch,
             Self::Checkpoint(_) => MessageType::Checkpoint,
             Self::Report(_) => MessageType::Report,
@@ -204,7 +209,7 @@ impl<'a> Body<'a> {
                 output.push(*sources);
                 output.extend_from_slice(&digest.0);
             }
-            Self::CommitObserved | Self::DecidedObserved | Self::Contested => {}
+            Self::CommitObserved | Self::DecidedObserved | Self::Contested | Self::Missing => {}
             Self::PrepareShared(_) | Self::CommitShared(_) | Self::Stable(_) => {}
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
@@ -250,6 +255,7 @@ impl<'a> Body<'a> {
             MessageType::Status => Self::Status(ballot, Status::decode_own(reader)?),
             MessageType::Relay => Self::Relay(ballot, Status::decode_pair(reader)?),
             MessageType::Stable => Self::Stable(ballot),
+            MessageType::Missing => Self::Missing,
             MessageType::Readings => Self::Readings(Input::decode(reader)?),
             MessageType::Fetch => Self::Fetch(Request {
                 certified: CheckpointId::decode(reader)?,

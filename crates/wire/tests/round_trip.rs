@@ -74,7 +74,7 @@ proptest! {
         let bodies = [
             Body::Logged(input), Body::Readings(input), Body::Contested, Body::CommitObserved, Body::DecidedObserved,
             Body::Observed(input.compute_digest()), Body::Prepare(0, value), Body::Prepare(ballot, value),
-            Body::PrepareShared(ballot), Body::CommitShared(ballot), Body::Stable(ballot),
+            Body::PrepareShared(ballot), Body::CommitShared(ballot), Body::Stable(ballot), Body::Missing,
             Body::Status(ballot, Status::create_reference(true)),
             Body::Commit(ballot, value), Body::Commit(0, value), Body::Decided(value),
             Body::Status(ballot, status), Body::Status(ballot, Status::UNKNOWN),

@@ -3,7 +3,7 @@
 
 use crate::frame_layout::{Row, SourceSet};
 use crate::{FrameLayout, LoopSet, Rejection, SHARD_SIZE_MAX, STORED_FRAME_PERIODS, allocate_bytes};
-use quorumloop_wire::{Digest, Input, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Value};
+use quorumloop_wire::{Digest, Input, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Value, ValueDigest};
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -226,6 +226,20 @@ impl FrameStore {
     pub fn compute_received_value(&self, index: usize, peer_offset: usize) -> Value {
         let row_index = self.get_row_index(RECEIVED_COLUMNS.start + peer_offset - 1, index);
         self.compute_value(row_index, self.headers[row_index].period, SourceSet::MAX)
+    }
+
+    /// Keeps the readings of [`Self::store_received_input`] for as long as `slot` is stored. Returns false unless they have `digest`.
+    pub fn keep_received_frames(&mut self, slot: usize, peer_offset: usize, digest: &ValueDigest) -> bool {
+        let [received_row, observed_row] = [RECEIVED_COLUMNS.start + peer_offset - 1, get_observed_column(slot)]
+            .map(|column| self.get_row_index(column, slot % SHARD_SIZE_MAX));
+        let (RowHeader { period, sources, .. }, size) =
+            (self.headers[received_row].clone(), self.layout.get_total_size());
+        let has_digest = self.layout.read_row(self.get_row(received_row, period, sources)).compute_digest() == *digest;
+        if has_digest {
+            self.bytes.copy_within(received_row * size..(received_row + 1) * size, observed_row * size);
+            self.headers[observed_row] = RowHeader::new(period, sources);
+        }
+        has_digest
     }
 
     /// Frees the prepared and the received rows of `loops`, whose open slots have changed.

@@ -8,6 +8,7 @@ mod candidates;
 mod carry;
 mod choice;
 mod digests;
+mod forwarding;
 mod frames;
 mod readings;
 mod recovery;
@@ -80,6 +81,8 @@ struct Slot {
     /// The last choice of rule V, in whatever ballot.
     chosen_id: Option<ValueId>,
     decided_id: ValueId,
+    /// The sensors whose frames this replica lacked when it observed.
+    missing_sources: u8,
 }
 
 /// What has happened in each slot. A slot that opens is in none of these.
@@ -125,6 +128,16 @@ struct Masks {
     untried: ReplicaSlots,
     /// A digest or a frame has arrived since the local frames were last tried on the digests.
     resolvable: SlotSet,
+    /// [`Slot::missing_sources`] is not empty.
+    incomplete: SlotSet,
+    /// [`Agreement::lacking_loops`] covers the decision.
+    compared_sources: SlotSet,
+    /// By sender, this replica included: it has sent `MISSING`.
+    requests_readings: ReplicaSlots,
+    /// By recipient: it has been sent the readings for its `MISSING`. For this replica: it has observed such readings.
+    forwarded: ReplicaSlots,
+    /// By sender: its last readings have not been tried on its digest.
+    has_new_readings: ReplicaSlots,
 }
 
 impl Masks {
@@ -146,6 +159,10 @@ impl Masks {
             has_local_frames,
         ] {
             *mask -= slots;
+        }
+        [&mut self.incomplete, &mut self.compared_sources].into_iter().for_each(|mask| *mask -= slots);
+        for masks in [&mut self.requests_readings, &mut self.forwarded, &mut self.has_new_readings] {
+            masks.iter_mut().for_each(|mask| *mask -= slots);
         }
         let Self { sent_observation, sent_readings, needs_readings, unresolved, untried, .. } = self;
         for masks in [sent_observation, sent_readings, needs_readings, unresolved, untried] {
@@ -185,6 +202,10 @@ pub struct Agreement {
     pub(crate) frames: FrameStore,
     /// A frame has arrived since the votes were counted.
     has_new_frames: bool,
+    /// The last decision had a frame that this replica lacked when it observed.
+    lacking_loops: LoopSet,
+    /// By peer: the part of `lacking_loops` for which it is asked for the readings.
+    supplied_loops: [LoopSet; REPLICA_COUNT],
     /// For hashing the observations of all loops at once.
     digest_buffer: Box<[Digest]>,
 }
@@ -232,6 +253,8 @@ impl Agreement {
             statuses: StatusStore::new(replica_index, loop_count, period),
             frames: FrameStore::new(layout, loop_count),
             has_new_frames: false,
+            lacking_loops: LoopSet::EMPTY,
+            supplied_loops: Default::default(),
             digest_buffer: vec![Digest::ABSENT; loop_count].into(),
         };
         agreement.clear_slots(LoopSet::from_iter(0..loop_count).to_slots());
@@ -318,6 +341,12 @@ impl Agreement {
         self.masks.eligible |= slots.keep_if(earliest_period <= self.period);
         self.masks.contested |= slots.keep_if(earliest_period > id.previous_period + 1);
         self.statuses.open_slots(slots, id.previous_period);
+    }
+
+    /// True if this replica has committed in `slot`, in whatever ballot.
+    #[inline]
+    pub fn has_committed(&self, slot: usize) -> bool {
+        self.commits.present[self.replica_index].contains(slot)
     }
 
     /// The loop casts no vote in a slot whose previous period is below `fence`.

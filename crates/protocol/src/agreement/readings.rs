@@ -42,6 +42,10 @@ impl Agreement {
             self.send_messages(recipients, slots, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
             recipients.iter().for_each(|peer| self.masks.sent_observation[peer] |= slots);
         }
+        for peer in get_peer_indexes(self.replica_index) {
+            self.masks.sent_readings[peer] |= lacking[peer] & self.masks.forwarded[peer];
+            lacking[peer] -= self.masks.forwarded[peer];
+        }
         let withheld = pending & self.get_unshared_slots(context);
         self.compare_readings(withheld);
         let needed = &self.masks.needs_readings;
@@ -50,7 +54,8 @@ impl Agreement {
         };
         for (recipients, slots) in group_recipients(self.get_peers(), select_due) {
             let create_readings = |slot| Body::Readings(self.frames.layout.read_row(self.get_observed_row(slot)));
-            self.send_messages(recipients, slots, send, create_readings);
+            let has_frames = slots.select_members(|slot| self.digests[self.replica_index][slot].sources != 0);
+            self.send_messages(recipients, has_frames, send, create_readings);
             recipients.iter().for_each(|peer| self.masks.sent_readings[peer] |= slots);
         }
     }

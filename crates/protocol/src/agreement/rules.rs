@@ -72,6 +72,8 @@ impl Agreement {
             self.count_votes();
         }
         let voted = observed | self.send_commits(context.now, send);
+        self.forward_readings(send);
+        self.request_readings(send);
         if self.masks.contested.is_empty() && self.select_outdated_slots().is_empty() {
             return voted;
         }
@@ -134,7 +136,8 @@ impl Agreement {
         if pending.is_empty() {
             return pending;
         }
-        let is_timely = self.timing.is_proposal_timely(period, now);
+        let forwarded = self.adopt_forwarded_readings(pending - self.masks.decided);
+        let (pending, is_timely) = (pending - forwarded, self.timing.is_proposal_timely(period, now));
         let may_propose = (self.get_ready_loops(period, now) - context.lagging_loops).keep_if(is_timely).to_slots();
         // Only the first step of an epoch can read what the actuator has held, so its signers wait for a late frame.
         let incomplete = (context.reset_loops - self.frames.get_complete_loops(period)).to_slots() & pending;
@@ -157,14 +160,16 @@ impl Agreement {
             self.masks.observed_late.set_member(slot, self.timing.is_observation_late(value.period, now));
             true
         });
-        let (local, observed) = (may_propose - adopted, may_propose | adopted);
+        let (local, observed) = (may_propose - adopted, may_propose | adopted | forwarded);
         if observed.is_empty() {
             return observed;
         }
         self.masks.has_local_frames |= local;
-        self.masks.observed_now |= local;
-        self.masks.observed_late |= local.keep_if(self.timing.is_observation_late(period, now));
-        self.compute_own_digests(observed);
+        self.masks.observed_now |= local | forwarded;
+        self.masks.observed_late |= (local | forwarded).keep_if(self.timing.is_observation_late(period, now));
+        self.masks.forwarded[own] |= forwarded;
+        self.note_missing_frames(observed & self.masks.observed_now);
+        self.compute_own_digests(observed - forwarded);
         for slot in observed {
             let observed_period = self.digests[own][slot].period;
             assert!(

@@ -106,6 +106,7 @@ impl Agreement {
             Body::CommitObserved => self.pending_commits[0][sender] |= slots,
             Body::DecidedObserved => self.pending_commits[1][sender] |= slots,
             Body::Contested => self.masks.contested |= slots,
+            Body::Missing => self.masks.requests_readings[sender] |= slots,
             Body::Stable(ballot) => self.statuses.store_stable_views(sender, slots, ballot),
             Body::PrepareShared(ballot) => self.store_shared_votes(sender, slots, ballot, false),
             Body::CommitShared(ballot) => self.store_shared_votes(sender, slots, ballot, true),
@@ -216,6 +217,7 @@ impl Agreement {
         if is_needed {
             self.frames.store_received_input(get_loop_index(slot), peer_offset, input);
             self.masks.changed.add_member(slot);
+            self.masks.has_new_readings[sender].add_member(slot);
         }
         Ok(is_needed.then_some(peer_offset))
     }

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::agreement::{CandidateValue, get_loop_index, get_other_slot};
-use crate::{ALARM_PERIODS, LOG_LENGTH, LoopSet, SlotSet};
+use crate::{ALARM_PERIODS, BALLOT_START_HOP_COUNT, LOG_LENGTH, LoopSet, SlotSet};
 use quorumloop_wire::{Period, SlotId, SlotIndex};
 use std::ops::RangeInclusive;
 
@@ -30,6 +30,7 @@ impl Replica {
             self.recovered_loops = (self.recovered_loops - loops) | recovered_loops;
             self.mispredicted_loops = (self.mispredicted_loops - loops) | mispredicted_loops;
             let periods = self.open_next_slots(decided);
+            self.delay_resumed_loops(decided);
             self.unexecuted_loops |= loops;
             self.executable_loops |= loops;
             self.early_voted_loops -= loops;
@@ -67,7 +68,8 @@ impl Replica {
             let id = self.log.heads[index].get_open_slot_id();
             if self.agreement.is_contested(slot) {
                 let budget = &mut self.progress[index].late_join_budget;
-                let period = budget.note_decision(timing, id.previous_period, now, self.timely_loops.contains(index));
+                let is_isolated = self.timely_loops.contains(index) || self.overload.is_recent();
+                let period = budget.note_decision(timing, id.previous_period, now, is_isolated);
                 earliest_period = if period > id.previous_period + 1 { period } else { 0 };
                 self.late_loops.set_member(index, budget.used_count > 0);
             }
@@ -80,6 +82,22 @@ impl Replica {
         }
         run_key.inspect(|&key| self.open_slots(run, key));
         first_period..=last_period
+    }
+
+    /// Call once the slots after `decided` are open. A loop that waits for the next period has nothing to ask for until then.
+    #[inline]
+    fn delay_resumed_loops(&mut self, decided: SlotSet) {
+        let stalled = decided.keep_if(self.overload.is_active).select_members(|slot| {
+            self.agreement.has_committed(slot) && self.log.heads[get_loop_index(slot)].period + 1 < self.period
+        });
+        let timing = self.settings.timing;
+        let loops = self.overload.note_decisions(decided.to_loops(), stalled.to_loops(), timing, self.clock.now);
+        if !loops.is_empty() {
+            let fetch_at = timing.get_hop_time(self.period + 1, BALLOT_START_HOP_COUNT) - self.clock.get_offset();
+            for index in loops - self.fetch_window.get_overtaken_loops() {
+                self.progress[index].fetch_at = fetch_at;
+            }
+        }
     }
 
     /// Call when the loops of `slots` have decided the period before `id`.

@@ -54,7 +54,7 @@ impl Replica {
     }
 
     /// Whole periods for which the loop has decided nothing while this process was running.
-    fn count_stalled_periods(&self, index: usize) -> Period {
+    pub(super) fn count_stalled_periods(&self, index: usize) -> Period {
         self.count_periods_since(self.progress[index].stalled_since + self.stopped_duration)
     }
 
@@ -368,7 +368,10 @@ impl Replica {
             tags,
             period: self.period,
         };
-        self.send_message(self.get_peers(), index, Body::Report(report), effects);
+        // A stopped peer would have to read the reports of all loops first. One that runs sends a `FETCH` within this time.
+        let heard_at_min = self.clock.monotonic - self.settings.timing.get_tick(REPORT_DELAY_PERIODS);
+        let is_recipient = |peer: &usize| !self.overload.is_active || self.heard_at[*peer] > heard_at_min;
+        self.send_message(self.get_peers().iter().filter(is_recipient).collect(), index, Body::Report(report), effects);
     }
 
     /// A voter gives up its epoch only for a peer that cannot vote in it.

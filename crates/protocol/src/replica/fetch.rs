@@ -127,9 +127,11 @@ impl Replica {
                     self.agreement.find_missing_value(slot, recovery.epoch_change.find_carried_value(head.position));
                 let (certified, stored_votes) =
                     (recovery.checkpoints.certified.id, self.agreement.get_stored_votes(slot));
+                // A stop of this process is no sign that the peers have gone on, and certificates for all loops take many periods.
+                let lag =
+                    if self.overload.is_active { self.count_stalled_periods(index) } else { self.period - head.period };
                 let is_current = !windowed_loops.contains(index)
-                    && (self.is_voting(index) && self.period - head.period < LOG_LENGTH
-                        || self.fetch_window.is_congested())
+                    && (self.is_voting(index) && lag < LOG_LENGTH || self.fetch_window.is_congested())
                     || !(awaiting_loops | outdated_loops).contains(index)
                         && self.fetch_window.prefers_log(self.period - head.period);
                 let has_state = self.is_voting(index) && !(awaiting_loops | self.unexecuted_loops).contains(index);

@@ -36,6 +36,7 @@ impl Replica {
         if self.fetch_window.note_datagrams(!self.has_late_input) {
             self.fetch_check_at = Time::MIN;
         }
+        self.heard_at[sender] = self.clock.monotonic;
         let mut result = Ok(());
         if is_vote {
             if matches!(message_type, MessageType::Prepare | MessageType::Observed) {
@@ -69,6 +70,12 @@ impl Replica {
         let early_loops = unknown_loops.select_members(|index| id > self.log.heads[index].get_open_slot_id());
         let leading_loops = early_loops.select_members(|index| !self.is_next_slot(index, id));
         self.fetch_window.note_later_votes(sender, leading_loops);
+        if self.overload.is_active
+            && !(self.agreement.select_open_loops(slots) & self.voting_loops).is_empty()
+            && self.fetch_window.note_stalled_vote(sender)
+        {
+            self.fetch_check_at = Time::MIN;
+        }
         if unknown_loops != early_loops {
             *result = Err(Rejection::OutOfRange);
         }

@@ -23,6 +23,7 @@ use crate::fence::Fence;
 use crate::fetch_window::FetchWindow;
 use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
+use crate::overload::Overload;
 use crate::requests::Requests;
 use crate::retained_frames::RetainedFrames;
 use crate::stall::{EpochChange, Recomputation};
@@ -103,6 +104,9 @@ pub struct Replica {
     wake_at: Time,
     /// By peer: the monotonic time of its last `PREPARE`.
     voted_at: [Time; REPLICA_COUNT],
+    /// By peer: the monotonic time of its last message.
+    heard_at: [Time; REPLICA_COUNT],
+    overload: Overload,
     agreement: Agreement,
     deferred: [DeferredMessages; REPLICA_COUNT],
     log: Log,
@@ -209,6 +213,8 @@ impl Replica {
             sending_at: clock.monotonic,
             wake_at: clock.now,
             voted_at: [clock.monotonic; _],
+            heard_at: [clock.monotonic; _],
+            overload: Overload::default(),
             agreement: Agreement::new(timing, frame_layout, replica_index, loop_ids.clone(), period),
             deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
             evidence: ShardEvidence::default(),
@@ -305,6 +311,7 @@ impl Replica {
 
     /// Applies every enabled rule.
     pub fn apply_rules(&mut self, effects: &mut impl Effects) {
+        self.overload.delay_stopped_loops(self.settings.timing, self.clock.now);
         self.apply_rejoin_rules(effects);
         self.needs_agreement |= self.clock.now >= self.wake_at;
         self.execute_decisions(effects);
@@ -316,6 +323,7 @@ impl Replica {
                 awaited_peers: self.select_recent_voters(STALL_PERIODS),
                 lagging_loops: ((self.select_lagging_loops(2) | self.backlog.lasting_loops)
                     - self.backlog.blocked_loops)
+                    | self.overload.resuming_loops
                     | self.loops.keep_if(self.fetch_window.is_queue_visible()),
                 catching_up_loops: self.backlog.catching_up_loops - self.backlog.blocked_loops,
                 reset_loops: self.reset_loops,

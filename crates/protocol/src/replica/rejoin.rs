@@ -187,6 +187,7 @@ impl Replica {
         self.agreement.open_slots(SlotSet::from_iter([index]), id, 0, |_| progress.fence);
         (progress.opened_at, self.needs_agreement) = (self.clock.monotonic, true);
         self.timely_loops.set_member(index, false);
+        self.overload.remove_loops(LoopSet::from_iter([index]));
         self.undecided_loops.set_member(index, period < self.period);
         self.early_voted_loops.set_member(index, false);
     }

@@ -56,6 +56,7 @@ impl Replica {
         self.fetch_window.enter_period(period != last_period + 1);
 
         let behind_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < period);
+        self.overload.enter_period(behind_loops, period - last_period);
         if !(behind_loops | self.backlog.lasting_loops).is_empty() {
             self.fetch_check_at = Time::MIN;
         }

@@ -14,6 +14,7 @@ mod epochs;
 mod evidence;
 mod fetch_window;
 mod fixture;
+mod forwarding;
 mod later_state_bases;
 mod later_states;
 mod observed_votes;

@@ -2,16 +2,20 @@
 
 use crate::fixture::*;
 use quorumloop_scenario::get_replica_node;
-use quorumloop_wire::{Kind, Period};
+use quorumloop_wire::{Body, Kind, Period};
+use std::collections::BTreeSet;
 
 const LOOP_COUNT: usize = 100;
 /// A digest, and the headers.
 const USUAL_SIZE_MAX: usize = 24;
 
 fn simulate_fault(fault: &str) -> Run {
-    let keys = format!(
-        "duration_ms = 36; loop_count = {LOOP_COUNT}; controller = 'inverter'; worker_count = 1; shard_count = 1"
-    );
+    simulate_shards("shard_count = 1", fault)
+}
+
+fn simulate_shards(shard_keys: &str, fault: &str) -> Run {
+    let keys =
+        format!("duration_ms = 36; loop_count = {LOOP_COUNT}; controller = 'inverter'; worker_count = 1; {shard_keys}");
     Run::simulate_with_probe(
         &keys,
         &[fault, "kind = 'equivocate', node = 'replica3', withholds_commits = true, focus_loop_count = 8"],
@@ -61,4 +65,19 @@ fn a_stall_costs_only_the_periods_that_it_overlaps_and_no_readings() {
             "sizes={sizes:?}\n{run}"
         );
     }
+}
+
+#[test]
+fn a_replica_without_frames_needs_one_ballot_and_then_one_copy_of_the_readings() {
+    let run = simulate_shards(
+        "shard_size = 100",
+        "kind = 'link', from = ['sensors'], to = ['replica1'], loss = 1.0, at_ms = 10, duration_ms = 16",
+    )
+    .expect_no_miss();
+    let statuses =
+        (0..3).flat_map(|replica| run.get_messages(replica)).filter(|(_, it)| matches!(it.body, Body::Status(..)));
+    let ballot_periods = BTreeSet::from_iter(statuses.map(|(delivery, _)| delivery.arrived_at / PERIOD_NS));
+    assert_eq!(ballot_periods, [5].into(), "{run}");
+    let sizes = [8, 12, 15].map(|period| get_sent_size(&run, period));
+    assert!(sizes[0] <= 200 && sizes[1] <= 200 && sizes[2] <= USUAL_SIZE_MAX, "sizes={sizes:?}\n{run}");
 }

@@ -104,20 +104,25 @@ fn late_frames_do_not_sustain_an_overload_of_one_worker() {
 }
 
 #[test]
-fn the_overload_of_one_worker_ends_after_a_stall() {
-    [10, 20].into_iter().for_each(|count| expect_recovery(ONE_SHARD, Pause(count), &PHASES, 12));
+fn one_worker_misses_at_most_4_further_periods_after_a_stall() {
+    [10, 20, 30].into_iter().for_each(|count| expect_recovery(ONE_SHARD, Pause(count), &PHASES, 4));
 }
 
 #[test]
-#[should_panic(expected = "periods have misses")]
-fn known_issue_one_slow_worker_misses_over_4_periods_after_a_stall() {
-    [30, 20].into_iter().for_each(|count| expect_recovery(ONE_SHARD, Pause(count), &PHASES, 4));
-}
-
-#[test]
-#[should_panic(expected = "periods have misses")]
-fn known_issue_two_slow_workers_miss_over_4_periods_after_a_long_stall() {
+fn two_workers_miss_at_most_4_further_periods_after_a_long_stall() {
     expect_recovery(TWO_SHARDS, Pause(30), &PHASES, 4);
+}
+
+/// The replica stops just before it would decide, so its peers hold a certificate of the only slot that it lacks.
+#[test]
+fn a_replica_that_lacks_one_slot_after_a_long_stall_fetches_no_certificates() {
+    expect_recovery(ONE_SHARD, Pause(30), &[Phase { seed: 8, period: 17, pause_offset_us: 600 }], 4);
+}
+
+#[test]
+#[should_panic(expected = "periods have misses")]
+fn known_issue_four_shards_on_one_slow_worker_miss_over_4_periods_after_a_stall() {
+    expect_recovery("worker_count = 1; shard_size = 50", Pause(20), &PHASES, 4);
 }
 
 /// `deadlines::one_liar_on_each_half_of_a_shard_costs_nothing` on a slow host.
@@ -138,4 +143,20 @@ fn known_issue_a_liar_on_each_half_of_50_loops_causes_misses() {
 fn ballots_in_128_loops_of_one_shard_miss_no_deadline() {
     let keys = "duration_ms = 20; loop_count = 128; shard_size = 128; shard_count = 1";
     Run::simulate(keys, &["kind = 'divergent_sensor'", QUIET_LIAR]).expect_no_miss();
+}
+
+/// The loops from 32 on need the votes of the replica that floods.
+#[test]
+fn a_flood_of_variants_beside_a_liar_in_other_loops_misses_no_deadline() {
+    let [first, second] = [0..32, 32..64].map(Vec::from_iter);
+    let faults = [
+        "kind = 'divergent_sensor'".into(),
+        format!("kind = 'equivocate', node = 'replica3', variant_count = 1024, loops = {first:?}"),
+        format!("kind = 'equivocate', node = 'replica0', withholds_commits = true, loops = {second:?}"),
+    ];
+    let keys = "duration_ms = 60; controller = 'inverter'; loop_count = 64; shard_size = 64; shard_count = 1; \
+                period_us = 10000; delay_bound_us = 1000; worker_count = 1";
+    let run = Run::simulate_with_probe(keys, &faults).expect_no_miss();
+    let message_count = run.get_messages(3).count() as Period;
+    assert!(message_count > 6000 * run.report.period_count, "message_count={message_count}");
 }

@@ -208,6 +208,7 @@ impl ReplicaFuzzer {
             Body::Status(ballot, status),
             Body::Relay(ballot, copies),
             Body::Stable(ballot),
+            Body::Missing,
             Body::Fetch(Request { missing_value, ..Request::default() }),
             Body::Readings(input),
             Body::Checkpoint(CheckpointPart {

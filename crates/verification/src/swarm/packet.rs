@@ -50,7 +50,7 @@ impl Class {
             Body::Contested => Self::Contested,
             Body::Status(..) => Self::Status,
             Body::Relay(..) | Body::Stable(_) => Self::Relay,
-            Body::Fetch(_) | Body::Report(_) => Self::Fetch,
+            Body::Fetch(_) | Body::Missing | Body::Report(_) => Self::Fetch,
             Body::Readings(_) => Self::Readings,
             Body::Checkpoint(_) => Self::Certificate,
         }

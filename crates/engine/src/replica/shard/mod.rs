@@ -64,6 +64,9 @@ pub struct ReplicaShard {
     expected_period: Option<Period>,
     /// Visits in a row that found a backlog. While it is above 0, a visit stores input and applies no rule.
     deferral_count: u32,
+    /// The monotonic time of the last visit, and the one before which no rule applies. See [`Self::set_clock`].
+    visited_at: Time,
+    resumes_at: Time,
     /// The peer whose certificates were verified last.
     certificate_sender: usize,
     has_stopped: bool,
@@ -105,6 +108,8 @@ impl ReplicaShard {
             early_outputs: OutputQueue::new(settings.timing, shard),
             expected_period: (node.get_shards().count() <= node.worker_count).then_some(0),
             deferral_count: 0,
+            visited_at: Time::MAX,
+            resumes_at: Time::MIN,
             certificate_sender: 0,
             has_stopped: false,
         }
@@ -132,7 +137,9 @@ impl ReplicaShard {
 
     /// Applies the replica's rules, and queues what they yield. `sending_at` is the monotonic time after storing the input.
     pub fn advance_loops(&mut self, clock: Clock, sending_at: Time, effects: &mut VisitEffects) {
-        if let Some(wait_end) = self.frame_arrivals.find_wait_end(self.timing, clock.now) {
+        if clock.monotonic < self.resumes_at {
+            self.wake_at = self.resumes_at;
+        } else if let Some(wait_end) = self.frame_arrivals.find_wait_end(self.timing, clock.now) {
             self.wake_at = wait_end - clock.get_offset();
         } else if self.deferral_count == 0 {
             // The replica drops a frame that has become too old.

@@ -2,12 +2,13 @@
 
 use super::ReplicaShard;
 use crate::Host;
+use crate::constants::CHALLENGE_LIFETIME_PERIODS;
 use crate::lane::Lane;
 use crate::link::Inbox;
 use crate::replica::effects::VisitEffects;
 use crate::timeline::{ClockOutbox, find_clock_error_bound};
 use crate::visit_log::Choices;
-use quorumloop_protocol::Clock;
+use quorumloop_protocol::{CLOCK_REQUEST_PERIODS, Clock, OVERLOAD_LOOP_COUNT};
 use quorumloop_wire::Period;
 
 impl ReplicaShard {
@@ -42,9 +43,16 @@ impl ReplicaShard {
         self.timeline.timeline.convert_clock(wall)
     }
 
-    /// Call before a visit stores its input.
+    /// Call before a visit stores its input. After a long stop the peers' challenges may have expired, and they would drop every
+    /// message. The rules then wait for the round trip of the clock requests, which renew those. A small shard just repeats its `FETCH`es.
     #[inline]
     pub fn set_clock(&mut self, clock: Clock, effects: &mut VisitEffects) {
+        let stop_duration = clock.monotonic.saturating_sub(std::mem::replace(&mut self.visited_at, clock.monotonic));
+        if self.estimates.len() > OVERLOAD_LOOP_COUNT
+            && stop_duration > self.timing.get_tick(CHALLENGE_LIFETIME_PERIODS - CLOCK_REQUEST_PERIODS - 2)
+        {
+            self.resumes_at = clock.monotonic + 2 * self.timing.delay_bound_ns;
+        }
         self.started_loops.0 = self.started_loops.0.keep_if(clock.monotonic < self.started_loops.1);
         if self.fence_guard.set_clock(&self.timeline.timeline, clock, &mut self.replica, effects) {
             self.wake_at = clock.monotonic;
