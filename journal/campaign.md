@@ -194,5 +194,20 @@ The campaign and most tests ran on the optimistic costs, at which a recovery bal
 | The 7 files of simulation tests that named the optimistic costs | 6 tests fail |
 | `large-shard` and `largest-shard`, 3 seeds each | 1 fails in each. 128 loops miss 172 of 46,848 deadlines, at most 2 in a row, in ballots beside a restarting replica |
 
-Those 8 tests, the 2 families and the pinned seeds keep the optimistic costs, since a smaller load or a longer period would be another test. The first of the failing seeds is a known issue,
-because a node accepts a shard of that size. Everything else now has the measured costs.
+Spreading a large shard's checkpoints over their interval then fixed that seed of `large-shard`. Of 14 others, among them the 6 pinned ones, 3 still miss 2.8 to 6.7% of their deadlines, all with 128 loops.
+That is a known issue, because a node accepts a shard of that size.
+
+Those 8 tests, the 2 families and the pinned seeds keep the optimistic costs, since a smaller load or a longer period would be another test. Everything else now has the measured costs.
+
+## Replacements and switches
+
+Each mutation was compiled behind an environment variable, and run on the first 20 seeds of one family:
+
+| Mutation | Family | Failing seeds | How |
+|---|---|---|---|
+| `replaced-link-kept` | `replacements` | 20 | A panic |
+| `incoming-runs-before-admission` | `replacements` | 19 | `vote_before_rejoin` |
+| `set-restarts-controller` | `switches` | 17 | A miss |
+| `switch-ignored-without-artifact` | `switches` | 4 | `agreement` |
+
+The first version of the checker had no check for the second: it took an incoming member's first block for its admission, since a node's entry follows its blocks. The next entry must now confirm that.

@@ -47,7 +47,7 @@ fn known_issue_recovery_ballots_beside_a_fault_overload_a_shard_of_128_loops() {
         let case = Case::generate_from_seed(Family::LargeShard, seed);
         Case { text: case.text.replace("'optimistic'", "'measured'"), ..case }
     };
-    assert_eq!(run_generated_cases(generate_case, 1..2, 1).failures.get(&1), None);
+    assert_eq!(run_generated_cases(generate_case, 2145..2146, 1).failures.get(&2145), None);
 }
 
 /// One of the case's 4 liars sends as many variants as a replica can without flooding, and all 64 loops run ballots.
