@@ -21,6 +21,8 @@ pub struct EpochChange {
     pub idle_head: Option<CheckpointId>,
     /// The last period whose frames have been offered for retention.
     pub retained_period: Period,
+    /// See [`Replica::mark_loops_as_added`](crate::Replica::mark_loops_as_added).
+    pub is_added: bool,
 }
 
 impl EpochChange {

@@ -202,8 +202,26 @@ impl Replica {
         &self.recoveries[index].epoch_change.reports
     }
 
+    /// Call at the start of a shard that a change of the configuration adds to a running node. Its first epoch then does not wait
+    /// for a stall to end, or for a certificate, if no replica has any.
+    pub fn mark_loops_as_added(&mut self) {
+        self.recoveries.iter_mut().for_each(|recovery| recovery.epoch_change.is_added = true);
+    }
+
+    /// True if the loop has been added, and all 4 replicas claim that it has never run.
+    fn has_never_run(&self, index: usize) -> bool {
+        let (recovery, initial_id) = (&self.recoveries[index], CheckpointId::default());
+        let is_blank = |report: &StoredReport| report.has_restarted && report.certified == initial_id;
+        recovery.epoch_change.is_added
+            && recovery.checkpoints.certified.id == initial_id
+            && self.get_reports(index).select_peers(is_blank) == self.get_peers()
+    }
+
     /// Returns how many periods remain until attempts may begin, if a quorum reports.
     fn find_attempt_delay(&self, index: usize) -> Option<Period> {
+        if self.has_never_run(index) {
+            return Some(0);
+        }
         let reports = self.get_reports(index);
         // Once a replica has signed a `RESET`, the others may be too few to resume.
         let has_begun = !reports.select_peers(|report| !report.is_voting && !report.has_restarted).is_empty()

@@ -57,6 +57,12 @@ fn a_new_loop_has_no_command_of_the_other_loops_and_takes_its_own() {
 }
 
 #[test]
+fn a_new_loop_that_all_replicas_have_does_not_wait_for_a_stall_to_end() {
+    let run = Run::simulate("duration_ms = 300; change = [{ add_loop_count = 2 }]", &NO_FAULTS).expect_no_miss();
+    assert!(run.report.changes[0].start_period.is_some_and(|period| period < 32), "{run}");
+}
+
+#[test]
 fn a_new_loop_starts_without_one_replica_which_then_rejoins_in_time() {
     let keys = "duration_ms = 800; change = [{ add_loop_count = 2, device = 1, delays_ms = { replica0 = 400 } }]";
     let run = Run::simulate(keys, &["at_ms = 600, kind = 'crash', node = 'replica1'"]).expect_no_miss();
