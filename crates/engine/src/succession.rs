@@ -28,6 +28,7 @@ impl Cluster {
     fn find_shard_change(&self, former: &Shard, next: &Self, shard: &Shard) -> Option<&'static str> {
         let has_same_bindings = shard.loops.clone().all(|id| self.get_loop_binding(id) == next.get_loop_binding(id));
         let differences = [
+            ("members", former.replicas != shard.replicas && former.member_generation >= shard.member_generation),
             ("loops", former.loops != shard.loops || !former.masked_loops.is_subset(&shard.masked_loops)),
             ("sensor or actuator nodes", former.devices != shard.devices),
             ("descriptors", former.generation != shard.generation || !has_same_bindings),
