@@ -7,3 +7,71 @@ The figures are: `status` within 4 s, a dispatch in force in one period on all s
 
 One machine cannot answer that here. Its kernel has no `netem`, and a proxy would hide what matters: TCP's handshake and its retransmissions.
 The smallest set is a workstation and five hosts with 100 sites each, one for each round trip.
+
+That guess was too small. An idle site of 6 processes takes about 9% of a core of an AMD EPYC virtual machine, mostly for timer wake-ups, and 100 sites saturated 8 cores and
+the disk. The runs below have 50 or 33 sites per host, with their data on tmpfs. The hosts' speeds vary, and their traffic goes through tunnels.
+
+## Answers
+
+`scripts/measure-fleet` ran with a period of 250 ms, and 20 ms on up to 25 sites. The round trips were 20, 100, 200, 400 and 600 ms, with 2% loss each way and an MTU of 1,500.
+The first column is a release build. The second is a development build whose client and daemon are not optimized, on hosts that were up to 95% busy.
+
+| | `8940238b`, 250 sites | With the changes below, 500 sites |
+|---|---|---|
+| `status` | 4.3 to 5.7 s | 4.1 to 6.7 s, with 7 s of the client's CPU time; 4.6 to 5.0 s with 100 cut off |
+| Sites that confirm a `dispatch` | 200, 221, 224 | 500 in each of 4 runs; all 400 in 4 runs with 100 cut off |
+| Sites that start it in one period | 130, 148, 144 | All of those |
+| From the command to that period | 2.2 to 2.6 s | 6.4 to 10.5 s |
+| `--retry-until`, when the sites return | 12 refused | All confirm. The last of the 100 starts it about 6 s after their return |
+| Reports that contradict an actuator node, with killed clients | 0 of 1,750 | 0 of 4,500 |
+
+So the reports and the single period hold, and `status` within 4 s does not. A schedule of 577 rows reached all 500 sites in 20 s. A library of 115 kB reached 482 of 485 in one
+stage, and all 482 were rolled back, in 75 s. The changes were measured only together.
+
+| Cause | Change |
+|---|---|
+| A response's age counted from its arrival, so a command set the loop's UTC late by the one-way delay. Even without delay, only 116 of 238 sites shared a period | The age follows from the replica's wall clock, and the offset is rounded to periods |
+| A request of over 1 s could not set the time, and a late command did not wait for a third answer | The limit is the tolerance of the clocks, and it waits |
+| The default start was fixed when the first site answered | It follows the last answer and the slowest probe. An unreachable site now delays it by 2.8 s |
+| One lost packet exceeded a timeout of 2 s | Probes and reports are sent twice, reads are repeated, and a command's timeouts grow with the link |
+| One answering replica passed the probe, and then waited for a second: 6.6 s | The probe needs 2 |
+| A replica allowed 2 s for any request, also an upload of 192 kB. This was read, not observed | The time grows with the size |
+| A controller from a library cost `status` and `dispatch` a second round | The probe returns it |
+
+Lasting connections would halve each request, and are not built.
+
+## One machine
+
+These ran on 23 of 32 cores. No release build of the changes was measured, and the development build's 200 sites saturated those cores and never all became healthy.
+
+| Build and sites | `status` | Sites in one period, in 3 dispatches | Contradictions |
+|---|---|---|---|
+| `8940238b`, 200 with 20 paused | 4.1 to 4.4 s | 95, 73 and 106 of 180; 3 refusals | 0 of 1,400 |
+| Development build of the changes, 100 with 10 paused | 3.4 to 3.5 s | 90 of 90 each time | 0 of 700 |
+
+`scripts/measure-commands` ran at a period of 10 ms, with a fault of one replica every 30 s in the last two rows:
+
+| Build | Loops and commands | Median; p99 | Not in one period | A replica's MB at 10, 50 and 100% of the run |
+|---|---|---|---|---|
+| `8940238b` | 2,000; 10 | 0.69; 0.79 s | 0 | |
+| Development | 2,000; 10 | 1.43; 2.05 s | 10 | |
+| `8940238b` | 200; 1,400 without a pause | 0.54; 0.72 s | 5 | 144, 166, 202 |
+| Development | 200; 150, every 4 s | 0.65; 1.08 s | 1 | 171, 196, 215 |
+
+Every command was confirmed. The unoptimized client is the likely cause of the second row, which a release build has yet to confirm.
+
+## Memory
+
+The growth comes in steps, and does not follow the number of commands: 19 MB in the last 45 of 150, and 9 MB in 560 of the longer run. Between two readings of `smaps` 200 s apart,
+the main heap and the largest arena grew by 0.1 MB together, while eleven arenas of 1 to 4.5 MB grew by 3 MB. That fits the connections' threads: each takes any of glibc's arenas, which then keeps its peak, since the pages are
+locked and `M_TOP_PAD` prevents trimming. The bound would be the arenas times the largest request. No run has reached a plateau, so that is not shown. A few lasting threads for reports would test it.
+
+## Stages
+
+A stage first failed if any replica stopped voting. With 1,940 replicas, one did within seconds, and 482 sites were rolled back. A controller that harms replicas harms all four, which shows in the loops, so
+only those and their misses count now. `rollback` alternates between two programs, so it cannot follow an unknown outcome. The undo names the programs that this run has sent instead.
+
+## Programs in backups
+
+A restored state names its program, without which the loop cannot step. `restore` uploads it to running replicas. It also writes it beside the configuration, where a replica that starts later finds it.
+Putting it into the configuration file, like the states, would add up to 8 MiB per controller to every later `apply`.
