@@ -12,6 +12,16 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     write_and_rename(path, bytes, |_| Ok(()))
 }
 
+/// As [`write_atomically`] for each name and contents of `files`, in `directory`. The first sync of a journaling file system
+/// does most of the work for all of them.
+pub fn write_files_atomically(directory: &Path, files: &[(String, &[u8])]) -> io::Result<()> {
+    let get_temporary_path = |name| directory.join(name).with_extension("new");
+    files.iter().try_for_each(|(name, bytes)| std::fs::write(get_temporary_path(name), bytes))?;
+    files.iter().try_for_each(|(name, _)| File::open(get_temporary_path(name))?.sync_all())?;
+    files.iter().try_for_each(|(name, _)| std::fs::rename(get_temporary_path(name), directory.join(name)))?;
+    File::open(directory)?.sync_all()
+}
+
 /// As [`write_atomically`], for a user's existing file. It follows symbolic links, keeps the mode, and keeps the owner
 /// and the group where that is permitted.
 pub fn replace_contents(path: &Path, bytes: &[u8]) -> io::Result<()> {

@@ -28,7 +28,7 @@ pub use checkpoint_writer::CheckpointWriter;
 pub use disk_space::DiskSpace;
 pub use durable_files::{
     create_directory_durably, create_write_timeout, replace_contents, sync_parent_directory, write_atomically,
-    write_with_timeout,
+    write_files_atomically, write_with_timeout,
 };
 pub use host::{CurrentHost, SystemHost, read_system_clock};
 pub use join_certificates::{delete_join_certificates, read_join_certificates, write_join_certificates};

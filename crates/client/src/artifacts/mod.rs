@@ -3,6 +3,7 @@
 //! An operator uploads one to the replicas before a command names it. A replica keeps it in `artifacts/HASH` in its data
 //! directory, and fetches from its peers whatever its loops' states name and it lacks.
 
+mod bundles;
 mod completeness;
 mod kinds;
 mod maintenance;
@@ -12,6 +13,7 @@ mod service;
 mod store;
 mod transfer;
 
+pub(crate) use bundles::{BUNDLE_COUNT_MAX, encode_bundle, fetch_programs};
 pub use kinds::list_dependencies;
 pub(crate) use kinds::{Artifact, get_program_permission};
 pub(crate) use messages::{DescribeRequest, ProgramDescription};

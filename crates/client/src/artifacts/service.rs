@@ -1,5 +1,6 @@
 //! A replica's handlers for artifacts.
 
+use super::bundles::{BundleRequest, split_bundle};
 use super::kinds::Kind;
 use super::maintenance::start_maintenance;
 use super::messages::{Chunk, DescribeRequest, FETCH_CHUNK_SIZE, FetchRequest, ProgramDescription, UploadRequest};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use quorumloop_configuration::management::Handlers;
 use quorumloop_controller::ArtifactHash;
 use quorumloop_controller::commands::SignerId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -58,6 +59,8 @@ pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -
         Ok(Chunk(fetch_store.read_chunk(hash, offset, FETCH_CHUNK_SIZE)?))
     });
     let read_node = context.read_node.clone();
+    handlers.add_handler(move |request: BundleRequest| request.create_response(&read_node().cluster.program));
+    let read_node = context.read_node.clone();
     let (upload_store, context, uploads) = (store.clone(), context.clone(), Mutex::<Uploads>::default());
     handlers.add_handler(move |request: UploadRequest| {
         let (configuration, hash) = ((context.read_configuration)(), request.hash);
@@ -66,11 +69,22 @@ pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -
             .filter(|operator| operator.has_signed(&signed_bytes, &request.signature))
             .context("the signature does not verify: this replica does not accept the key, or cluster_id differs")?;
         let Some(bytes) = uploads.lock().add_chunk(request)? else { return Ok(false) };
-        Kind::detect_kind(&bytes)?.check_permission(operator)?;
-        if let Artifact::Program(program) = upload_store.compile_artifact(hash, &bytes)? {
-            program.check_parameters()?;
-        }
-        upload_store.write_file(hash, &bytes, false)?;
+        let compile_artifact = |hash, bytes| {
+            Kind::detect_kind(bytes)?.check_permission(operator)?;
+            if let Artifact::Program(program) = upload_store.compile_artifact(hash, bytes)? {
+                program.check_parameters()?;
+            }
+            anyhow::Ok((hash, bytes))
+        };
+        let compile_part = |bytes| {
+            let hash = ArtifactHash::compute(bytes);
+            compile_artifact(hash, bytes).with_context(|| format!("program {hash:.12}"))
+        };
+        let files = match split_bundle(&bytes)? {
+            Some(programs) => BTreeSet::from_iter(programs).into_iter().map(compile_part).collect::<Result<_>>()?,
+            None => vec![compile_artifact(hash, &bytes)?],
+        };
+        upload_store.write_files(&files, false)?;
         Ok(true)
     });
     handlers.add_handler(move |DescribeRequest(hashes)| {

@@ -11,7 +11,7 @@ use quorumloop_configuration::apply::ARTIFACT_DIRECTORY_NAME;
 use quorumloop_controller::commands::{Action, Schedule};
 use quorumloop_controller::{ArtifactHash, Registration};
 use quorumloop_engine::Node;
-use quorumloop_node::{create_directory_durably, write_atomically};
+use quorumloop_node::{create_directory_durably, write_files_atomically};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirEntry, File};
@@ -148,21 +148,24 @@ impl ArtifactStore {
         Ok(bytes)
     }
 
-    /// Returns once the file is on the disk. Only one that a state names, which `is_needed` says, may exceed the size limit.
-    pub(super) fn write_file(&self, hash: ArtifactHash, bytes: &[u8], is_needed: bool) -> Result<()> {
-        let (mut used_size, path) = (wait_for_disk(&self.used_size)?, self.get_path(hash));
+    /// Returns once `files` are on the disk. Only those that a state names, which `is_needed` says, may exceed the size limit.
+    pub(super) fn write_files(&self, files: &[(ArtifactHash, &[u8])], is_needed: bool) -> Result<()> {
+        let mut used_size = wait_for_disk(&self.used_size)?;
         let count_size =
             || self.list_files().filter_map(|entry| entry.metadata().ok()).map(|it| round_size(it.len())).sum();
-        let size =
-            used_size.unwrap_or_else(count_size) + if path.exists() { 0 } else { round_size(bytes.len() as u64) };
+        let new_files = files.iter().filter(|&&(hash, _)| !self.get_path(hash).exists());
+        let size = used_size.unwrap_or_else(count_size)
+            + new_files.map(|(_, bytes)| round_size(bytes.len() as u64)).sum::<u64>();
         if size > DIRECTORY_SIZE_MAX && !is_needed {
             bail!(
                 "the artifacts of the last 24 h would take over {} MiB, which is the limit",
                 DIRECTORY_SIZE_MAX >> 20
             );
         }
-        let result = create_directory_durably(&self.directory).and_then(|()| write_atomically(&path, bytes));
-        result.with_context(|| format!("cannot write {}", path.display()))?;
+        let files = Vec::from_iter(files.iter().map(|&(hash, bytes)| (hash.to_string(), bytes)));
+        let result =
+            create_directory_durably(&self.directory).and_then(|()| write_files_atomically(&self.directory, &files));
+        result.with_context(|| format!("cannot write in {}", self.directory.display()))?;
         *used_size = Some(size);
         Ok(())
     }

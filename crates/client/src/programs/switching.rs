@@ -2,7 +2,9 @@
 
 use super::ProgramChange;
 use super::warnings::list_warnings;
-use crate::artifacts::{ARTIFACT_SIZE_MAX, fetch_artifact, upload_to_shards};
+use crate::artifacts::{
+    ARTIFACT_SIZE_MAX, BUNDLE_COUNT_MAX, encode_bundle, fetch_artifact, fetch_programs, upload_to_shards,
+};
 use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
 use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::Configuration;
@@ -12,6 +14,10 @@ use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE, SecretKey, Time, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What [`change_programs`] has done.
 pub struct ChangeReport {
@@ -35,6 +41,8 @@ pub struct SwitchPlan<'a> {
     configuration: &'a Configuration,
     file: Option<Arc<[u8]>>,
     loops: Vec<(LoopId, LoopPlan)>,
+    /// Of the program of each loop that could be read.
+    present_hashes: BTreeMap<LoopId, ArtifactHash>,
     /// The loops that an offline change leaves with the parameters of this program.
     kept_programs: BTreeMap<LoopId, ProgramArtifact>,
 }
@@ -56,6 +64,23 @@ pub fn change_programs(
 
 fn get_shard(configuration: &Configuration, loop_id: LoopId) -> &Shard {
     configuration.cluster.find_shard(loop_id).expect("LoopStates has checked the loop")
+}
+
+/// Returns, by hash and replicas, the programs of `hashes` that those have in memory and that are not the configured ones.
+fn prefetch_programs<'a>(
+    configuration: &'a Configuration,
+    hashes: &BTreeMap<LoopId, ArtifactHash>,
+) -> BTreeMap<(ArtifactHash, &'a [NodeId]), Result<ProgramArtifact, String>> {
+    let mut hashes_by_replicas = BTreeMap::<&[NodeId], BTreeSet<_>>::new();
+    for (&loop_id, &hash) in hashes {
+        if ![ArtifactHash::default(), configuration.cluster.program.get_profile(loop_id).program_hash].contains(&hash) {
+            hashes_by_replicas.entry(&get_shard(configuration, loop_id).replicas).or_default().insert(hash);
+        }
+    }
+    let programs = hashes_by_replicas.into_iter().flat_map(|(replicas, hashes)| {
+        fetch_programs(configuration, replicas, &hashes).into_iter().map(move |(hash, it)| ((hash, replicas), Ok(it)))
+    });
+    programs.collect()
 }
 
 fn create_refusal(error: &anyhow::Error) -> LoopPlan {
@@ -93,7 +118,9 @@ impl<'a> SwitchPlan<'a> {
         let (states, program) = (LoopStates::read_from_replicas(configuration, loops)?, &configuration.cluster.program);
         let file = if let ProgramChange::Deploy { file, .. } = change { Some(file.clone()) } else { None };
         let file_hash = file.as_deref().map(ArtifactHash::compute);
-        let mut fetched = BTreeMap::<(ArtifactHash, &[NodeId]), Result<ProgramArtifact, String>>::new();
+        let present_hashes = loops.iter().filter_map(|&id| Some((id, states.find_state(id).ok()?.0.program.hash)));
+        let present_hashes = BTreeMap::from_iter(present_hashes);
+        let mut fetched = prefetch_programs(configuration, &present_hashes);
         let needs_file = matches!(change, ProgramChange::Deploy { .. } | ProgramChange::FollowFile);
         let stated_values = if needs_file { configuration.list_stated_parameters()? } else { BTreeMap::new() };
         let mut kept_programs = BTreeMap::new();
@@ -134,7 +161,7 @@ impl<'a> SwitchPlan<'a> {
             };
             (loop_id, plan)
         };
-        Ok(Self { configuration, file, loops: loops.iter().map(plan_loop).collect(), kept_programs })
+        Ok(Self { configuration, file, loops: loops.iter().map(plan_loop).collect(), present_hashes, kept_programs })
     }
 
     /// Fails unless the configured controller and period, which the replicas do not run yet, take the parameters that each loop keeps
@@ -178,43 +205,72 @@ impl<'a> SwitchPlan<'a> {
     pub fn upload_artifacts(&mut self, key: &SecretKey, note_delay: impl FnOnce(&str)) -> Result<()> {
         let (mut note_delay, file) = (Some(note_delay), self.file.clone());
         let mut note_delay = |text: &str| note_delay.take().into_iter().for_each(|note_delay| note_delay(text));
-        if let Some(file) = file {
-            let hash = ArtifactHash::compute(&file);
-            self.upload_for_each_loop(key, &mut note_delay, |_| (hash, file.clone()))?;
-        }
-        self.upload_for_each_loop(key, &mut note_delay, |artifact| (artifact.compute_hash(), artifact.encode().into()))
-    }
-
-    fn upload_for_each_loop(
-        &mut self,
-        key: &SecretKey,
-        note_delay: &mut dyn FnMut(&str),
-        select_artifact: impl Fn(&ProgramArtifact) -> (ArtifactHash, Arc<[u8]>),
-    ) -> Result<()> {
-        let (mut uploads, mut indexes, mut indexes_by_loop) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        let mut programs = BTreeMap::<&[NodeId], (&Shard, BTreeMap<ArtifactHash, Vec<u8>>)>::new();
         for (loop_id, artifact) in self.list_switches() {
-            let ((hash, bytes), shard) = (select_artifact(artifact), get_shard(self.configuration, loop_id));
-            let index = *indexes.entry((hash, &shard.replicas)).or_insert_with(|| {
-                uploads.push((bytes, shard));
-                uploads.len() - 1
-            });
-            indexes_by_loop.insert(loop_id, index);
+            let shard = get_shard(self.configuration, loop_id);
+            let (_, programs) = programs.entry(&shard.replicas).or_insert((shard, BTreeMap::new()));
+            programs.insert(artifact.compute_hash(), artifact.encode());
         }
-        let results = upload_to_shards(self.configuration, key, &uploads, note_delay)?;
-        let has_failure = results.iter().any(Result::is_err);
-        for (loop_id, plan) in self.loops.iter_mut().filter(|_| has_failure) {
-            let replies = match indexes_by_loop.get(loop_id).map(|&index| &results[index]) {
-                Some(Err(replies)) => summarize_replies(replies),
-                Some(Ok(())) => vec!["it was not sent, because the change is refused for another loop".into()],
-                None => continue,
-            };
-            *plan = LoopPlan::Failed(Outcome::Refused { replies });
+        let files = Vec::from_iter(programs.values().filter_map(|&(shard, _)| Some((file.clone()?, shard))));
+        let mut bundles = Vec::new();
+        for (shard, programs) in programs.values() {
+            let programs = Vec::from_iter(programs.values());
+            let encode_chunk = |chunk: &[&Vec<u8>]| encode_bundle(chunk.iter().copied().cloned());
+            bundles.extend(programs.chunks(BUNDLE_COUNT_MAX).map(|chunk| (encode_chunk(chunk).into(), *shard)));
+        }
+        for uploads in [files, bundles] {
+            let results = upload_to_shards(self.configuration, key, &uploads, &mut note_delay)?;
+            let failures = uploads.iter().zip(results).filter_map(|((_, shard), result)| Some((*shard, result.err()?)));
+            let failures = Vec::from_iter(failures.map(|(shard, replies)| (shard, summarize_replies(&replies))));
+            if !failures.is_empty() {
+                self.refuse_switches(&failures);
+                break;
+            }
         }
         Ok(())
     }
 
+    /// Each of `failures` has what the replicas of a shard have said. A refusal of one program in a bundle starts with its hash.
+    fn refuse_switches(&mut self, failures: &[(&Shard, Vec<String>)]) {
+        for (loop_id, plan) in &mut self.loops {
+            let LoopPlan::Switch { artifact, .. } = plan else { continue };
+            let replicas = &get_shard(self.configuration, *loop_id).replicas;
+            let own_prefix = format!("program {:.12}: ", artifact.compute_hash());
+            let mut own_failures = failures.iter().filter(|(shard, _)| shard.replicas == *replicas);
+            let replies = own_failures.find_map(|(_, replies)| match &replies[..] {
+                [reason] if reason.starts_with("program ") => Some(vec![reason.strip_prefix(&own_prefix)?.into()]),
+                _ => Some(replies.clone()),
+            });
+            let replies = replies
+                .unwrap_or_else(|| vec!["it was not sent, because the change is refused for another loop".into()]);
+            *plan = LoopPlan::Failed(Outcome::Refused { replies });
+        }
+    }
+
+    /// A loop that already has the change may have got it only just now, or the replicas that were read first may lag.
+    fn wait_for_saves(&mut self) -> Result<()> {
+        let deadline = Instant::now() + SAVE_TIMEOUT;
+        let is_unsaved = |plan: &LoopPlan| matches!(plan, LoopPlan::Unchanged(Outcome::Unsaved { .. }));
+        loop {
+            let loops = Vec::from_iter(self.loops.iter().filter(|(_, plan)| is_unsaved(plan)).map(|&(id, _)| id));
+            if loops.is_empty() || Instant::now() >= deadline {
+                return Ok(());
+            }
+            std::thread::sleep(SAVE_POLL_INTERVAL);
+            let states = LoopStates::read_from_replicas(self.configuration, &loops)?;
+            for (loop_id, plan) in &mut self.loops {
+                if let LoopPlan::Unchanged(Outcome::Unsaved { period, .. }) = *plan
+                    && states.count_saved_programs(*loop_id, self.present_hashes[loop_id]) >= QUORUM_SIZE
+                {
+                    *plan = LoopPlan::Unchanged(Outcome::InEffect { period });
+                }
+            }
+        }
+    }
+
     /// Call it after [`Self::upload_artifacts`].
-    pub fn send_commands(self, key: &SecretKey, issued_at: Option<Time>) -> Result<ChangeReport> {
+    pub fn send_commands(mut self, key: &SecretKey, issued_at: Option<Time>) -> Result<ChangeReport> {
+        self.wait_for_saves()?;
         let requests = self.loops.iter().filter_map(|(loop_id, plan)| match *plan {
             LoopPlan::Switch { previous_hash: previous, ref artifact } => {
                 Some((*loop_id, Request::Switch { hash: artifact.compute_hash(), previous }))
