@@ -147,7 +147,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [durability](durability.md): checks that a new epoch keeps confirmed commands, and the fault in rule L that they led to.
 - [fuzzing](fuzzing.md): which decoders the fuzz targets reach, and the test of the portable code.
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.
-- [member-replacement](member-replacement.md): a model of replacing a member of a running shard, the two faults that it found, and the rules to implement.
+- [member-replacement](member-replacement.md): a model of replacing a member of a running shard, the faults that it found, and the three generations that implement it.
 - [forgotten-resets](forgotten-resets.md): why a restart beside a liar loses no confirmed command, and the wrong clock that could.
 
 ## Bugs

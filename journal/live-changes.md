@@ -54,8 +54,13 @@ Over 1,000 changes under heaptrack, the resident memory of a replica was 84 MiB 
 at the end was 13.7 MB, of which the allocations of each change had only one generation's share. The resident size so keeps its peak, because locked pages are not returned. That run missed 0.3% of its periods, while test suites
 shared its cores.
 
-## Members and networks
+## The first epoch, and the memory
 
-Replacing a member while the shard runs does not fit the rule, because the fingerprint covers the members. A successor could give such a shard a new `Lane`
-over the same state copies. The incoming member must then stay silent until the other 3 have retired their former workers, and the checker assumes fixed members. A lane's sockets
-are opened in one place, `Network::open_successor`, where a second network would go too.
+An added shard waited 64 periods like any stalled one, although no replica had anything to wait for. It now starts an epoch as soon as all 4 members report that they have no certificate, which takes under 32 periods in the simulator.
+With a member missing it waits as before. With 100 nodes of a development build on 4 shared cores, `apply` still took 25 s at 200 ms; I have no figure of a release build.
+
+The allocator could not give locked pages back. Two seconds after its last change, a node now unlocks its memory, trims the heaps and locks it again; a successor is built on the main thread, because only its heap can shrink. In a development build at 20 ms, a replica then went from 95.0 to 98.6 MiB in 8 changes; before, it went from 89.9 to 111.1 MiB in 7, of which 2 were replacements.
+In a release build at 2 ms it had 65.8 MiB at the start, 112 and 115 MiB within a sequence of changes, and 82.7 MiB after all 300 of them, and 87 to 89 MiB after runs of 50. So it no longer grows, but is not back at its start.
+The flight recorder fills its memory in the first minute, and I have not separated that share.
+
+[Replacing a member](member-replacement.md) is the one change of a running shard. Adding a second device node still needs a restart: it changes the number of links, by which the queues, the visit log and the frame selector are indexed, and the first actuator node's devices must start to arbitrate.

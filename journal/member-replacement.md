@@ -1,10 +1,10 @@
-# A model of member replacement in a running shard
+# Member replacement in a running shard
 
 ## Problem
 
-A shard changes a member only with a restart. This mechanism was proposed for a running shard, and modelled before any code:
+A shard changed a member only with a restart. This mechanism was proposed for a running shard, and modelled before any code:
 3 of the 4 former members durably disconnect the outgoing one, and the incoming one rejoins under the same replica index, as after a lost disk.
-`crates/verification/model/Replacement.tla` is the model. **None of the rules below is implemented.**
+`crates/verification/model/Replacement.tla` is the model. The first sections are from before the code, and [the last ones](#the-implementation) say where it differs.
 
 ## What the proposal lacked
 
@@ -51,7 +51,7 @@ These limits remain:
 | Every starting replica asks all 3 peers for their generation | Not modelled. A restart beside a dead peer would never resume |
 | The incoming member signs no `RESET` until it votes, instead of R2's certificates | Not modelled. A crash during the change would stall the loops until that replica returns |
 
-## Results
+## Results of the first model
 
 TLC visited every state of these instances, and found no violation. Node 0 remains, 3 leaves and 4 enters. Then 5 replaces 2, unless the row says otherwise.
 "Values" checks `Agreement`, `NoSecondVote` and `OneAppliedValue`, and "Command" checks `NoLostCommand`. Each takes 5 to 96 s on 4 shared cores.
@@ -100,3 +100,60 @@ A variable for each node's last decided slot made 34,812 states of what are now 
 - **The actuator node has no variables.** The invariant takes every generation that it can have, with final and early votes.
 - **An old or empty disk loses the command, the descriptor or both.** The incoming member keeps the record of its join. `NoLostCommand` is checked beside a liar or a lost disk, not both, as promised.
 - Artifacts, several loops, two descriptors of one generation, the declaration of a lost member and liveness are left out.
+
+## The implementation
+
+[The engine's README](../crates/engine/README.md#replacing-a-member) has the rules as they are now.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who checks the acknowledgements | (a) The incoming member, within one generation. (b) `apply`, which then signs a second one | (b). With (a) a node needs a record of its join, a shard that waits inside a running generation, and the outgoing member's answer again after a lost disk. With (b) every start follows from the descriptor alone, and the signed file is the whole progress of a killed `apply` |
+| The key and address of a deleted replica | In the descriptor, or in the file | In the file: `apply` puts the table back with a `state`. No other code needed a change, and the declaration of a loss is kept there too |
+| How a running shard gets another peer | A new runtime, which rejoins, or a new `Lane` over the same state | A new `Lane`. A rejoin of each remaining member would be a second fault |
+| The fingerprint | Covers the members, or the first ones | The first ones, so that the remaining members stay connected while they differ in their generation |
+| A new host | Waits inside its start, or runs as a spare | A spare. A shard is then without its fourth member only while `apply` runs, and not while a host is installed |
+| A liar among the 3 remaining members | Go on, or wait | Wait, and name it. The loops would stall from the start of the replacement |
+| `replace` | Delete it, or keep it | Kept for device nodes, and for a shard that has lost 2 hosts, where no replacement can start. For a replica it is a lost disk, as before |
+
+### Rules that changed
+
+Each change is in the model.
+
+| Rule | Change | Why |
+|---|---|---|
+| R1 | A replica keeps the stored messages of the outgoing member, for its index | No purge of every tally and queue is needed, because the incoming member's fence covers their slots. R7 must then wait until each member that stays has saved a certificate; TLC finds two values without that |
+| R2 | An acknowledgement is a signed management response. The outgoing member shows no certificate | It has dropped the shard. A confirmed command is on 2 of the 3 others |
+| R3 | A certificate must come from 2 members, and be as new as the first answer of each | Not from the model, which has no signatures. The incoming member vouches for what is on its disk, so one liar could otherwise pass on a certificate that two successive liars have signed |
+| R4 | A `RESET` names no generation. A replica takes none from a peer that needs the outgoing key | The statement, the checkpoint file and the recordings stay as they are |
+| R5 | The incoming member also needs a certificate from after its join on its disk | Voting alone was my first version. It could vote in a new epoch without a command, and still report the handed certificate that has it |
+| R6 | The generation is in the authenticated header of an early vote, and is that of its sending | An actuator node counts a vote only from its signer's link |
+| R7 | The outgoing member of the next replacement need not have joined | An incoming host that dies must be replaceable |
+
+TLC found one violation in my changed model: a member that was admitted, never started and was replaced could still be handed a later `RESET`. That was the model's fault, since `apply` hands the certificates over before it admits.
+
+TLC visited every state of the instances in `scripts/check-model` again, and found each seeded bug. That has two more instances: a command while 5 replaces 4 (102,152 states), and
+a next replacement while a member holds the votes of a lying former one, which violates `Agreement`. The retained votes double the largest instance, to 2,902,093 states.
+The three generations are one in the model, whose `Join` is the admission.
+
+### Measurements
+
+`scripts/measure-changes`, a release build on a quiet host with 32 cores, 20 loops at 2 ms, 2 busy workers per node. Single runs. About half of the replacements without a liar are of a killed replica, with `--lost`.
+The loops that the changes add are counted from their first setpoints.
+
+| Changes | Of those, replacements | Missed loop periods | `apply` of a replacement: median, maximum |
+|---|---|---|---|
+| 50 | 10 | 0 of 154,339 | 0.70 s, 0.79 s |
+| 50, another seed | 10 | 0 of 166,360 | 0.71 s, 0.80 s |
+| 300 | 6 | 0 of 229,853 | 0.68 s, 0.78 s |
+| 50, beside a liar | 9 refused with the liar's name, and 1 of the liar | 0 of 122,391 | 0.71 s |
+
+With `--interrupt`, each of 24 changes, 12 of them replacements, was killed at a random time, in half of the cases together with a node. Repeating `apply` finished each, and the command and the trip stayed.
+A replacement ends within 0.8 s there and is killed within 2 s, so many of those kills came too late; a development build, which is slower, finished 5 such replacements before 4 shared cores overloaded it.
+
+That run showed that the incoming member copied the audit log once per shard, in 60 requests to each peer. It now copies once per set of peers, and a short log in one window.
+
+### Limits
+
+- The history is copied with the present columns and rate, and the audit log for 90 days. A restart of the incoming member repeats the copy.
+- A node does not rewrite its host's configuration file. Once 2 of the members in that file are gone, a node that loses its disk needs `apply` to learn the others.
+- A replica that starts to lie between the check and the incoming member's first vote stalls the loops.
