@@ -141,7 +141,8 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
     if let Some(directory) = options.backup_directory.as_ref().filter(|_| !options.is_dry_run) {
         restore_artifacts(directory, &arguments.configuration.path, options.key_path, registry, &mut output)?;
     } else if !options.is_dry_run && !options.defers_activation {
-        outcome.is_complete &= follow_file(&arguments.configuration.path, options.key_path, registry, &mut output)?;
+        outcome.is_complete &=
+            follow_file(&arguments.configuration.path, options.key_path, outcome.is_complete, registry, &mut output)?;
     }
     let is_complete = outcome.is_complete;
     output.print_result("", serde_json::to_value(outcome)?);

@@ -49,26 +49,32 @@ pub fn check_parameters(
     Ok(())
 }
 
-/// Switches the loops that have not followed the file `path` yet. Returns false if one is left.
+/// Switches the loops that have not followed the file `path` yet. Returns false if one is left. `is_active` says that all nodes
+/// have the file's generation.
 pub fn follow_file(
     path: &Path,
     key_path: Option<PathBuf>,
+    is_active: bool,
     registry: &Registry,
     output: &mut dyn Write,
 ) -> Result<bool> {
     let configuration = &Configuration::read_file(path, registry)?;
-    if configuration.cluster.program.get_parameters().is_empty() {
+    let has_parameters = !configuration.cluster.program.get_parameters().is_empty();
+    if !has_parameters && configuration.controller_library.is_none() {
         return Ok(true);
     }
     let key_path = key_path.unwrap_or(get_key_path(&path.with_file_name(""), OPERATOR_NAME));
     let key = &read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
     let loops = &Vec::from_iter(configuration.get_loops());
     let mut plan = SwitchPlan::new(configuration, loops, &ProgramChange::FollowFile)?;
+    if is_active {
+        plan.adopt_deployed_controllers();
+    }
     let changes = BTreeMap::from_iter(plan.list_switches().map(|(id, artifact)| (id, describe_change(artifact))));
     // Loops that do not run yet get the file's values if they start without a state, or convert it.
     let unreachable_loops = plan.list_failures().filter(|(_, outcome)| matches!(outcome, Outcome::Unreachable { .. }));
     let unreachable_loops = Vec::from_iter(unreachable_loops.map(|(loop_id, _)| loop_id));
-    if !unreachable_loops.is_empty() {
+    if has_parameters && !unreachable_loops.is_empty() {
         let loops = describe_loops(configuration, &unreachable_loops);
         writeln!(output, "If you have edited parameters of {loops}, run `apply` again once they run.")?;
     }

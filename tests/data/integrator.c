@@ -1,6 +1,7 @@
 /* A controller for tests of `set`, `deploy` and `rollback`. Its setpoints show its state, its version and its command.
  *
- * VERSION 2 has a larger state and another order of its fields. CONVERSION: 0 has none, 1 converts both versions, 2 crashes. */
+ * VERSION 2 has a larger state and another order of its fields. CONVERSION: 0 has none, 1 converts both versions, 2 crashes,
+ * and 3 crashes unless the state is the initial one. */
 #include <quorumloop.h>
 #include <string.h>
 
@@ -15,6 +16,9 @@
 #endif
 #ifndef PADDING_SIZE
 #define PADDING_SIZE 8
+#endif
+#ifndef LATCHING_TARGET
+#define LATCHING_TARGET 99
 #endif
 #ifndef FIELD_NAME
 #define FIELD_NAME "target"
@@ -63,6 +67,10 @@ const char *quorumloop_apply_parameters(const double *parameters, int64_t period
     return parameters[GAIN] <= parameters[LIMIT] ? NULL : "gain must not exceed limit";
 }
 
+bool quorumloop_is_latching_command(const float *values) {
+    return values[0] == LATCHING_TARGET;
+}
+
 #ifdef SCALES_INTEGRAL
 void quorumloop_adapt_state(void *bytes, const double *former_parameters, const double *parameters) {
     ((controller_state *)bytes)->integral *= parameters[GAIN] / former_parameters[GAIN];
@@ -76,6 +84,9 @@ bool quorumloop_convert_state(void *bytes, const quorumloop_stored_state *stored
     }
     size_t offset = stored->version == 1 ? 0 : offsetof(second_state, integral);
     memcpy(&((controller_state *)bytes)->integral, (const char *)stored->bytes + offset, sizeof(double));
+    if (CONVERSION == 3 && ((controller_state *)bytes)->integral != 0) {
+        __builtin_trap();
+    }
     return true;
 }
 #endif

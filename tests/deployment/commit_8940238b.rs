@@ -1,9 +1,11 @@
 //! The states of checkpoint version 4 that commit 8940238b wrote: on the replicas' disks, in a backup and in descriptors.
 
 use super::release_0_2_0::get_setpoints;
-use super::{FIXTURE_HOST, Site, list_commands, wait_until};
+use super::{FIXTURE_HOST, Site, copy_directory, list_commands, wait_until};
 use serde_json::json;
 use std::fs;
+use std::net::UdpSocket;
+use std::path::Path;
 
 const COMMAND: &str = "dispatch --loop 0 active_power_kw=4000 reactive_power_kvar=0 mode=1";
 
@@ -41,4 +43,19 @@ fn a_restore_that_the_earlier_release_has_signed_keeps_its_trips() {
     assert!(site.run_command(COMMAND, 1).contains("operator's trip"));
     site.run_command("reset --loop 0", 0);
     site.run_command(COMMAND, 0);
+}
+
+#[test]
+fn a_repeated_apply_succeeds_although_the_nodes_have_the_table_of_the_earlier_release() {
+    // Any edit would start a new generation, so this test keeps the fixture's address, and reserves it as `Site` does.
+    let mut reservation = None;
+    wait_until("the fixture's address is free", || {
+        reservation = UdpSocket::bind("127.77.15.254:7399").ok();
+        reservation.is_some()
+    });
+    let mut site = Site::create_empty();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/commit-8940238b/applied");
+    copy_directory(&fixture, site.directory.path());
+    site.start_sites(1);
+    assert!(site.run_command("apply", 0).contains("The file has not changed since generation 1"));
 }

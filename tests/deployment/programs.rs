@@ -150,6 +150,7 @@ fn a_refused_change_names_its_cause_and_changes_nothing() {
     for (macros, expected) in [
         (&["VERSION 2"][..], "has not converted the loop's state, so the former one keeps running"),
         (&["VERSION 2", "CONVERSION 2"], "the conversion of a state fails: the controller crashed with SIG"),
+        (&["VERSION 2", "CONVERSION 3"], "the conversion of a state fails: the controller crashed with SIG"),
         (&["SAFE_VALUE 5"], "it has other safe setpoints"),
         (&["FIELD_NAME \"power\""], "it has other command fields"),
         (&["VERSION 2", "PADDING_SIZE 72"], "its state has 80 bytes, and a running loop has room for 72"),
@@ -166,11 +167,28 @@ fn a_refused_change_names_its_cause_and_changes_nothing() {
     site.expect_refusal("deploy libsecond.so --all --key-file keys/tuner.key", "the key tuner may not deploy");
     assert_eq!(site.read_programs(), json!([[[1], 1, { "limit": 10.0 }]]));
     site.run_command("deploy libsecond.so --loop 0", 0);
+    site.expect_refusal("set --loop 0 gian=default", "unknown parameter \"gian\"");
     site.expect_refusal("rollback --loop 0 --key-file keys/tuner.key", "the key tuner may not deploy");
     site.run_command("set --loop 0 gain=2 --key-file keys/tuner.key", 0);
     let outputs = site.list_integrator_outputs(1);
     assert!(outputs.iter().all(|it| it.version == 1.0), "{outputs:?}");
     assert!(site.run_command("audit", 0).contains("has not converted the loop's state"));
+}
+
+#[test]
+fn a_narrower_range_keeps_a_trip_of_latching_values_and_warns_of_later_values() {
+    let site = Site::start_integrators(2, "");
+    site.run_command("dispatch --loop 0 target=99", 0);
+    site.expect_refusal("set --loop 0 limit=50", "would no longer be a trip");
+    site.run_command("trip --loop 0", 0);
+    fs::write(site.get_path("schedule.csv"), "time,target\n2020-01-01T00:00Z,10\n2090-01-01T00:00Z,70\n").unwrap();
+    site.run_command("dispatch --loop 1 target=20 --duration-ms 600000 --fallback target=80", 0);
+    let output = site.run_command("set --all limit=50", 0);
+    assert!(output.contains("a fallback is clamped: target = 80"), "{output}");
+    site.run_command("rollback --loop 1", 0);
+    site.run_command("schedule load schedule.csv --loop 1", 0);
+    let output = site.run_command("set --loop 1 limit=50", 0);
+    assert!(output.contains("a row of the schedule is clamped: target = 70"), "{output}");
 }
 
 #[test]
@@ -238,6 +256,11 @@ fn a_change_with_a_restart_keeps_the_parameters_and_needs_the_deployed_controlle
     let refusal = site.run_command("apply --allow-restart", 2);
     assert!(refusal.contains("the loop runs a deployed controller that is not the file's"), "{refusal}");
     site.edit_configuration("libthird.so", "libsecond.so");
+    site.run_command("apply --allow-restart", 0);
+    site.wait_for_recovery();
+    assert_eq!(site.read_programs(), json!([[[0], 2, { "gain": 5.0 }], [[1], 2, { "gain": 7.0 }]]));
+    site.compile_integrator("larger", &["VERSION 2", "CONVERSION 1", "PADDING_SIZE 200"]);
+    site.edit_configuration("libsecond.so", "liblarger.so");
     site.run_command("apply --allow-restart", 0);
     site.wait_for_recovery();
     assert_eq!(site.read_programs(), json!([[[0], 2, { "gain": 5.0 }], [[1], 2, { "gain": 7.0 }]]));

@@ -45,7 +45,7 @@ macro_rules! define_alarm_kinds {
 define_alarm_kinds! {
     CheckpointsUnsaved = "checkpoints_unsaved", Node, "warning", "cannot save checkpoints";
     RecordingFailed = "recording_failed", Node, "warning", "cannot record";
-    ArtifactMissing = "artifact_missing", Node, "warning", "cannot get or save a schedule";
+    ArtifactMissing = "artifact_missing", Node, "warning", "cannot get or save a schedule or a program";
     AuditFailed = "audit_failed", Configuration, "warning", "cannot write the audit log";
     IncidentUnsaved = "incident_unsaved", Configuration, "warning", "cannot save an incident";
     HistoryUnsaved = "history_unsaved", Configuration, "warning", "cannot save the history";

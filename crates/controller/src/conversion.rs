@@ -95,10 +95,13 @@ pub enum ConversionError {
     Truncated,
     /// The state is that of a controller which a command has deployed.
     #[error(
-        "the loop runs a deployed controller that is not the file's; name it as controller_library, or run `quorumloop rollback --to-file`"
+        "the loop runs a deployed controller that is not the file's; apply it as controller_library first, or run `quorumloop rollback --to-file`"
     )]
     DeployedController,
     /// The command fields have changed.
     #[error("the stored commands have other fields")]
     CommandFields,
+    /// The latching values of a pending command or of a fallback would no longer latch.
+    #[error("the values of a pending trip or of a fallback would no longer be a trip; cancel or replace that command")]
+    PendingTrip,
 }

@@ -67,4 +67,5 @@ impl Request for DescribeRequest {
 pub(crate) struct ProgramDescription {
     /// With the ranges that follow from the parameters.
     pub command_fields: Vec<CommandField>,
+    pub parameter_names: Vec<String>,
 }

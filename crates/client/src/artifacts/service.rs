@@ -95,7 +95,8 @@ pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -
         );
         let describe_program = |hash| {
             let program = node.cluster.program.find_added_program(hash)?;
-            Some(ProgramDescription { command_fields: program.get_command_fields(0).into() })
+            let parameter_names = program.get_parameters().iter().map(|parameter| parameter.name.clone()).collect();
+            Some(ProgramDescription { command_fields: program.get_command_fields(0).into(), parameter_names })
         };
         Ok(hashes.into_iter().map(describe_program).collect())
     });

@@ -16,11 +16,13 @@ use quorumloop_configuration::management::Handlers;
 use quorumloop_configuration::operators::{Operator, Permission};
 use quorumloop_configuration::{Configuration, RunningController};
 use quorumloop_controller::commands::{Action, Command, count_valid_periods, get_frame_size};
-use quorumloop_controller::{ArtifactHash, LoopProgram, Program};
+use quorumloop_controller::{ArtifactHash, LoopProgram, Program, SwitchError};
 use quorumloop_engine::{Node, Shard, Timing};
-use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, Period, Time};
+use quorumloop_node::{CheckpointFile, read_system_clock};
+use quorumloop_wire::{Certificate, LoopId, Period, Time};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 struct Service {
@@ -117,7 +119,9 @@ impl Service {
             operator,
             artifacts: &self.artifacts,
             schedule_results: BTreeMap::new(),
-            switch_results: BTreeMap::new(),
+            data_directory: &self.context.data_directory,
+            saved_certificates: OnceCell::new(),
+            switch_refusals: BTreeMap::new(),
         };
         let (mut accepted_loops, mut received) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let submit_command = |submission: &Submission| {
@@ -173,8 +177,12 @@ struct Intake<'a> {
     artifacts: &'a ArtifactStore,
     /// By the schedule and a loop's program.
     schedule_results: BTreeMap<(ArtifactHash, ArtifactHash), Result<(), Refusal>>,
-    /// By the new program and the fingerprint of a loop's controller.
-    switch_results: BTreeMap<(ArtifactHash, u64), Result<Permission, Refusal>>,
+    data_directory: &'a Path,
+    /// From the checkpoint file, which is read for the first switch.
+    saved_certificates: OnceCell<BTreeMap<LoopId, Vec<u8>>>,
+    /// The conversions that have failed, by the new program and the fingerprint of a loop's controller. A crash or a timeout
+    /// takes too long to repeat for each loop.
+    switch_refusals: BTreeMap<(ArtifactHash, u64), Refusal>,
 }
 
 impl<'a> Intake<'a> {
@@ -260,6 +268,21 @@ impl<'a> Intake<'a> {
         create_refusal(&error, commands.map(|it| it.get_base().version) == command.base.map(|base| base.version))
     }
 
+    /// Returns the state of `loop_id` in the checkpoint file, if that names `program`.
+    fn find_saved_state(&self, program: &Program, loop_id: LoopId) -> Option<&[u8]> {
+        let cluster = &self.node.cluster;
+        let read_certificates = || {
+            let bytes = std::fs::read(CheckpointFile::get_path(self.data_directory)).unwrap_or_default();
+            CheckpointFile::decode(&bytes, &cluster.id).map(|file| file.certificates).unwrap_or_default()
+        };
+        let certificate = self.saved_certificates.get_or_init(read_certificates).get(&loop_id)?;
+        Certificate::parse_state(certificate).ok().filter(|state| {
+            state.len() == program.get_state_size()
+                && cluster.has_current_binding(loop_id, state)
+                && program.get_command_state(state).program.hash == program.get_profile(loop_id).program_hash
+        })
+    }
+
     /// Returns the permission that the switch from `former` to the program `hash` needs.
     fn validate_switch(
         &mut self,
@@ -267,16 +290,29 @@ impl<'a> Intake<'a> {
         loop_id: LoopId,
         hash: ArtifactHash,
     ) -> Result<Permission, Refusal> {
+        let key = (hash, former.get_fingerprint());
+        self.switch_refusals.get(&key).cloned().map_or(Ok(()), Err)?;
         let validate_program = || {
             let Artifact::Program(program) = self.artifacts.load_artifact(hash)? else {
                 bail!("the artifact {hash:.12} is no program")
             };
             program.check_parameters()?;
-            program.check_conversion(former, loop_id)?;
+            let state = self.find_saved_state(former, loop_id);
+            ensure!(
+                state.map_or(Ok(true), |state| program.keeps_latching_values(former, loop_id, state))?,
+                "the latching values of an operator's trip, in force or pending, would no longer be a trip. First run \
+                 `quorumloop trip`, which removes them, or replace their command"
+            );
+            program.check_conversion(former, loop_id, state)?;
             Ok(get_program_permission(&program.get_artifact(loop_id)))
         };
-        let entry = self.switch_results.entry((hash, former.get_fingerprint()));
-        entry.or_insert_with(|| validate_program().map_err(|error| create_refusal(&error, false))).clone()
+        validate_program().map_err(|error| {
+            let refusal = create_refusal(&error, false);
+            if matches!(error.downcast_ref(), Some(SwitchError::Conversion(_))) {
+                self.switch_refusals.insert(key, refusal.clone());
+            }
+            refusal
+        })
     }
 
     /// A decided frame comes from a correct replica, so one that has passed this check has every loaded schedule.

@@ -1,7 +1,6 @@
 //! What an operator asks of a loop's program, and the artifact that follows from it.
 
 use anyhow::{Context, Result, ensure};
-use quorumloop_configuration::Configuration;
 use quorumloop_controller::{ArtifactHash, LoopSetup, ParameterValues, ProgramArtifact, Retention};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -50,18 +49,18 @@ pub(super) fn list_edits(former: &ParameterValues, present: &ParameterValues) ->
 }
 
 impl ProgramChange {
-    /// A name that gets its default is in no artifact, so no replica can refuse it. Only the configured controller's are known here.
-    pub(super) fn check_removed_names(&self, present: &ProgramArtifact, configuration: &Configuration) -> Result<()> {
+    /// A name that gets its default is in no artifact, so no replica can refuse it. `list_names` returns the parameters of the
+    /// controller of `present`, if they are known.
+    pub(super) fn check_removed_names(
+        &self,
+        present: &ProgramArtifact,
+        mut list_names: impl FnMut() -> Option<Vec<String>>,
+    ) -> Result<()> {
         let Self::Set(edits) = self else { return Ok(()) };
-        let declared = configuration.cluster.program.get_parameters();
         for (name, _) in
             edits.iter().filter(|&(name, value)| value.is_none() && !present.setup.parameters.contains_key(name))
         {
-            let is_declared = declared.iter().any(|parameter| parameter.name == *name);
-            ensure!(
-                is_declared || present.setup.controller.is_some() || configuration.has_placeholder,
-                "unknown parameter {name:?}"
-            );
+            ensure!(list_names().is_none_or(|names| names.contains(name)), "unknown parameter {name:?}");
         }
         Ok(())
     }

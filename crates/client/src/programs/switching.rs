@@ -1,7 +1,7 @@
 //! Plans a change for each loop, uploads its artifacts, and sends the commands.
 
 use super::ProgramChange;
-use super::warnings::list_warnings;
+use super::warnings::{list_warnings, read_descriptions};
 use crate::artifacts::{
     ARTIFACT_SIZE_MAX, BUNDLE_COUNT_MAX, encode_bundle, fetch_artifact, fetch_programs, upload_to_shards,
 };
@@ -95,6 +95,20 @@ fn summarize_replies(replies: &[String]) -> Vec<String> {
     shared.next().map_or_else(|| replies.into(), |reason| vec![reason.into()])
 }
 
+/// Returns `None` if neither the configuration nor 2 of `replicas` describe the controller of `artifact`.
+fn list_parameter_names(
+    configuration: &Configuration,
+    replicas: &[NodeId],
+    artifact: &ProgramArtifact,
+) -> Option<Vec<String>> {
+    if artifact.setup.controller.is_none() && !configuration.has_placeholder {
+        return Some(configuration.cluster.program.get_parameters().iter().map(|it| it.name.clone()).collect());
+    }
+    let description =
+        read_descriptions(&Arc::new(configuration.clone()), replicas, &[artifact.compute_hash()]).pop()??;
+    Some(description.parameter_names)
+}
+
 fn check_change(change: &ProgramChange) -> Result<()> {
     if let ProgramChange::Deploy { file, .. } = change {
         ensure!(
@@ -123,7 +137,7 @@ impl<'a> SwitchPlan<'a> {
         let mut fetched = prefetch_programs(configuration, &present_hashes);
         let needs_file = matches!(change, ProgramChange::Deploy { .. } | ProgramChange::FollowFile);
         let stated_values = if needs_file { configuration.list_stated_parameters()? } else { BTreeMap::new() };
-        let mut kept_programs = BTreeMap::new();
+        let (mut kept_programs, mut parameter_names) = (BTreeMap::new(), BTreeMap::new());
         let plan_loop = |&loop_id: &LoopId| {
             let commands = match states.find_state(loop_id) {
                 Ok((commands, _)) => commands,
@@ -146,7 +160,10 @@ impl<'a> SwitchPlan<'a> {
                 let kept_origins = [ProgramOrigin::Parameters, ProgramOrigin::Controller(program.get_fingerprint())];
                 kept_programs
                     .extend(kept_origins.contains(&commands.program.origin).then(|| (loop_id, present.clone())));
-                change.check_removed_names(present, configuration)?;
+                change.check_removed_names(present, || {
+                    let list_names = || list_parameter_names(configuration, replicas, present);
+                    parameter_names.entry(present.setup.controller).or_insert_with(list_names).clone()
+                })?;
                 let mut stated_defaults = stated_values.get(&loop_id).cloned().unwrap_or_default();
                 stated_defaults.retain(|name, value| {
                     program.get_parameters().iter().any(|it| (&it.name, it.default) == (name, *value))
@@ -183,6 +200,23 @@ impl<'a> SwitchPlan<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Gives the configured controller to each loop in which the same one is deployed, so that a later change of the file converts
+    /// its state. The replicas must be running this configuration.
+    pub fn adopt_deployed_controllers(&mut self) {
+        for (loop_id, plan) in &mut self.loops {
+            let Some(present) = self.kept_programs.get(loop_id).filter(|it| it.setup.controller.is_some()) else {
+                continue;
+            };
+            let mut artifact = match plan {
+                LoopPlan::Switch { artifact, .. } => ProgramArtifact::clone(artifact),
+                LoopPlan::Unchanged(_) => present.create_successor(present.setup.clone(), None),
+                LoopPlan::Failed(_) => continue,
+            };
+            artifact.setup.controller = None;
+            *plan = LoopPlan::Switch { previous_hash: present.compute_hash(), artifact: artifact.into() };
+        }
     }
 
     /// Lists each loop that the plan switches, with its new program.

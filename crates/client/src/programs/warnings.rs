@@ -1,10 +1,10 @@
 //! Finds what a switch has meant for a loop besides the change itself: clamped commands, and a controller that has started again.
 
-use crate::artifacts::{DESCRIPTION_COUNT_MAX, DescribeRequest, ProgramDescription};
+use crate::artifacts::{DESCRIPTION_COUNT_MAX, DescribeRequest, ProgramDescription, fetch_artifact};
 use crate::dispatch::LoopStates;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::send_request;
-use quorumloop_controller::commands::CommandState;
+use quorumloop_controller::commands::{CommandState, Row, Schedule};
 use quorumloop_controller::{ArtifactHash, CommandField, LoopTime, ProgramArtifact, Retention};
 use quorumloop_wire::{LoopId, NodeId, Period};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use std::time::Duration;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the descriptions on which 2 of `replicas` agree.
-fn read_descriptions(
+pub(super) fn read_descriptions(
     configuration: &Arc<Configuration>,
     replicas: &[NodeId],
     hashes: &[ArtifactHash],
@@ -38,11 +38,19 @@ fn read_descriptions(
     Vec::new()
 }
 
-fn describe_clamps(commands: &CommandState, time: &LoopTime, fields: &[CommandField]) -> Vec<String> {
-    let in_force = commands.find_values_in_force(time.get_interval()).map(|values| ("the command in force", values));
+/// `rows` are those of the loop's schedule. Only the first later row that is clamped is described.
+fn describe_clamps(commands: &CommandState, time: &LoopTime, rows: &[Row], fields: &[CommandField]) -> Vec<String> {
+    let in_force = commands.find_values_in_force(time.get_interval());
     let pending = commands.pending.iter().map(|entry| ("a pending command", &entry.target.values));
+    let overridden = commands.started.iter().map(|entry| &entry.target.values).filter(|&it| Some(it) != in_force);
+    let overridden = overridden.map(|values| ("a command to which the loop can return", values));
+    let fallbacks = commands.list_entries().filter_map(|entry| Some(("a fallback", &entry.fallback.as_ref()?.values)));
+    let is_clamped = |row: &&Row| fields.iter().zip(&row.values).any(|(field, value)| !field.range.contains(value));
+    let row = rows.iter().filter(|row| row.time > time.get_interval().earliest).find(is_clamped);
+    let others =
+        pending.chain(overridden).chain(fallbacks).chain(row.map(|row| ("a row of the schedule", &row.values)));
     let mut texts = Vec::new();
-    for (subject, values) in in_force.into_iter().chain(pending) {
+    for (subject, values) in in_force.map(|values| ("the command in force", values)).into_iter().chain(others) {
         for (CommandField { name, range }, value) in
             fields.iter().zip(values).filter(|(it, value)| !it.range.contains(value))
         {
@@ -75,7 +83,7 @@ pub(super) fn list_warnings(
             descriptions.extend(pairs.filter_map(|(&hash, description)| Some((hash, description?))));
         }
     }
-    let mut warnings = Vec::new();
+    let (mut warnings, mut schedules) = (Vec::new(), BTreeMap::new());
     for &(loop_id, artifact, period) in switches {
         let Ok((commands, time)) = states.find_state(loop_id) else { continue };
         if artifact.retention == Some(Retention::Commands) && commands.epoch == period {
@@ -83,7 +91,14 @@ pub(super) fn list_warnings(
             warnings.push((loop_id, text.into()));
         }
         let fields = descriptions.get(&artifact.compute_hash()).map_or(&[][..], |it| &it.command_fields);
-        warnings.extend(describe_clamps(&commands, &time, fields).into_iter().map(|text| (loop_id, text)));
+        let read_schedule = |&hash: &ArtifactHash| {
+            let replicas = &configuration.cluster.find_shard(loop_id)?.replicas;
+            Schedule::decode(&fetch_artifact(configuration, replicas, hash).ok()?).ok()
+        };
+        let schedule =
+            commands.schedule.as_ref().map(|it| &*schedules.entry(it.hash).or_insert_with_key(read_schedule));
+        let rows = schedule.and_then(Option::as_ref).map_or(&[][..], Schedule::get_rows);
+        warnings.extend(describe_clamps(&commands, &time, rows, fields).into_iter().map(|text| (loop_id, text)));
     }
     warnings
 }

@@ -134,7 +134,7 @@ impl<'a> Activation<'a> {
         let transitions = Vec::from_iter(self.transitions.iter().filter(|(view, it)| is_selected(view, it)));
         let send_order = |(view, transition): &&(&'a NodeView<'a>, Transition)| {
             let allows_restart = matches!(transition, Transition::Restart(_));
-            let order = ChangeOrder::Activate { digest: file.table.compute_digest(), allows_restart };
+            let order = ChangeOrder::Activate { digest: file.plan.compute_digest(), allows_restart };
             let error = view.send_change(&order, self.operator_key).err()?;
             // A node can exit before its response has left, and then refuses the repeated order.
             let has_exited = *transition != Transition::Live

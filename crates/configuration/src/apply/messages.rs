@@ -36,7 +36,7 @@ impl Request for GenerationRequest {
 pub struct GenerationReport {
     /// Of the newest configuration that the node has, which it may not run yet.
     pub generation: u32,
-    /// See [`AppliedTable::compute_digest`](crate::configuration::plan::AppliedTable::compute_digest).
+    /// See [`Plan::compute_digest`](crate::configuration::plan::Plan::compute_digest).
     pub digest: String,
     /// The generation of each running shard of which the replica has saved a new certificate for every loop.
     pub settled_shards: BTreeMap<ShardId, u32>,
@@ -281,7 +281,7 @@ impl ConfigurationStore {
             ChangeOrder::Activate { digest, allows_restart } => {
                 // A node must not run what a restart would take from it.
                 let file = AppliedFile::read_from_directory(&self.data_directory, &self.cluster_id);
-                let file = file.filter(|file| file.table.compute_digest() == digest).context("it has another file")?;
+                let file = file.filter(|file| file.plan.compute_digest() == digest).context("it has another file")?;
                 Ok(Some((file, ChangeAction::Activate { allows_restart })))
             }
         }
@@ -327,7 +327,7 @@ impl ConfigurationStore {
             let is_settled = |shard: &&Shard| shard.loops.clone().all(|id| own_node.start_conditions.is_settled(id));
             let settled_shards = own_node.get_shards().filter(is_settled).map(|shard| (shard.id, shard.generation));
             let file = store.get_newest_file()?;
-            let (generation, digest) = (file.plan.generation, file.table.compute_digest());
+            let (generation, digest) = (file.plan.generation, file.plan.compute_digest());
             let current = current.lock().clone();
             let is_replica = current.get_node(own_node.get_id()).kind == NodeKind::Replica;
             let key_hashes =

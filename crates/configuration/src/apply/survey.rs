@@ -35,8 +35,8 @@ impl<'a> NodeView<'a> {
         view.report = view.fetch_report().ok();
         view.is_running = view.report.is_some();
         view.report = view.report.take().or_else(|| {
-            let AppliedFile { plan, table, .. } = view.download_file().ok()?;
-            Some(GenerationReport { generation: plan.generation, digest: table.compute_digest(), ..Default::default() })
+            let AppliedFile { plan, .. } = view.download_file().ok()?;
+            Some(GenerationReport { generation: plan.generation, digest: plan.compute_digest(), ..Default::default() })
         });
         view
     }
@@ -150,14 +150,14 @@ impl<'a> Survey<'a> {
     /// so one node suffices. Of two plans of one generation, it is the one that more nodes have.
     pub fn find_rival(&self, base: Option<&AppliedFile>, operator_key: &PublicKey) -> Option<(&str, Plan)> {
         let (generation, digest) =
-            base.map_or((1, String::new()), |it| (it.plan.generation.max(1), it.table.compute_digest()));
+            base.map_or((1, String::new()), |it| (it.plan.generation.max(1), it.plan.compute_digest()));
         let mut groups = Vec::from_iter(self.group_views());
         groups
             .retain(|&((other_generation, other_digest), _)| other_generation >= generation && other_digest != digest);
         groups.sort_by_key(|((generation, _), views)| std::cmp::Reverse((*generation, views.len())));
         groups.iter().flat_map(|(key, views)| views.iter().map(move |view| (key, view))).find_map(|(key, view)| {
             let file =
-                view.download_file().ok().filter(|it| (it.plan.generation, &*it.table.compute_digest()) == *key)?;
+                view.download_file().ok().filter(|it| (it.plan.generation, &*it.plan.compute_digest()) == *key)?;
             file.table.verify_signature(view.cluster_id, operator_key).ok()?;
             Some((&*view.node.name, file.plan))
         })
@@ -170,7 +170,7 @@ impl<'a> Survey<'a> {
             // A faulty replica can report a plan of its own.
             let mut files =
                 views.iter().filter(|_| views.len() >= QUORUM_SIZE).filter_map(|view| view.download_file().ok());
-            let plan = files.find(|file| file.table.compute_digest() == digest)?.plan;
+            let plan = files.find(|file| file.plan.compute_digest() == digest)?.plan;
             let holder_ids = BTreeSet::from_iter(views.iter().filter_map(|view| plan.node_ids.get(&view.node.name)));
             let has_quorum = |Descriptor { shard, .. }: &Descriptor| {
                 shard.replicas.iter().filter(|id| holder_ids.contains(id)).count() >= QUORUM_SIZE
@@ -195,7 +195,7 @@ impl<'a> Survey<'a> {
         ensure!(*generation == 0, "the replicas have generation {generation}, which this operator key has not signed");
         ensure!(groups.get(1).is_none_or(|(_, others)| others.len() < views.len()), "the replicas differ. {remedy}");
         let mut files = views.iter().filter_map(|view| view.download_file().ok());
-        let file = files.find(|file| file.table.compute_digest() == *digest);
+        let file = files.find(|file| file.plan.compute_digest() == *digest);
         file.map(|file| file.plan).with_context(|| format!("no replica has sent its configuration. {remedy}"))
     }
 

@@ -192,11 +192,6 @@ impl AppliedTable {
         Ok(Self { plan: sign_json(serde_json::to_string(&header)?), shard })
     }
 
-    /// Identifies the plan, whoever has signed it.
-    pub fn compute_digest(&self) -> String {
-        hex::encode(Digest::compute(&[self.plan.json.as_bytes()]).0)
-    }
-
     /// The header has the digest of the descriptors, so one signature covers the table. Those of the descriptors let
     /// each be passed on by itself.
     pub fn verify_signature(&self, cluster_id: &ClusterId, operator_key: &PublicKey) -> Result<()> {
@@ -247,6 +242,12 @@ pub fn compute_source_hash(text: &str) -> Result<u64> {
 }
 
 impl Plan {
+    /// Identifies the plan, whoever has signed it, and whichever release has encoded its table.
+    pub fn compute_digest(&self) -> String {
+        let table = AppliedTable::new(self, &ClusterId::default(), None).expect("a plan has a JSON encoding");
+        hex::encode(Digest::compute(&[table.plan.json.as_bytes()]).0)
+    }
+
     /// Checks what [`quorumloop_engine::Cluster::new`] does not, and what is used before that.
     fn check_descriptors(&self) -> Result<()> {
         ensure!(!self.descriptors.is_empty(), "it has no descriptor");

@@ -3,8 +3,9 @@
 use zerocopy::FromBytes;
 
 use super::Program;
+use super::switching::list_latching_targets;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::commands::{self, CommandState, Effect, Entry, PROGRAM_SIZE, ProgramOrigin};
+use crate::commands::{self, CommandState, Effect, PROGRAM_SIZE, ProgramOrigin, Target};
 use crate::control_law::{BINDING_SIZE, SPARE_SIZE, TIME_SIZE};
 use crate::failed_steps::FAILED_STEPS_SIZE;
 use crate::isolation::{Function, INITIALIZATION_TIMEOUT};
@@ -135,8 +136,8 @@ impl Program {
         Ok(())
     }
 
-    /// An operator's trip outlasts every conversion. It loses only latching values that no longer apply. Values outside
-    /// a narrowed range stay, because the step clamps them.
+    /// An operator's trip outlasts every conversion. It loses only latching values that no longer latch after clamping. Other values
+    /// outside a narrowed range stay, because the step clamps them.
     fn convert_commands(
         &self,
         conversion: &Conversion,
@@ -146,11 +147,16 @@ impl Program {
         if conversion.retention == Some(Retention::Nothing) && !commands.is_tripped {
             return Ok(CommandState { trip_count: commands.trip_count, ..CommandState::default() });
         }
-        let is_latching = |entry: &Entry| has_same_fields && self.is_latching_command(&entry.target.values);
+        let is_latching = |target: &Target| {
+            let values = self.get_profile(conversion.loop_id).clamp_command(&target.values);
+            has_same_fields && values.is_some_and(|values| self.is_latching_command(&values))
+        };
         if commands.is_tripped {
-            commands.started.retain(|entry| is_latching(entry));
+            commands.started.retain(|entry| is_latching(&entry.target));
         } else if !has_same_fields && (commands.list_entries().next().is_some() || commands.schedule.is_some()) {
             return Err(ConversionError::CommandFields);
+        } else if !commands.list_entries().flat_map(list_latching_targets).all(is_latching) {
+            return Err(ConversionError::PendingTrip);
         }
         let effect_periods = commands.receipts.iter_mut().filter_map(|receipt| match &mut receipt.effect {
             Effect::InEffect(period) => Some(period),

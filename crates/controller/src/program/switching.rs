@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 use super::DeployedController;
-use crate::commands::{Action, Command, CommandState, Effect, ProgramOrigin, ProgramReference, Receipt};
+use crate::commands::{Action, Command, CommandState, Effect, Entry, ProgramOrigin, ProgramReference, Receipt, Target};
 use crate::failed_steps::{LOST_STATE_BYTES, cancel_retry_delay};
 use crate::isolation::{Function, ParameterList};
 use crate::panics::{catch_panic, silence_panics};
@@ -158,6 +158,9 @@ impl Program {
         if variant.refusal.is_some() || previous_hash != former.find_controller_hash() {
             return Ok(Handover::Failed);
         }
+        if !self.keeps_latching_values(former, context.loop_id, state)? {
+            return Ok(Handover::Failed);
+        }
         let area = &mut state[self.get_controller_state_offset()..][..self.law.get_controller_capacity()];
         let (stored, converted) = (&area[..former.law.controller_size], &mut [0; STATE_SIZE_MAX][..area.len()]);
         match self.derive_state(former, context, stored, &mut converted[..self.law.controller_size]) {
@@ -168,6 +171,27 @@ impl Program {
                 Ok(handover)
             }
         }
+    }
+
+    /// True if each operator's trip in `state` that consists of latching values, in force or pending, also latches in this program
+    /// after clamping. The step writes the setpoints of such a trip, so it would otherwise run the equipment.
+    pub fn keeps_latching_values(&self, former: &Self, loop_id: u32, state: &[u8]) -> Result<bool, StepError> {
+        let (commands, is_same) = (self.get_command_state(state), self.get_fingerprint() == former.get_fingerprint());
+        for target in commands.list_entries().flat_map(list_latching_targets) {
+            let Some(mut values) = self.get_profile(loop_id).clamp_command(&target.values) else { return Ok(false) };
+            if is_same && values == target.values {
+                continue;
+            }
+            let mut steps = [Step::new(StepContext::default(), Default::default(), &mut [], &mut values)];
+            self.finish_call(Function::IsLatchingCommand, CONVERSION_TIMEOUT, &mut steps);
+            let [Step { result, .. }] = steps;
+            match result {
+                Err(error @ (StepError::Crash { .. } | StepError::Timeout)) => return Err(error),
+                Ok(()) if values[0] == 1.0 => {}
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     /// Writes to `converted` what the state `stored` of the controller of `former` means under this controller and its parameters.
@@ -234,13 +258,23 @@ impl Program {
         self.call_convert_state((Function::ConvertRunningState, CONVERSION_TIMEOUT), stored, converted)
     }
 
-    /// Converts the initial state of `former` in `loop_id` for this added program. A conversion that crashes or hangs is so refused
-    /// before a worker meets it. One that only declines may still convert the loop's real state.
-    pub fn check_conversion(&self, former: &Self, loop_id: u32) -> Result<(), SwitchError> {
+    /// Converts `state`, or else the initial state of `former` in `loop_id`, for this added program. A conversion that crashes or
+    /// hangs is so refused before a worker executes it. One that only declines may still convert the loop's present state.
+    pub fn check_conversion(&self, former: &Self, loop_id: u32, state: Option<&[u8]>) -> Result<(), SwitchError> {
         let (mut stored, mut converted) = (vec![0; former.law.controller_size], vec![0; self.law.controller_size]);
         let context = &StepContext { loop_id, period_ns: self.get_period_ns(), ..Default::default() };
-        _ = silence_panics(|| catch_panic(|| former.law.controller.write_initial_state(loop_id, &mut stored)));
+        let write_initial_state = |stored| catch_panic(|| former.law.controller.write_initial_state(loop_id, stored));
+        match state {
+            Some(state) => {
+                stored.copy_from_slice(&state[self.get_controller_state_offset()..][..former.law.controller_size])
+            }
+            None => _ = silence_panics(|| write_initial_state(&mut stored)),
+        }
         let result = self.derive_state(former, context, &stored, &mut converted);
         result.map(drop).map_err(|error| SwitchError::Conversion(format!("the conversion of a state fails: {error}")))
     }
+}
+
+pub(super) fn list_latching_targets(entry: &Entry) -> impl Iterator<Item = &Target> {
+    [&entry.target].into_iter().chain(&entry.fallback).filter(|target| target.is_latching)
 }

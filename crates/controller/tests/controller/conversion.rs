@@ -66,6 +66,10 @@ impl Controller for Regulator {
         }
     }
 
+    fn is_latching_command(&self, values: &[f32]) -> bool {
+        values[0] == 10.0
+    }
+
     fn convert_state(&self, stored: &StoredState) -> Option<[f32; 2]> {
         let [integral, time_s] = <[f32; 2]>::read_from_bytes(stored.bytes).ok()?;
         (self.converts_version_1 && stored.version == Some(1)).then_some([time_s, integral])
@@ -162,4 +166,22 @@ fn an_operators_trip_outlasts_a_conversion_that_keeps_nothing_else() {
     program.convert_state(&conversion, stored, state).unwrap();
     assert!(program.get_command_state(state).is_tripped);
     assert_eq!(program.convert_state(&conversion, &stored[..40], state), Err(ConversionError::Truncated));
+}
+
+#[test]
+fn latching_values_that_a_narrower_range_clamps_give_way_to_the_trip_setpoints_or_are_refused_if_pending() {
+    let [stored_program, program] =
+        [REGULATOR, Regulator { target_max: 8.0, ..REGULATOR }].map(|regulator| Program::new(regulator).unwrap());
+    let (stored_controller, retention) = (&stored_program.get_identity(), Some(Retention::Commands));
+    let conversion =
+        Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns: PERIOD_NS, retention };
+    for (delay_period_count, expected) in [(0, Ok(0.0)), (5000, Err(ConversionError::PendingTrip))] {
+        let [stored, state] = &mut [(); 2].map(|()| vec![0; program.get_state_size()]);
+        stored_program.write_initial_state(0, stored);
+        let (target, utc) = (stored_program.create_target([10.0].into_iter().collect()), Some(1000 * PERIOD_NS));
+        let action = Action::Set(Setting { target, delay_period_count, utc, ..Setting::default() });
+        execute_step(&stored_program, 1000, &encode_action(1000, action), stored);
+        let result = program.convert_state(&conversion, stored, state);
+        assert_eq!(result.map(|()| execute_step(&program, 1100, &[], state)), expected);
+    }
 }

@@ -1,7 +1,7 @@
 //! Switches of a loop's program, in the batches of a worker and in single steps, with `tests/data/integrator.c`.
 
 use crate::c_library::{compile_source, load_source};
-use quorumloop_controller::commands::{Action, Command, Effect, NO_SIGNER};
+use quorumloop_controller::commands::{Action, Command, Effect, Entry, NO_SIGNER};
 use quorumloop_controller::*;
 
 const SOURCE: &str = include_str!("../../../../tests/data/integrator.c");
@@ -149,6 +149,35 @@ fn a_state_that_is_not_converted_is_kept_or_discarded_only_as_the_operator_has_d
     );
     let epochs = loops.states.each_ref().map(|state| loops.program.get_command_state(state).epoch);
     assert_eq!(epochs, [1, 1, 3]);
+}
+
+#[test]
+fn a_switch_fails_if_the_latching_values_of_a_trip_would_no_longer_latch() {
+    let cases = [
+        (None, 50.0, Effect::Failed),
+        (None, 99.0, Effect::InEffect(3)),
+        (Some("LATCHING_TARGET 98"), 100.0, Effect::Failed),
+        (Some("LATCHING_TARGET 99"), 100.0, Effect::InEffect(3)),
+    ];
+    for (definition, limit, expected) in cases {
+        let mut loops = Loops::new();
+        let [trip, run] = [99.0, 10.0].map(|value| loops.program.create_target([value].into_iter().collect()));
+        let (mut states, later_time) =
+            (loops.states.each_ref().map(|it| loops.program.get_command_state(it)), Some(1 << 60));
+        states[0].is_tripped = true;
+        states[0].started.push(Entry { target: trip.clone(), ..Entry::default() });
+        states[1].pending.push(Entry { target: trip.clone(), start: later_time, ..Entry::default() });
+        states[2].started.push(Entry { target: run, expiry: later_time, fallback: Some(trip), ..Entry::default() });
+        for (commands, state) in states.iter().zip(&mut loops.states) {
+            loops.program.write_commands(&loops.program.get_loop_time(state), commands, state);
+        }
+        let controller = definition.and_then(|text| loops.add_controller(&["VERSION 2", "CONVERSION 1", text]));
+        let mut artifact = loops.create_artifact(0, controller, 1.0);
+        artifact.setup.parameters.insert("limit".into(), limit);
+        _ = loops.execute_period([loops.add_program(&artifact); _]);
+        let effects = [0, 1, 2].map(|loop_id| loops.find_last_effect(loop_id));
+        assert_eq!(effects, [Some(expected); _], "definition={definition:?}, limit={limit}");
+    }
 }
 
 #[test]
