@@ -7,12 +7,25 @@ use rayon::prelude::*;
 const SEED_COUNT: u64 = 20;
 /// A case of these families has 50 to 200 times the loops, or starts a thread for each poll before a stall.
 const LARGE_SHARD_SEED_COUNT: u64 = 3;
-/// Only an added or removed loop may miss a period in this family, and few cases have such a miss.
+/// Few cases of this family have a fault while a node lacks a change.
 const CHANGE_SEED_COUNT: u64 = 70;
 
+/// Their test is short, because mutations run it.
+const LIVE_CHANGE_FAMILIES: [Family; 2] = [Family::Replacements, Family::Switches];
+
 #[test]
-fn every_family_passes_its_first_seeds() {
-    Family::value_variants().par_iter().for_each(|&family| {
+fn replacements_and_switches_pass_their_first_seeds() {
+    check_first_seeds(&LIVE_CHANGE_FAMILIES);
+}
+
+#[test]
+fn every_other_family_passes_its_first_seeds() {
+    let families = Family::value_variants().iter().copied().filter(|family| !LIVE_CHANGE_FAMILIES.contains(family));
+    check_first_seeds(&Vec::from_iter(families));
+}
+
+fn check_first_seeds(families: &[Family]) {
+    families.par_iter().for_each(|&family| {
         let seed_count = match family {
             Family::LargeShard | Family::LargestShard | Family::Stalls => LARGE_SHARD_SEED_COUNT,
             Family::Changes => CHANGE_SEED_COUNT,
@@ -26,7 +39,11 @@ fn every_family_passes_its_first_seeds() {
         );
         assert_eq!(summary.case_count, seed_count);
         assert!(summary.rejoin_periods_max > 0, "no fault of {family:?} made a replica rejoin");
-        assert_eq!(summary.missed_count == 0, family.is_within_fault_limit(), "{family:?}");
+        match family {
+            // Only an added or removed loop may miss a period, and none has to.
+            Family::Changes => assert!(summary.started_change_count as u64 >= seed_count, "{summary:?}"),
+            _ => assert_eq!(summary.missed_count == 0, family.is_within_fault_limit(), "{family:?}"),
+        }
     });
 }
 

@@ -28,6 +28,8 @@ pub struct Summary {
     pub loop_period_count: u64,
     pub missed_count: u64,
     pub rejoin_periods_max: i64,
+    /// The changes whose added loops have all had a setpoint.
+    pub started_change_count: usize,
     /// By seed: the reason, as comments, followed by the scenario. `quorumloop simulate` reads the whole text.
     pub failures: BTreeMap<u64, String>,
 }
@@ -122,6 +124,7 @@ impl Summary {
             Ok(report) => {
                 self.loop_period_count += report.loop_period_count;
                 self.missed_count += report.missed_count;
+                self.started_change_count += report.changes.iter().filter_map(|change| change.start_period).count();
                 self.rejoin_periods_max = self.rejoin_periods_max.max(report.rejoin_periods_max);
             }
             Err(reason) => {
