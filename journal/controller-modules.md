@@ -59,3 +59,4 @@ worker, a replica's work fell from 850, 990 and 885 us to 706, 746 and 733, besi
 | The same without the cache | | 159, 178, 161 |
 
 The differential test passed 2,500 generated modules, with 4,854 returns and 7,328 traps. ARM was not tested.
+The fuzz target `rewriter` builds, and has passed 617 inputs without coverage feedback.

@@ -23,6 +23,23 @@ A switch is a compare-and-swap command. It takes effect before the step that acc
 | Parameters that a state names and the controller refuses | Each step fails alike on all replicas | As a missing artifact, the loop could take neither a trip nor a correction |
 | Forking for a deployed controller | A server that is forked at the start | A fork of the replica stalls the workers of all 4 at once |
 
+## Measurements
+
+`scripts/measure-changes --switch --module inverter_module.wasm` repeats `set`, `apply`, `rollback` and `deploy`, and each deployed module is a new one. These are single runs at 20 ms, with a
+development build whose client is not optimized, on 4 cores of a host with a load average of 90 to 190. That host misses deadlines without any change, so the misses only compare.
+
+| Changes | Loops | Missed loop periods | Without changes | `set`: median, maximum | A replica's memory in MiB |
+|---|---|---|---|---|---|
+| 56, beside a liar, with no violation and no new epoch | 20 | 332 of 53,760 | 1,088 of 53,800 | 0.53 s, 0.82 s | 91, then 106 |
+| 96 | 4 | 180 of 16,432 | 75 of 25,604 | 0.43 s, 0.96 s | 88, then 110 |
+| 1,000, of which 125 compile a module | 4 | 3,145 of 144,076, beside builds and tests | 412 of 26,000 | 0.41 s, 0.92 s | 85, 144 after 500 and 146 at the end |
+
+**The memory does not return to its level.** It stops growing, and the descriptors and threads stay the same, but 130 s after the 1,000 changes it was still 142 MiB. Trimming the heaps once the last
+controller had expired left 104 of the 110 MiB of the second run, so that was not kept. What holds the rest has not been found; the heaps of the management threads are the first suspect.
+
+With 200 loops, `set` took 1.4 to 1.6 s there, beside 0.5 s for `dispatch`. With other parameters in each loop it took 10 to 13 s while each program had its own request and sync, and 2.7 to 4.3 s with bundles.
+A release build at 2 ms has not been measured, nor has the cost of the 104 bytes in each state.
+
 ## Wrong guesses
 
 - **New parameters seemed to need no conversion.** The inverter's state is in per unit, so a rating of 4,200 kW in place of 2,500 would have raised 1,000 kW to 1,680 at the output ramp.
