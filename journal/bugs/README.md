@@ -133,6 +133,7 @@ Each of these files records one bug: who found it, how it showed, its cause, the
 - [trip-7](trip-7-restored-stop-marker.md): A restored `stopped_loops` ruled out a later trip
 - [trip-8](trip-8-latch-passes-power.md): The latch let full power pass beside a kept setpoint
 - [gateway-test](gateway-test.md): A short alarm was lost in missed periods, a revert timer undid a panel action, and a replayed GOOSE message was taken
+- [switch-test](switch-test.md): A narrower range ended a trip of latching values, a conversion cost 4 epochs, and a repeated `apply` failed after an upgrade
 - [trip-9](trip-9-windup-behind-limit.md): The dispatch wound up behind a battery limit
 - [trip-10](trip-10-ride-through-step.md): With ride-through, the power returned in a step
 - [trip-11](trip-11-reconnection-50hz.md): At 50 Hz the site jumped to 1,690 kW on reconnection
