@@ -207,3 +207,4 @@ A fifth model that wrote none of these changes read them, up to and including 14
 | `a_sensor_device_is_told_of_reported_misses_…` | Deleted with `SensorDevice::signal_miss`. `a_receipt_needs_a_consumed_frame_…` covers its triggers under [the new rule](receipts.md) |
 | Both gateways' tests with `missed_periods` in their names | A receipt replaces the signalled misses, with the same expected values. Their names now have `no_step_has_consumed` |
 | Real-time tests of a pause, SIGTERM, a long timeout, a frozen heartbeat, local control of the battery, and silent models | They were deleted with the former gateway. `crates/sunspec/src/simulation/interruptions.rs` has their successors, in virtual time |
+| `a_c_controller_gets_a_loop_in_its_running_processes_unless_it_has_new_parameters` | It expected a restart that new parameters no longer need. It now requires that none occurs, and checks for zombies after a change of the delay bound |

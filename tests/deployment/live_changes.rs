@@ -241,7 +241,7 @@ fn a_site_with_two_actuator_nodes_follows_a_change_that_one_of_them_gets_late() 
 }
 
 #[test]
-fn a_c_controller_gets_a_loop_in_its_running_processes_unless_it_has_new_parameters() {
+fn a_c_controller_gets_a_loop_in_its_running_processes_and_a_restart_leaves_no_zombie() {
     let site = Site::new(1);
     site.compile_library("pressure", include_str!("../../examples/c/pressure.c"));
     site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
@@ -249,14 +249,20 @@ fn a_c_controller_gets_a_loop_in_its_running_processes_unless_it_has_new_paramet
     site.apply_live("loop_count = 1", "loops = ['a']", "--allow-removal");
     site.run_command("dispatch --loop site0/a target_bar=4", 0);
 
-    site.edit_configuration("loops = ['a']", "loops = ['a', 'b']\nloop_parameters.b.speed_max = 0.5");
-    assert!(site.run_command("apply", 2).contains("which a native controller's processes get only at the start"));
-    site.run_command("apply --allow-restart", 0);
+    site.apply_live("loops = ['a']", "loops = ['a', 'b']\nloop_parameters.b.speed_max = 0.5", "");
     site.run_command("dispatch --loop site0/b target_bar=3", 0);
-    // The process that has forked the steps before the restart must not remain as a zombie.
+
+    // The processes that have forked the steps before the restart must not remain as zombies.
     let process_id = site.processes["replica0"].id();
-    let child_ids = fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/children")).unwrap();
-    assert_eq!(child_ids.split_whitespace().count(), 1, "{child_ids}");
+    let read_child_ids = || fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/children")).unwrap();
+    let former_ids = read_child_ids();
+    site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 2400");
+    assert!(site.run_command("apply --allow-restart", 0).contains("must restart"));
+    site.run_command("dispatch --loop site0/b target_bar=2", 0);
+    let child_ids = read_child_ids();
+    assert_eq!(child_ids.split_whitespace().count(), former_ids.split_whitespace().count(), "{child_ids}");
+    let is_former = |id| former_ids.split_whitespace().any(|former_id| former_id == id);
+    assert!(!former_ids.is_empty() && !child_ids.split_whitespace().any(is_former), "{former_ids}, {child_ids}");
     site.stop_all_nodes(Signal::TERM);
     assert!(site.run_command("check data --controller-library libpressure.so", 0).contains("violations 0"));
 }
