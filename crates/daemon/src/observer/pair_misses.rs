@@ -160,7 +160,8 @@ impl PairMisses {
         let age = (monotonic - self.started_at) / self.period_ns;
         let missed_periods =
             absences.iter().map(|times| times.start / self.period_ns..(times.end / self.period_ns).min(-age));
-        LoopMisses { has_applied: false, end_period: -age, age, missed_periods: missed_periods.collect() }
+        // The answer's last outcome is that of the period before `started_at`.
+        LoopMisses { has_applied: false, end_period: -age, age: age + 1, missed_periods: missed_periods.collect() }
     }
 
     /// Answers the partner's [`Self::list_open_periods`].
@@ -322,8 +323,7 @@ mod tests {
         assert!(node.has_open_downtime());
         let answer = [(7, node.create_downtime_answer(&absences, 100 * PERIOD_NS))].into();
         let count: u64 = node.close_misses(&answer, true, 100 * PERIOD_NS).iter().map(|misses| misses.1).sum();
-        // The answer is aligned by its time, which is exact to a period.
-        assert!(count.abs_diff(15) <= 1, "count={count}");
+        assert_eq!(count, 15);
         assert!(!node.has_open_downtime());
         assert_eq!(count_misses(&mut node, None, true, 9000), 5);
     }
