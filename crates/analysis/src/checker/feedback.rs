@@ -177,14 +177,13 @@ impl FeedbackCheck {
         report_stale_feedback(frame, context);
     }
 
-    /// A pair's frames wait for their reports for longer than a loss of records excuses findings. Forgets those that a loss up to
-    /// `period` may explain, and returns their number.
-    pub fn note_lost_blocks(&mut self, period: Period) -> u64 {
-        if !self.has_pair {
-            return 0;
+    /// Reports a pair's unmatched frames before `end_period`. All records of those periods must have been read or reported as lost.
+    pub fn close_periods(&mut self, end_period: Period, context: &mut Context) {
+        if self.has_pair {
+            let closed_frames = self.unmatched.iter().filter(|frame| frame.period < end_period);
+            closed_frames.for_each(|&frame| report_stale_feedback(frame, context));
+            self.unmatched.retain(|frame| frame.period >= end_period);
         }
-        self.evicted_period = self.evicted_period.max(period);
-        self.unmatched.drain(..).count() as u64
     }
 
     pub fn finish_checks(&mut self, context: &mut Context) {

@@ -60,10 +60,6 @@ impl Findings {
         self.unverified_count += std::mem::take(&mut self.provisional).iter().map(|list| list.count).sum::<u64>();
     }
 
-    pub fn count_unverified(&mut self, count: u64) {
-        self.unverified_count += count;
-    }
-
     pub fn start_generation(&mut self) {
         let oldest = std::mem::take(&mut self.provisional[0]);
         self.provisional.swap(0, 1);

@@ -44,15 +44,19 @@ fn a_stopped_actuator_node_explains_no_miss_of_the_other() {
 }
 
 /// A loss excuses the findings of 3 times 4,096 periods. The pauses make the run longer than that at little cost.
-#[test]
-fn a_reported_loss_of_records_is_no_violation_however_long_the_run_goes_on() {
+fn simulate_long_run() -> Trace {
     let names = ["replica0", "replica1", "replica2", "replica3", "sensors", "actuators"];
     let pauses =
         names.map(|name| format!("kind = 'pause', node = '{name}', at_ms = 100, duration_ms = 8300, repeat_ms = 8320"));
     let text = format_scenario(25_070, 1, &pauses.each_ref().map(String::as_str));
-    let trace = Trace::simulate_text(
+    Trace::simulate_text(
         &(text + "sensor_node_count = 2\nactuator_node_count = 2\ncommand = [{ values = [1000, 0, 1] }]"),
-    );
+    )
+}
+
+#[test]
+fn a_reported_loss_of_records_is_no_violation_however_long_the_run_goes_on() {
+    let trace = simulate_long_run();
     let mut entries = trace.get_entries();
     for entry in &mut entries {
         if let Entry::Block { node, shard, bytes } = *entry
@@ -65,10 +69,9 @@ fn a_reported_loss_of_records_is_no_violation_however_long_the_run_goes_on() {
     assert!(trace.replace_entries(entries).expect_violations(&[]).unverified_count > 0);
 }
 
-#[test]
-fn outdated_feedback_of_the_second_sensor_node_is_a_violation() {
+fn insert_outdated_feedback(trace: Trace) -> Trace {
     let mut readings = std::collections::HashMap::new();
-    let trace = simulate_pairs(&[]).edit_records(|origin, record| match record {
+    trace.edit_records(|origin, record| match record {
         Record::Frame { sample, .. } if origin.period == PERIOD => {
             readings.insert(sample.source, &*sample.values.to_vec().leak());
         }
@@ -76,6 +79,19 @@ fn outdated_feedback_of_the_second_sensor_node_is_a_violation() {
             sample.values = readings[&sample.source]
         }
         _ => {}
-    });
-    trace.expect_violations(&[StaleFeedback]);
+    })
+}
+
+#[test]
+fn outdated_feedback_of_the_second_sensor_node_is_a_violation() {
+    insert_outdated_feedback(simulate_pairs(&[])).expect_violations(&[StaleFeedback]);
+}
+
+#[test]
+fn a_much_later_loss_of_records_does_not_excuse_outdated_feedback() {
+    let trace = insert_outdated_feedback(simulate_long_run());
+    let mut entries = trace.get_entries();
+    let last_block_index = entries.iter().rposition(|entry| matches!(entry, Entry::Block { .. })).unwrap();
+    entries.insert(last_block_index, Entry::Lost { node: ACTUATOR_NODE, shard: 0, block_count: 1 });
+    trace.replace_entries(entries).expect_violations(&[StaleFeedback]);
 }

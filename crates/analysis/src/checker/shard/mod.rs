@@ -250,10 +250,6 @@ impl ShardChecker {
 
     pub fn note_lost_blocks(&mut self) {
         self.reporter.findings.note_gap();
-        let checks = self.loops.iter_mut().filter_map(|state| state.feedback.as_mut());
-        self.reporter
-            .findings
-            .count_unverified(checks.map(|check| check.note_lost_blocks(self.timeline.current_period)).sum());
         let actuations = self.loops.iter_mut().flat_map(|state| &mut state.actuations);
         actuations.for_each(|actuation| actuation.is_latch_known = false);
     }
@@ -356,6 +352,11 @@ impl ShardChecker {
         self.close_periods(previous_period, period - LAG_PERIODS, statistics);
         if period - self.generation_started_at >= LAG_PERIODS {
             self.generation_started_at = period;
+            let end_period = self.reporter.periods.end.min(period - LAG_PERIODS);
+            for (state, loop_id) in self.loops.iter_mut().zip(self.shard.loops.clone()) {
+                let context = &mut self.reporter.open_context(loop_id, statistics);
+                state.feedback.iter_mut().for_each(|feedback| feedback.close_periods(end_period, context));
+            }
             self.reporter.findings.start_generation();
         }
     }
