@@ -45,6 +45,8 @@ use votes::LoopVotes;
 /// Evidence that a peer works expires after this many periods, or after [`EVIDENCE_TIMEOUT_MIN`] if that is longer.
 /// Two witness periods are less than twice [`WITNESS_PERIODS`] apart, so one late vote changes nothing.
 const EVIDENCE_PERIODS: Period = 4 * WITNESS_PERIODS;
+/// A replaced member's false votes expire within 40 periods, and are reported with the next checkpoint.
+const INHERITED_EVIDENCE_PERIODS: Period = 64;
 const EVIDENCE_TIMEOUT_MIN: Time = 250_000_000;
 
 fn get_evidence_timeout(timing: quorumloop_engine::Timing) -> Time {
@@ -119,7 +121,11 @@ impl Observer {
                     previous.loops.iter_mut().for_each(|votes| votes.voters[replica] = Default::default());
                     previous.punctuality.forget_replica(replica);
                 }
-                state.links.iter_mut().for_each(|(peer, link)| *link = previous.links.remove(peer).unwrap_or_default());
+                let create_link = || LinkState::for_new_member(timing.get_tick(INHERITED_EVIDENCE_PERIODS));
+                state
+                    .links
+                    .iter_mut()
+                    .for_each(|(peer, link)| *link = previous.links.remove(peer).unwrap_or_else(create_link));
                 state = ShardState { shard: state.shard, links: state.links, ..previous };
             }
             for index in shard.masked_loops.iter().filter_map(|&loop_id| shard.find_loop_index(loop_id)) {

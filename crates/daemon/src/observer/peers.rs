@@ -24,6 +24,9 @@ pub struct LinkState {
     /// The last time that the peer had not voted for any value that a loop decided since its previous sample.
     absent_votes_at: Option<Time>,
     false_vote_at: Option<Time>,
+    /// For this long from `first_votes_at`, a false vote can be that of the former member with the peer's replica index.
+    inherited_duration: Time,
+    first_votes_at: Option<Time>,
     refusal: Option<(Refusal, Time)>,
     invalid_message_at: Option<Time>,
     late_hop_times: VecDeque<Time>,
@@ -32,6 +35,11 @@ pub struct LinkState {
 }
 
 impl LinkState {
+    /// For a peer that has joined a running shard.
+    pub fn for_new_member(inherited_duration: Time) -> Self {
+        Self { inherited_duration, ..Self::default() }
+    }
+
     pub fn note_drop(&mut self, reason: DropReason, now: Time) {
         let refusal = match reason {
             DropReason::Unauthenticated => Refusal::Key,
@@ -54,7 +62,8 @@ impl LinkState {
 
     pub fn note_votes(&mut self, is_absent: bool, is_false: bool, now: Time) {
         self.absent_votes_at = self.absent_votes_at.max(is_absent.then_some(now));
-        self.false_vote_at = self.false_vote_at.max(is_false.then_some(now));
+        let is_own = now - *self.first_votes_at.get_or_insert(now) >= self.inherited_duration;
+        self.false_vote_at = self.false_vote_at.max((is_false && is_own).then_some(now));
     }
 
     pub fn note_late_hop(&mut self, now: Time) {
@@ -85,5 +94,21 @@ impl LinkState {
         let complaint =
             complaints.into_iter().find_map(|(complaint, applies)| (is_heard && applies).then_some(complaint));
         LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal), complaint }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_member_is_not_accused_of_the_false_votes_of_the_former_one() {
+        let mut link = LinkState::for_new_member(64);
+        let complaints = [1000, 1063, 1064].map(|now| {
+            link.heard_at = Some(now);
+            link.note_votes(false, true, now);
+            link.create_report(now, 10, 0).complaint
+        });
+        assert!(matches!(complaints, [None, None, Some(Complaint::FalseVotes)]));
     }
 }
