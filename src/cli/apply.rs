@@ -49,6 +49,9 @@ pub struct ApplyArguments {
     /// Declare that this removed replica never runs again, so that its replacement does not wait for it
     #[arg(long, value_name = "REPLICA")]
     lost: Vec<String>,
+    /// Declare that each unreachable sensor or actuator node has the present file, or is stopped
+    #[arg(long)]
+    devices_updated: bool,
     /// Merge shards that have consecutive loops and the same replicas, as far as shard_size and sites_per_shard allow
     #[arg(long)]
     merge_shards: bool,
@@ -132,6 +135,7 @@ fn apply_change(arguments: ApplyArguments, backup_directory: Option<PathBuf>, re
         backup_directory,
         key_path: arguments.key_file,
         lost_names: arguments.lost,
+        has_updated_devices: arguments.devices_updated,
         list_member_faults: Some(quorumloop_client::status::list_member_faults),
         check_parameters: Some(check_parameters),
         check_gateways: Some(crate::devices::check_gateways),

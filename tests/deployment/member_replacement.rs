@@ -1,6 +1,6 @@
 //! `apply` moves a shard to other replicas while its loops run.
 
-use crate::Site;
+use crate::{Site, wait_until};
 use rustix::process::Signal;
 use std::fs;
 use toml::{Table, Value};
@@ -65,6 +65,9 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
     assert!(output.contains("replica4 votes in shard 0") && output.contains("These nodes stop: replica0."), "{output}");
     assert!(site.processes.remove("replica0").unwrap().wait().unwrap().success());
     site.wait_for_recovery();
+
+    let output = site.run_command(&format!("status --config {}", crate::changes::HOST_FILE), 1);
+    assert!(output.contains("so this file of generation 1 is outdated"), "{output}");
 
     // Its successor has its address.
     site.stop_node("replica1", Signal::KILL);
@@ -139,4 +142,56 @@ fn a_replacement_waits_for_each_former_member_and_a_conflicting_one_is_refused()
     site.run_command("apply", 0);
     site.wait_for_recovery();
     assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+}
+
+#[test]
+fn a_repeated_apply_takes_no_second_member_from_an_unreachable_device_node() {
+    let mut site = Site::install_hosts(1);
+    for (name, host) in [("replica4", 7), ("replica5", 8)] {
+        site.add_replica(name, host);
+    }
+    site.run_command("apply", 0);
+    ["replica4", "replica5"].into_iter().for_each(|name| site.start_node(name));
+    site.wait_for_recovery();
+    site.stop_node("actuator0", Signal::KILL);
+    ["replica0", "replica1"].into_iter().for_each(|name| site.remove_replica(name));
+    for _ in 0..2 {
+        let output = site.run_command("apply", 1);
+        assert!(output.contains("waits for actuator0, which must run this file"), "{output}");
+        assert_eq!(site.list_members(), ["replica4", "replica1", "replica2", "replica3"]);
+    }
+    site.run_command("apply --devices-updated", 1);
+    assert_eq!(site.list_members(), ["replica4", "replica5", "replica2", "replica3"]);
+}
+
+#[test]
+fn of_two_leaving_members_the_faulty_one_is_first() {
+    let mut site = Site::install_hosts(1);
+    site.add_replica("replica4", 7);
+    site.add_replica("replica5", 8);
+    site.run_command("apply", 0);
+    site.start_node("replica4");
+    site.wait_for_log("replica4", "is running");
+    site.stop_node("replica3", Signal::KILL);
+    wait_until("the peers miss replica3", || {
+        site.fetch_node_status("replica3")["warnings"].to_string().contains("its peers do not hear it")
+    });
+    ["replica0", "replica3"].into_iter().for_each(|name| site.remove_replica(name));
+    let output = site.run_command("apply --dry-run", 0);
+    assert!(output.contains("pass --lost replica3") && !output.contains("would stall"), "{output}");
+}
+
+#[test]
+fn new_hosts_that_start_before_the_first_apply_do_not_pass_for_the_deployment() {
+    let mut site = Site::install_hosts(1);
+    site.command_loop("site0/0", 700, 1);
+    let new_names = ["replica4", "replica5", "replica6", "replica7"];
+    for (index, name) in (0..).zip(new_names) {
+        site.add_replica(name, 7 + index);
+        site.remove_replica(&format!("replica{index}"));
+    }
+    new_names.into_iter().for_each(|name| site.start_node(name));
+    new_names.into_iter().for_each(|name| site.wait_for_log(name, "is running"));
+    let output = site.run_command("apply", 2);
+    assert!(output.contains("works with replica0") && output.contains("--from"), "{output}");
 }

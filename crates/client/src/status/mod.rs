@@ -159,13 +159,17 @@ impl FleetStatus {
         }
     }
 
-    /// Warns of each node that does not run `generation` yet.
+    /// Warns of each node that does not run `generation` yet. A later generation only explains a node's other warnings.
     pub fn expect_generation(&mut self, generation: u32) {
         for node in &mut self.nodes {
             if let Some(running) = node.generation.filter(|&running| running < generation) {
                 node.warnings
                     .insert(0, format!("it runs generation {running}, expected {generation}: run `quorumloop apply`"));
                 self.is_healthy = false;
+            } else if let Some(running) = node.generation.filter(|&it| it > generation && !node.warnings.is_empty()) {
+                let warning =
+                    format!("it runs generation {running}, so this file of generation {generation} is outdated");
+                node.warnings.insert(0, warning);
             }
         }
     }

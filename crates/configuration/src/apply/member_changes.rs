@@ -12,7 +12,7 @@ use crate::configuration::plan::{AppliedTable, Plan};
 use crate::configuration::{list_examples, read_text};
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
-use crate::{Configuration, NodeKind};
+use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_engine::{JoinEvidence, JoinObstacle, Shard};
 use quorumloop_node::{CheckpointFile, replace_contents};
@@ -66,8 +66,10 @@ pub struct MemberChanges<'a> {
     is_dry_run: bool,
     /// The nodes that do not run the newest generation, each with a line for the operator.
     outdated_nodes: BTreeMap<NodeId, String>,
-    /// Those in which this call has started a replacement.
-    started_shards: BTreeSet<ShardId>,
+    /// Until then `outdated_nodes` is empty, and `views` has each node's generation.
+    has_published: bool,
+    /// The operator has declared that no device node runs an earlier generation than this.
+    device_generation: u32,
 }
 
 impl<'a> MemberChanges<'a> {
@@ -77,16 +79,18 @@ impl<'a> MemberChanges<'a> {
         survey: &'a Survey<'a>,
         operator_key: &'a SecretKey,
         list_faults: Option<FaultLister>,
+        has_updated_devices: bool,
     ) -> Result<Self> {
         Ok(Self {
             replicas: Replicas::new(&RootTable::parse_text(&configuration.text)?, &configuration.plan.node_ids),
+            device_generation: if has_updated_devices { configuration.plan.generation } else { 0 },
             configuration,
             views: survey.views.iter().map(|view| (view.node.id, view)).collect(),
             operator_key,
             list_faults,
             is_dry_run: false,
             outdated_nodes: BTreeMap::new(),
-            started_shards: BTreeSet::new(),
+            has_published: false,
         })
     }
 
@@ -155,13 +159,35 @@ impl<'a> MemberChanges<'a> {
                 ));
             }
         }
-        // With a second former member in its file, a device node would have too few replicas.
-        let mut outdated_ids =
-            shard.get_active_devices().flat_map(|it| it.get_nodes()).filter(|id| self.outdated_nodes.contains_key(id));
-        match outdated_ids.next().filter(|_| self.started_shards.contains(&shard.id)) {
+        self.check_device_nodes(step)
+    }
+
+    /// A device node that misses a second replacement has too few members in its file. The table of a replaced replica stays
+    /// until all nodes have followed, so a later `apply` also knows of the first.
+    fn check_device_nodes(&self, step: &MemberMove) -> Result<(), Obstacle> {
+        let Configuration { cluster, nodes, plan, .. } = &self.configuration;
+        let shard = cluster.get_shard(step.shard_id);
+        let is_former_member = |node: &NodeConfiguration| {
+            node.kind == NodeKind::Replica
+                && !self.replicas.staying_ids.contains(&node.id)
+                && !shard.replicas.contains(&node.id)
+        };
+        let follows_replacement = shard.member_generation > self.device_generation
+            && (plan.is_rebalancing || nodes.iter().any(is_former_member));
+        // In the other cases that index already gives the device node no vote.
+        let removes_vote = shard.replacement.is_none() && !self.replicas.lost_ids.contains(&shard.replicas[step.index]);
+        let is_outdated = |id: &NodeId| {
+            let generation = self.views.get(id).and_then(|view| view.find_running_generation());
+            self.outdated_nodes.contains_key(id) || !self.has_published && generation < Some(shard.member_generation)
+        };
+        let outdated_id = shard.get_active_devices().flat_map(|it| it.get_nodes()).find(is_outdated);
+        match outdated_id.filter(|_| follows_replacement && removes_vote) {
             Some(id) => Err(Obstacle(
                 Outlook::Lasting,
-                format!("{}, which must run this file before the next replacement", self.get_name(id)),
+                format!(
+                    "{}, which must run this file before the next replacement. If it does or is stopped, pass --devices-updated",
+                    self.get_name(id)
+                ),
             )),
             None => Ok(()),
         }
@@ -197,11 +223,11 @@ impl<'a> MemberChanges<'a> {
                 let remedy = outgoing.map(|id| {
                     format!(". If {0} is stopped for good, pass --lost {0} without its table", self.get_name(id))
                 });
+                let remedy = remedy.unwrap_or(
+                    ". If that host is gone for good, keep its table without a `state`, and run `quorumloop replace` for it".into(),
+                );
                 let names = list_examples(node_ids.iter().map(|&id| self.get_name(id).into()));
-                format!(
-                    "the acknowledgement of {names}, without which two sets of members could decide{}",
-                    remedy.unwrap_or_default()
-                )
+                format!("the acknowledgement of {names}, without which two sets of members could decide{remedy}")
             }
             JoinObstacle::Voucher { loop_id, holder } => format!(
                 "2 members that have the state of {} which {} has shown, or a later one",
@@ -282,16 +308,27 @@ impl<'a> MemberChanges<'a> {
         }
     }
 
-    fn list_member_faults(&self, moves: &[MemberMove]) -> MemberFaults {
+    /// Returns the next moves, and the members' faults. Of 2 leaving members a faulty one is first, because the other 3 must vote.
+    fn plan_moves(&self) -> (Vec<MemberMove>, MemberFaults) {
+        let mut moves = self.replicas.plan_moves(&self.configuration.plan);
         let list_faults = self.list_faults.filter(|_| !moves.is_empty());
-        list_faults.map(|list_faults| list_faults(&self.configuration)).unwrap_or_default()
+        let faults = list_faults.map(|list_faults| list_faults(&self.configuration)).unwrap_or_default();
+        for step in &mut moves {
+            let shard = self.configuration.cluster.get_shard(step.shard_id);
+            let is_faulty_and_leaving =
+                |id: &NodeId| faults.contains_key(&(shard.id, *id)) && !self.replicas.staying_ids.contains(id);
+            if shard.replacement.is_none() && !self.replicas.lost_ids.contains(&shard.replicas[step.index]) {
+                step.index = shard.replicas.iter().position(is_faulty_and_leaving).unwrap_or(step.index);
+            }
+        }
+        (moves, faults)
     }
 
     /// Returns the next generation with a line for each step in it, and the obstacle of each other shard that has a step to take.
     fn plan_steps(&self) -> Result<(Plan, Vec<String>, BTreeMap<ShardId, Obstacle>)> {
         let Configuration { cluster, plan: base, .. } = &self.configuration;
-        let (mut moves, reports) = (self.replicas.plan_moves(base), &self.fetch_reports());
-        let (faults, mut results) = (&self.list_member_faults(&moves), BTreeMap::new());
+        let (reports, mut results) = (&self.fetch_reports(), BTreeMap::new());
+        let (mut moves, ref faults) = self.plan_moves();
         results.extend(moves.iter().map(|step| (step.shard_id, self.check_start(step, reports, faults))));
         let shards =
             cluster.shards.iter().filter(|shard| shard.replacement.is_some() && !results.contains_key(&shard.id));
@@ -356,17 +393,14 @@ impl<'a> MemberChanges<'a> {
         let activation_failures = activation.activate_nodes(file, |view| !failures.contains_key(&view.node.id));
         failures.extend(activation_failures.into_iter().map(|(view, line)| (view.node.id, line)));
         drop(activation);
-        (self.configuration, self.outdated_nodes) = (configuration, failures);
-        let shards = plan.descriptors.iter().map(|descriptor| &descriptor.shard);
-        self.started_shards.extend(shards.filter(|it| it.member_generation == plan.generation).map(|it| it.id));
+        (self.configuration, self.outdated_nodes, self.has_published) = (configuration, failures, true);
         Ok(())
     }
 
     /// Says for whom the first replacements would wait now.
     pub fn report_obstacles(mut self, output: &mut dyn Write) -> Result<()> {
         self.is_dry_run = true;
-        let (moves, reports) = (self.replicas.plan_moves(&self.configuration.plan), &self.fetch_reports());
-        let faults = &self.list_member_faults(&moves);
+        let (reports, (moves, faults)) = (&self.fetch_reports(), &self.plan_moves());
         let obstacles =
             moves.iter().filter_map(|step| Some((step.shard_id, self.check_start(step, reports, faults).err()?)));
         write_obstacles(&obstacles.collect(), output)

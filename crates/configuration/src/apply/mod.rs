@@ -68,6 +68,8 @@ pub struct ApplyOptions {
     pub key_path: Option<PathBuf>,
     /// The removed replicas that never run again, so that no replacement waits for their acknowledgements.
     pub lost_names: Vec<String>,
+    /// Each device node that does not answer has the present file or is stopped, so each shard may replace one more member.
+    pub has_updated_devices: bool,
     /// Without it, a replacement relies on the members' own reports.
     pub list_member_faults: Option<FaultLister>,
     /// Fails if running loops would refuse the file's parameters. The client crate depends on this one.
@@ -316,7 +318,13 @@ fn replace_members(
 ) -> Result<bool> {
     let Revision { outcome, configuration, operator_key, .. } = revision;
     let survey = Survey::new(&configuration.nodes, &configuration.cluster.id, &configuration.data_directory);
-    let mut changes = MemberChanges::new(configuration.clone(), &survey, operator_key, options.list_member_faults)?;
+    let mut changes = MemberChanges::new(
+        configuration.clone(),
+        &survey,
+        operator_key,
+        options.list_member_faults,
+        options.has_updated_devices,
+    )?;
     let result = changes.take_steps(output);
     let Configuration { path, text, plan, .. } = &changes.configuration;
     outcome.generation = plan.generation;
@@ -457,8 +465,14 @@ fn apply_revision(
     if options.is_dry_run {
         if has_replacements {
             let survey = Survey::new(&configuration.nodes, &table.cluster_id, &configuration.data_directory);
-            MemberChanges::new(configuration.clone(), &survey, operator_key, options.list_member_faults)?
-                .report_obstacles(output)?;
+            MemberChanges::new(
+                configuration.clone(),
+                &survey,
+                operator_key,
+                options.list_member_faults,
+                options.has_updated_devices,
+            )?
+            .report_obstacles(output)?;
         }
         let needs_removal = !removed_loops.is_empty() && !options.allows_removal;
         let flags = [(needs_removal, "--allow-removal"), (restarting_names.is_some(), "--allow-restart")];

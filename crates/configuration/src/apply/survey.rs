@@ -196,7 +196,32 @@ impl<'a> Survey<'a> {
         ensure!(groups.get(1).is_none_or(|(_, others)| others.len() < views.len()), "the replicas differ. {remedy}");
         let mut files = views.iter().filter_map(|view| view.download_file().ok());
         let file = files.find(|file| file.plan.compute_digest() == *digest);
-        file.map(|file| file.plan).with_context(|| format!("no replica has sent its configuration. {remedy}"))
+        let plan = file.with_context(|| format!("no replica has sent its configuration. {remedy}"))?.plan;
+        self.check_device_members(&plan)?;
+        Ok(plan)
+    }
+
+    /// New replicas that start with the edited file of generation 0 form a deployment of their own, without any command or
+    /// trip. Fails if `plan` is theirs: a device node then has members that neither `plan` nor the file has.
+    fn check_device_members(&self, plan: &Plan) -> Result<()> {
+        let is_known =
+            |name: &str| plan.node_ids.contains_key(name) || self.views.iter().any(|it| it.node.name == name);
+        for views in self.group_views().into_values() {
+            let mut devices = views.into_iter().filter(|view| view.node.kind != NodeKind::Replica);
+            let Some((view, file)) = devices.find_map(|view| Some((view, view.download_file().ok()?))) else {
+                continue;
+            };
+            if let Some((name, _)) =
+                file.plan.node_ids.iter().find(|&(name, &id)| file.plan.needs_replica(id) && !is_known(name))
+            {
+                bail!(
+                    "{} works with {name}, which the replicas of this file do not know, so they lack the commands and trips. \
+                     Pass the file of {name} with --from",
+                    view.node.name
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a file from before a `replace`, which would make a revoked key valid again.
