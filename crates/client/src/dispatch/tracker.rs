@@ -96,7 +96,7 @@ struct Attempt {
     save_deadline: Option<Instant>,
 }
 
-/// Computes a command's values from the state that it replaces. An error refuses the command.
+/// Computes a command's values from the state that it replaces, at the time of its start. An error refuses the command.
 pub type ValueFunction = Box<dyn Fn(&CommandState, &LoopTime) -> anyhow::Result<CommandValues> + Send>;
 
 /// One request on its way.
@@ -253,18 +253,38 @@ impl Tracker {
         })
     }
 
+    /// Calls the value function, if there is one, with `state` as the attempt's first step will have it. Returns the last period
+    /// in which those values hold, since a start, an expiry or a row changes the values in force but not the state's version.
+    fn derive_values(
+        &mut self,
+        mut state: CommandState,
+        mut loop_time: LoopTime,
+        time: &SigningTime,
+    ) -> anyhow::Result<Period> {
+        let Some(compute_values) = &self.value_function else { return Ok(Period::MAX) };
+        let (offset, period_ns) = (loop_time.find_offset(), self.timing.period_ns);
+        let first_period = self.request.plan_attempt(time, offset, self.latching_flags, self.sequence).first_period;
+        loop_time.advance(first_period, period_ns, false);
+        state.advance_to(&loop_time, first_period);
+        if let Request::Command(command) = &mut self.request {
+            command.values = compute_values(&state, &loop_time)?;
+        }
+        let (start, schedule) = (loop_time.get_interval().earliest, state.schedule.as_ref());
+        let row_start = schedule.filter(|_| state.started.is_empty()).and_then(|it| it.window.find_next_start(start));
+        let change = state.find_next_change().into_iter().chain(row_start).min().filter(|_| offset.is_some());
+        Ok(change.map_or(Period::MAX, |change| first_period + (change - start - 1) / period_ns))
+    }
+
     /// Creates the next attempt for the state of [`Self::find_base`], or ends the request if that state refuses it.
     /// `is_other_build` says that the replicas' controller may declare other values as latching than this host's.
     pub fn start_attempt(&mut self, time: &SigningTime, signer: SignerId, is_other_build: bool) {
         let Some(LoopView { certified: mut state, time: mut loop_time, .. }) = self.find_base(time.now).cloned() else {
             return;
         };
-        if let (Some(compute_values), Request::Command(command)) = (&self.value_function, &mut self.request) {
-            match compute_values(&state, &loop_time) {
-                Ok(values) => command.values = values,
-                Err(error) => return self.finish(Outcome::Refused { replies: vec![format!("{error:#}")] }),
-            }
-        }
+        let last_period = match self.derive_values(state.clone(), loop_time, time) {
+            Ok(last_period) => last_period,
+            Err(error) => return self.finish(Outcome::Refused { replies: vec![format!("{error:#}")] }),
+        };
         // A tripped loop takes only latching values, and the replicas say so if these are none.
         self.latching_flags[0] |= state.is_tripped && is_other_build && !self.has_reported_flags;
         let Plan { first_period, action, timing_result } =
@@ -276,7 +296,7 @@ impl Tracker {
         }
         let mut command = Command { id: self.id, signer, base: Some(state.get_base()), periods: 0..=0, action };
         let valid_period_count = count_valid_periods(command.is_immediate_trip(), period_ns);
-        command.periods = first_period..=first_period + valid_period_count - 1;
+        command.periods = first_period..=last_period.min(first_period + valid_period_count - 1);
         let has_new_program =
             matches!(self.request, Request::Switch { previous, .. } if previous != state.program.hash);
         let has_new_trip = *self.first_trip_count.get_or_insert(state.trip_count) != state.trip_count;

@@ -239,3 +239,43 @@ fn only_a_trip_is_signed_at_once_for_the_state_from_which_an_epoch_starts() {
     start_attempt(&mut tracker, now);
     assert_eq!(tracker.find_submission(0).and_then(|command| command.base).map(|base| base.epoch), Some(PERIOD + 1));
 }
+
+#[test]
+fn derived_values_are_those_at_the_start_and_the_attempt_ends_before_they_change() {
+    let (now, mut time) = (Instant::now(), LoopTime::default());
+    time.set_time((PERIOD, TIMING.get_tick(PERIOD)), PERIOD, TIMING.period_ns, false).unwrap();
+    let [former_values, later_values] = [1.0, 2.0].map(|value| CommandValues::from_iter([value]));
+    let create_entry = |values: &CommandValues, start| Entry {
+        start,
+        target: Target { values: values.clone(), is_latching: false },
+        ..Entry::default()
+    };
+    let last_period = FIRST_PERIOD + count_valid_periods(false, TIMING.period_ns) - 1;
+    for (change_period, expected) in [
+        (FIRST_PERIOD - 1, (&later_values, last_period)),
+        (FIRST_PERIOD, (&later_values, last_period)),
+        (FIRST_PERIOD + 1, (&former_values, FIRST_PERIOD)),
+        (FIRST_PERIOD + 9, (&former_values, FIRST_PERIOD + 8)),
+    ] {
+        let change = time.find_utc(change_period, TIMING.period_ns).unwrap();
+        let (mut command_state, mut schedule_state) = (CommandState::default(), CommandState::default());
+        command_state.started.push(create_entry(&former_values, None));
+        command_state.pending.push(create_entry(&later_values, Some(change)));
+        let values = [Some(former_values.clone()), Some(later_values.clone())];
+        let window = commands::RowWindow { times: [1, change, i64::MAX], values, kept_until: None };
+        schedule_state.schedule = Some(commands::ScheduleState { window, has_own_rows: true, ..Default::default() });
+        for state in [command_state, schedule_state] {
+            let mut tracker = Tracker::new(create_request(), 7, TIMING, Default::default(), now);
+            tracker.value_function =
+                Some(Box::new(|state, time| Ok(state.find_values_in_force(time.get_interval()).unwrap().clone())));
+            for replica in 0..4 {
+                let view = create_view(&state, &state, PERIOD).map(|view| LoopView { time, ..view });
+                tracker.store_state(replica, view, now);
+            }
+            start_attempt(&mut tracker, now);
+            let command = tracker.find_submission(0).unwrap();
+            let values = &command.list_targets().next().unwrap().values;
+            assert_eq!((values, *command.periods.end()), expected, "change_period={change_period}, {state:?}");
+        }
+    }
+}
