@@ -6,7 +6,7 @@ use crate::point_table::Update;
 use crate::settings::SignalKind;
 use anyhow::Result;
 use quorumloop_client::report::{NodeReport, fetch_reports};
-use quorumloop_client::status::{FleetStatus, LoopStatus, State};
+use quorumloop_client::status::{CommandState, FleetStatus, LoopStatus, State};
 use quorumloop_configuration::Configuration;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, NodeId, QUORUM_SIZE};
@@ -54,9 +54,10 @@ impl<'a> AlarmSource<'a> {
         let shard = self.configuration.cluster.find_shard(loop_id)?;
         let index = self.status.loops.binary_search_by_key(&loop_id, |status| status.id).ok()?;
         let (device, LoopStatus { state, command_index, .. }) = (shard.get_device(loop_id), &self.status.loops[index]);
+        let commands = command_index.map(|index| &self.status.commands[index].commands);
         let is_raised = match alarm {
             Alarm::Tripped => self.status.tripped_loops.binary_search(&loop_id).is_ok(),
-            Alarm::OperatorTrip => command_index.is_some_and(|index| self.status.commands[index].commands.is_tripped),
+            Alarm::OperatorTrip => commands.is_some_and(|commands| commands.is_tripped),
             Alarm::Uncontrolled => matches!(&**state, "stalled" | "failing" | "uncontrolled"),
             Alarm::NodeFault => {
                 device.get_nodes().chain(shard.replicas.iter().copied()).any(|id| self.faulty_nodes.contains(&id))
@@ -69,8 +70,9 @@ impl<'a> AlarmSource<'a> {
         let has_supplier = |source| device.get_sensors().any(|id| device.is_supplier(source, id) && has_answered(&id));
         let are_devices_known = [device.actuator].iter().chain(&device.second_actuator).any(has_answered)
             && (0..device.sources.len()).all(has_supplier);
+        let are_commands_known = commands.is_none_or(|commands| commands.state != CommandState::Unknown);
         let is_known = shard.replicas.iter().filter(|node_id| has_answered(node_id)).count() >= QUORUM_SIZE
-            && (are_devices_known || alarm == Alarm::OperatorTrip);
+            && if alarm == Alarm::OperatorTrip { are_commands_known } else { are_devices_known };
         (is_raised || is_known).then_some(is_raised)
     }
 }

@@ -4,6 +4,7 @@ use crate::alarms::Alarm;
 use crate::asdu::{decode_time_tag, encode_time_tag};
 use crate::control_centre::EVENT_COUNT_MAX;
 use quorumloop_alarm::AlarmKind;
+use quorumloop_client::dispatch::{CommandReport, LoopCommands};
 use quorumloop_client::report::NodeReport;
 
 /// Returns the cause, the address, the value and the quality of each measurement and alarm.
@@ -150,5 +151,30 @@ fn one_replica_raises_no_alarm_and_a_cleared_one_needs_three_replicas_and_the_de
         }));
         let value = AlarmSource::new(&configuration, &responses).find_value(1, Alarm::Reported(AlarmKind::StateLost));
         assert_eq!(value, expected, "reporting_nodes={reporting_nodes:?}, silent_nodes={silent_nodes:?}");
+    }
+}
+
+#[test]
+fn operator_trip_is_invalid_while_no_two_replicas_agree_on_the_commands() {
+    let directory = tempfile::tempdir().unwrap();
+    let configuration = create_configuration(directory.path());
+    let commands = LoopCommands {
+        change_period: 1,
+        is_tripped: true,
+        is_time_unknown: false,
+        in_force: None,
+        pending: Vec::new(),
+        schedule: None,
+    };
+    let trip_report = CommandReport { commands, is_saved: true, period: None, program: None };
+    let cases: [(&[&str], _); _] = [(&[], Some(false)), (&["replica0"], None), (&["replica0", "replica1"], Some(true))];
+    for (reporting_nodes, expected) in cases {
+        // No replica votes yet, as after a restart.
+        let responses = Vec::from_iter(configuration.nodes.iter().map(|node| {
+            let commands = reporting_nodes.contains(&&*node.name).then(|| (1, trip_report.clone()));
+            Ok(NodeReport { commands: commands.into_iter().collect(), ..NodeReport::new(&configuration.cluster) })
+        }));
+        let value = AlarmSource::new(&configuration, &responses).find_value(1, Alarm::OperatorTrip);
+        assert_eq!(value, expected, "reporting_nodes={reporting_nodes:?}");
     }
 }
