@@ -133,6 +133,16 @@ def test_a_command_lasts_as_long_as_its_connection_and_never_overrides_an_operat
         assert site.fetch_values(1) == [50, 8, 2]
 
 
+def test_a_command_outside_a_new_range_is_renewed_and_changed_with_its_clamped_value(site: Site) -> None:
+    with ControlCentre(site, MAIN_PORT) as main:
+        assert all(main.send_command(loop_id, "active_power_kw", 1500.0) for loop_id in [0, 1])
+        site.run_command("set", "--all", "rated_power_kw=1000")
+        assert not main.send_command(0, "active_power_kw", 1500.0)
+        assert main.send_command(0, "mode", 2.0)
+        time.sleep(COMMAND_DURATION_S + 1)
+        assert [site.fetch_values(0), site.fetch_values(1)] == [[1000, 0, 2], [1000, 0, 0]]
+
+
 def test_no_command_ends_a_trip_and_an_absent_control_centre_gets_its_events_later(site: Site) -> None:
     with ControlCentre(site, MAIN_PORT) as main:
         main.wait_for_value(0, "operator_trip", False)

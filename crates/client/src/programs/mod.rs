@@ -5,10 +5,12 @@
 
 mod change;
 mod description;
+mod ranges;
 mod switching;
 mod warnings;
 
 pub use change::{ParameterEdits, ProgramChange};
 pub(crate) use description::describe_switch;
 pub use description::{ProgramReport, describe_change};
+pub use ranges::read_clamping_fields;
 pub use switching::{ChangeReport, SwitchPlan, change_programs};
