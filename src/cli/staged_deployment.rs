@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quorumloop_client::dispatch::{DispatchReport, Outcome};
 use quorumloop_client::fleet::{
     FaultMonitor, FleetResults, Member, MemberState, MemberStatus, Recipient, SiteOutcome, SiteResult, StageSize,
-    fetch_member_status,
+    fetch_member_status, list_deployed_failures,
 };
 use quorumloop_client::programs::{ProgramChange, SwitchPlan, change_programs};
 use quorumloop_controller::{ArtifactHash, Registry};
@@ -39,6 +39,7 @@ struct StagedDeployment<'a> {
     request: &'a RequestArguments,
     registry: &'a Registry,
     change: &'a ProgramChange,
+    file_hash: ArtifactHash,
     members: &'a [Member],
     observation_duration: Duration,
     /// By site, as are the following.
@@ -61,7 +62,7 @@ impl StagedDeployment<'_> {
         &Recipient { member, configuration, key, loops, issued_at, .. }: &Recipient,
     ) -> Result<DispatchReport> {
         let status = MemberStatus::new(member, Ok(fetch_member_status(configuration.clone())?));
-        self.monitor.lock().add_baseline(&status);
+        self.monitor.lock().add_baseline(&status, self.file_hash);
         let mut plan = SwitchPlan::new(configuration, loops, self.change)?;
         plan.upload_artifacts(key, |_| ())?;
         for (_, artifact) in plan.list_switches() {
@@ -175,10 +176,10 @@ impl StageArguments {
     ) -> Result<ExitCode> {
         let (retry, members) = (request.resolve_retry()?, &select_members(directory, &request.targets.sites)?);
         let statuses = fetch_statuses(members, registry);
-        // A fault shows best on a site that has none yet.
+        // A fault shows best on a site that has none yet, unless an interrupted run has already caused it.
         let mut queue =
             Vec::from_iter(members.iter().zip(&statuses).filter(|(_, it)| it.state >= MemberState::Degraded));
-        queue.sort_by_key(|(_, status)| Reverse(status.state));
+        queue.sort_by_cached_key(|(_, it)| (list_deployed_failures(it, file_hash).is_empty(), Reverse(it.state)));
         let queue = Vec::from_iter(queue.into_iter().map(|(member, _)| member.clone()));
         let (results, sent_programs, monitor) = Default::default();
         let observation_duration = Duration::from_secs(self.observe_s.into());
@@ -186,6 +187,7 @@ impl StageArguments {
             request,
             registry,
             change,
+            file_hash,
             members,
             observation_duration,
             results,

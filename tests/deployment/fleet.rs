@@ -288,6 +288,16 @@ fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_
     assert_eq!(result["sites"][3]["outcome"], "unknown");
     wait_until("the former programs", || read_programs() == vec![json!([1, 3.0]); 3]);
 
+    // A killed client leaves a site like this. The next run must not take that fault for an earlier one.
+    fleet.sites[1].run_command(&format!("deploy {} --all", fleet.workstation.get_path("libfaulty.so").display()), 0);
+    wait_until("the failing step", || {
+        fleet.run_with_fleet("status --site b", "status").0[0]["loops"][0]["state"] == "failing"
+    });
+    let (causes, result) = fleet.run_with_fleet("deploy libfaulty.so --stages 1 --observe-s 4", "cause");
+    assert!(result["stage_failure"].to_string().starts_with("\"b:"), "{result}");
+    assert!([0, 2].iter().all(|&index| causes[index].to_string().contains("not sent")), "{result}");
+    fleet.sites[1].run_command("rollback --all", 0);
+
     let (causes, result) = fleet.run_with_fleet("deploy libsecond.so gain=0 --site a,b,c", "cause");
     let skipped_count = causes.as_array().unwrap().iter().filter(|it| it.to_string().contains("not sent")).count();
     assert!(skipped_count == 2 && result["stage_failure"].to_string().contains("out of range"), "{result}");

@@ -1,7 +1,9 @@
 //! The stages of a deployment to a fleet, and what makes one fail.
 
 use super::MemberStatus;
+use crate::status::LoopStatus;
 use anyhow::{Context, Result};
+use quorumloop_controller::ArtifactHash;
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
@@ -33,14 +35,27 @@ impl StageSize {
     }
 }
 
+fn describe_loop_fault(status: &LoopStatus) -> String {
+    format!("{} is {}", status.name, status.state)
+}
+
 /// Lists what a new controller can cause. Alarms and absent replicas are left out, since a large fleet always has new ones.
 fn list_faults(MemberStatus { status, .. }: &MemberStatus) -> BTreeSet<String> {
     let Some(status) = status else { return ["it does not answer".into()].into() };
     let loops = status.loops.iter().filter(|it| it.find_fault_rank().is_some());
     let misses = status.sites.iter().filter(|site| site.has_recurring_misses);
-    (loops.map(|it| format!("{} is {}", it.name, it.state)))
+    (loops.map(describe_loop_fault))
         .chain(misses.map(|site| format!("{} keeps missing deadlines", site.name)))
         .collect()
+}
+
+/// Lists, as [`list_faults`] does, the loops whose step fails with the deployed file `file_hash`. An earlier run has switched them.
+pub fn list_deployed_failures(status: &MemberStatus, file_hash: ArtifactHash) -> BTreeSet<String> {
+    let Some(status) = &status.status else { return BTreeSet::new() };
+    let groups = status.programs.iter().filter(|group| group.program.file_hash == Some(file_hash));
+    let deployed_loops = BTreeSet::from_iter(groups.flat_map(|group| &group.loops));
+    let loops = status.loops.iter().filter(|it| it.state == "failing" && deployed_loops.contains(&it.id));
+    loops.map(describe_loop_fault).collect()
 }
 
 /// Finds the faults that sites did not have before their switch.
@@ -53,9 +68,10 @@ pub struct FaultMonitor {
 }
 
 impl FaultMonitor {
-    /// Call it before the site's switch.
-    pub fn add_baseline(&mut self, status: &MemberStatus) {
-        self.former_faults.entry(status.name.clone()).or_insert_with(|| list_faults(status));
+    /// Call it before the site's switch to the file `file_hash`.
+    pub fn add_baseline(&mut self, status: &MemberStatus, file_hash: ArtifactHash) {
+        let list_former_faults = || &list_faults(status) - &list_deployed_failures(status, file_hash);
+        self.former_faults.entry(status.name.clone()).or_insert_with(list_former_faults);
     }
 
     /// Returns a new fault if the site's previous status had one too. A single one may be a lost request.
@@ -97,7 +113,7 @@ mod tests {
         };
         for (was_answering, expected) in [(true, [false, false, false, true]), (false, [false; 4])] {
             let mut monitor = FaultMonitor::default();
-            monitor.add_baseline(&create_status(was_answering));
+            monitor.add_baseline(&create_status(was_answering), ArtifactHash::default());
             let results = [false, true, false, false].map(|it| monitor.check_status(&create_status(it)).is_some());
             assert_eq!(results, expected);
         }
