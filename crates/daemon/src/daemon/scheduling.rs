@@ -17,6 +17,8 @@ const WORKER_COUNT_MAX: usize = 64;
 const TIMED_SIGNATURE_COUNT: u32 = 15;
 /// A period with a recovery ballot in every loop has this many times the usual overhead, and executions of each quick step.
 const BALLOT_FACTOR: Time = 2;
+/// Reading the frames of a further device of a shard, and sending its votes, beside [`SHARD_OVERHEAD`].
+const DEVICE_OVERHEAD: Time = 12_000;
 /// The candidates of a slow step if one source is inconsistent.
 const SLOW_CANDIDATE_COUNT: usize = 5;
 
@@ -26,6 +28,8 @@ struct ReplicaWork {
     timing: Timing,
     loop_count: usize,
     shard_count: usize,
+    /// Summed over the shards.
+    device_count: usize,
     step_time: Time,
     signing_time: Time,
 }
@@ -33,15 +37,15 @@ struct ReplicaWork {
 impl ReplicaWork {
     /// Returns the workers that keep second copies, and end a period with a recovery ballot in every loop within half of it.
     fn count_workers(self) -> usize {
-        let Self { timing, loop_count, shard_count, step_time, signing_time } = self;
+        let Self { timing, loop_count, shard_count, device_count, step_time, signing_time } = self;
         // One worker at a time runs a shard's agreement and quick steps, but any worker a slow step.
         let (execution_count, useful_count) = match step_time > SLOW_STEP_DURATION {
             true => (SLOW_CANDIDATE_COUNT as Time, shard_count + SLOW_CANDIDATE_COUNT * loop_count),
             false => (BALLOT_FACTOR, shard_count),
         };
         let overhead = LOOP_OVERHEAD * loop_count as Time + SHARD_OVERHEAD * shard_count as Time;
-        let contested_time =
-            BALLOT_FACTOR * scale_overhead(overhead, signing_time) + execution_count * step_time * loop_count as Time;
+        let overhead = BALLOT_FACTOR * overhead + DEVICE_OVERHEAD * (device_count - shard_count) as Time;
+        let contested_time = scale_overhead(overhead, signing_time) + execution_count * step_time * loop_count as Time;
         let needed_count = (2 * contested_time as u64).div_ceil(timing.period_ns as u64) as usize;
         let standby_count = count_standby_workers(loop_count, timing).min(USUAL_WORKER_COUNT_MAX);
         needed_count.max(standby_count).min(useful_count).clamp(REDUNDANT_WORKER_COUNT, WORKER_COUNT_MAX)
@@ -59,6 +63,7 @@ fn count_useful_workers(configuration: &Configuration, node: &NodeConfiguration,
         timing: cluster.settings.timing,
         loop_count: cluster.count_loops_of(node.id),
         shard_count,
+        device_count: cluster.get_shards_of(node.id).map(|shard| shard.devices.len()).sum(),
         step_time: cluster.program.measure_step_time().unwrap_or(0),
         signing_time: measure_signing(TIMED_SIGNATURE_COUNT),
     };
@@ -96,10 +101,18 @@ mod tests {
                 timing: Timing::new(period_ms * 1_000_000, 200_000),
                 loop_count,
                 shard_count: loop_count.div_ceil(quorumloop_engine::DEFAULT_SHARD_SIZE),
+                device_count: loop_count.div_ceil(quorumloop_engine::DEFAULT_SHARD_SIZE),
                 step_time: step_us * 1000,
                 signing_time: signing_us * 1000,
             };
             assert_eq!(work.count_workers(), expected, "{work:?}");
         }
+    }
+
+    #[test]
+    fn many_devices_need_more_workers_than_their_loops() {
+        let (timing, step_time, signing_time) = (Timing::new(2_000_000, 200_000), 1_000, 12_000);
+        let work = ReplicaWork { timing, loop_count: 200, shard_count: 7, device_count: 7, step_time, signing_time };
+        assert_eq!([work, ReplicaWork { device_count: 200, ..work }].map(ReplicaWork::count_workers), [3, 5]);
     }
 }

@@ -97,6 +97,20 @@ fn one_signature_covers_many_devices_and_each_gets_only_its_own_votes() {
 }
 
 #[test]
+fn devices_whose_frames_arrive_one_by_one_share_their_rounds() {
+    let keys = "loop_count = 8; device_count = 8; shard_count = 1; sensor_delay_us = 400; duration_ms = 40";
+    let format_delay = |index| format!("kind = 'link', from = ['sensor{index}'], delay_us = {}", 40 * index);
+    let run = Run::simulate_with_probe(keys, &Vec::from_iter((1..8).map(format_delay))).expect_no_miss();
+    let votes = run.get_datagrams(get_replica_node(0)).filter(|datagram| datagram.2 == Kind::Outputs);
+    let mut signatures = BTreeMap::<_, BTreeSet<_>>::new();
+    for batch in votes.map(|(.., payload)| SignedBatch::parse(payload).unwrap()) {
+        signatures.entry(batch.get_votes().next().unwrap().period).or_default().insert(batch.proof.signature);
+    }
+    let counts = Vec::from_iter(signatures.values().rev().take(20).map(BTreeSet::len));
+    assert_eq!(counts, [1; 20]);
+}
+
+#[test]
 fn sixty_four_devices_miss_nothing_beside_a_quiet_liar() {
     let liar = format_fault("equivocate", "replica1", "withholds_commits = true");
     let run = Run::simulate("loop_count = 64; device_count = 64; worker_count = 4; duration_ms = 40", &[liar]);
