@@ -25,6 +25,33 @@ simulation test in which all workers stall for 20% of the time missed nothing wi
 
 It was not merged because it is slower and adds code. The cost was not profiled; each atomic exchange may wait for the stores before it, which miss the cache.
 
+## Substitutes
+
+With each core taken away for 5% of the time, most missed periods had exactly one shard's 66 or 67 loops. A core then stalls 22 times per second, so the 20 us for which
+a period holds an actuator node's lock cost about 300 per million.
+
+The usual visit stays as it was, under the lane's lock, and also locks each group of 4 loops that it touches. Only once that worker has held the lane's lock for Δ does another
+one *substitute*. It sets a flag, and then serves all other groups from a copy of the few values that it needs of the timeline. The holder checks the flag after each group's lock and each
+clock reading. So its actions precede the substitutes', and one queue of blocks replaces the visit numbers of the design above. A holder that was only slow repeats its visit, and loses no vote.
+
+| Choice | Why |
+|---|---|
+| A substitute sends no feedback | Its records wait for the holder's. After a kill, the checker would otherwise need an exemption for feedback without a record. Lost feedback is already tolerated |
+| It ends after 16 periods | A substitute cannot ask the replicas for the time |
+| A block for each group, recorded under that group's lock | Not built. It needs no flag and no queue, but 17 times the blocks, whose times could go back |
+| The same in sensor nodes | Not built. Their stalls cost stale inputs and no deadline |
+
+`machine/heavy-interference`, three alternating runs of 5 s on 32 Zen 3 threads:
+
+| Variant | Misses per million | p50, us |
+|---|---|---|
+| Substitutes switched off | 552, 406, 268 | 352, 306, 298 |
+| On | 160, 440, 24 | 354, 301, 312 |
+| On, with 4 shards and 4 workers in each replica and in the actuator node | 162, 24, 52 | 315, 291, 285 |
+
+Both variants have the locks of the groups, so their cost was not measured alone. With substitutes, a missed period mostly has 3 or 4 loops. Three in the second row had a whole shard or two, and account for most of its
+misses. They were not traced. Two stalled workers of one replica, each with a copy's lock, would look so.
+
 ## Two frames for one period
 
 An audit run of that design found a sensor node sending two frames for one period, in a phase that steps its clock and restarts it. The cause was inferred from the code, which both designs
