@@ -143,7 +143,10 @@ describes the code at the time of writing, and later entries replace some of the
 - [worker-count](worker-count.md): three workers cover stalls, and a timed step decides about more.
 - [data-path-columns](data-path-columns.md): results as rotating columns, the gain of each change, and why a replica stays above the floor.
 - [stalls](stalls.md): a standby copy of each shard, so that a worker may stall inside the lock.
-- [device-stalls](device-stalls.md): a lock for each loop in device nodes, its cost, and where the last hop takes its time.
+- [device-stalls](device-stalls.md): a substitute serves an actuator node's loops while a stalled worker has its lock, and the designs that were dropped.
+- [many-devices](many-devices.md): 200 sites on one machine share device threads and rounds of agreement, and why batched sends gain little.
+- [thousands-of-loops](thousands-of-loops.md): one shard per worker, the limit of one machine, and the work that sets it.
+- [checkpoint-peaks](checkpoint-peaks.md): groups of 64 loops take their checkpoints in periods that are far apart.
 - [durability](durability.md): checks that a new epoch keeps confirmed commands, and the fault in rule L that they led to.
 - [fuzzing](fuzzing.md): which decoders the fuzz targets reach, and the test of the portable code.
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.

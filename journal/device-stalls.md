@@ -49,8 +49,8 @@ clock reading. So its actions precede the substitutes', and one queue of blocks 
 | On | 160, 440, 24 | 354, 301, 312 |
 | On, with 4 shards and 4 workers in each replica and in the actuator node | 162, 24, 52 | 315, 291, 285 |
 
-Both variants have the locks of the groups, so their cost was not measured alone. With substitutes, a missed period mostly has 3 or 4 loops. Three in the second row had a whole shard or two, and account for most of its
-misses. They were not traced. Two stalled workers of one replica, each with a copy's lock, would look so.
+Both variants have the locks of the groups, so their cost was not measured alone. With substitutes, a missed period mostly has 3 or 4 loops. Three periods in the second row had a whole shard or two, and account for most of its
+misses. Three later runs with 3 workers missed 50, 558 and 564, so the target of 100 is not met. Those misses were not traced. Two stalled workers of one replica, each with a copy's lock, would look so.
 
 ## Two frames for one period
 

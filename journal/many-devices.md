@@ -48,4 +48,16 @@ The shared tables show no gain in time. They stay because 200 actuator nodes oth
 
 ## Result
 
-RESULT
+The target was missed. These runs last 3 s, with the default plan: 3 workers per replica, 16 device threads and a sensor delay of 400 us.
+
+| Case | Misses per million | Most in a row | p50, us | p99, us |
+|---|---|---|---|---|
+| `devices/200` | 9,010, 11,473, 6,986 | 14 | 1,170, 1,164, 1,137 | 1,837, 1,864, 1,801 |
+| `devices/64` | 0, 0, 0 | 0 | 509, 481, 477 | 721, 669, 689 |
+
+The checker counts most of those misses as violations, because the overload is the product's own. The violations that were read are all of promise 4.
+
+**What stands in the way** is the machine's processor time. The device nodes work for 22 of their threads' 32 ms, a replica for 4.9 of its 6 ms, and the checker for 3.7. The median
+observation is at about 575 us, just before the cutoff at 600 us, and 13 to 25% of the periods have a recovery ballot. The wire format fixes 9 sends and 2 verifications per device, an estimated 90 us
+with both threads of a core busy: 18 ms per period. In a deployment the device nodes have their own hosts, and only the replicas' part remains.
+A deployed replica now counts 12 us for each further device of a shard in its default workers. That figure is an estimate from the table above, and 200 deployed sites were not run.

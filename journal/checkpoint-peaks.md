@@ -1,0 +1,31 @@
+# The work of checkpoints in one period
+
+## Problem
+
+The slowest periods of a busy replica were those with more work than usual. The missed periods of one run of `machine/4-cores` were 235, 411, 442 and 459: modulo 16, these are 11, 11, 10 and 11.
+A shard took the checkpoints of each 128 loops in one period, and those of the next 128 in the following one. Copying, hashing, signing, verifying and saving them takes an estimated 700 us per 128 loops.
+
+## Options
+
+A group of loops now has the offset that results from reversing the bits of its number, so any number of groups is spread over the 16 periods. Each group costs a signature and 3 verifications.
+Three alternating runs of 3 or 4 s on 32 Zen 3 threads, in misses per million:
+
+| Schedule | `loops/2000` | `machine/4-cores` | Mean work in `work/even`, us |
+|---|---|---|---|
+| 128 loops in consecutive periods | 420,615, 68,724, 199,527 | 2,337, 2,262, 2 | 505, 610, 473 |
+| 64 loops, spread (chosen) | 61,489, 31,566, 14,012 | 1,000, 235, 0 | 507, 495, 503 |
+| 32 loops, spread | 621,610, 40,873, 20,787 | 2,582, 180, 680 | 539, 491, 504 |
+
+Groups of 64 missed less than the former schedule in all six pairs. With 32, nearly every period of a large shard has checkpoints.
+
+## What it costs
+
+A recovery from a late period now always overlaps some group. `one_worker_misses_at_most_4_further_periods_after_a_short_disturbance` failed with 7 periods when this schedule arrived, and passes again, unchanged,
+since a shard joins no period that it cannot finish.
+
+The remaining misses on 4 cores were not traced. In 7 of the 9 runs above, some were in the first 30 periods of the run.
+
+## The slowest periods of the default run
+
+Its largest latency had risen to 1.7 ms. Two of three runs before this change had a recovery ballot in 67 periods, and their slowest periods, of 1.2 to 1.4 ms, in the second half of the pause of `replica1` or just after it.
+The cause of those ballots was not found. Three runs with this schedule and the later protocol had 0, 0 and 1 such periods, and largest latencies of 917, 671 and 1,303 us.
