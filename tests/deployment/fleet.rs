@@ -306,7 +306,12 @@ fn a_deployment_goes_in_stages_and_rolls_back_exactly_its_own_switches_when_one_
     wait_until("a deployment without a new fault", || {
         let (outcomes, result) = fleet.run_with_fleet("deploy libsecond.so --stages 1 --observe-s 0", "outcome");
         println!("{result}");
-        assert!(!result["stage_failure"].to_string().starts_with("\"d:"));
+        if let Some(failure) = result["stage_failure"].as_str() {
+            let load_causes =
+                ["keeps missing deadlines", "does not answer", "is stalled", "is uncontrolled", "is unknown"];
+            assert!(!failure.starts_with("d:") && load_causes.iter().any(|it| failure.ends_with(it)), "{result}");
+            wait_until("the rollback", || read_programs() == vec![json!([1, 3.0]); 3]);
+        }
         outcomes == json!(["confirmed", "confirmed", "confirmed", "unknown"])
     });
     fleet.run_with_fleet("rollback --site b", "outcome");
