@@ -211,3 +211,19 @@ Each mutation was compiled behind an environment variable, and run on the first 
 | `switch-ignored-without-artifact` | `switches` | 4 | `agreement` |
 
 The first version of the checker had no check for the second: it took an incoming member's first block for its admission, since a node's entry follows its blocks. The next entry must now confirm that.
+
+The longer runs, all with the measured costs:
+
+| Families | Scenarios | Failures |
+|---|---|---|
+| `replacements`, `switches` | 440 each | 0 |
+| `all-changes` | 810 | 3 |
+| 9 earlier ones, from seed 100 | 540 | 2 |
+
+None is a wrong setpoint, or a lost command or trip.
+
+| Seed | Finding | Result |
+|---|---|---|
+| `all-changes` 2163 | The checker gave a removed loop a deadline after its removal. The actuator node's timeline was 1.3 ms ahead, and the loop's end was computed on true ticks | Fixed |
+| `all-changes` 3120 | An actuator node is killed in an injected stall, and so never signals those periods. The checker allows for that on real machines only | Open, since the remedy is a wider allowance |
+| `all-changes` 1115, `selective-liar` 106, `moving-fault` 151 | One worker with 2 to 4 shards and no receive offload misses 1, 2 and 660 deadlines in recovery ballots. The first passes with 2 workers | Open |

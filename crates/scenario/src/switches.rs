@@ -78,7 +78,10 @@ impl SwitchTable {
         setup.controller =
             if kind == SwitchKind::Deploy { Some(self.compute_controller_hash()) } else { setup.controller };
         setup.parameters.extend(self.parameters.clone());
-        Ok(former.create_successor(setup, self.keep))
+        // As for the command `rollback`.
+        let rollback_retention =
+            former.retention.filter(|&it| it == Retention::Everything).or(Some(Retention::Commands));
+        Ok(former.create_successor(setup, self.keep.or(rollback_retention.filter(|_| kind == SwitchKind::Rollback))))
     }
 }
 

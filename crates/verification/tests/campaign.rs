@@ -57,14 +57,24 @@ fn the_most_loaded_large_shards_miss_nothing() {
     });
 }
 
-#[test]
-#[should_panic(expected = "missed in an overload")]
-fn known_issue_recovery_ballots_beside_a_fault_overload_a_shard_of_128_loops() {
+fn run_large_shard_at_measured_costs(seed: u64) -> Option<String> {
     let generate_case = |seed| {
         let case = Case::generate_from_seed(Family::LargeShard, seed);
         Case { text: case.text.replace("'optimistic'", "'measured'"), ..case }
     };
-    assert_eq!(run_generated_cases(generate_case, 2145..2146, 1).failures.get(&2145), None);
+    run_generated_cases(generate_case, seed..seed + 1, 1).failures.remove(&seed)
+}
+
+/// It misses deadlines if all loops certify their checkpoints in one period.
+#[test]
+fn a_shard_of_128_loops_with_ballots_masks_a_restart() {
+    assert_eq!(run_large_shard_at_measured_costs(1), None);
+}
+
+#[test]
+#[should_panic(expected = "missed in an overload")]
+fn known_issue_recovery_ballots_beside_a_fault_overload_a_shard_of_128_loops() {
+    assert_eq!(run_large_shard_at_measured_costs(2145), None);
 }
 
 /// One of the case's 4 liars sends as many variants as a replica can without flooding, and all 64 loops run ballots.
@@ -91,4 +101,22 @@ fn the_checker_keeps_a_timely_vote_that_follows_a_flood() {
         1,
     );
     assert_eq!((summary.case_count, summary.failures.get(&799)), (1, None));
+}
+
+/// The actuator node's timeline is 1.3 ms ahead, so the loop is removed after a true tick and before that node's deadline.
+#[test]
+fn a_removed_loop_has_no_deadline_after_its_removal() {
+    assert_eq!(run_cases(Family::AllChanges, 2163..2164, 1).failures.get(&2163), None);
+}
+
+#[test]
+#[should_panic(expected = "missed in an overload")]
+fn known_issue_recovery_ballots_in_the_shards_of_added_loops_overload_one_worker() {
+    assert_eq!(run_cases(Family::AllChanges, 1115..1116, 1).failures.get(&1115), None);
+}
+
+#[test]
+#[should_panic(expected = "neither applied nor signalled")]
+fn known_issue_an_actuator_node_that_is_killed_in_a_stall_is_blamed_for_its_silence() {
+    assert_eq!(run_cases(Family::AllChanges, 3120..3121, 1).failures.get(&3120), None);
 }

@@ -114,7 +114,9 @@ fn a_new_loop_that_does_not_start_in_time_is_a_violation_unless_its_nodes_lack_i
 #[test]
 fn a_new_loop_whose_misses_are_not_signalled_is_a_violation() {
     let trace = simulate_changes(300, &[], "change = [{ at_ms = 10, add_loop_count = 1 }]");
-    let trace = trace.remove_records(|origin, record| origin.period == 40 && matches!(record, Record::Missed { .. }));
+    let period = trace.create_report().changes[0].start_period.unwrap() - 1;
+    let trace =
+        trace.remove_records(|origin, record| origin.period == period && matches!(record, Record::Missed { .. }));
     expect_violation(&trace.create_report(), Check::MissSignal, 2);
 }
 
@@ -137,7 +139,7 @@ fn every_view_of_a_recording_follows_its_changes() {
     let (directory, report, registry) = (trace.write_directory(), trace.create_report(), &create_registry());
     assert_eq!(check_directory(directory.path(), registry).unwrap(), report);
     let start_period = report.changes[0].start_period.unwrap();
-    assert!((70..100).contains(&start_period), "{start_period}");
+    assert!((20..50).contains(&start_period), "{start_period}");
     assert_eq!(report.loop_period_count as Period, 2 * 250 + (200 - start_period) + (250 - start_period));
     assert_eq!((report.missed_count, report.epoch_change_count, report.slow_rejoin_count), (0, 0, 0));
     assert_eq!(report.changes[1].find_arrival_periods(), Some(200..=210));

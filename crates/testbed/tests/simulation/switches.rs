@@ -29,8 +29,7 @@ fn a_rollback_returns_to_the_former_controller() {
     let keys = format!("{KEYS}; deploy = [{{ at_ms = 100, controller = 'inverter', keep = 'everything' }}]");
     let deployed = Run::simulate(&keys, NO_FAULT).expect_no_miss();
     assert_eq!(find_first_difference(&deployed, &Run::simulate(KEYS, NO_FAULT), 0), Some(50));
-    let run = Run::simulate(&format!("{keys}; rollback = [{{ at_ms = 200, keep = 'everything' }}]"), NO_FAULT)
-        .expect_no_miss();
+    let run = Run::simulate(&format!("{keys}; rollback = [{{ at_ms = 200 }}]"), NO_FAULT).expect_no_miss();
     assert_eq!(find_first_difference(&run, &deployed, 0), Some(100));
 }
 

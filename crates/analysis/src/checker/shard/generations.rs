@@ -86,8 +86,11 @@ impl ShardChecker {
         }
         for (&index, removal) in self.generations.removals.iter_mut().filter(|(_, it)| it.generation <= generation) {
             removal.times[role] = removal.times[role].min(at);
+            // The deadlines are those of the actuator node, whose ticks can be up to half a period from the true ones.
+            let offset = self.nodes[self.loops[index].actuator_role].clock_offset;
+            let open_period = self.timing.get_period(earliest_time + offset) - self.timing.round_to_periods(offset);
             let periods = &mut self.lifetimes[index].periods;
-            periods.end = periods.end.min(period);
+            periods.end = periods.end.min(open_period);
         }
     }
 
