@@ -208,3 +208,30 @@ A fifth model that wrote none of these changes read them, up to and including 14
 | Both gateways' tests with `missed_periods` in their names | A receipt replaces the signalled misses, with the same expected values. Their names now have `no_step_has_consumed` |
 | Real-time tests of a pause, SIGTERM, a long timeout, a frozen heartbeat, local control of the battery, and silent models | They were deleted with the former gateway. `crates/sunspec/src/simulation/interruptions.rs` has their successors, in virtual time |
 | `a_c_controller_gets_a_loop_in_its_running_processes_unless_it_has_new_parameters` | It expected a restart that new parameters no longer need. It now requires that none occurs, and checks for zombies after a change of the delay bound |
+
+## From 8940238b to 4d81e026
+
+A model that wrote none of these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `move_loop` in `procedures.rs` | A live replacement, then a command and a stop of all nodes | As strict on the promises. A stop with a deferred member change no longer exists |
+| `random_changes_keep_every_id_…` | Without running nodes no member may leave | Stricter on the members. It no longer checks ids and ports after a replacement |
+| `a_new_member_waits_until_…`, `no_peer_is_heard_…` | Deleted with their mechanism | `a_join_needs_each_acknowledgement_…` and the mutation `incoming-runs-before-admission` cover their trigger |
+| `a_state_outlasts_the_removal_…` | Deleted | `the_outgoing_key_counts_…` and `an_incoming_member_restarts_…` cover it |
+| `a_shard_changes_no_second_member_…` | Deleted | Weaker. The model has rule R7, but no test has an unsettled member when `check_start` runs |
+| `each_loop_follows_its_rating_…` | It no longer restarted one replica with other parameters | Restored for the new rule: that replica must complete the quorum of its peers |
+| `a_first_apply_does_not_replace_…` | Unchanged, but at generation 0 the guard now covers only values that the file omits | A value that both files state counts as an edit |
+| The known issue of 128 loops (3b2e23cb) | Another seed | Right for an expected failure. The fixed seed needs a passing test |
+| `late_loops.rs` (d996929f) | A limit of 4 periods instead of 12, and two expected failures pass | Stricter |
+| `flood_beside_liar.py` (d996929f) | 60 ms of virtual time replace 5 s of real processes, and the injected liar does less work | Stricter on misses, and it requires the flood. No real process runs that case |
+| The family `changes` (31ec2b3d) | It requires started loops instead of a miss | As strict: the checker still judges each miss |
+| `a_deployment_goes_in_stages_…` | It repeats its last deployment after any failure | Weak: a failure that occurs only sometimes passes |
+
+The same model replaced these, which were wrong on a loaded host:
+
+| Test | Cause | Replacement |
+|---|---|---|
+| `a_replacement_waits_for_each_former_member_…` | Two kills stall the loop. If the new epoch starts after the actuator node's kill, the inverter must trip for 300 s | It recovers before that kill, and still allows no trip. `a_replacement_that_follows_a_stall_…` keeps the former timing, and allows only that trip |
+| `records_whose_synchronization_failed_…` | It waited for the log line of an alarm that can end between two samples | It waits until `status` lacks the alarm |
+| `test_a_falsified_record_is_reported[omitted_call]` | An omitted application beside a miss leaves a correct record | It omits one between two applications |

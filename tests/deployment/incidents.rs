@@ -249,7 +249,11 @@ fn records_whose_synchronization_failed_are_written_again_and_read_once() {
     if !output.status.success() {
         let text = String::from_utf8_lossy(&output.stderr);
         assert!(text.lines().count() == 1 && text.contains("cannot write in data/actuator0"), "{output:?}");
-        site.wait_for_log("actuator0", "cleared: cannot save an incident");
+        // Any trigger repeats the write, so the alarm can end before the log has sampled it.
+        wait_until("the incident is saved", || {
+            let status = site.fetch_node_status("actuator0");
+            status["state"] == "running" && !status["warnings"].to_string().contains("cannot save an incident")
+        });
     }
     assert!(!site.get_path("sync-fails").exists());
     assert!(site.run_command(&format!("replay data --loop 0 --time {time}"), 0).contains("loop 0, period"));

@@ -4,9 +4,9 @@ use super::{NODE_NAMES, Site, run_with_timeout};
 use rustix::process::Signal;
 use serde_json::Value;
 
-/// Nodes, the commands of the testbed, and those whose output is already a file format.
-const TEXT_COMMANDS: [&str; 10] =
-    ["replica", "sensor", "actuator", "run", "simulate", "benchmark", "plot", "export", "export-scl", "help"];
+/// Nodes, the gateway, the commands of the testbed, and those whose output is already a file format.
+const TEXT_COMMANDS: [&str; 11] =
+    ["replica", "sensor", "actuator", "iec104", "run", "simulate", "benchmark", "plot", "export", "export-scl", "help"];
 
 impl Site {
     #[track_caller]

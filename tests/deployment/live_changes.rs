@@ -21,7 +21,7 @@ impl Site {
         output
     }
 
-    fn wait_for_loop_power(&self, loop_name: &str, power_kw: f64) {
+    pub fn wait_for_loop_power(&self, loop_name: &str, power_kw: f64) {
         let is_reached = || self.scrape_power_kw(loop_name).is_some_and(|it| (it - power_kw).abs() < 0.2 * power_kw);
         wait_until(&format!("{loop_name} delivers {power_kw} kW"), is_reached);
     }

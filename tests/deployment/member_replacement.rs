@@ -2,6 +2,7 @@
 
 use crate::{Site, wait_until};
 use rustix::process::Signal;
+use std::collections::BTreeSet;
 use std::fs;
 use toml::{Table, Value};
 
@@ -107,8 +108,9 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
     );
 }
 
-#[test]
-fn a_replacement_waits_for_each_former_member_and_a_conflicting_one_is_refused() {
+/// Returns when the obstacles to the replacement of replica0 have just ended. The loop may have stalled, because replica0 was
+/// killed while replica1 was rejoining.
+fn obstruct_replacement() -> Site {
     let mut site = Site::install_hosts(1);
     site.command_loop("site0/0", 700, 1);
     site.add_replica("replica4", 7);
@@ -132,16 +134,73 @@ fn a_replacement_waits_for_each_former_member_and_a_conflicting_one_is_refused()
     site.remove_replica("replica3");
     assert!(site.run_command("apply", 2).contains("from another `apply`"));
     fs::write(site.get_path("quorumloop.toml"), text).unwrap();
-
-    // A device node that is down learns the new member when it starts.
     site.start_hosts(&["replica0"]);
+    site
+}
+
+/// A device node that is down learns the new member when it starts.
+fn replace_member_without_actuator(site: &mut Site) {
     site.stop_node("actuator0", Signal::KILL);
     assert!(site.run_command("apply", 1).contains("actuator0 lacks it"));
     assert_eq!(site.list_members(), ["replica4", "replica1", "replica2", "replica3"]);
     site.start_hosts(&["actuator0"]);
     site.run_command("apply", 0);
+}
+
+#[test]
+fn a_replacement_waits_for_each_former_member_and_a_conflicting_one_is_refused() {
+    let mut site = obstruct_replacement();
+    site.wait_for_recovery();
+    replace_member_without_actuator(&mut site);
     site.wait_for_recovery();
     assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+}
+
+/// If the stall ends in a new epoch, no actuator node can rule out a trip, and the inverter must then wait.
+#[test]
+fn a_replacement_that_follows_a_stall_without_the_actuator_keeps_the_command() {
+    let mut site = obstruct_replacement();
+    replace_member_without_actuator(&mut site);
+    wait_until("all nodes run, and control the loop", || {
+        let output = site.create_command("status --json").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let is_ready = |node: &serde_json::Value| {
+            matches!(node["state"].as_str(), Some("running" | "voting")) && node["warnings"] == serde_json::json!([])
+        };
+        let is_lost_state_trip = |alarm: &serde_json::Value| alarm["cause"] == crate::trips::LOST_STATE_TRIP;
+        status["nodes"].as_array().unwrap().iter().all(is_ready)
+            && status["sites"][0]["controlled_loop_count"] == 1
+            && status["sites"][0]["alarms"].as_array().unwrap().iter().all(is_lost_state_trip)
+    });
+    assert_eq!(site.fetch_loop_commands(["site0/0"]), [Some([700.0, 1.0])]);
+}
+
+#[test]
+fn an_incoming_member_has_the_programs_and_schedules_when_apply_ends() {
+    let mut site = Site::install_hosts(2);
+    site.run_command("set --loop site0/0 rated_power_kw=3000", 0);
+    let schedule = "time,active_power_kw,reactive_power_kvar,mode\n2020-01-01T00:00Z,600,0,1\n";
+    fs::write(site.get_path("plan.csv"), schedule).unwrap();
+    site.run_command("schedule load plan.csv --loop site0/1", 0);
+    let read_artifacts = |site: &Site, name: &str| {
+        let entries = site.get_path(&format!("data/{name}/artifacts")).read_dir().unwrap();
+        BTreeSet::from_iter(entries.map(|entry| fs::read(entry.unwrap().path()).unwrap()))
+    };
+    let expected = read_artifacts(&site, "replica1");
+    assert_eq!(expected.len(), 2);
+
+    site.add_replica("replica4", 7);
+    site.remove_replica("replica0");
+    site.install_replica("replica4", "");
+    site.run_command("apply", 0);
+    assert_eq!(read_artifacts(&site, "replica4"), expected);
+
+    // Each quorum now includes replica4.
+    site.run_command("status --safe-to-stop replica1 --wait-s 60", 0);
+    site.stop_node("replica1", Signal::KILL);
+    site.command_loop("site0/0", 700, 1);
+    site.wait_for_loop_power("site0/0", 700.0);
+    site.wait_for_loop_power("site0/1", 600.0);
 }
 
 #[test]

@@ -32,7 +32,19 @@ fn each_loop_follows_its_rating_and_an_edit_of_it_keeps_commands_and_trips() {
     assert!(refusal.contains("active_power_kw = 4000") && refusal.contains("1000"), "{refusal}");
     site.run_command("dispatch --loop 1 active_power_kw=0 reactive_power_kvar=0 mode=3", 0);
 
+    std::fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
     site.edit_configuration("rated_power_kw = 4200", "rated_power_kw = 3000");
+    // A replica with the edited file computes the setpoints of its peers, and so gives them their quorum.
+    site.stop_node("replica0", Signal::TERM);
+    site.start_node("replica0");
+    site.run_command("status --safe-to-stop replica1 --wait-s 60", 0);
+    site.stop_node("replica1", Signal::TERM);
+    for power_kw in [4100, 4000] {
+        let values = format!("active_power_kw={power_kw} reactive_power_kvar=0 mode=1");
+        site.run_command(&format!("dispatch --config former.toml --loop 0 {values}"), 0);
+        site.wait_for_setpoint(0, "active_power", power_kw.into());
+    }
+    site.start_node("replica1");
     REPLICA_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
     REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
     // The state names the parameters, so only `apply` changes them.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
 pub const UNKNOWN_STATE_OUTPUT: &str = "0 0 4 99";
-const LOST_STATE_TRIP: &str = "tripped: state was lost, and no feedback ruled out a trip";
+pub(crate) const LOST_STATE_TRIP: &str = "tripped: state was lost, and no feedback ruled out a trip";
 
 impl Site {
     /// The sensor node's plant starts with a closed breaker.

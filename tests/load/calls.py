@@ -63,6 +63,20 @@ class Actuations:
                 self.interruptions[event["node"]].append([event["time"], end])
         for _, call in read_calls(record, "actuator"):
             self.calls[call.loop].extend(self.mutate_call(call) if call.kind == "A" and record.mutation else [call])
+        if record.mutation == "omitted_call":
+            self.omit_call()
+
+    def omit_call(self) -> None:
+        """Omits an application between two others. Beside a miss, the record would still be correct."""
+        for calls in self.calls.values():
+            for index in range(1, len(calls) - 1):
+                is_applying = all(
+                    call.kind == "A" and call.process_id == calls[index].process_id
+                    for call in calls[index - 1 : index + 2]
+                )
+                if is_applying and self.record.should_mutate("omitted_call", calls[index].time):
+                    del calls[index]
+                    return
 
     def mutate_call(self, call: Call) -> list[Call]:
         mutation = self.record.mutation
@@ -71,7 +85,6 @@ class Actuations:
             "repeat": [call, call],
             "late": [call._replace(time=call.time + self.record.period_ns)],
             "unsafe_hold": [call._replace(kind="M", values=bytes(64))],
-            "omitted_call": [],
         }
         return mutants[mutation] if mutation in mutants and self.record.should_mutate(mutation, call.time) else [call]
 

@@ -290,8 +290,9 @@ mod tests {
 
     #[test]
     fn a_later_version_is_refused_instead_of_overwritten() {
-        let mut bytes = [&MAGIC[..], &5_u32.to_le_bytes()].concat();
+        const LATER_VERSION: u32 = CHECKPOINT_VERSION + 1;
+        let mut bytes = [&MAGIC[..], &LATER_VERSION.to_le_bytes()].concat();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(5))));
+        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(LATER_VERSION))));
     }
 }
