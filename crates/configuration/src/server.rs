@@ -97,6 +97,7 @@ pub fn start_server(
         if let Err(error) = connection.map_err(Into::into).and_then(&*serve_connection) {
             tracing::debug!("a {name} connection failed: {error:#}");
         }
+        quorumloop_node::release_thread_heap();
         std::thread::sleep(CONNECTION_INTERVAL);
     };
     for listener in listeners {

@@ -48,7 +48,7 @@ pub use stolen_time::{StolenTimeMeter, read_thread_cpu_time};
 pub use storage::{CheckpointFile, CheckpointStore, FileUpdates, InitialStart, SAVE_INTERVAL, StorageError};
 pub use stored_state::{StateLoss, StoredState, describe_conversion_failure, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;
-pub use system::heap::release_free_memory;
+pub use system::heap::{release_free_memory, release_thread_heap, reserve_whole_heaps};
 pub use system::mapping::Mapping;
 pub use system::memory_lock::lock_memory;
 pub use system::scheduler::{check_cores, pin_thread, set_fifo_policy, set_idle_policy, yield_if_idle};
