@@ -191,13 +191,13 @@ The campaign and most tests ran on the optimistic costs, at which a recovery bal
 | Checks | Result |
 |---|---|
 | The checker's 175 tests | 2 fail. One overloads 256 loops so far that the verdict is "inconclusive" instead of a violation, and one gets an unverified check |
-| The 7 files of simulation tests that named the optimistic costs | 6 tests fail |
+| The 7 files of simulation tests that named the optimistic costs | 7 tests fail |
 | `large-shard` and `largest-shard`, 3 seeds each | 1 fails in each. 128 loops miss 172 of 46,848 deadlines, at most 2 in a row, in ballots beside a restarting replica |
 
 Spreading a large shard's checkpoints over their interval then fixed that seed of `large-shard`. Of 14 others, among them the 6 pinned ones, 3 still miss 2.8 to 6.7% of their deadlines, all with 128 loops.
 That is a known issue, because a node accepts a shard of that size.
 
-Those 8 tests, the 2 families and the pinned seeds keep the optimistic costs, since a smaller load or a longer period would be another test. Everything else now has the measured costs.
+Those 9 tests, the 2 families and the pinned seeds keep the optimistic costs, since a smaller load or a longer period would be another test. Everything else now has the measured costs.
 
 ## Replacements and switches
 

@@ -79,6 +79,7 @@ fn a_loop_that_keeps_repairing_its_state_costs_the_other_loops_nothing() {
 fn two_hundred_loops_with_a_liar_divergent_sources_and_slow_links_miss_nothing() {
     let text = r#"
         seed = 40055
+        cost_model = 'optimistic'
         duration_ms = 920
         loop_count = 200
         controller = 'droop'

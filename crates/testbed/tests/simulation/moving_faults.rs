@@ -1,7 +1,8 @@
 //! A fault moves from one replica to another. What the first replica signed or sent must not help the second.
 
 use crate::fixture::Run;
-use quorumloop_wire::{Body, Certificate, Period};
+use quorumloop_wire::{Body, CHECKPOINT_PART_SIZE, Certificate, Period};
+use std::collections::BTreeMap;
 
 /// The replica lies for 2 periods and then restarts as a correct one.
 fn format_first_lie(replica: usize, keys: &str, at_ms: i64) -> [String; 2] {
@@ -22,11 +23,15 @@ fn simulate_collusion(keys: &str, accomplice_period: Period) -> Run {
     );
     let run = Run::simulate_with_probe(&format!("duration_ms = {}", accomplice_ms + 1200), &faults);
 
-    let is_false_certificate = |bytes| Certificate::parse(bytes).is_ok_and(|it| it.get_signers().to_bits() == 0b11);
     let offers = run.get_messages(1).filter(|(delivery, _)| delivery.arrived_at / 1_000_000 < accomplice_ms + 41);
-    let has_offer = offers
-        .map(|(_, message)| message.body)
-        .any(|body| matches!(body, Body::Checkpoint(part) if is_false_certificate(part.bytes)));
+    let mut certificates = BTreeMap::<_, Vec<u8>>::new();
+    let has_offer = Vec::from_iter(offers).into_iter().any(|(delivery, message)| {
+        let Body::Checkpoint(part) = message.body else { return false };
+        let bytes = certificates.entry((delivery.recipient, part.id)).or_default();
+        bytes.truncate(usize::from(part.index) * CHECKPOINT_PART_SIZE);
+        bytes.extend(part.bytes);
+        Certificate::parse(bytes).is_ok_and(|certificate| certificate.get_signers().to_bits() == 0b11)
+    });
     assert!(has_offer, "the accomplice offered no certificate\n{run}");
     run.expect_rejoin(2, accomplice_period + 30..accomplice_period + 30);
     let outage = accomplice_period + 300..accomplice_period + 550;
