@@ -4,6 +4,8 @@ import os
 import platform
 import subprocess
 import sys
+from collections.abc import Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -74,9 +76,22 @@ def test_power_losses_break_no_safety_rule(tmp_path: Path) -> None:
     assert record.counts["dispatch in_effect"] >= 5 and record.counts["new epochs of loops"] > 0
 
 
-@pytest.mark.parametrize("mutation", EXPECTED_RULES)
-def test_a_falsified_record_is_reported(run_directory: Path, mutation: str) -> None:
-    record = check_run(run_directory, mutation)
+def check_falsified_run(directory: Path, mutation: str) -> tuple[set[str], str]:
+    """Returns the reported rules, and `mutation` if it was never applied."""
+    record = check_run(directory, mutation)
     # A stall of the host at that moment excuses a late application, which is then a note.
-    assert EXPECTED_RULES[mutation] in record.violations | record.notes
-    assert record.mutation == ""
+    return set(record.violations | record.notes), record.mutation
+
+
+@pytest.fixture(scope="module")
+def falsified_runs(run_directory: Path) -> Iterator[dict[str, Future[tuple[set[str], str]]]]:
+    """Each check takes seconds, so they run side by side, once no deployment runs any more."""
+    with ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as executor:
+        yield {name: executor.submit(check_falsified_run, run_directory, name) for name in EXPECTED_RULES}
+
+
+@pytest.mark.parametrize("mutation", EXPECTED_RULES)
+def test_a_falsified_record_is_reported(falsified_runs: dict[str, Future[tuple[set[str], str]]], mutation: str) -> None:
+    rules, unapplied_mutation = falsified_runs[mutation].result()
+    assert EXPECTED_RULES[mutation] in rules
+    assert unapplied_mutation == ""
