@@ -64,7 +64,7 @@ Every command was confirmed. The unoptimized client is the likely cause of the s
 
 The growth comes in steps, and does not follow the number of commands: 19 MB in the last 45 of 150, and 9 MB in 560 of the longer run. Between two readings of `smaps` 200 s apart,
 the main heap and the largest arena grew by 0.1 MB together, while eleven arenas of 1 to 4.5 MB grew by 3 MB. That fits the connections' threads: each takes any of glibc's arenas, which then keeps its peak, since the pages are
-locked and `M_TOP_PAD` prevents trimming. The bound would be the arenas times the largest request. No run has reached a plateau, so that is not shown. A few lasting threads for reports would test it.
+locked and `M_TOP_PAD` prevents trimming. The bound would be the arenas times the largest request. No run has reached a plateau, so that is not shown. [replica-memory](replica-memory.md) confirms and fixes it.
 
 ## Stages
 

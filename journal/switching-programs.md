@@ -35,7 +35,7 @@ development build whose client is not optimized, on 4 cores of a host with a loa
 | 1,000, of which 125 compile a module | 4 | 3,145 of 144,076, beside builds and tests | 412 of 26,000 | 0.41 s, 0.92 s | 85, 144 after 500 and 146 at the end |
 
 **The memory does not return to its level.** It stops growing, and the descriptors and threads stay the same, but 130 s after the 1,000 changes it was still 142 MiB. Trimming the heaps once the last
-controller had expired left 104 of the 110 MiB of the second run, so that was not kept. What holds the rest has not been found; the heaps of the management threads are the first suspect.
+controller had expired left 104 of the 110 MiB of the second run, so that was not kept. [replica-memory](replica-memory.md) separates the shares.
 
 With 200 loops, `set` took 1.4 to 1.6 s there, beside 0.5 s for `dispatch`. With other parameters in each loop it took 10 to 13 s while each program had its own request and sync, and 2.7 to 4.3 s with bundles.
 A release build at 2 ms has not been measured, nor has the cost of the 104 bytes in each state.

@@ -12,7 +12,7 @@ pub fn release_free_memory() {
 /// Returns the free pages at the end of the calling thread's heap to the kernel, even locked ones. Call it before a short-lived
 /// thread exits: its successors use any of glibc's arenas, so each arena would keep the peak of the largest request.
 ///
-/// `malloc_trim` skips those pages. This locks no other thread's arena. Before Linux 5.18 it has no effect.
+/// `malloc_trim` skips those pages. No arena is locked during the system call. Before Linux 5.18 it has no effect.
 pub fn release_thread_heap() {
     /// Half of a heap, so that the block comes from its end unless the other half is in use.
     const BLOCK_SIZE: usize = 32 << 20;
