@@ -58,6 +58,22 @@ fn equipment_whose_writes_lag_ramps_and_keeps_its_power() {
     }
 }
 
+/// Both delays are below `LAG_MAX`, and the equipment has no clamp.
+#[test]
+#[should_panic(expected = "false warning at delay_ms=1400")]
+fn known_issue_equipment_whose_writes_lag_defers_no_command() {
+    for delay_ms in [1000, 1400] {
+        let mut simulation = start_with_write_delay(delay_ms);
+        simulation.dispatch_power(POWER_KW, RUN);
+        for _ in 0..500 {
+            simulation.run_period();
+            let state = simulation.describe_state();
+            assert!(!state.contains("command deferred"), "false warning at delay_ms={delay_ms}: {state}");
+        }
+        simulation.wait_for_power(POWER_KW);
+    }
+}
+
 #[test]
 fn the_power_ramps_after_each_interruption() {
     let interruptions: [fn(&mut Equipment); 6] = [
