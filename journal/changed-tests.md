@@ -216,10 +216,10 @@ A model that wrote none of these changes read them.
 | Test | Change | Verdict |
 |---|---|---|
 | `move_loop` in `procedures.rs` | A live replacement, then a command and a stop of all nodes | As strict on the promises. A stop with a deferred member change no longer exists |
-| `random_changes_keep_every_id_…` | Without running nodes no member may leave | Stricter on the members. It no longer checks ids and ports after a replacement |
+| `random_changes_keep_every_id_…` | Without running nodes no member may leave | Stricter on the members. Restored for replacements: 3 further runs sign each generation of the planned replacements, and check its ids and ports |
 | `a_new_member_waits_until_…`, `no_peer_is_heard_…` | Deleted with their mechanism | `a_join_needs_each_acknowledgement_…` and the mutation `incoming-runs-before-admission` cover their trigger |
 | `a_state_outlasts_the_removal_…` | Deleted | `the_outgoing_key_counts_…` and `an_incoming_member_restarts_…` cover it |
-| `a_shard_changes_no_second_member_…` | Deleted | Weaker. The model has rule R7, but no test has an unsettled member when `check_start` runs |
+| `a_shard_changes_no_second_member_…` | Deleted | Restored: `a_replacement_starts_only_once_…` runs `check_start` with each member unsettled, and fails without `has_settled` |
 | `each_loop_follows_its_rating_…` | It no longer restarted one replica with other parameters | Restored for the new rule: that replica must complete the quorum of its peers |
 | `a_first_apply_does_not_replace_…` | Unchanged, but at generation 0 the guard now covers only values that the file omits | A value that both files state counts as an edit |
 | The known issue of 128 loops (3b2e23cb) | Another seed | Right for an expected failure. The fixed seed needs a passing test |

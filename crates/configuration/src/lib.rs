@@ -26,7 +26,7 @@ pub mod server;
 pub use address::Address;
 pub use configuration::{
     Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, ReplicaState, RunningController, Site,
-    TelemetrySettings, TripCondition, layout, plan, read_text, settings, stored,
+    TelemetrySettings, TripCondition, layout, members, plan, read_text, settings, stored,
 };
 pub use operator_tables::{add_operator, remove_operator};
 pub use replacement::{create_node_key, replace_node};

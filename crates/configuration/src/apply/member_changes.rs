@@ -445,3 +445,69 @@ fn write_obstacles(obstacles: &BTreeMap<ShardId, Obstacle>, output: &mut dyn Wri
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::init::{DeploymentParameters, create_deployment};
+    use crate::keys::draw_secret_key;
+    use quorumloop_controller::Registry;
+
+    #[test]
+    fn a_replacement_starts_only_once_each_remaining_member_has_voted_and_saved() {
+        let (directory, mut registry) = (tempfile::tempdir().unwrap(), Registry::default());
+        quorumloop_inverter::register_controllers(&mut registry);
+        let parameters = DeploymentParameters {
+            controller: "droop".into(),
+            controller_parameters: Default::default(),
+            period_us: 2000.0,
+            delay_bound_us: 200.0,
+            loop_count: 1,
+            replicas: (0..5).map(|index| format!("r{index}.invalid")).collect(),
+            sites: (0..2).map(|index| ["s", "t"].map(|host| format!("{host}{index}.invalid"))).collect(),
+        };
+        let configuration = create_deployment(directory.path(), &parameters, &registry).unwrap();
+        let (shard, staying_ids) = (
+            configuration.cluster.shards[0].clone(),
+            Vec::from_iter(configuration.nodes.iter().filter(|it| it.kind == NodeKind::Replica).map(|it| it.id)),
+        );
+        let incoming = *staying_ids.iter().find(|id| !shard.replicas.contains(id)).unwrap();
+        let settled_report = GenerationReport {
+            running_generation: Some(configuration.plan.generation),
+            started_shards: [shard.id].into(),
+            settled_shards: [(shard.id, shard.generation)].into(),
+            ..Default::default()
+        };
+        let settled_reports = Reports::from_iter(staying_ids.iter().map(|&id| (id, settled_report.clone())));
+        let changes = MemberChanges {
+            configuration,
+            replicas: Replicas { staying_ids, lost_ids: BTreeSet::new() },
+            views: BTreeMap::new(),
+            operator_key: &draw_secret_key().unwrap(),
+            list_faults: None,
+            is_dry_run: false,
+            outdated_nodes: BTreeMap::new(),
+            has_published: false,
+            device_generation: 0,
+        };
+        let step = &MemberMove { shard_id: shard.id, index: 0, incoming };
+        let find_obstacle = |reports: &Reports| changes.check_start(step, reports, &MemberFaults::new()).err();
+        assert!(find_obstacle(&settled_reports).is_none());
+
+        let unsettled_reports = [
+            GenerationReport { settled_shards: BTreeMap::new(), ..settled_report.clone() },
+            GenerationReport { settled_shards: [(shard.id, shard.generation + 1)].into(), ..settled_report.clone() },
+            GenerationReport { started_shards: BTreeSet::new(), ..settled_report },
+        ];
+        for (report_index, report) in unsettled_reports.iter().enumerate() {
+            for (member_index, &node_id) in shard.replicas.iter().enumerate() {
+                let mut reports = settled_reports.clone();
+                reports.insert(node_id, report.clone());
+                let name = changes.get_name(node_id);
+                let text = format!("{name}, which has not voted and saved since its last change");
+                let expected = (member_index != step.index).then_some(Obstacle(Outlook::Transient, text));
+                assert!(find_obstacle(&reports) == expected, "report_index={report_index}, member={name}");
+            }
+        }
+    }
+}

@@ -5,7 +5,7 @@ mod flight_recorder;
 mod kept_shards;
 pub mod layout;
 mod loading;
-pub(crate) mod members;
+pub mod members;
 mod nodes;
 pub(crate) mod parameters;
 mod placeholder;

@@ -2,10 +2,12 @@
 
 use crate::deployment::Deployment;
 use crate::fixture::create_registry;
-use quorumloop_configuration::Configuration;
 use quorumloop_configuration::apply::{ApplyOptions, RevisionOptions};
 use quorumloop_configuration::keys::{draw_secret_key, format_public_key};
+use quorumloop_configuration::members::Replicas;
+use quorumloop_configuration::plan::{AppliedTable, Plan};
 use quorumloop_configuration::settings::SettingsFile;
+use quorumloop_configuration::{Configuration, NodeKind};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
@@ -279,9 +281,73 @@ fn only_the_successor_of_a_removed_loop_starts_in_a_trip() {
     assert_eq!(apply_edit("name = \"site0\"", "name = 'other'", &[]).unwrap().len(), 4);
 }
 
+/// Panics if two shards have the same port offset on one node.
+#[track_caller]
+fn assert_unique_ports(configuration: &Configuration, seed: u64) {
+    let mut ports = BTreeSet::new();
+    for shard in &configuration.cluster.shards {
+        assert!(shard.get_nodes().all(|id| ports.insert((id, shard.port_offsets[&id]))), "seed={seed}");
+    }
+}
+
+/// Signs the generations of each pending replacement as `apply` does on running nodes, and checks the ids and the ports
+/// of each. Returns the number of replacements.
+fn complete_replacements(deployment: &mut Deployment, seed: u64) -> usize {
+    let (former, mut replacement_count) = (deployment.configuration.clone(), 0);
+    let staying_ids = former.nodes.iter().filter(|node| node.kind == NodeKind::Replica).map(|node| node.id).collect();
+    let (replicas, operator_key) =
+        (Replicas { staying_ids, lost_ids: BTreeSet::new() }, deployment.read_operator_key());
+    let list_ids = |configuration: &Configuration| {
+        let loop_ids = configuration.get_loops().map(|id| (id, configuration.get_loop_name(id).to_string()));
+        let shard_ids = configuration.cluster.shards.iter().map(|shard| (shard.id, shard.loops.clone()));
+        (Vec::from_iter(loop_ids), Vec::from_iter(shard_ids), configuration.plan.node_ids.clone())
+    };
+    loop {
+        let previous = deployment.configuration.clone();
+        let mut plan = Plan { generation: previous.plan.generation + 1, ..Plan::clone(&previous.plan) };
+        if plan.has_replacement() {
+            for shard in plan.descriptors.iter_mut().map(|descriptor| &mut descriptor.shard) {
+                match shard.replacement {
+                    Some(replacement) if replacement.is_admitted => shard.end_replacement(),
+                    Some(_) => shard.admit_incoming(),
+                    None => {}
+                }
+            }
+        } else {
+            let moves = replicas.plan_moves(&plan);
+            if moves.is_empty() {
+                return replacement_count;
+            }
+            replacement_count += moves.len();
+            plan.start_replacements(&moves);
+            for descriptor in plan.descriptors.iter_mut().filter(|it| it.shard.replacement.is_some()) {
+                (descriptor.predecessors, descriptor.start_states) = Default::default();
+            }
+        }
+        plan.is_rebalancing &= !replicas.list_rounds(&plan).is_empty();
+        let table = AppliedTable::new(&plan, &former.cluster.id, Some(&operator_key)).unwrap();
+        deployment.write_text(&table.insert_into(&deployment.read_text()).unwrap());
+
+        let configuration = &read_for_node(deployment, "actuator0").unwrap();
+        assert_eq!(configuration.plan.generation, plan.generation, "seed={seed}");
+        assert_eq!(list_ids(configuration), list_ids(&former), "seed={seed}");
+        assert_unique_ports(configuration, seed);
+        for (shard, previous_shard) in configuration.cluster.shards.iter().zip(&previous.cluster.shards) {
+            assert!(
+                shard.replicas.iter().filter(|id| previous_shard.replicas.contains(id)).count() >= 3,
+                "seed={seed}"
+            );
+            for node_id in shard.get_nodes().filter(|&id| previous_shard.get_nodes().any(|other_id| other_id == id)) {
+                assert_eq!(shard.port_offsets[&node_id], previous_shard.port_offsets[&node_id], "seed={seed}");
+            }
+        }
+    }
+}
+
 #[test]
 fn random_changes_keep_every_id_and_state_and_reuse_no_id() {
-    for seed in 0..8 {
+    let mut replacement_count = 0;
+    for (seed, replaces_members) in (0..8).map(|seed| (seed, false)).chain((0..3).map(|seed| (seed, true))) {
         let (random, mut deployment) = (&mut fastrand::Rng::with_seed(seed), Deployment::new(5, 3, 6));
         let mut loops: [_; 3] = std::array::from_fn(|_| BTreeSet::from_iter(0..6));
         let initial = deployment.configuration.clone();
@@ -319,11 +385,17 @@ fn random_changes_keep_every_id_and_state_and_reuse_no_id() {
                         .is_none_or(|it| it.replicas.iter().all(|id| replicas.contains(id)))
                 );
             }
-            let mut ports = BTreeSet::new();
+            assert_unique_ports(configuration, seed);
             for shard in &configuration.cluster.shards {
                 assert!(former.cluster.find_shard_index(shard.id).is_some() || !used_shard_ids.contains(&shard.id));
-                assert!(shard.get_nodes().all(|id| ports.insert((id, shard.port_offsets[&id]))), "seed={seed}");
             }
+            if replaces_members {
+                replacement_count += complete_replacements(&mut deployment, seed);
+            }
+        }
+        if replaces_members {
+            // Only running nodes transfer the states to an incoming member.
+            continue;
         }
         let mut holder_counts = BTreeMap::<_, usize>::new();
         for index in 0..5 {
@@ -335,4 +407,5 @@ fn random_changes_keep_every_id_and_state_and_reuse_no_id() {
             assert!(holder_counts.get(&marker) >= Some(&3), "seed={seed}: {marker} in {holder_counts:?}");
         }
     }
+    assert!(replacement_count >= 8, "replacement_count={replacement_count}");
 }

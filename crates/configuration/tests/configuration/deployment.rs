@@ -81,6 +81,11 @@ impl Deployment {
         read_key_file(&get_key_path(self.directory.path(), &node.name), &node.name, &node.public_key).unwrap()
     }
 
+    pub fn read_operator_key(&self) -> SecretKey {
+        let path = get_key_path(self.directory.path(), "operator");
+        read_key_file(&path, "operator", &self.configuration.operator_public_key).unwrap()
+    }
+
     /// The state's *marker* is the held value of its first channel, which is one more than `loop_id`.
     pub fn sign_state(&self, loop_id: LoopId, signers: Range<usize>, period: i64) -> Vec<u8> {
         self.sign_checkpoint(loop_id, signers, CheckpointId { epoch: period - 1, slot: 1 }, period)
