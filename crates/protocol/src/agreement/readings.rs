@@ -54,8 +54,7 @@ impl Agreement {
         };
         for (recipients, slots) in group_recipients(self.get_peers(), select_due) {
             let create_readings = |slot| Body::Readings(self.frames.layout.read_row(self.get_observed_row(slot)));
-            let has_frames = slots.select_members(|slot| self.digests[self.replica_index][slot].sources != 0);
-            self.send_messages(recipients, has_frames, send, create_readings);
+            self.send_messages(recipients, slots, send, create_readings);
             recipients.iter().for_each(|peer| self.masks.sent_readings[peer] |= slots);
         }
     }
