@@ -125,6 +125,14 @@ fn known_issue_four_shards_on_one_slow_worker_miss_over_4_periods_after_a_stall(
     expect_recovery("worker_count = 1; shard_size = 50", Pause(20), &PHASES, 4);
 }
 
+/// A quiet period takes this worker over half of the period.
+#[test]
+#[should_panic(expected = "periods have misses")]
+fn known_issue_late_frames_sustain_an_overload_of_500_loops() {
+    let keys = "worker_count = 1; loop_count = 500; shard_size = 500; host_slowdown = 1.1";
+    expect_recovery(keys, LateFrames, &[FIRST_PHASE], 4);
+}
+
 /// `deadlines::one_liar_on_each_half_of_a_shard_costs_nothing` on a slow host.
 #[test]
 #[should_panic(expected = "overload")]
