@@ -64,10 +64,21 @@ impl OutputQueue {
 
     /// Takes the loops of one signature, so that the actuator verifies it while the next is made. A device's outputs are not
     /// split if they fit into one.
+    ///
+    /// Within a device, the batch ends at a multiple of [`BATCH_SIZE_MAX`] unless that takes a further signature. A loop that is late on some replicas
+    /// would otherwise move another into their next batch, which then costs the actuator a further verification.
     fn take_full_batch(&mut self) -> Option<LoopSet> {
         let (first, end) = (self.loops.into_iter().next()?, self.loops.into_iter().nth(BATCH_SIZE_MAX)?);
-        let end =
-            self.device_starts.into_iter().filter(|start| (first + 1..=end).contains(start)).last().unwrap_or(end);
+        let aligned_end = end / BATCH_SIZE_MAX * BATCH_SIZE_MAX;
+        let count_batches_from =
+            |start| self.loops.select_members(|index| index >= start).count_members().div_ceil(BATCH_SIZE_MAX);
+        let default_end = if count_batches_from(aligned_end) == count_batches_from(end) { aligned_end } else { end };
+        let end = self
+            .device_starts
+            .into_iter()
+            .filter(|start| (first + 1..=end).contains(start))
+            .last()
+            .unwrap_or(default_end);
         let loops = self.loops.select_members(|index| index < end);
         self.loops -= loops;
         if (self.loops - self.newest.0).is_empty() {
@@ -107,6 +118,17 @@ mod tests {
             queue.set_loops((0..150).collect(), 1_000);
             assert_eq!(queue.take_loops(Clock { now: 1_000, monotonic: 1_000 }).count_members(), BATCH_SIZE_MAX);
             assert_eq!(queue.get_flush_time(|| 100), expected_time);
+        }
+    }
+
+    #[test]
+    fn a_missing_loop_moves_no_other_loop_to_another_batch_unless_that_saves_a_signature() {
+        let shard = &crate::place_loops(300, 300, 1, &[0, 1, 2, 3], &[4], 5)[0];
+        for (loop_count, expected_start) in [(130, 128), (256, 128), (257, 129)] {
+            let mut queue = OutputQueue::new(Timing::new(2_000_000, 200_000), shard);
+            queue.set_loops((0..loop_count).filter(|&index| index != 70).collect(), 0);
+            queue.take_loops(Clock { now: 0, monotonic: 0 });
+            assert_eq!(queue.get_loops().into_iter().next(), Some(expected_start), "loop_count={loop_count}");
         }
     }
 }
