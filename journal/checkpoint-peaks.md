@@ -29,3 +29,8 @@ The remaining misses on 4 cores were not traced. In 7 of the 9 runs above, some 
 
 Its largest latency had risen to 1.7 ms. Two of three runs before this change had a recovery ballot in 67 periods, and their slowest periods, of 1.2 to 1.4 ms, in the second half of the pause of `replica1` or just after it.
 The cause of those ballots was not found. Three runs with this schedule and the later protocol had 0, 0 and 1 such periods, and largest latencies of 917, 671 and 1,303 us.
+
+## A delay that the schedule did not cause
+
+`a_loop_that_is_past_its_fault_limit_for_300_periods_costs_the_other_loops_nothing` failed with a latency of 767 us against a limit of 743, and this schedule was suspected. A trace of the actuator showed 6 verifications instead of 4.
+The recovering loop was in the first batch of some replicas only, and moved loop 128 into their second. A batch now ends at a multiple of 128 loops unless that takes a further signature, and the test passes unchanged. This was measured in simulation only.

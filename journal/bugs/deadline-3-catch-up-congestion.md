@@ -43,3 +43,21 @@ It was not run on real links.
 (`known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_cannot_see`), and other traffic on that link waits. That needs one window for all shards of a node.
 With 8 shards at 12 Mbit/s, where hops exceed Δ in every period, the replica used to stay out. It now rejoins in 35 periods, but 23 of 960 deadlines are then missed
 (`known_issue_a_rejoin_costs_deadlines_on_links_that_are_too_slow_for_the_delay_bound`). A queue that drops parts is not simulated. At 1 Mbit/s, one state of 16 kB cost one deadline, and 4 shards had not rejoined after 129 periods.
+
+## The case of 12 Mbit/s depends on its seed
+
+With the measured costs, seed 1 of that case missed nothing, and 3fca0125 took the bug as fixed. When the seed failed again, a larger state and the new recovery from stalls were suspected. But 8940238b fails as many seeds.
+
+A trace shows the cause. The returning replica carries a contest through the slots of a log into the current one. Its peers then send statuses and `FETCH`es for slots that are merely slow, and fill each other's links.
+
+| Version | Seeds | With a miss | Missed deadlines | Rejoin over 50 periods | With neither |
+|---|---|---|---|---|---|
+| 8940238b | 40 | 16 | 333 | 17 | 14 |
+| ee4e065a | 40 | 20 | 228 | 3 | 17 |
+| A: for 24 periods after a freeze, a late decision passes on no contest | 40 | 19 | 504 | 12 | 16 |
+| B: in those periods, the first `FETCH` waits for 10Δ | 40 | 21 | 683 | 7 | 18 |
+| A and B | 40 | 14 | 303 | 6 | 23 |
+| C: during a backoff, each vote defers the `FETCH` by its interval, up to half a period | 24 | 4 | 31 | 9 | 12 |
+| A, B and C | 24 | 0 | 0 | 11 | 13 |
+
+None was kept. All three together end the misses, but more rejoins are late. C also delays the repair of lost votes in every loop, and that cost was not measured.

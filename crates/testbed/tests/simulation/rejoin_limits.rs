@@ -198,6 +198,16 @@ fn a_rejoin_costs_no_deadline_on_links_that_are_too_slow_for_the_delay_bound() {
     expect_timely_rejoin(simulate_slow_links(keys, 20, 12, false, false));
 }
 
+/// The same links, on which about half of all seeds miss deadlines.
+#[test]
+#[should_panic(expected = "Deadlines missed")]
+fn known_issue_a_rejoin_costs_deadlines_on_links_that_are_too_slow_for_the_delay_bound() {
+    for seed in 1..=12 {
+        let keys = format!("loop_count = 8; shard_count = 8; duration_ms = 2400; seed = {seed}");
+        simulate_slow_links(&keys, 20, 12, false, false).expect_no_miss();
+    }
+}
+
 /// Lost parts use up the peers' budgets for copies, at different loops.
 #[test]
 fn a_replica_rejoins_once_its_lossy_links_are_repaired() {
