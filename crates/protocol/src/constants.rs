@@ -98,8 +98,6 @@ pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
 pub const RESET_PERIODS: Period = 8;
 /// Two reports precede each attempt.
 pub const REPORT_INTERVAL_PERIODS: Period = RESET_PERIODS / 2;
-/// Replaces [`REPORT_INTERVAL_PERIODS`] in an overloaded shard while all replicas vote. The reports of 500 loops take most of a period.
-pub const LATE_REPORT_INTERVAL_PERIODS: Period = 12;
 /// Periods for which a `REPORT` counts. Three may be lost in a row.
 pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
 /// Periods for which a quorum must have reported before an attempt. After an outage, voters resume within them.

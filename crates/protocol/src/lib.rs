@@ -48,11 +48,3 @@ pub use replica::{Output, Replica};
 pub use settings::*;
 pub use step::{Priority, StepFailure, StepJob};
 pub use timeline::{FenceGuard, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
-
-pub fn knob(name: char) -> i64 {
-    static K: std::sync::OnceLock<[i64; 128]> = std::sync::OnceLock::new();
-    K.get_or_init(|| {
-        let k = std::env::var("K").unwrap_or_default();
-        std::array::from_fn(|name| k.find(name as u8 as char).map_or(0, |i| k[i + 1..].chars().next().and_then(|c| c.to_digit(10)).map_or(1, i64::from)))
-    })[name as usize]
-}

@@ -14,8 +14,6 @@ pub struct Overload {
     /// Over [`OVERLOAD_LOOP_COUNT`] loops had not decided the last period when this one began.
     pub is_active: bool,
     was_active: bool,
-    quiet_count: i64,
-    pub is_shedding: bool,
     /// They propose no value in this period, but adopt that of a peer.
     pub resuming_loops: LoopSet,
     /// They were late when a stop of this process ended. Their peers have probably observed an earlier period.
@@ -24,11 +22,9 @@ pub struct Overload {
 
 impl Overload {
     /// `late_loops` have not decided the last period. `period_count` periods have passed since the last call.
-    pub fn enter_period(&mut self, late_loops: LoopSet, period_count: Period, period: Period) {
+    pub fn enter_period(&mut self, late_loops: LoopSet, period_count: Period) {
         self.was_active = std::mem::replace(&mut self.is_active, late_loops.count_members() > OVERLOAD_LOOP_COUNT);
         self.stopped_loops |= late_loops.keep_if(self.is_active && period_count > FRAME_PERIODS);
-        self.quiet_count = if self.is_active { 2 + crate::knob('U') } else { (self.quiet_count - 1).max(0) };
-        self.is_shedding = self.quiet_count > 0 && (period % 32 < 28 || crate::knob('A') > 0);
         self.resuming_loops = LoopSet::EMPTY;
     }
 

@@ -202,7 +202,6 @@ pub struct Agreement {
     pub(crate) frames: FrameStore,
     /// A frame has arrived since the votes were counted.
     has_new_frames: bool,
-    pub is_shedding: bool,
     /// The last decision had a frame that this replica lacked when it observed.
     lacking_loops: LoopSet,
     /// By peer: the part of `lacking_loops` for which it is asked for the readings.
@@ -254,7 +253,6 @@ impl Agreement {
             statuses: StatusStore::new(replica_index, loop_count, period),
             frames: FrameStore::new(layout, loop_count),
             has_new_frames: false,
-            is_shedding: false,
             lacking_loops: LoopSet::EMPTY,
             supplied_loops: Default::default(),
             digest_buffer: vec![Digest::ABSENT; loop_count].into(),
@@ -273,8 +271,7 @@ impl Agreement {
         let observed = self.masks.open & unite_slots(0..REPLICA_COUNT, |replica| self.get_observing_slots(replica));
         self.masks.contested |= observed.select_members(|slot| {
             let results = PAIRS.map(|pair| self.compare_observations(slot, pair.into()));
-            let is_young = |replica| self.find_observed_period(replica, slot).is_none_or(|observed| period - observed <= crate::knob('M'));
-            !(self.is_shedding && (0..REPLICA_COUNT).all(is_young)) && results.contains(&Some(false)) && !results.contains(&Some(true))
+            results.contains(&Some(false)) && !results.contains(&Some(true))
         });
         self.masks.eligible = self.masks.open.select_members(|slot| self.slots[slot].earliest_period <= period);
         let slots = (self.masks.open | self.masks.decided, self.select_extended_slots());

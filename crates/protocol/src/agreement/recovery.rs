@@ -69,13 +69,10 @@ impl Agreement {
         let has_passed = |hop_count| now >= self.timing.get_hop_time(self.period, hop_count);
         // A replica that observed late or missed the first round has stalled or is overloaded, and its peers may be
         // too. Ballot 0 is then the faster and much cheaper way, unless one of them has abandoned it.
-        let late = if has_passed(BALLOT_START_HOP_COUNT + 1) || self.is_shedding && crate::knob('J') > 0 { SlotSet::ALL } else { self.masks.observed_late };
+        let late = if has_passed(BALLOT_START_HOP_COUNT + 1) { SlotSet::ALL } else { self.masks.observed_late };
         let abandoned = unite_slots(self.get_peers().iter(), |peer| self.statuses.has_status[peer]);
-        let abandoned = abandoned - self.masks.committed.keep_if(self.is_shedding && crate::knob('B') > 0);
         let waiting = if has_passed(BALLOT_START_HOP_COUNT) { late - abandoned } else { SlotSet::ALL };
-        let young = ((slots - self.masks.observed_now - abandoned - self.masks.recovering).keep_if(self.is_shedding))
-            .select_members(|slot| self.period - self.get_value_period(slot, OBSERVED_ID) <= crate::knob('M'));
-        let waiting = (slots & waiting & self.masks.observed_now) | young;
+        let waiting = slots & waiting & self.masks.observed_now;
         // A quorum is impossible once this replica is outvoted, and two observations of its peers differ as well.
         let split = (waiting & self.get_outvoted_slots()).select_members(|slot| {
             let mut pairs = self.get_peers().iter().map(|peer| get_relayed_origins(self.replica_index, peer));
@@ -111,10 +108,6 @@ impl Agreement {
         let group_count = self.loop_count.div_ceil(LATE_BALLOT_LOOP_COUNT);
         let (group_size, group_index) = (self.loop_count.div_ceil(group_count), self.period as usize % group_count);
         late.select_members(|slot| get_loop_index(slot) / group_size != group_index)
-    }
-
-    pub fn is_waiting_for_turn(&self, slot: usize) -> bool {
-        (self.get_recovery_slots() - self.masks.observed_now - self.statuses.has_status[self.replica_index]).contains(slot)
     }
 
     /// Rule S.

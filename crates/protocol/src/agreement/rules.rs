@@ -125,7 +125,7 @@ impl Agreement {
     /// The loops whose local value of `period`, which is not in the future, is complete or past its cutoff.
     #[inline]
     fn get_ready_loops(&self, period: Period, now: Time) -> LoopSet {
-        let is_cut_off = now >= self.timing.get_hop_time(period, 1) && !(self.is_shedding && crate::knob('I') > 0);
+        let is_cut_off = now >= self.timing.get_hop_time(period, 1);
         if is_cut_off { LoopSet::ALL } else { self.frames.get_complete_loops(period) }
     }
 
@@ -137,7 +137,7 @@ impl Agreement {
             return pending;
         }
         let forwarded = self.adopt_forwarded_readings(pending - self.masks.decided);
-        let (pending, is_timely) = (pending - forwarded, self.timing.is_proposal_timely(period, now) && !(self.is_shedding && crate::knob('Q') > 0 && now > self.timing.get_hop_time(period, crate::knob('Q'))));
+        let (pending, is_timely) = (pending - forwarded, self.timing.is_proposal_timely(period, now));
         let may_propose = (self.get_ready_loops(period, now) - context.lagging_loops).keep_if(is_timely).to_slots();
         // Only the first step of an epoch can read what the actuator has held, so its signers wait for a late frame.
         let incomplete = (context.reset_loops - self.frames.get_complete_loops(period)).to_slots() & pending;

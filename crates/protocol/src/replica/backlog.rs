@@ -10,13 +10,6 @@ impl Replica {
         self.recoveries[index].checkpoints.has_signatures_after(self.executor.loops[index].position)
     }
 
-    /// False for a short backlog of quick steps. It comes from load, and the certificates of many loops would add more.
-    pub(super) fn is_certificate_faster(&self, index: usize) -> bool {
-        crate::knob('K') == 0
-            || (self.speculating_loops | self.backlog.blocked_loops).contains(index)
-            || self.log.heads[index].position.slot - self.executor.loops[index].position.slot >= crate::CHECKPOINT_PERIODS
-    }
-
     /// True if a certificate is about to replace the loop's next step. Peers that keep their deadlines have signed by the
     /// end of the period after the checkpoint's. If they lag too, no certificate comes.
     fn expects_certificate(&self, index: usize) -> bool {
@@ -30,6 +23,6 @@ impl Replica {
     pub(super) fn update_backlog(&mut self) {
         self.backlog.recent_loops &= self.unexecuted_loops;
         let loops = self.backlog.lasting_loops & self.backlog.recent_loops;
-        self.backlog.skipping_loops = loops.select_members(|index| self.is_certificate_faster(index) && self.expects_certificate(index));
+        self.backlog.skipping_loops = loops.select_members(|index| self.expects_certificate(index));
     }
 }

@@ -66,7 +66,7 @@ impl Replica {
         for slot in decided {
             let (index, mut earliest_period) = (get_loop_index(slot), 0);
             let id = self.log.heads[index].get_open_slot_id();
-            if self.agreement.is_contested(slot) && !(self.overload.is_shedding && crate::knob('N') > 0) {
+            if self.agreement.is_contested(slot) {
                 let budget = &mut self.progress[index].late_join_budget;
                 let is_isolated = self.timely_loops.contains(index) || self.overload.is_recent();
                 let period = budget.note_decision(timing, id.previous_period, now, is_isolated);

@@ -9,7 +9,7 @@ use crate::quorum::filter_repeated;
 use crate::reports::{Reports, StoredReport};
 use crate::stall::EpochChange;
 use crate::{
-    ALARM_PERIODS, DEADLOCK_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, LATE_REPORT_INTERVAL_PERIODS, OVERLOAD_LOOP_COUNT, Priority,
+    ALARM_PERIODS, DEADLOCK_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority,
     QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
     RESUMED_STALL_PERIODS, ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS, StepFailure,
 };
@@ -78,12 +78,8 @@ impl Replica {
         // An aborted step restarts the loop once the replica could vote again.
         self.executable_loops.add_member(index);
         self.retain_local_frames(index);
-        let is_merely_late = crate::knob('Z') > 0 && self.is_merely_late(index);
-        let is_postponed = is_merely_late && self.count_stalled_periods(index) < RESUMED_STALL_PERIODS;
-        if !is_postponed {
-            self.preserve_idle_slot(index);
-        }
-        if is_postponed || !self.is_stalled(index) {
+        self.preserve_idle_slot(index);
+        if !self.is_stalled(index) {
             let epoch_change = &mut self.recoveries[index].epoch_change;
             (epoch_change.attempt_periods, epoch_change.deadlock_periods) = (0, 0);
             self.minimal_quorum_loops.set_member(index, false);
@@ -97,11 +93,7 @@ impl Replica {
             && self.get_reports(index).select_peers(|_| true).len() == WEAK_QUORUM_SIZE;
         self.minimal_quorum_loops.set_member(index, has_minimal_quorum);
         let proposal = attempt.and_then(|attempt| self.find_proposal(index, attempt, history.as_ref(), effects));
-        let is_report_due = match is_merely_late {
-            true => (self.period + (index / OVERLOAD_LOOP_COUNT) as Period) % LATE_REPORT_INTERVAL_PERIODS == 0,
-            false => self.period % REPORT_INTERVAL_PERIODS == REPORT_INTERVAL_PERIODS / 2,
-        };
-        if is_report_due {
+        if self.period % REPORT_INTERVAL_PERIODS == REPORT_INTERVAL_PERIODS / 2 {
             self.send_report(index, history.as_ref(), proposal, effects);
         }
         if let Some(attempt) = attempt.filter(|&attempt| self.may_sign_reset(index, attempt)) {
@@ -113,16 +105,6 @@ impl Replica {
         self.note_checkpoint_change(index);
         self.raise_stall_alarm(index, effects);
         self.count_deadlock_period(index, proposal);
-    }
-
-    /// True if the shard is overloaded, and no replica is known to need a new epoch of the loop. Its checkpoints and reports would
-    /// then only sustain the overload.
-    fn is_merely_late(&mut self, index: usize) -> bool {
-        self.overload.is_recent() && self.is_voting(index) && {
-            let reports = &mut self.recoveries[index].epoch_change.reports;
-            reports.expire_reports(self.settings.timing, self.clock.monotonic);
-            reports.select_peers(|report| !report.is_voting).is_empty()
-        }
     }
 
     /// True during attempts if a peer has restarted, and one that has not has another open slot or commit.

@@ -63,7 +63,7 @@ impl Replica {
     }
 
     fn needs_certificate(&self, index: usize) -> bool {
-        self.backlog.lasting_loops.contains(index) && self.is_certificate_faster(index) && self.has_newer_signatures(index)
+        self.backlog.lasting_loops.contains(index) && self.has_newer_signatures(index)
     }
 
     /// True if a new epoch of the loop waits for a certificate that a peer has reported. Unless the epoch needs that peer, only a
@@ -108,14 +108,11 @@ impl Replica {
             let first_time = if outdated_loops.contains(index) {
                 Time::MIN
             } else {
-                let is_delayed = self.overload.is_shedding && crate::knob('X') > 0 && self.is_voting(index) && !windowed_loops.contains(index);
-                let opening_period = if is_delayed { timing.get_period(self.progress[index].opened_at + clock.get_offset()) + crate::knob('X') } else { 0 };
-                timing.get_hop_time(head.period.max(opening_period) + 1, hop_count)
+                timing.get_hop_time(head.period + 1, hop_count)
             };
             let get_due_time = |fetch_at: Time| first_time.max(fetch_at.saturating_add(offset));
             if clock.now >= get_due_time(self.progress[index].fetch_at) {
                 let is_postponed = self.fetch_window.is_frozen() && self.period - head.period >= LOG_LENGTH;
-                let is_postponed = is_postponed || crate::knob('Y') > 0 && self.overload.is_shedding && !windowed_loops.contains(index) && self.agreement.is_waiting_for_turn(slot) && self.period - head.period < 20;
                 if is_postponed || windowed_loops.contains(index) && !self.fetch_window.admit_request(index) {
                     continue;
                 }

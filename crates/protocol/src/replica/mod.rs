@@ -107,7 +107,6 @@ pub struct Replica {
     /// By peer: the monotonic time of its last message.
     heard_at: [Time; REPLICA_COUNT],
     overload: Overload,
-    diag: [usize; 26],
     agreement: Agreement,
     deferred: [DeferredMessages; REPLICA_COUNT],
     log: Log,
@@ -216,7 +215,6 @@ impl Replica {
             voted_at: [clock.monotonic; _],
             heard_at: [clock.monotonic; _],
             overload: Overload::default(),
-            diag: [0; _],
             agreement: Agreement::new(timing, frame_layout, replica_index, loop_ids.clone(), period),
             deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
             evidence: ShardEvidence::default(),
@@ -282,11 +280,6 @@ impl Replica {
         self.starting_loops
     }
 
-    /// True if many loops have missed one of the last two periods.
-    pub fn is_overloaded(&self) -> bool {
-        self.overload.is_recent()
-    }
-
     /// The loops whose last slot needed a recovery ballot.
     pub fn get_recovered_loops(&self) -> LoopSet {
         self.recovered_loops
@@ -332,7 +325,7 @@ impl Replica {
                     - self.backlog.blocked_loops)
                     | self.overload.resuming_loops
                     | self.loops.keep_if(self.fetch_window.is_queue_visible()),
-                catching_up_loops: (self.backlog.catching_up_loops - self.backlog.blocked_loops).keep_if(!(self.overload.is_shedding && crate::knob('C') > 0)),
+                catching_up_loops: self.backlog.catching_up_loops - self.backlog.blocked_loops,
                 reset_loops: self.reset_loops,
                 speculating_loops: self.speculating_loops,
             };

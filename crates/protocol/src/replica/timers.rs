@@ -16,7 +16,6 @@ impl Replica {
         if last_clock.now < due_at && due_at <= clock.now {
             self.refill_late_join_budgets();
         }
-        self.diag[24] += 1;
         (self.clock, self.sending_at) = (clock, clock.monotonic);
         self.stopped_duration += (clock.monotonic - last_clock.monotonic - 2 * timing.period_ns).max(0);
         if clock.get_offset() != last_clock.get_offset() {
@@ -37,8 +36,6 @@ impl Replica {
 
     fn enter_period(&mut self, last_period: Period, effects: &mut impl Effects) {
         let (period, timing) = (self.period, self.settings.timing);
-        let late_count = self.loops.select_members(|index| self.log.heads[index].period + 1 < period).count_members();
-        self.agreement.is_shedding = late_count > crate::OVERLOAD_LOOP_COUNT && period % 32 < 28;
         self.agreement.enter_period(period);
         (self.needs_agreement, self.fetch_check_at) = (true, timing.get_hop_time(period, 2));
         self.undecided_loops = self.loops.select_members(|index| self.log.heads[index].period < period);
@@ -59,23 +56,7 @@ impl Replica {
         self.fetch_window.enter_period(period != last_period + 1);
 
         let behind_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < period);
-        self.overload.enter_period(behind_loops, period - last_period, period);
-        self.agreement.is_shedding = self.overload.is_shedding;
-        self.diag[18] += behind_loops.count_members();
-        self.diag[19] += behind_loops.select_members(|index| period - self.log.heads[index].period > 8).count_members();
-        self.diag[20] += self.get_fenced_loops().count_members();
-        self.diag[21] += self.backlog.lasting_loops.count_members();
-        self.diag[22] += self.unexecuted_loops.count_members();
-        self.diag[23] += self.speculating_loops.count_members() - (512 - self.progress.len());
-        if period / 50 != last_period / 50 {
-            if self.replica_index == 0 && self.diag[20] < 500 && let Ok(path) = std::env::var("DIAG") {
-                let names = "Pr Cm Co De Do Lg Ct St Re Rd Fe Ck Rp Ob Ps Cs Sb Mi late lag8 fen last unex slow visit".split(' ');
-                let text = String::from_iter(names.zip(self.diag).filter(|(_, count)| *count >= 250).map(|(name, count)| format!(" {name}{}", count / 50)));
-                let mut file = std::fs::OpenOptions::new().create(true).append(true).open(path).unwrap();
-                _ = std::io::Write::write_all(&mut file, format!("{}{text}\n", (self.diag[18] + self.diag[22]) / 50).as_bytes());
-            }
-            self.diag = [0; _];
-        }
+        self.overload.enter_period(behind_loops, period - last_period);
         if !(behind_loops | self.backlog.lasting_loops).is_empty() {
             self.fetch_check_at = Time::MIN;
         }

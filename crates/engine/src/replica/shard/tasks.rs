@@ -36,7 +36,7 @@ impl ReplicaShard {
         for priority in [Priority::Decided, Priority::Likely, Priority::Alternative] {
             let count_max = if priority == Priority::Decided && !is_slow { usize::MAX } else { count_max };
             for index in self.get_waiting_loops(is_slow, priority).keep_if(priority >= priority_min) {
-                if steps.is_full() && !(quorumloop_protocol::knob('E') > 0 && priority == Priority::Decided && !is_slow && self.replica.is_overloaded() && steps.get_step_count() < crate::constants::STEP_BATCH_SIZE_MAX) || steps.get_step_count() >= count_max {
+                if steps.is_full() || steps.get_step_count() >= count_max {
                     return true;
                 }
                 steps.add_step(index, &self.estimates[index], |job| self.replica.claim_step(index, job));
