@@ -84,3 +84,5 @@ for a visit, for the rules of a stall or for a certificate's copies, so it is no
 
 In both, visits are long and few, and `FETCH`es are among the largest items. Not tried: ballots that last several periods during an overload, one `FETCH` for many loops, and a bound on a visit's input.
 A test needs a fixed trigger and longer runs, because the variance between runs hides a factor of 3.
+
+Commit 9de51b01 has the rules that were tried against the overload, behind switches. The commit after it removes them.

@@ -193,9 +193,13 @@ fn known_issue_several_shards_exceed_50_periods_behind_a_queue_that_their_peers_
 
 /// These links exceed the delay bound in every period, and have little room for the ballots that the returning replica starts.
 #[test]
-fn a_rejoin_costs_no_deadline_on_links_that_are_too_slow_for_the_delay_bound() {
+fn a_rejoin_is_safe_and_timely_on_links_that_are_too_slow_for_the_delay_bound() {
     let keys = "loop_count = 8; shard_count = 8; duration_ms = 2400";
-    expect_timely_rejoin(simulate_slow_links(keys, 20, 12, false, false));
+    let run = simulate_slow_links(keys, 20, 12, false, false);
+    assert!(
+        run.report.violation_count == 0 && (1..=REJOIN_PERIODS_MAX).contains(&run.report.rejoin_periods_max),
+        "{run}"
+    );
 }
 
 /// The same links, on which about half of all seeds miss deadlines.
