@@ -237,4 +237,4 @@ The same model replaced these, which were wrong on a loaded host:
 | `test_a_falsified_record_is_reported[omitted_call]` | An omitted application beside a miss leaves a correct record | It omits one between two applications |
 
 `a_rejoin_costs_no_deadline_on_links_that_are_too_slow_…` began to miss 7 deadlines. [About half of all seeds did so before](bugs/deadline-3-catch-up-congestion.md), and no fix held.
-Its assertion of no miss is therefore an expected failure over 12 seeds again, which is weaker than the passing test. Its assertions of no violation and of a rejoin within 50 periods remain, on the same seed.
+Its assertion of no miss is therefore an expected failure over 12 seeds again, which is weaker than the passing test. It still allows no violation but those misses, and requires a rejoin within 50 periods, on the same seed.

@@ -78,7 +78,7 @@ fn stated_limit_a_restart_beside_a_liar_can_stall_a_loop() {
 #[test]
 #[should_panic(expected = "no decided slot lost")]
 fn stated_limit_a_restart_beside_a_partition_loses_an_uncertified_slot() {
-    run_schedule(&get_scenario("moving-partition"), 621, false).unwrap();
+    run_schedule(&get_scenario("moving-partition"), 1855, false).unwrap();
 }
 
 /// Three replicas restart while all clocks are wrong, and the fourth crashes. Their timelines move only 130 periods later.

@@ -119,7 +119,7 @@ fn a_group_of_digests_decodes_whole_or_not_at_all() {
 
 #[test]
 fn an_unknown_type_ends_the_payload() {
-    for message_type in [0, 15, 33, 255] {
+    for message_type in [0, 15, 34, 255] {
         let mut payload = write_groups(&[create_message(0, Body::Contested); 3]).concat();
         payload[GROUP_HEADER_SIZE] = message_type;
         assert_eq!(MessageGroup::decode_all(&payload).count(), 1, "message_type={message_type}");
