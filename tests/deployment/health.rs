@@ -179,6 +179,8 @@ fn start_clock_responder(host: String, offset_ns: Arc<AtomicI64>) {
 #[test]
 fn a_clock_that_differs_from_two_replicas_raises_an_alarm() {
     let mut site = Site::new(1);
+    // The responders keep their ports until the process ends, so no later test may get this subnet.
+    std::mem::forget(site._subnet_reservation.try_clone().unwrap());
     let offsets = [1, 2, 3, 4].map(|host| {
         let offset_ns = Arc::new(AtomicI64::new(if host == 1 { 1_000_000_000 } else { 0 }));
         start_clock_responder(format!("{}.{host}", site.subnet), offset_ns.clone());
