@@ -90,3 +90,8 @@ Five minutes of libFuzzer found nothing, in 1,120,981 inputs for GOOSE and 42,01
 | Refuse the states that were heard | A publisher of measurements changes its state every few milliseconds, so any bounded memory covers seconds, and none covers a capture from before the node's start |
 
 Only authentication (IEC 62351-6) tells a replay from a restart.
+
+## The whole site with two bridges
+
+Three runs of `run_site.py` at 7c0ef1f0 on a quiet host missed 1 of 38,250, 0 of 38,500 and 0 of 38,875 periods, which is 9 per million. The miss came 3.7 s after the last actuator node's SIGTERM, and its cause was not traced.
+The p50 was 281 to 283 us, against 178 to 213 with one network on another host. All nodes named each of the 12 bridge failures within 2.1 s, and both decoders read every frame.

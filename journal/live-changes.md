@@ -57,7 +57,7 @@ shared its cores.
 ## The first epoch, and the memory
 
 An added shard waited 64 periods like any stalled one, although no replica had anything to wait for. It now starts an epoch as soon as all 4 members report that they have no certificate, which takes under 32 periods in the simulator.
-With a member missing it waits as before. With 100 nodes of a development build on 4 shared cores, `apply` still took 25 s at 200 ms; I have no figure of a release build.
+With a member missing it waits as before. With 100 nodes of a development build on 4 shared cores, `apply` still took 25 s at 200 ms; a release build on 32 quiet cores took 0.6 s at the median and at most 4.5 s, in one run of 3 changes.
 
 The allocator could not give locked pages back. Two seconds after its last change, a node now unlocks its memory, trims the heaps and locks it again; a successor is built on the main thread, because only its heap can shrink. In a development build at 20 ms, a replica then went from 95.0 to 98.6 MiB in 8 changes; before, it went from 89.9 to 111.1 MiB in 7, of which 2 were replacements.
 In a release build at 2 ms it had 65.8 MiB at the start, 112 and 115 MiB within a sequence of changes, and 82.7 MiB after all 300 of them, and 87 to 89 MiB after runs of 50. So it no longer grows, but is not back at its start.

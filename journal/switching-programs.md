@@ -38,7 +38,8 @@ development build whose client is not optimized, on 4 cores of a host with a loa
 controller had expired left 104 of the 110 MiB of the second run, so that was not kept. [replica-memory](replica-memory.md) separates the shares.
 
 With 200 loops, `set` took 1.4 to 1.6 s there, beside 0.5 s for `dispatch`. With other parameters in each loop it took 10 to 13 s while each program had its own request and sync, and 2.7 to 4.3 s with bundles.
-A release build at 2 ms has not been measured, nor has the cost of the 104 bytes in each state.
+A release build with 200 loops at 2 ms on a quiet host, without a liar or a module, missed none of 5.5 million loop periods in three runs of 30 changes. `set` took 0.62 s at the median and at most 0.65 s.
+The cost of the 104 bytes in each state has not been measured by itself.
 
 ## Wrong guesses
 

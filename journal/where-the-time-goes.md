@@ -110,3 +110,34 @@ Why the last ones were last:
   waiting, which includes a core that the host took between two polls.
 - **Large sites: more work, which sustains itself.** With under 2% stolen they miss 18 to 68%, for thousands of periods in a row. The same 200 loops on 4 cores miss under 0.5% on a quiet host.
   So the bound on late loops does not end an overload once a quiet period takes about half of the period.
+
+## One machine again, at 7c0ef1f0
+
+This is after the shared rounds of many devices, one shard per worker, spread checkpoints and the faster recovery from stalls. The 500 sites were not run again, because the overload that decided their result [remains](stall-recovery.md).
+The method is that of the first table, on another host. The last column is a replica's percentages of steps, other computing, system calls, time off the core and waiting.
+
+| Case | Misses per million | Observed | Committed | Decided | Stepped | Applied | Until 90% |
+|---|---|---|---|---|---|---|---|
+| `latency/200` | 8, 0, 0 | 62 / 88 / 124 / 665 | 155 / 192 / 250 / 2,373 | 235 / 278 / 350 / 2,579 | 243 / 307 / 395 / 2,579 | 370 / 431 / 498 / missed | 9, 60, 16, 0, 10 |
+| `machine/4-cores` | 0, 518, 4,760 | 165 / 221 / 337 / 1,783 | 304 / 388 / 555 / 14,015 | 380 / 482 / 695 / 14,279 | 438 / 654 / 921 / 14,279 | 651 / 801 / 1,111 / missed | 11, 26, 10, 34, 16 |
+| `devices/200` | 168,080, 73,818, 181,370 | 603 / 1,266 / 1,863 / 65,791 | 930 / 1,640 / 3,889 / 196,863 | 1,183 / 1,814 / 4,863 / 200,447 | 1,185 / 1,819 / 4,891 / 200,447 | 1,322 / 1,788 / 1,974 / missed | 3, 41, 45, 0, 10 |
+| `loops/2000` | 603,789, 672,054, 219,150 | 411 / 1,018 / 2,867 / 2,424,831 | 774 / 1,903 / 20,895 / 2,594,815 | 1,022 / 2,815 / 23,951 / 2,600,959 | 1,330 / 3,519 / 63,391 / 2,600,959 | 1,443 / 1,826 / 1,980 / missed | 6, 75, 12, 0, 6 |
+
+The last two cases miss 10 to 60 times more here than in runs without `--phases` on other hosts. Whether the measurement or the host tips them over was not separated. In both, more work of the shared device threads is now the most frequent single cause of a miss, except in one run.
+
+Without `--phases`, in three alternating runs of 4 s on one host:
+
+| Case | 8940238b | 7c0ef1f0 |
+|---|---|---|
+| `loops/2000`: misses per million; most in a row | 57,885, 51,345, 67,317; 652 | 10,389, 11,114, 7,486; 33 |
+| `devices/64`: misses; p50 | 86, 0, 0; 645, 640, 626 | 0, 0, 0; 456, 468, 439 |
+| `machine/4-cores`: misses | 1,425, 1,268, 1,075 | 4,230, 0, 833 |
+| `latency/200`: p50 | 336, 317, 340 | 329, 312, 315 |
+| `work/even`: a replica's work in us | 510, 442, 449 | 468, 451, 464 |
+
+### What stands in the way
+
+- **A replica's work is 2.1, 2.6 and 2.1 times that of the program with only the unanimous path:** 493, 624 and 524 us against 235, 238 and 247, in alternating runs. The median latency is 1.2 to 1.3 times that program's.
+  Two thirds of a replica's work is neither a step nor a system call, and no function dominates it.
+- **An overload sustains itself** once a quiet period takes about half of the period.
+- **With 200 devices,** system calls take 45% of a replica's time, on all the cores that there are.
