@@ -225,5 +225,5 @@ None is a wrong setpoint, or a lost command or trip.
 | Seed | Finding | Result |
 |---|---|---|
 | `all-changes` 2163 | The checker gave a removed loop a deadline after its removal. The actuator node's timeline was 1.3 ms ahead, and the loop's end was computed on true ticks | Fixed |
-| `all-changes` 3120 | An actuator node is killed in an injected stall, and so never signals those periods. The checker allows for that on real machines only | Open, since the remedy is a wider allowance |
+| `all-changes` 3120 | An actuator node is killed in an injected stall, and so never signals those periods. The checker allows for that on real machines only | [Fixed](changes-in-the-checker.md#a-stop-during-an-injected-stall) in the simulator |
 | `all-changes` 1115, `selective-liar` 106, `moving-fault` 151 | One worker with 2 to 4 shards and no receive offload misses 1, 2 and 660 deadlines in recovery ballots. The first passes with 2 workers | Open |

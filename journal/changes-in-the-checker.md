@@ -59,3 +59,12 @@ A switch is a command, so it is in the recorded frames. Re-execution also needs 
 
 The file has a deployed controller's fingerprint and not its code, since a recording must not select code to run. The reader passes each library, as for the configured one.
 A scenario names a deployed controller by the hash of its name and path, because a recorded scenario may not read the file.
+
+## A stop during an injected stall
+
+`simulate` reported `miss_signal` for an actuator node that was killed or paused in a `stall`, as in `all-changes` 3120. A stalled worker signals its misses when it
+resumes, and this one never did. On real machines the checker counts such a node as stopped from its last block. The same rule in simulation would excuse any silence
+before a kill, so the checker is unchanged. The simulator knows when the stall began, and now records that as the time of the stop.
+
+The test for it found two more false reports, with one cause: a stall could outlast its fault, or the scenario. Its misses were then "not injected" from 24 periods after the
+fault, or not signalled when the run ended. A stall now ends with both. No stall starts at another time.

@@ -7,7 +7,7 @@ use quorumloop_wire::{NodeId, Time};
 use std::cell::RefCell;
 use std::ops::Range;
 
-/// The stalls of one thread, in monotonic time.
+/// The stalls of one thread, in monotonic time. None outlasts its fault or the scenario.
 pub struct StallSchedule {
     faults: Vec<Fault>,
     pub random: Rng,
@@ -17,7 +17,9 @@ pub struct StallSchedule {
 impl StallSchedule {
     /// Returns `None` if the node has no such fault.
     pub fn new(scenario: &Scenario, node_id: NodeId, worker_index: usize) -> Option<Self> {
-        let faults: Vec<_> = scenario.faults.iter().filter(|fault| fault.kind.stalls_node(node_id)).cloned().collect();
+        let mut faults =
+            Vec::from_iter(scenario.faults.iter().filter(|fault| fault.kind.stalls_node(node_id)).cloned());
+        faults.iter_mut().for_each(|fault| fault.interval.end = fault.interval.end.min(scenario.duration));
         let random = Rng::with_seed(scenario.seed ^ u64::from(node_id) << 48 ^ (worker_index as u64) << 32).fork();
         (!faults.is_empty()).then_some(Self { faults, random, stall: 0..0 })
     }
@@ -32,7 +34,8 @@ impl StallSchedule {
                 let mean_gap = (durations.start() + durations.end()) as f64 / 2.0 * (1.0 - share) / share;
                 let gap = (-(1.0 - self.random.f64()).ln() * mean_gap) as Time;
                 let (start, duration) = (earliest_start.max(fault.interval.start) + gap, self.random.i64(durations));
-                (start < fault.interval.end).then_some((origin + start, origin + start + duration))
+                (start < fault.interval.end)
+                    .then_some((origin + start, origin + fault.interval.end.min(start + duration)))
             });
             let (start, end) = stalls.min().unwrap_or((Time::MAX, Time::MAX));
             self.stall = start..end;

@@ -116,7 +116,6 @@ fn known_issue_recovery_ballots_in_the_shards_of_added_loops_overload_one_worker
 }
 
 #[test]
-#[should_panic(expected = "neither applied nor signalled")]
-fn known_issue_an_actuator_node_that_is_killed_in_a_stall_is_blamed_for_its_silence() {
+fn an_actuator_node_that_is_killed_in_a_stall_is_down_from_the_start_of_the_stall() {
     assert_eq!(run_cases(Family::AllChanges, 3120..3121, 1).failures.get(&3120), None);
 }

@@ -27,6 +27,8 @@ struct SimulatedWorker {
     successor: Option<Box<dyn Worker>>,
     stalled_poll: Option<PreemptiblePoll>,
     stalls: Option<StallSchedule>,
+    /// The start of the first poll that a stall has delayed, if no poll has ended since.
+    stalled_since: Option<Time>,
     /// Until this time it is still doing its last poll.
     busy_until: Time,
     next_poll: Option<EventKey>,
@@ -96,6 +98,7 @@ impl Process {
             successor: None,
             stalled_poll: None,
             stalls: StallSchedule::new(scenario, node.get_id(), index),
+            stalled_since: None,
             busy_until,
             next_poll: None,
         });
@@ -132,6 +135,11 @@ impl Process {
         self.open_sockets();
     }
 
+    /// Returns when the process stopped working if it is killed or paused at `now`: a stalled worker has stopped earlier.
+    pub fn get_stop_time(&self, now: Time) -> Time {
+        self.workers.iter().filter_map(|worker| worker.stalled_since).fold(now, Time::min)
+    }
+
     pub fn is_changing(&self) -> bool {
         self.workers.iter().any(|worker| worker.successor.is_some())
     }
@@ -160,6 +168,7 @@ impl Process {
         let (mut effects, poll) =
             (Effects { worker_index, ..progress.effects }, progress.result.as_ref().map(|result| result.1));
         (worker.worker, worker.busy_until) = (progress.result.map(|result| result.0), progress.now + POLL_COST);
+        worker.stalled_since = progress.is_stalled.then(|| worker.stalled_since.unwrap_or(now));
         if !progress.is_stalled && get_scenario_time(window.origin, now) >= 0 {
             effects.busy_time = worker.busy_until - now;
         }

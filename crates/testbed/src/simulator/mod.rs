@@ -238,6 +238,7 @@ impl Simulator {
 
     fn apply_action(&mut self, node: NodeId, action: ProcessAction, sink: Sink) -> Result<()> {
         let machine = &mut self.machines[usize::from(node)];
+        let stop_time = machine.process.as_ref().map_or(self.now, |process| process.get_stop_time(self.now));
         let change = match action {
             _ if machine.disk.installed_generation.is_none() => return Ok(()),
             ProcessAction::Start(disk) => {
@@ -266,7 +267,8 @@ impl Simulator {
                 ProcessChange::Resumed
             }
         };
-        sink(Entry::Process { node, change, at: self.now + CLOCK_OFFSET })?;
+        let at = if matches!(change, ProcessChange::Killed | ProcessChange::Paused) { stop_time } else { self.now };
+        sink(Entry::Process { node, change, at: at + CLOCK_OFFSET })?;
         if change == ProcessChange::Created {
             self.record_generation(node, self.machines[usize::from(node)].disk.generation, self.now, sink)?;
             self.repeat_delivery(node);

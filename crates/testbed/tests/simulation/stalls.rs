@@ -24,6 +24,30 @@ fn a_process_can_be_killed_and_paused_while_a_worker_is_stalled() {
     Run::simulate("duration_ms = 600", &faults).expect_no_miss();
 }
 
+/// It cannot signal the periods of that stall. The checker requires the signals of all other stalls.
+#[test]
+fn an_actuator_node_that_is_killed_or_paused_in_a_stall_has_stopped_at_its_start() {
+    let stall = "kind = 'stall', node = 'actuators', share = 0.5, longest_us = 30000";
+    for stop in ["kind = 'restart'", "kind = 'pause', duration_ms = 3000"] {
+        // With these seeds, the stop comes 4 and 10 periods after the start of a stall.
+        for seed in [3, 4] {
+            let keys = format!("duration_ms = 2000; loop_count = 1; worker_count = 1; seed = {seed}");
+            let run = Run::simulate(&keys, &[stall, &format!("{stop}, node = 'actuators', at_ms = 140.1")]);
+            assert!(run.report.violation_count == 0 && run.report.missed_count > 0, "{run}");
+        }
+    }
+}
+
+#[test]
+fn a_stall_outlasts_neither_its_fault_nor_the_scenario() {
+    for (fault_duration_ms, last_period) in [(2000, 1000), (9000, 1200)] {
+        let keys = format!("share = 0.5, longest_us = 1000000, duration_ms = {fault_duration_ms}");
+        let stall = format!("kind = 'stall', node = 'actuators', {keys}");
+        let run = Run::simulate("duration_ms = 2400; worker_count = 1; seed = 2", &[stall]);
+        assert_eq!(run.report.missed_periods.last().map(|missed| missed.period + 1), Some(last_period), "{run}");
+    }
+}
+
 /// Every other replica is needed in every period.
 #[test]
 fn stalls_of_replica_workers_cost_nothing_beside_a_quiet_liar() {
