@@ -259,8 +259,10 @@ fn a_trip_passes_other_commands_and_new_epochs_but_takes_effect_once() {
 
 #[test]
 fn a_step_that_fails_under_a_trip_outputs_the_trip_and_one_that_crashes_cannot_keep_it_out() {
-    let (panic, crash) = (StepError::Panic { message: String::new() }, StepError::Crash { signal: "SIGSEGV" });
-    for action in [Action::Trip, Action::Set(create_setting(LATCHING_POWER))] {
+    let panic = StepError::Panic { message: String::new() };
+    let actions = [Action::Trip, Action::Set(create_setting(LATCHING_POWER))];
+    let crashes = [StepError::Crash { signal: "SIGSEGV" }, StepError::Timeout];
+    for (action, crash) in crashes.iter().flat_map(|crash| actions.clone().map(|action| (action, crash))) {
         let mut control_loop = Loop::new();
         assert_eq!(control_loop.execute_step(START, false, None, Some(panic.clone())), Err(panic.clone()));
         let trip = control_loop.sign_action(action);

@@ -156,3 +156,13 @@ fn another_rating_moves_the_power_of_a_running_site_by_under_half_a_percent() {
         }
     }
 }
+
+#[test]
+fn the_droop_keeps_the_enter_service_ramp_unless_droop_during_ramp_is_set() {
+    let mut site = create_site("droop", LONG_PERIOD_NS, &[("droop_during_ramp", 0.0)]).unwrap();
+    set_command(&mut site, 250.0, Mode::Run);
+    run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
+    // The ramp allows 84 kW after 10 s.
+    let [_, power_kw] = measure_setpoint_range(&mut site, 310.0, impose_grid(1.0, 59.6));
+    assert!(power_kw <= 100.0, "the power exceeds the enter-service ramp: {power_kw} kW");
+}

@@ -213,18 +213,6 @@ fn no_sequence_of_commands_limits_misses_and_frequency_events_exceeds_a_ramp() {
 }
 
 #[test]
-#[should_panic(expected = "the power exceeds the enter-service ramp")]
-fn known_issue_the_droop_keeps_the_enter_service_ramp() {
-    let mut site = create_deployed_loop("droop");
-    site.context.period_ns = LONG_PERIOD_NS;
-    set_command(&mut site, 250.0, Mode::Run);
-    run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
-    // The ramp allows 84 kW after 10 s.
-    let [_, power_kw] = measure_setpoint_range(&mut site, 310.0, impose_grid(1.0, 59.6));
-    assert!(power_kw <= 100.0, "the power exceeds the enter-service ramp: {power_kw} kW");
-}
-
-#[test]
 fn misses_with_unchanged_held_setpoints_count_towards_an_interruption() {
     let mut site = create_deployed_loop("droop");
     site.context.period_ns = LONG_PERIOD_NS;
