@@ -64,6 +64,15 @@ and would let any silent model delay a trip by `timeout_ms`, so they stay.
 - Seed 33 of the simulation showed that zeros for model 715 ended local control. Commissioning now records which models can be all zeros.
 - The trial run of the controller tripped on an open contactor, so `--close` could never be reached.
 
+## Writes that lag
+
+With a lag of 1.4 s, a period of 200 ms and `limit = 600`, the power never reached its command. There were two causes.
+
+- The gateway took a read-back for a clamp once no *setpoint* of the last 2 s explained it. But while it waits for a read-back it writes less than the setpoint, so the
+  lag added to its own wait. It then lowered the write, took the arrival of the earlier one for the clamp's end, and returned to 0 kW. A clamp must now also differ from each *write* of the last 2 s.
+- The lag counted as 0 until the read-back had changed 3 times, so the first ramp waited, and the controller reported a deferred command. Commissioning now measures the lag, and
+  the nodes start from that. Starting from 2 s would need no stored value, but any equipment that clamps at 0 kW could then step by 500 kW.
+
 ## Tests
 
 The simulated equipment checks every write of every test: none enables or closes outside `arm` and commissioning, and none

@@ -42,8 +42,7 @@ pub struct Controls {
 
 impl Controls {
     pub fn new(group: &EquipmentGroup, record: &EquipmentRecord) -> Result<Self> {
-        let create_writer =
-            |function| Ok(FunctionWriter::new(function, record.find_function(function)?, group.revert_timeout_s));
+        let create_writer = |function| FunctionWriter::new(function, group, record);
         Ok(Self {
             functions: group.list_functions().map(create_writer).collect::<Result<_>>()?,
             switches: group.list_switches().cloned().collect(),

@@ -1,9 +1,10 @@
 //! Writes the value of one function, and checks what the equipment makes of it.
 
+use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::function::{ENABLED, Function};
 use crate::points::{Setting, check_setting};
-use crate::records::{COMMISSION_COMMAND, FunctionRecord};
+use crate::records::{COMMISSION_COMMAND, EquipmentRecord};
 use crate::saturation::{LAG_MAX, OutputLost, SaturationLimiter};
 use crate::timer::Timer;
 use anyhow::{Context, Result, bail, ensure};
@@ -59,18 +60,21 @@ pub struct FunctionWriter {
 }
 
 impl FunctionWriter {
-    pub fn new(function: &Function, record: &FunctionRecord, revert_timeout_s: Option<u32>) -> Self {
+    pub fn new(function: &Function, group: &EquipmentGroup, equipment: &EquipmentRecord) -> Result<Self> {
+        let record = equipment.find_function(function)?;
+        let lag_cycle_count =
+            Duration::from_millis(equipment.write_lag_ms.unwrap_or(0).into()).div_duration_f64(group.interval);
         let nominal_gain = function.is_absolute().then_some(function.base.abs() * function.measurement_sign);
-        Self {
+        Ok(Self {
             function: function.clone(),
             scale_factor: record.scale_factor,
             gain: nominal_gain.or(record.gain.map(|gain| gain * function.base)),
-            revert_timeout_s: revert_timeout_s.filter(|_| record.has_revert_timer || !function.is_limit()),
+            revert_timeout_s: group.revert_timeout_s.filter(|_| record.has_revert_timer || !function.is_limit()),
             safe_value: function.safe_value,
             accepted: None,
             has_failed_write: false,
             previous_integer: None,
-            limiter: SaturationLimiter::new(function.get_tolerance()),
+            limiter: SaturationLimiter::new(function.get_tolerance(), lag_cycle_count.ceil() as usize),
             writable_range: UNLIMITED_RANGE,
             maintained: None,
             revert_flag_cleared_at: None,
@@ -78,7 +82,7 @@ impl FunctionWriter {
             expiry_timer: Timer::default(),
             deviation_timer: Timer::default(),
             reversal: None,
-        }
+        })
     }
 
     pub fn encode_setpoint(&self, value: f32) -> Result<Setting> {

@@ -23,6 +23,11 @@ pub struct ReadBackLag {
 }
 
 impl ReadBackLag {
+    /// The lag counts as `initial_cycle_count` until samples show another.
+    pub fn new(initial_cycle_count: usize) -> Self {
+        Self { samples: [initial_cycle_count; OUTLIER_COUNT + 1].into(), ..Self::default() }
+    }
+
     /// Takes each cycle's `read_back`, and the value that was `written` before it.
     pub fn record_read(&mut self, read_back: f32, written: f32) {
         self.writes.push_front(written);
@@ -36,7 +41,7 @@ impl ReadBackLag {
         self.samples.truncate(SAMPLE_COUNT);
     }
 
-    /// Returns whether the read-back should have changed by now. The lag counts as 0 until samples show more.
+    /// Returns whether the read-back should have changed by now.
     pub fn is_write_ignored(&self) -> bool {
         self.samples.iter().filter(|&&lag| LAG_FACTOR * lag >= self.pending_count).count() <= OUTLIER_COUNT
             && self.pending_count > 0

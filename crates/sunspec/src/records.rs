@@ -95,6 +95,8 @@ pub struct EquipmentRecord {
     pub endpoint: String,
     /// The most registers that one read may have.
     pub read_count_max: u16,
+    /// For how long model 704 has shown the previous value after a write, if it has.
+    pub write_lag_ms: Option<u16>,
     pub local_control: Vec<&'static Point>,
     pub heartbeats: Vec<&'static Point>,
     /// The models whose points can all be 0. In others that is the response of a bridge that has lost its equipment.

@@ -25,11 +25,33 @@ struct Saturation {
     inactive_timer: Timer,
 }
 
+/// The values that were in force during the last [`LAG_MAX`], each with its start, oldest first.
+#[derive(Default)]
+struct History(VecDeque<(Instant, f32)>);
+
+impl History {
+    fn record_value(&mut self, value: f32) {
+        if self.0.back().is_none_or(|&(_, last_value)| last_value != value) {
+            self.0.push_back((Instant::now(), value));
+        }
+        while self.0.get(1).is_some_and(|(started_at, _)| started_at.elapsed() > LAG_MAX) {
+            self.0.pop_front();
+        }
+    }
+
+    /// Returns whether `actual` is within `tolerance` of the range of the values and `other_value`.
+    fn contains_value(&self, actual: f32, other_value: Option<f32>, tolerance: f32) -> bool {
+        let mut values = self.0.iter().map(|&(_, value)| value).chain(other_value);
+        values.clone().any(|value| value - tolerance <= actual) && values.any(|value| actual <= value + tolerance)
+    }
+}
+
 #[derive(Default)]
 pub struct SaturationLimiter {
     tolerance: f32,
-    /// The setpoints that were in force during the last [`LAG_MAX`], each with its start, oldest first.
-    history: VecDeque<(Instant, f32)>,
+    setpoints: History,
+    /// They fall short of the setpoints while the limiter waits for the read-back.
+    writes: History,
     /// It follows a falling read-back, and is kept until the read-back exceeds it.
     saturation: Option<Saturation>,
     /// Of the last cycle that followed the setpoint.
@@ -38,28 +60,27 @@ pub struct SaturationLimiter {
 }
 
 impl SaturationLimiter {
-    pub fn new(tolerance: f32) -> Self {
-        Self { tolerance, ..Self::default() }
+    pub fn new(tolerance: f32, lag_cycle_count: usize) -> Self {
+        Self { tolerance, read_back_lag: ReadBackLag::new(lag_cycle_count), ..Self::default() }
     }
 
     pub fn record_setpoint(&mut self, value: f32) {
-        if self.history.back().is_none_or(|&(_, last_value)| last_value != value) {
-            self.history.push_back((Instant::now(), value));
-        }
-        while self.history.get(1).is_some_and(|(started_at, _)| started_at.elapsed() > LAG_MAX) {
-            self.history.pop_front();
-        }
+        self.setpoints.record_value(value);
     }
 
     pub fn get_setpoint(&self) -> f32 {
-        self.history.back().map_or(0.0, |&(_, value)| value)
+        self.setpoints.0.back().map_or(0.0, |&(_, value)| value)
     }
 
     /// Returns whether `actual` is within the range of the recent setpoints and `other_value`.
     pub fn is_within_history(&self, actual: f32, other_value: Option<f32>) -> bool {
-        let mut values = self.history.iter().map(|&(_, value)| value).chain(other_value);
-        values.clone().any(|value| value - self.tolerance <= actual)
-            && values.any(|value| actual <= value + self.tolerance)
+        self.setpoints.contains_value(actual, other_value, self.tolerance)
+    }
+
+    /// Returns whether the recent setpoints and writes explain `actual` as a lag.
+    fn may_be_lag(&self, actual: f32) -> bool {
+        // The writes exceed a clamp by one tolerance.
+        self.is_within_history(actual, None) || self.writes.contains_value(actual, None, self.tolerance / 2.0)
     }
 
     /// The equipment stays at `value` for a setpoint in the direction of `sign`.
@@ -80,7 +101,7 @@ impl SaturationLimiter {
     fn limit_increase(&mut self, setpoint: f32, read_back: f32, safe_value: f32) -> Result<f32> {
         let (tolerance, sign) = (self.tolerance, (setpoint - safe_value).signum());
         let change = read_back - self.previous_read_back.replace(read_back).unwrap_or(f32::NAN);
-        let ignored_from = (change == 0.0 && !self.is_within_history(read_back, None)).then_some(read_back);
+        let ignored_from = (change == 0.0 && !self.may_be_lag(read_back)).then_some(read_back);
         let is_idle = (setpoint - safe_value).abs() <= tolerance;
         let is_limiting = |saturation: &Saturation| {
             let is_current = !saturation.inactive_timer.has_lasted(LAG_MAX) || read_back == saturation.value;
@@ -111,6 +132,7 @@ impl SaturationLimiter {
     /// Returns the value to write for `setpoint`, after the equipment has `accepted` a value and shows `read_back`. An
     /// ignored write limits an increase at once, long before [`Self::limit_increase`] can rule out a lag.
     pub fn limit_setpoint(&mut self, setpoint: f32, read_back: f32, accepted: f32, safe_value: f32) -> Result<f32> {
+        self.writes.record_value(accepted);
         self.read_back_lag.record_read(read_back, accepted);
         let value = self.limit_increase(setpoint, read_back, safe_value)?;
         if !self.read_back_lag.is_write_ignored() || value * read_back < 0.0 {
@@ -131,7 +153,7 @@ mod tests {
 
     #[test]
     fn a_read_back_whose_lag_varies_does_not_take_back_a_step() {
-        let (mut limiter, mut read_back, mut accepted) = (SaturationLimiter::new(75.0), 2000.0, 2000.0);
+        let (mut limiter, mut read_back, mut accepted) = (SaturationLimiter::new(75.0, 0), 2000.0, 2000.0);
         limiter.record_setpoint(read_back);
         for lag in [1, 2, 1, 1, 2, 1, 1, 1, 2, 1, 1, 12] {
             let setpoint = 3000.0 - read_back;

@@ -5,6 +5,7 @@ use crate::points::{count_model_registers, find_point};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::init::{DeploymentParameters, create_deployment};
 use quorumloop_controller::Registry;
+use std::time::Duration;
 
 /// Beside these, points are 0.
 const NORMAL_INTEGERS: [(&str, i128); 9] = [
@@ -25,12 +26,17 @@ pub fn create_example_group() -> (Configuration, EquipmentGroup) {
 }
 
 pub fn create_groups(tables: &str) -> (Configuration, Vec<EquipmentGroup>) {
+    create_groups_with_period(tables, Duration::from_millis(20))
+}
+
+pub fn create_groups_with_period(tables: &str, period: Duration) -> (Configuration, Vec<EquipmentGroup>) {
+    let age_max_ms = (2 * period.as_millis()).max(100);
     let (mut registry, directory) = (Registry::default(), tempfile::tempdir().unwrap());
     quorumloop_inverter::register_controllers(&mut registry);
     let parameters = DeploymentParameters {
         controller: "droop".into(),
-        controller_parameters: Default::default(),
-        period_us: 20_000.0,
+        controller_parameters: toml::from_str(&format!("reading_age_max_ms = {age_max_ms}.0")).unwrap(),
+        period_us: period.as_micros() as f64,
         delay_bound_us: 2000.0,
         loop_count: 1,
         replicas: vec!["127.0.0.1".into(); 4],

@@ -50,6 +50,8 @@ struct Probe {
     threshold: f64,
     /// The change that was held.
     change: Option<f64>,
+    /// From the write of the test value to the last read that has shown the safe value.
+    write_lag: Option<Duration>,
 }
 
 struct Proof {
@@ -205,6 +207,10 @@ impl Proof {
             for index in 0..self.probes.len() {
                 let (change, probe) = (self.measure_change(&self.probes[index])?, &mut self.probes[index]);
                 let (point, step) = (probe.function.point, f64::from(probe.step) * probe.function.base);
+                let read_back = point.decode_integer(self.tables[probe.table_index].controls.find_model(704)?);
+                if read_back == Some(probe.function.encode_setpoint(probe.function.safe_value, probe.scale_factor)?) {
+                    probe.write_lag = Some(started_at.elapsed().min(LAG_MAX));
+                }
                 let describe_change = || {
                     format!("a step of {step:.0} {} in {point} changes the measured power by {change:.0}", point.unit)
                 };
@@ -285,6 +291,7 @@ impl Proof {
                     baseline: 0.0,
                     threshold: 0.0,
                     change: None,
+                    write_lag: None,
                 });
             }
         }
@@ -385,7 +392,9 @@ pub async fn prove_loop(
         }
         result?;
     }
-    for Probe { table_index, function, step, change, .. } in proof.probes {
+    for Probe { table_index, function, step, change, write_lag, .. } in proof.probes {
+        let write_lag_ms = &mut records[table_index].write_lag_ms;
+        *write_lag_ms = write_lag.map(|lag| lag.as_millis() as u16).max(*write_lag_ms);
         let mut functions = records[table_index].functions.iter_mut();
         let record = functions.find(|record| record.point == function.point).expect("discovery has recorded it");
         (record.has_revert_timer, record.gain) =

@@ -18,7 +18,7 @@ use crate::poller::Poller;
 use crate::records::EquipmentRecord;
 use crate::scheduler::{Cycle, repeat_cycles};
 use crate::sensor::GatewaySensor;
-use crate::test_support::create_groups;
+use crate::test_support::create_groups_with_period;
 use crate::writer::Writer;
 use anyhow::Result;
 use equipment::{BATTERY_PORT, Equipment, INVERTER_PORT, STANDARD_MODELS};
@@ -110,6 +110,7 @@ struct Simulation {
     loop_state: Option<Arc<Mutex<LoopState>>>,
     command: Option<[f32; 3]>,
     period: Period,
+    period_duration: Duration,
     state: Vec<u8>,
     feedback: Option<Vec<f32>>,
     runtime: Runtime,
@@ -127,8 +128,12 @@ impl Drop for Simulation {
 impl Simulation {
     /// The nodes do not run yet.
     fn new(table: &str, models: &[(u16, u16)]) -> Self {
+        Self::with_period(table, models, PERIOD)
+    }
+
+    fn with_period(table: &str, models: &[(u16, u16)], period_duration: Duration) -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        let (configuration, groups) = create_groups(table);
+        let (configuration, groups) = create_groups_with_period(table, period_duration);
         let mut state = vec![0; configuration.cluster.program.get_state_size()];
         configuration.cluster.program.write_initial_state(0, &mut state);
         Self {
@@ -141,6 +146,7 @@ impl Simulation {
             loop_state: None,
             command: None,
             period: 0,
+            period_duration,
             state,
             runtime,
         }
@@ -158,7 +164,8 @@ impl Simulation {
             }
             prove_loop(&self.groups, 0, records, options, &mut notes).await
         });
-        self.period += self.runtime.block_on(async { started_at.elapsed().div_duration_f64(PERIOD) as Period });
+        self.period +=
+            self.runtime.block_on(async { started_at.elapsed().div_duration_f64(self.period_duration) as Period });
         self.run_for(1.5);
         self.get_equipment().is_arming = false;
         self.records = result?;
@@ -215,8 +222,8 @@ impl Simulation {
         let (_guard, program) = (self.runtime.enter(), &self.configuration.cluster.program);
         let channel_indexes = 0..program.get_description().channels.len();
         let age_limits: Vec<_> = channel_indexes.map(|index| Some(get_age_limit(&self.configuration, index))).collect();
-        let mut sensor = GatewaySensor::new(PERIOD);
-        let (state, actuator) = LoopState::new("site0/0".into(), &self.groups, program, PERIOD);
+        let mut sensor = GatewaySensor::new(self.period_duration);
+        let (state, actuator) = LoopState::new("site0/0".into(), &self.groups, program, self.period_duration);
         let (state, mut tasks) = (self.loop_state.insert(Arc::new(Mutex::new(state))), [Vec::new(), Vec::new()]);
         for (group, record) in self.groups.iter().zip(&self.records) {
             tasks[0].push(NodeTask::start_cycles(Poller::new(&mut sensor, group, &age_limits), group, record));
@@ -284,7 +291,7 @@ impl Simulation {
     }
 
     fn run_period(&mut self) {
-        self.runtime.block_on(async { sleep(PERIOD).await });
+        self.runtime.block_on(async { sleep(self.period_duration).await });
         self.period += 1;
         let (_guard, program, period) = (self.runtime.enter(), &self.configuration.cluster.program, self.period);
         self.equipment.lock().advance_time();
@@ -303,7 +310,7 @@ impl Simulation {
         }
         let (frames, mut setpoints) =
             (Vec::from_iter(frames.iter().map(Vec::as_slice)), program.get_default_setpoints());
-        let period_ns = PERIOD.as_nanos() as i64;
+        let period_ns = self.period_duration.as_nanos() as i64;
         let context = StepContext { loop_id: 0, period, previous_period: period - 1, period_ns, is_state_lost: false };
         let command = self.command.as_ref().map(|values| &values[..]);
         program.execute_step_with_command(&context, &frames, command, &mut self.state, &mut setpoints).unwrap();
@@ -315,17 +322,17 @@ impl Simulation {
     /// Only the gateway and the equipment run.
     fn pause_engine(&mut self, duration_s: f64) {
         self.runtime.block_on(async { sleep(Duration::from_secs_f64(duration_s)).await });
-        self.period += (duration_s / PERIOD.as_secs_f64()).round() as Period;
+        self.period += (duration_s / self.period_duration.as_secs_f64()).round() as Period;
     }
 
     fn run_for(&mut self, duration_s: f64) {
-        (0..(duration_s / PERIOD.as_secs_f64()).round() as usize).for_each(|_| self.run_period());
+        (0..(duration_s / self.period_duration.as_secs_f64()).round() as usize).for_each(|_| self.run_period());
     }
 
     /// Panics unless `is_met` within `timeout_s`.
     #[track_caller]
     fn wait_until(&mut self, timeout_s: f64, is_met: impl Fn(&Equipment) -> bool) {
-        let last_period = self.period + (timeout_s / PERIOD.as_secs_f64()) as Period;
+        let last_period = self.period + (timeout_s / self.period_duration.as_secs_f64()) as Period;
         while !is_met(&self.get_equipment()) {
             assert!(self.period < last_period, "not met within {timeout_s} s: {}", self.describe_state());
             self.run_period();

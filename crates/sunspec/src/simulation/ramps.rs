@@ -58,20 +58,41 @@ fn equipment_whose_writes_lag_ramps_and_keeps_its_power() {
     }
 }
 
-/// Both delays are below `LAG_MAX`, and the equipment has no clamp.
-#[test]
-#[should_panic(expected = "false warning at delay_ms=1400")]
-fn known_issue_equipment_whose_writes_lag_defers_no_command() {
-    for delay_ms in [1000, 1400] {
-        let mut simulation = start_with_write_delay(delay_ms);
-        simulation.dispatch_power(POWER_KW, RUN);
-        for _ in 0..500 {
-            simulation.run_period();
-            let state = simulation.describe_state();
-            assert!(!state.contains("command deferred"), "false warning at delay_ms={delay_ms}: {state}");
+/// Ramps up and down. Each delay is below `LAG_MAX`, and the equipment has no clamp.
+fn assert_lag_is_no_failure(is_lag_commissioned: bool) {
+    for (period_ms, keys, limit_kw) in [(20, "", 2500), (200, "interval_ms = 100", 600)] {
+        for delay_ms in [1100, 1400, 1900] {
+            let table = create_table(keys).replace("limit = 2500", &format!("limit = {limit_kw}"));
+            let mut simulation = Simulation::with_period(&table, &STANDARD_MODELS, Duration::from_millis(period_ms));
+            let write_delay = Duration::from_millis(delay_ms);
+            simulation.get_equipment().write_delay = if is_lag_commissioned { write_delay } else { Duration::ZERO };
+            simulation.start_site();
+            simulation.run_for(2.0);
+            simulation.get_equipment().write_delay = write_delay;
+            for power_kw in [POWER_KW, 100.0] {
+                simulation.dispatch_power(power_kw, RUN);
+                for _ in 0..12_000 / period_ms {
+                    simulation.run_period();
+                    let state = simulation.describe_state();
+                    let is_deferred = is_lag_commissioned && state.contains("command deferred");
+                    let is_normal = !is_deferred && simulation.get_alarm().is_empty() && simulation.feedback.is_some();
+                    assert!(is_normal, "period_ms={period_ms}, delay_ms={delay_ms}: {state}");
+                }
+                let error_kw = simulation.get_equipment().get_power_kw() - power_kw;
+                assert!(error_kw.abs() <= TOLERANCE_KW, "period_ms={period_ms}, delay_ms={delay_ms}: {error_kw} kW");
+            }
         }
-        simulation.wait_for_power(POWER_KW);
     }
+}
+
+#[test]
+fn equipment_whose_writes_lag_defers_no_command() {
+    assert_lag_is_no_failure(true);
+}
+
+#[test]
+fn a_lag_that_commissioning_has_not_measured_is_not_taken_for_a_clamp() {
+    assert_lag_is_no_failure(false);
 }
 
 #[test]
