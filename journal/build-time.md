@@ -37,3 +37,9 @@ the builds. With 26 cores or more, the Python stages get 13 and the Rust stages 
 
 That run did not pass. One SunSpec test lacked `promtool`, which its stage now installs. `python-lint`, `package` and `structure` failed
 too, and their logs were not kept. The checkout had no `.git`, and the fat build was writing into it. Ruff now excludes `target` without git.
+
+## A start that waited 100 s
+
+With Wasmtime and the new gateways, `.ci/run` took 941 s. One test of modules took 110 s of that, for a scenario of 4 s. `run` waited until every loop had
+applied setpoints, or for 5,000 periods, and some of that test's steps always fail. A user's failing controller met the same silent wait. A loop now also counts as
+started with a miss after a failed step, and the test takes 8 s.

@@ -67,9 +67,10 @@ pub fn select_disk_contents(disk: Disk, current: Option<Vec<u8>>, old: Option<Ve
 }
 
 /// Waits until every loop has applied setpoints, other than those of the unknown state, and all its replicas vote, so that a
-/// fault at time 0 is the only one.
+/// fault at time 0 is the only one. A loop whose step fails may never do so, and has started with that step's miss.
 pub struct StartDetector {
     waiting: HashSet<(NodeId, LoopId)>,
+    failing_loops: HashSet<LoopId>,
     unknown_state_setpoints: Vec<u8>,
 }
 
@@ -83,7 +84,7 @@ impl StartDetector {
         });
         let mut unknown_state_setpoints = Vec::new();
         encode_floats(program.get_unknown_state_setpoints().unwrap_or_default(), &mut unknown_state_setpoints);
-        Self { waiting: waiting.collect(), unknown_state_setpoints }
+        Self { waiting: waiting.collect(), failing_loops: HashSet::new(), unknown_state_setpoints }
     }
 
     pub fn observe_entry(&mut self, entry: &Entry) {
@@ -95,6 +96,13 @@ impl StartDetector {
                     Record::Applied { setpoints, epoch, period, .. } if self.is_starting(period - epoch, setpoints) => {
                     }
                     Record::Applied { loop_id, .. } | Record::Rejoined { loop_id, .. } => {
+                        self.waiting.remove(&(node, loop_id));
+                    }
+                    Record::StepFailed { loop_id, .. } => {
+                        self.failing_loops.insert(loop_id);
+                        self.waiting.remove(&(node, loop_id));
+                    }
+                    Record::Missed { loop_id, .. } if self.failing_loops.contains(&loop_id) => {
                         self.waiting.remove(&(node, loop_id));
                     }
                     _ => {}

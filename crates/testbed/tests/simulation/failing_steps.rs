@@ -1,9 +1,9 @@
 //! A step that fails costs its own loop the stated periods, and the other loops next to nothing.
 
-use crate::fixture::{RECOVERY_PERIODS_MAX, Run, format_scenario};
+use crate::fixture::{NO_FAULT, PERIOD_NS, RECOVERY_PERIODS_MAX, Run, format_scenario};
 use quorumloop_analysis::report::MissCause;
 use quorumloop_controller::{Channel, CommandField, Controller, Description, Input, Plant, Registry, Setpoint, Source};
-use quorumloop_engine::Record;
+use quorumloop_engine::{Block, Record};
 use quorumloop_scenario::get_replica_node;
 use quorumloop_wire::{LoopId, Period};
 use std::collections::BTreeSet;
@@ -211,13 +211,13 @@ impl Controller for DefectiveController {
     }
 }
 
-struct ConstantPlant;
+struct ConstantPlant(f32);
 
 impl Plant for ConstantPlant {
     fn advance(&mut self, _elapsed_s: f64, _applied: &[f32]) {}
 
     fn sample(&mut self, channels: &mut [f32]) {
-        channels[0] = READING;
+        channels[0] = self.0;
     }
 
     fn start_event(&mut self, _kind: &str) {}
@@ -231,7 +231,7 @@ fn a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_s
     // The hung step ends with its candidate, long before its timeout.
     for (defect, failed_loops) in [((|| std::process::abort()) as fn(), [1].into()), (hang, BTreeSet::new())] {
         let mut registry = Registry::default();
-        registry.register(DefectiveController(defect), |_: &_| ConstantPlant, &[]).unwrap();
+        registry.register(DefectiveController(defect), |_: &_| ConstantPlant(READING), &[]).unwrap();
         // The crash makes the loops depend on the replica whose step has failed.
         let faults = [
             "kind = 'divergent_sensor', loops = [1], at_ms = 19.9, duration_ms = 20",
@@ -246,11 +246,23 @@ fn a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_s
     }
 }
 
+#[test]
+fn a_step_that_fails_from_the_start_does_not_delay_time_0() {
+    let mut registry = Registry::default();
+    let create_plant = |_: &_| ConstantPlant(f32::from_bits(READING.to_bits() ^ 4));
+    registry.register(DefectiveController(|| std::process::abort()), create_plant, &[]).unwrap();
+    let text = format_scenario("controller = 'defective'; duration_ms = 20", NO_FAULT);
+    let run = Run::simulate_with_registry(&registry, text, false, |_| ());
+    assert_eq!(Vec::from_iter(run.report.miss_causes.clone()), [(MissCause::StepFailed, 10)], "{run}");
+    let start_period_count = run.first_period - Block::parse(&run.blocks[0].1).unwrap().clock.now / PERIOD_NS;
+    assert!((1..=RECOVERY_PERIODS_MAX).contains(&start_period_count), "start_period_count={start_period_count}");
+}
+
 /// Replica 3 crashes on its own reading beside the command, which needs its offer once replica 2 is connected again.
 #[test]
 fn a_crash_on_a_value_that_is_never_decided_does_not_drop_the_command_in_it() {
     let mut registry = Registry::default();
-    registry.register(DefectiveController(|| std::process::abort()), |_: &_| ConstantPlant, &[]).unwrap();
+    registry.register(DefectiveController(|| std::process::abort()), |_: &_| ConstantPlant(READING), &[]).unwrap();
     let keys = "controller = 'defective'; duration_ms = 200; \
                 command = [{ at_ms = 20, values = [1], to = ['replica2', 'replica3'] }]";
     let faults = [
@@ -314,7 +326,7 @@ fn timeouts_of_a_carried_step_on_two_replicas_do_not_stall_the_loop() {
 #[test]
 fn a_loop_resumes_after_failures_in_different_periods_have_split_its_states() {
     let mut registry = Registry::default();
-    registry.register_trusted(DefectiveController(|| {}), |_: &_| ConstantPlant, &[]).unwrap();
+    registry.register_trusted(DefectiveController(|| {}), |_: &_| ConstantPlant(READING), &[]).unwrap();
     // Each replica omits this many steps from its count; `None` is a crashed one.
     for failure_counts in [
         [1, 1, 2, 2].map(Some),
