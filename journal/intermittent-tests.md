@@ -61,3 +61,13 @@ Four of the seven were timeouts or unanswered requests during that overload, and
 | `sites_that_share_a_shard_are_controlled_judged_and_recorded_apart` | Loop 5 had periods without a record of its actuator node |
 
 Two runs without added stalls also found failures that did not depend on timing: `restore` after the change that lets shards continue, `merge` without the id of a restore, and tests that expected former output.
+
+## The suites beside eight compilers
+
+The suites with real processes ran in turn at a load average of 100 to 400 on 32 cores, of which the hypervisor took a quarter.
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_trip_that_only_a_dead_actuator_node_has_applied_…` | The feedback had the trip, which only the node that the test had stopped could still hold. `kill` returns before SIGSTOP takes effect: the main thread takes the signal, and real-time workers go on until it gets a core. Inferred from the logs | `send_signal` waits until the process has stopped |
+| `test_python_devices_close_the_loop_…` | Its four replicas polled on 12 cores at normal priority. CI gives that stage 13, also for the devices | `polling = 'sleep'`, as in the other tests |
+| `the_report_of_100_000_loops_…` | An unoptimized client beside a load of 150 needed over the 11 s that it allows for the report. CI builds it optimized | None |

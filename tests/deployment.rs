@@ -98,7 +98,7 @@ mod virtual_hosts;
 #[path = "deployment/wall_clock.rs"]
 mod wall_clock;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fs;
@@ -128,6 +128,17 @@ fn wait_until(subject: &str, mut is_done: impl FnMut() -> bool) {
     while !is_done() {
         assert!(Instant::now() < deadline, "timeout: {subject}");
         std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// After `Signal::STOP`, returns only once every thread has stopped. The main thread takes the signal, and on a loaded host
+/// real-time workers go on for periods until it runs.
+fn send_signal<'a>(processes: impl IntoIterator<Item = &'a Child>, signal: Signal) {
+    let process_ids = Vec::from_iter(processes.into_iter().map(Pid::from_child));
+    process_ids.iter().for_each(|&process_id| kill_process(process_id, signal).unwrap());
+    for process_id in process_ids.into_iter().filter(|_| signal == Signal::STOP) {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        assert!(waitid(WaitId::Pid(process_id), options).unwrap().unwrap().stopped(), "{process_id} has exited");
     }
 }
 
@@ -305,7 +316,7 @@ impl Site {
     }
 
     fn reload_nodes(&self) {
-        self.processes.values().for_each(|process| kill_process(Pid::from_child(process), Signal::HUP).unwrap());
+        send_signal(self.processes.values(), Signal::HUP);
     }
 
     fn fetch_node_status(&self, name: &str) -> Value {

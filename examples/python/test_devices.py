@@ -52,7 +52,9 @@ class Cluster:
         self.run_tank("init", "--period-us=50000", "--delay-bound-us=6000", f"--loop-count={loop_count}", *hosts)
         # The devices must work without the sensor delay that `init` gives a site of over 50 loops.
         path = self.directory / "quorumloop.toml"
-        path.write_text(re.sub(r"(?m)^sensor_delay_us = .*$", "sensor_delay_us = 0", path.read_text()))
+        text = re.sub(r"(?m)^sensor_delay_us = .*$", "sensor_delay_us = 0", path.read_text())
+        # By default each node polls on 3 cores, as if it had a host of its own.
+        path.write_text(text.replace("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress"))
         return [self.start_process(TANK, "replica", f"replica{index}") for index in range(4)]
 
     def start_actuator(self, *command):

@@ -1,9 +1,9 @@
 //! Operator commands on real processes: what exit status 0 promises, and how several commands combine.
 
-use super::{NODE_NAMES, Site, wait_until};
+use super::{NODE_NAMES, Site, send_signal, wait_until};
 use quorumloop_node::CheckpointFile;
 use quorumloop_wire::Certificate;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 use std::process::Stdio;
@@ -24,7 +24,7 @@ impl Site {
     /// Signals all replicas before it waits for any.
     pub(crate) fn stop_replicas(&mut self, signal: Signal) {
         let mut processes = NODE_NAMES[2..].iter().filter_map(|name| self.processes.remove(name)).collect::<Vec<_>>();
-        processes.iter().for_each(|process| kill_process(Pid::from_child(process), signal).unwrap());
+        send_signal(&processes, signal);
         processes.iter_mut().for_each(|process| _ = process.wait().unwrap());
     }
 
@@ -170,7 +170,7 @@ fn sigterm_on_all_replicas_saves_the_last_applied_slot() {
 fn commands_in_parallel_all_succeed_with_one_replica_frozen() {
     let mut site = Site::new(24);
     site.start_nodes();
-    kill_process(Pid::from_child(&site.processes["replica0"]), Signal::STOP).unwrap();
+    site.signal_nodes(&["replica0"], Signal::STOP);
     let start_dispatch = |loop_id| {
         let arguments = format_dispatch(&format!("--loop site0/{loop_id} --delay-ms 0"), loop_id, RUN);
         site.create_command(&arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()

@@ -3,7 +3,7 @@
 use crate::real_devices::{self, OUTPUTS_FILE, READINGS_FILE, RESET_FILE};
 use crate::{NODE_NAMES, Site, wait_until};
 use quorumloop_inverter::site::channel::{AMBIENT_TEMPERATURE, FREQUENCY, GRID_VOLTAGE};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use std::fs;
 use std::net::UdpSocket;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ impl Site {
     }
 
     pub(crate) fn signal_nodes(&self, names: &[&str], signal: Signal) {
-        names.iter().for_each(|name| kill_process(Pid::from_child(&self.processes[name]), signal).unwrap());
+        crate::send_signal(names.iter().map(|name| &self.processes[name]), signal);
     }
 
     pub(crate) fn fetch_status_text(&self) -> String {

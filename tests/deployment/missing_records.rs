@@ -8,7 +8,7 @@ use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, RecordingWriter};
 use quorumloop_recorder::{IncidentFile, Severity, find_node_recordings};
 use quorumloop_wire::Time;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -73,7 +73,7 @@ fn missing_records_are_neither_kills_nor_misses_nor_causes() {
     site.start_nodes();
     let replica_end_time = wait_one_second();
     // It misses periods with all replicas running.
-    let signal_actuator = |signal| kill_process(Pid::from_child(&site.processes["actuator0"]), signal).unwrap();
+    let signal_actuator = |signal| site.signal_nodes(&["actuator0"], signal);
     signal_actuator(Signal::STOP);
     std::thread::sleep(Duration::from_millis(100));
     signal_actuator(Signal::CONT);
