@@ -1,7 +1,7 @@
 # `save-recording` confirmed a recording with a gap from a slow disk
 
 An independent test of the fixes delayed one `fdatasync` of the actuator node by 12 s, during which a loop tripped. `save-recording`
-printed "6 of 6 nodes have saved", but 6 s of that node, with the trip, were lost. The tester also noted that a restart cleared a
+printed "6 of 6 nodes have saved", but 6 s of that node, with the trip, were lost. That test also showed that a restart cleared a
 continuous recording's gap.
 
 **Cause.** The recorder's queue held 5 s whatever their size, and a request knew only of failed writes, and only in memory.

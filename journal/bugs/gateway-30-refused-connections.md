@@ -6,7 +6,7 @@ Found by an independent test of the gateway's fixes. A trip of 0.16 s took up to
 attempts waited 1 s and 3 s.
 
 **Fix.** After a response, 8 refusals cause no quiet time. The sensor node releases its second connection after each
-timeout. The four trips of the tester's script then took 0.2 to 1.0 s.
+timeout. The four trips of the reproducing script then took 0.2 to 1.0 s.
 
 **Test.** `test_refused_connections_cause_no_quiet_time`.
 

@@ -101,7 +101,8 @@ pub fn create_key(CreateKeyArguments { name, configuration, output }: CreateKeyA
 }
 
 fn parse_rename(text: &str) -> Result<(String, String)> {
-    let (former_name, name) = text.rsplit_once('=').context("expected SITE/OLD=NEW")?;
+    let names = text.rsplit_once('=').filter(|(former_name, name)| former_name.contains('/') && !name.contains('/'));
+    let (former_name, name) = names.context("expected SITE/OLD=NEW, with the site's id only before the former name")?;
     Ok((former_name.into(), name.into()))
 }
 

@@ -35,7 +35,7 @@ pub struct BuildControllerArguments {
     /// The WebAssembly module to write
     #[arg(long, short, value_name = "FILE")]
     output: PathBuf,
-    /// [default: the latest clang-VERSION in PATH, or else clang]
+    /// The C compiler [default: the latest clang-VERSION in PATH, or else clang]
     #[arg(long, value_name = "PROGRAM")]
     compiler: Option<PathBuf>,
     /// Further options for the compiler, such as -DNAME or -IDIRECTORY

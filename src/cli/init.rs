@@ -41,7 +41,7 @@ pub struct InitArguments {
     /// Loops per site
     #[arg(long, default_value_t = 1)]
     loop_count: usize,
-    /// [default: inverter, or else the first registered controller]
+    /// A built-in controller [default: inverter, or else the first registered one]
     #[arg(long)]
     controller: Option<String>,
     /// A WebAssembly module or a shared library with the controller; it is copied to DIR

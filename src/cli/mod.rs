@@ -81,7 +81,7 @@ enum Command {
     Sensor(deployment::NodeArguments),
     /// Run an actuator node until SIGTERM
     Actuator(deployment::NodeArguments),
-    /// Send a signed operator command to a loop, and report the period in which it took effect
+    /// Send a signed operator command to loops, and report the period in which it took effect
     Dispatch(dispatch::DispatchArguments),
     /// Trip loops: remove their commands, and hold the controller's trip setpoints until `reset`
     Trip(dispatch::RequestArguments),
@@ -121,7 +121,7 @@ enum Command {
     Status(status::StatusArguments),
     /// Export the measurements of a time range as CSV, from the replicas' history
     Telemetry(telemetry::TelemetryArguments),
-    /// Plan, check and sign the changes of the configuration file, and send them to the nodes for their next start
+    /// Plan, check and sign the changes of the configuration file, and make the nodes run them
     Apply(apply::ApplyArguments),
     /// Write the configuration and the loops' saved states to a new directory, while the nodes run
     Backup(backup::BackupArguments),

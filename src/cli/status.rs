@@ -38,7 +38,7 @@ pub struct StatusArguments {
     /// Repeat every second
     #[arg(long, conflicts_with_all = ["safe_to_stop", "wait_s"])]
     watch: bool,
-    /// Exit with 0 only if every loop of this replica stays controlled without it
+    /// Exit with 0 only if every loop of this node stays controlled without it
     #[arg(long, value_name = "NAME")]
     safe_to_stop: Option<String>,
     /// Wait this long for the exit status to become 0
