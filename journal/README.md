@@ -28,6 +28,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [device-pairs](device-pairs.md): two sensor nodes and two active actuator nodes, between which the equipment arbitrates.
 - [two-networks](two-networks.md): each datagram goes on both networks, and a table of nonces discards the second copy.
 - [device-nodes](device-nodes.md): sensors get a delay, and the actuator skips votes that it does not need.
+- [long-runs](long-runs.md): what 30 minutes under random faults miss, and why.
 - [device-throughput](device-throughput.md): what sensor and actuator nodes cost at thousands of loops.
 - [cost-of-declared-rules](cost-of-declared-rules.md): the work and the memory that the rules for time, trips and commands add.
 - [device-path](device-path.md): faster verification and hashing, signing before the decision, and what our own verifier gains.
