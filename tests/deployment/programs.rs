@@ -1,6 +1,7 @@
 //! `set`, `deploy` and `rollback` on running nodes, with `tests/data/integrator.c`.
 
 use crate::{NODE_NAMES, Site, wait_until};
+use quorumloop_recorder::{ProgramFile, find_node_recordings};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
@@ -239,6 +240,17 @@ fn apply_gives_the_loops_the_edited_values_without_a_restart_and_keeps_the_other
             1
         );
     }
+
+    // A replica records the programs of later switches too. A device node keeps none.
+    let list_programs = |name: &str| {
+        let segments = find_node_recordings(&site.get_path(&format!("data/{name}"))).concat();
+        let files = segments.iter().filter_map(|segment| ProgramFile::read_from(segment).ok());
+        serde_json::to_string(&Vec::from_iter(files.flat_map(|file| file.programs))).unwrap()
+    };
+    site.run_command("set --loop 2 gain=5.5", 0);
+    let gain = hex::encode(5.5f64.to_le_bytes());
+    crate::wait_until("replica0 has recorded the program", || list_programs("replica0").contains(&gain));
+    assert_eq!(["sensor0", "actuator0"].map(list_programs), ["[]"; 2]);
 
     site.edit_configuration("limit = 60", "limit = 5");
     let refusal = site.run_command("apply", 2);

@@ -166,13 +166,11 @@ impl Program {
     }
 
     /// Returns this program with the step processes of `running`, since a process with threads and keys must fork no others.
-    /// Both then have the same artifacts, and can execute the states of each other's parameters.
+    /// Both then have the same artifacts.
     pub fn with_processes_of(&self, running: &Self) -> Self {
         let (isolation, isolations, table) =
             (running.isolation.clone(), running.isolations.clone(), running.table.clone());
-        let successor = Self { isolation, isolations, table, ..self.clone() };
-        successor.exchange_configured_programs(running);
-        successor
+        Self { isolation, isolations, table, ..self.clone() }
     }
 
     /// See [`with_isolation`](Self::with_isolation).

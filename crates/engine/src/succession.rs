@@ -82,6 +82,10 @@ impl Node {
             return Err(ClusterError::NeedsRestart(cause));
         }
         cluster.program = cluster.program.with_processes_of(&self.cluster.program);
+        // A device node executes no step, and has nothing that would remove these programs again.
+        if cluster.get_shards_of(node_id).all(|shard| shard.replicas.contains(&node_id)) {
+            cluster.program.exchange_configured_programs(&self.cluster.program);
+        }
         let fresh = Self::new(Arc::new(cluster), node_id, secret_key, self.worker_count, nonce_seed)?;
         let is_retained = |id: &ShardId| self.get_shards().any(|shard| shard.id == *id);
         let retained_ids = Vec::from_iter(fresh.get_shards().map(|shard| shard.id).filter(is_retained));

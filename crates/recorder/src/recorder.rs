@@ -8,6 +8,7 @@ use quorumloop_alarm::AlarmKind;
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::read_text;
 use quorumloop_configuration::settings::SettingsFile;
+use quorumloop_controller::Program;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::decode_entries;
 use quorumloop_wire::LoopId;
@@ -60,6 +61,8 @@ struct Gap {
 
 pub struct Recorder {
     configuration: Arc<Configuration>,
+    /// That of the start. Every generation of the node shares its added programs, which a revised configuration lacks.
+    program: Program,
     writer: SegmentWriter,
     history: History,
     /// Of the last entries.
@@ -83,6 +86,7 @@ impl Recorder {
         Self {
             writer: SegmentWriter::new(data_directory, configuration.recording_budget_mib),
             history: History::new(),
+            program: configuration.cluster.program.clone(),
             configuration,
             now_s: 0,
             minor_size: 0.0,
@@ -111,7 +115,7 @@ impl Recorder {
         let may_write = self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL);
         if let RecorderInput::Entries(_, time_s) = input {
             let first_s = self.history.find_start_s().unwrap_or(time_s);
-            self.writer.programs.follow_program(&self.configuration.cluster.program, first_s, time_s);
+            self.writer.programs.follow_program(&self.program, first_s, time_s);
         }
         match input {
             RecorderInput::Entries(entries, time_s) if is_continuous => {

@@ -169,8 +169,9 @@ impl Program {
         self.table.update_entries(|entries| entries.programs.extend(programs));
     }
 
-    /// Adds the configured programs of both, for each loop in which they differ.
-    pub(super) fn exchange_configured_programs(&self, other: &Self) {
+    /// Adds the configured programs of both, for each loop in which they differ. Programs with the same artifacts can then execute
+    /// the states of each other's parameters.
+    pub fn exchange_configured_programs(&self, other: &Self) {
         let loop_id_end = self.law.profiles.by_loop.len().max(other.law.profiles.by_loop.len()) as u32;
         let is_changed = |&id: &u32| self.get_profile(id).program_hash != other.get_profile(id).program_hash;
         let mut programs = BTreeMap::new();

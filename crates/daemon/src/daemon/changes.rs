@@ -51,6 +51,11 @@ fn is_program_replaced() -> bool {
 }
 
 impl RunningNode<'_> {
+    /// Call it after a generation or a program has been dropped.
+    pub fn schedule_trim(&mut self) {
+        self.trim_at = Some(Instant::now() + TRIM_DELAY);
+    }
+
     /// A restart executes the program that is installed, of which only this one can be asked for its controllers.
     fn check_controller(&self, file: &AppliedFile) -> Result<()> {
         let controller = &file.plan.get_program().controller;
@@ -160,7 +165,7 @@ impl RunningNode<'_> {
         if result.is_ok() {
             // The responder or the next change may need the port of a shard that has stopped.
             former_host.release_resources(HOST_RELEASE_TIMEOUT);
-            self.trim_at = Some(Instant::now() + TRIM_DELAY);
+            self.schedule_trim();
         }
         let responder = start_responder(&self.peers.list_probe_addresses(node_id), self.peers.create_host_filter());
         self.responder = responder.inspect_err(|error| tracing::warn!("{error:#}")).ok();

@@ -42,7 +42,7 @@ pub struct RunningNode<'a> {
     pub followed_table: Option<FollowedTable>,
     /// Of the node, or of its newest shard.
     pub started_at: Instant,
-    /// When the memory of former generations is given back to the kernel.
+    /// When the memory of former generations and programs is given back to the kernel.
     pub trim_at: Option<Instant>,
     pub exit: Option<Exit>,
 }

@@ -69,7 +69,7 @@ pub fn supervise_node(
 ) {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
     let mut network_monitor = NetworkMonitor::default();
-    let (mut probed_at, mut is_starting) = (Instant::now(), true);
+    let (mut probed_at, mut is_starting, mut program_count) = (Instant::now(), true, 0);
     let timing = node.peers.configuration.cluster.settings.timing;
     // Alarms in this time may only show that the peers are not connected yet. Those about loops are an incident if they outlast it.
     let start_duration = Duration::from_nanos(get_start_duration(timing) as u64);
@@ -81,6 +81,10 @@ pub fn supervise_node(
             _ = response.send(node.execute_change(&file, action));
         }
         node.role.close_removed_devices(Instant::now());
+        let new_count = node.runtime.get_current_host().get_host().get_node().cluster.program.list_added_hashes().len();
+        if new_count < std::mem::replace(&mut program_count, new_count) {
+            node.schedule_trim();
+        }
         if node.trim_at.take_if(|time| *time <= Instant::now()).is_some() {
             release_free_memory();
         }
