@@ -76,7 +76,10 @@ impl RequestArguments {
         send_request: impl Fn(&Recipient) -> Result<DispatchReport> + Sync,
     ) -> Result<ExitCode> {
         let (retry, members) = (self.resolve_retry()?, select_members(directory, &self.targets.sites)?);
-        let results = FleetResults::new(self.send_to_members(&members, registry, retry, send_request));
+        let mut results = FleetResults::new(self.send_to_members(&members, registry, retry, send_request));
+        if retry.is_none() {
+            results.require_common_start();
+        }
         print_line(&if self.json { serde_json::to_string(&results)? } else { results.to_string() });
         Ok(ExitCode::from(u8::from(!results.is_confirmed)))
     }

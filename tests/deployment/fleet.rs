@@ -170,7 +170,10 @@ fn a_site_behind_a_slow_link_that_loses_requests_starts_a_command_in_the_same_pe
     fs::copy(fleet.sites[0].get_path("proxied.toml"), fleet.workstation.get_path("fleet/far/quorumloop.toml")).unwrap();
     let (loops, result) = fleet.run_with_fleet(&format!("dispatch active_power_kw=400 {RUN_VALUES}"), "loops");
     // The default sequence number is the time of the period for which it was signed. A loaded host may skip that period.
-    assert!(result["is_confirmed"] == true && loops[0][0]["sequence"] == loops[1][0]["sequence"], "{result}");
+    assert!([0, 1].iter().all(|&index| result["sites"][index]["outcome"] == "confirmed"), "{result}");
+    assert_eq!(loops[0][0]["sequence"], loops[1][0]["sequence"], "{result}");
+    let is_late = [0, 1].iter().any(|&index| loops[index][0]["late_period_count"].is_i64());
+    assert_eq!(result["is_confirmed"], !is_late, "{result}");
 }
 
 #[test]
@@ -227,6 +230,15 @@ fn a_repeated_command_is_not_reported_as_refused_by_a_site_that_has_it() {
         let arguments = format!("dispatch active_power_kw={power} {RUN_VALUES} --sequence 5");
         assert_eq!(fleet.run_with_fleet(&arguments, "outcome").0, json!([expected]));
     }
+}
+
+#[test]
+fn a_copy_of_the_directory_of_a_site_is_invalid() {
+    let fleet = Fleet::new(&["north"]);
+    std::os::unix::fs::symlink("north", fleet.workstation.get_path("fleet/north-copy")).unwrap();
+    let (states, result) = fleet.run_with_fleet("status", "state");
+    assert_eq!(states, json!(["unreachable", "invalid"]));
+    assert!(result["sites"][1]["cause"].as_str().unwrap().contains("the cluster_id of the site \"north\""), "{result}");
 }
 
 #[test]

@@ -29,6 +29,29 @@ const PRECISE_DIFFERENCE_MAX: Time = 250_000_000;
 /// A response with the instants of its request and its arrival, or why there is none.
 pub(super) type Response = Result<(ClockResponse, Range<Instant>), String>;
 
+/// Both clocks of this host. Times that are subtracted must be of one reading: a delay between two would move a loop's UTC for good.
+#[derive(Clone, Copy)]
+pub(super) struct HostTime {
+    pub instant: Instant,
+    pub wall_time: Time,
+}
+
+impl HostTime {
+    /// Repeats a reading during which the thread was preempted.
+    pub fn read_clocks() -> Self {
+        const DURATION_MAX: Duration = Duration::from_micros(50);
+        const ATTEMPT_COUNT_MAX: usize = 8;
+        let mut attempt_count = 0;
+        loop {
+            let time = Self { instant: Instant::now(), wall_time: read_system_clock().now };
+            attempt_count += 1;
+            if time.instant.elapsed() <= DURATION_MAX || attempt_count == ATTEMPT_COUNT_MAX {
+                return time;
+            }
+        }
+    }
+}
+
 /// The answers of the replicas of some loops.
 #[derive(Clone)]
 pub struct LoopClocks {
@@ -77,7 +100,7 @@ impl LoopClocks {
                 Err(RecvTimeoutError::Disconnected) => shards.clear(),
                 Err(RecvTimeoutError::Timeout) => break,
             }
-            shards.retain(|shard| clocks.list_times(shard).len() < QUORUM_SIZE);
+            shards.retain(|shard| clocks.list_times(shard, HostTime::read_clocks()).len() < QUORUM_SIZE);
             answered_at = answered_at.or((shards.len() < shard_count).then(Instant::now));
         }
         let delayed_loops = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.get_active_loops()));
@@ -141,51 +164,50 @@ impl LoopClocks {
 
     /// Lists the response of each replica of `shard` that has answered, with its age and its round trip. The replica has read its
     /// clocks during the request. If its wall clock agrees with this host's, that shows when, so a slow link adds no error.
-    fn list_responses(&self, shard: &Shard) -> impl Iterator<Item = (&ClockResponse, Time, Duration)> {
+    fn list_responses(&self, shard: &Shard, now: HostTime) -> impl Iterator<Item = (&ClockResponse, Time, Duration)> {
         let responses = shard.replicas.iter().filter_map(|node_id| self.responses.get(node_id)?.as_ref().ok());
-        responses.map(|(response, Range { start, end })| {
-            let (age, age_min) = (read_system_clock().now.saturating_sub(response.wall_time), to_time(end.elapsed()));
+        responses.map(move |(response, Range { start, end })| {
+            let (age, age_min) = (now.wall_time.saturating_sub(response.wall_time), to_time(now.instant - *end));
             (response, age.clamp(age_min, age_min + to_time(*end - *start)), *end - *start)
         })
     }
 
-    /// Returns the current time of each replica of `shard` that has one, in ascending order.
-    fn list_times(&self, shard: &Shard) -> Vec<Time> {
+    /// Returns the time at `now` of each replica of `shard` that has one, in ascending order.
+    fn list_times(&self, shard: &Shard, now: HostTime) -> Vec<Time> {
         let find_time = |(response, age, _): (&ClockResponse, _, _)| response.find_time(shard, age);
-        let mut times: Vec<_> = self.list_responses(shard).filter_map(find_time).collect();
+        let mut times: Vec<_> = self.list_responses(shard, now).filter_map(find_time).collect();
         times.sort_unstable();
         times
     }
 
     /// The second highest of 3 or 4 answers lies between those of correct replicas. With 2 answers, a false one can only
     /// make a command late.
-    pub(super) fn find_time(&self, shard: &Shard) -> Option<Time> {
-        let times = self.list_times(shard);
+    pub(super) fn find_time(&self, shard: &Shard, now: HostTime) -> Option<Time> {
+        let times = self.list_times(shard, now);
         times.get(times.len().saturating_sub(2)).copied()
     }
 
     /// True if `time` may be paired with a UTC. With only 2 answers, a liar could support a replica on a former timeline.
-    pub(super) fn is_time_precise(&self, shard: &Shard, time: Time) -> bool {
+    pub(super) fn is_time_precise(&self, shard: &Shard, time: Time, now: HostTime) -> bool {
         let is_close = |&(response, age, round_trip): &(&ClockResponse, _, _)| {
             round_trip <= PRECISE_ROUND_TRIP_MAX
                 && response.find_time(shard, age).is_some_and(|other| (other - time).abs() <= PRECISE_DIFFERENCE_MAX)
         };
-        self.list_responses(shard).filter(is_close).count() >= QUORUM_SIZE
+        self.list_responses(shard, now).filter(is_close).count() >= QUORUM_SIZE
     }
 
     /// True if this host's clock is within [`CLOCK_TOLERANCE`] of those of 2 replicas of `shard`.
-    pub(super) fn is_own_clock_confirmed(&self, shard: &Shard) -> bool {
-        let now = read_system_clock().now;
+    pub(super) fn is_own_clock_confirmed(&self, shard: &Shard, now: HostTime) -> bool {
         let is_close = |(response, age, _): &(&ClockResponse, Time, _)| {
-            response.wall_time.abs_diff(now - age) <= CLOCK_TOLERANCE as u64
+            response.wall_time.abs_diff(now.wall_time - age) <= CLOCK_TOLERANCE as u64
         };
-        self.list_responses(shard).filter(is_close).count() >= WEAK_QUORUM_SIZE
+        self.list_responses(shard, now).filter(is_close).count() >= WEAK_QUORUM_SIZE
     }
 
     /// Returns the loop's current time, or why each replica did not answer.
     pub fn read_time(&self, loop_id: LoopId) -> Result<Time, Vec<String>> {
         let shard = find_shard(&self.configuration, loop_id).map_err(|error| vec![error.to_string()])?;
-        self.find_time(shard).ok_or_else(|| {
+        self.find_time(shard, HostTime::read_clocks()).ok_or_else(|| {
             let describe_failure = |node_id: &NodeId| {
                 let error = self.responses.get(node_id).and_then(|response| response.as_ref().err());
                 let cause = error
@@ -238,4 +260,42 @@ fn request_times(configuration: &Configuration, node_id: NodeId) -> Response {
 pub fn read_period(configuration: &Configuration, loop_id: LoopId) -> Result<Period> {
     let time = LoopClocks::read_from_replicas(configuration, &[loop_id])?.read_time(loop_id);
     Ok(configuration.cluster.settings.timing.get_period(time.map_err(|replies| anyhow!(replies.join("; ")))?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorumloop_configuration::init::{DeploymentParameters, create_deployment};
+
+    #[test]
+    fn a_delay_after_the_reading_of_the_clocks_does_not_move_the_offset_of_a_loop() {
+        const OFFSET: Time = 5_000_000_000;
+        let (mut registry, directory) = (quorumloop_controller::Registry::default(), tempfile::tempdir().unwrap());
+        quorumloop_inverter::register_controllers(&mut registry);
+        let parameters = DeploymentParameters {
+            controller: "droop".into(),
+            controller_parameters: Default::default(),
+            period_us: 2000.0,
+            delay_bound_us: 200.0,
+            loop_count: 1,
+            replicas: vec!["127.0.0.1".into(); 4],
+            sites: vec![["127.0.0.1".into(), "127.0.0.1".into()]],
+        };
+        let configuration = create_deployment(directory.path(), &parameters, &registry).unwrap();
+        let (mut clocks, shard) = (LoopClocks::new(&configuration), &configuration.cluster.shards[0]);
+        let now = HostTime::read_clocks();
+        let response = ClockResponse {
+            times: [(shard.id, now.wall_time - OFFSET)].into(),
+            unconfirmed_shard_count: 0,
+            wall_time: now.wall_time,
+            loop_count: 1,
+            site_loop_counts: BTreeMap::new(),
+            controller: RunningController::new(&configuration.cluster),
+        };
+        clocks
+            .responses
+            .extend(shard.replicas.iter().map(|&id| (id, Ok((response.clone(), now.instant..now.instant)))));
+        std::thread::sleep(Duration::from_millis(5));
+        assert_eq!(clocks.find_time(shard, now), Some(now.wall_time - OFFSET));
+    }
 }

@@ -20,7 +20,7 @@ pub use clock::{LoopClocks, read_period};
 pub use outcome::{DispatchResult, Outcome};
 pub use quorumloop_configuration::RunningController;
 pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, ScheduleReport, list_commands};
-pub use request::{Activation, Command, DEFAULT_DELAY, Request, Sequence};
+pub use request::{Activation, Command, DEFAULT_DELAY, Request, Sequence, compute_lead_time};
 pub(crate) use service::add_handlers;
 pub use session::{
     DispatchReport, dispatch_command, dispatch_commands, dispatch_delayed_commands, dispatch_derived_commands,

@@ -67,7 +67,16 @@ pub struct DispatchResult {
     pub outcome: Outcome,
     /// The number by which `status` shows a command with values.
     pub sequence: Option<u64>,
+    /// By how much it has started after its [`Activation::Time`](super::Activation::Time), if it has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub late_period_count: Option<Period>,
     /// It was refused, but the loop has a command or a schedule with its values, perhaps from an earlier run of the client.
     #[serde(skip)]
     pub has_equal_command: bool,
+}
+
+impl From<Outcome> for DispatchResult {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome, sequence: None, late_period_count: None, has_equal_command: false }
+    }
 }

@@ -14,6 +14,11 @@ pub const DEFAULT_DELAY: Duration = Duration::from_millis(250);
 /// A replica must have the command before its first period starts.
 const DELAY_PERIOD_COUNT_MIN: Period = 4;
 
+/// Returns the longest time from the signature of a command until the first period in which it can start.
+pub fn compute_lead_time(period: Duration) -> Duration {
+    (DELAY_PERIOD_COUNT_MIN as u32 + 1) * period
+}
+
 /// What an operator asks of a loop.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
@@ -121,6 +126,8 @@ pub(super) struct SigningTime {
 /// What differs between a request and its attempts.
 pub(super) struct Plan {
     pub first_period: Period,
+    /// That of an [`Activation::Time`], even if it has passed.
+    pub requested_period: Option<Period>,
     pub action: Action,
     /// Why the request cannot be met at this time.
     pub timing_result: Result<()>,
@@ -190,13 +197,14 @@ impl Request {
                     continuation,
                     utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)),
                 };
-                return Plan { first_period, action, timing_result: time.select_offset(offset).map(drop) };
+                let timing_result = time.select_offset(offset).map(drop);
+                return Plan { first_period, requested_period: None, action, timing_result };
             }
             Self::SetTime { utc, instant } => {
                 Action::SetTime(time.convert_to_utc(first_period, utc.saturating_add(to_time(time.now - instant))))
             }
         };
-        Plan { first_period, action, timing_result: Ok(()) }
+        Plan { first_period, requested_period: None, action, timing_result: Ok(()) }
     }
 }
 
@@ -270,10 +278,11 @@ impl Command {
             );
             ensure!(
                 is_timed || !time.is_distant(start_period),
-                "the activation is period {start_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
+                "the activation is period {start_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}; use --at"
             );
             Ok(())
         };
-        Plan { first_period, action: Action::Set(setting), timing_result: check_timing() }
+        let requested_period = is_timed.then_some(start_period);
+        Plan { first_period, requested_period, action: Action::Set(setting), timing_result: check_timing() }
     }
 }

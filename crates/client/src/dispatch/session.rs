@@ -1,7 +1,7 @@
 //! The operator's side of dispatch. One thread per replica node submits the commands and reads the states, and the
 //! calling thread creates the attempts and waits for their outcomes.
 
-use super::clock::find_shard;
+use super::clock::{HostTime, find_shard};
 use super::messages::{BATCH_SIZE_MAX, EncodedView, ReadRequest, Submission, SubmitRequest, get_signed_bytes};
 use super::request::SigningTime;
 use super::tracker::{Failure, Tracker, ValueFunction};
@@ -184,7 +184,7 @@ impl Session {
         let (mut open_indexes, mut batching_deadline) = (Vec::from_iter(0..self.loop_ids.len()), None);
         let mut progress = self.progress.lock();
         loop {
-            let now = Instant::now();
+            let host_time @ HostTime { instant: now, .. } = HostTime::read_clocks();
             open_indexes.iter().for_each(|&index| progress.trackers[index].update_result(now));
             let reading =
                 Vec::from_iter(open_indexes.iter().copied().filter(|&index| progress.trackers[index].is_reading()));
@@ -192,7 +192,7 @@ impl Session {
             if !reading.is_empty() {
                 self.has_attempt.notify_all();
             }
-            let times = self.read_signing_times(&progress.clocks, &reading, now);
+            let times = self.read_signing_times(&progress.clocks, &reading, host_time);
             let find_time = |&index: &usize| Some((index, times.get(&self.get_shard(index).id)?));
             let has_base = |&(index, _): &(usize, _)| progress.trackers[index].find_base(now).is_some();
             let ready = Vec::from_iter(reading.iter().filter_map(find_time).filter(has_base));
@@ -221,20 +221,20 @@ impl Session {
         &self,
         clocks: &LoopClocks,
         indexes: &[usize],
-        now: Instant,
+        host_time: HostTime,
     ) -> BTreeMap<ShardId, SigningTime> {
         let shards =
             BTreeMap::from_iter(indexes.iter().map(|&index| self.get_shard(index)).map(|shard| (shard.id, shard)));
-        let wall_time = read_system_clock().now;
+        let HostTime { instant: now, wall_time } = host_time;
         let mut times =
-            Vec::from_iter(shards.into_values().filter_map(|shard| Some((clocks.find_time(shard)?, shard))));
+            Vec::from_iter(shards.into_values().filter_map(|shard| Some((clocks.find_time(shard, host_time)?, shard))));
         times.sort_unstable_by_key(|&(time, _)| Reverse(time));
         let (timing, mut loop_time) = (self.configuration.cluster.settings.timing, Time::MAX);
         let create_entry = |(time, shard): (Time, &Shard)| {
             loop_time = if loop_time - time < TIMELINE_TOLERANCE { loop_time } else { time };
-            let is_precise = clocks.is_time_precise(shard, time);
+            let is_precise = clocks.is_time_precise(shard, time, host_time);
             let (started_at, wall_time) = (self.started_at, wall_time + (loop_time - time));
-            let utc = (is_precise && clocks.is_own_clock_confirmed(shard)).then_some(wall_time);
+            let utc = (is_precise && clocks.is_own_clock_confirmed(shard, host_time)).then_some(wall_time);
             (shard.id, SigningTime { timing, started_at, now, loop_time, is_precise, wall_time, utc })
         };
         times.into_iter().map(create_entry).collect()

@@ -59,7 +59,7 @@ impl ReplicaView {
         self.answer.as_ref()?.as_ref()
     }
 
-    fn describe_state(&self) -> Option<String> {
+    fn describe_state(&self, has_attempt: bool) -> Option<String> {
         let state = match (self.verdict, &self.failure, self.find_refusal()) {
             (Some(Verdict::Accepted(Effect::InEffect(_))), ..) if self.saved_effect.is_some() => return None,
             (_, Some(failure), _) => format!("did not answer: {}", failure.reason.escape_debug()),
@@ -71,6 +71,7 @@ impl ReplicaView {
                 "has a state in which it can no longer take effect".into()
             }
             _ if self.answer.is_some() => "accepted it, but has not reported it in effect".into(),
+            _ if has_attempt && self.state.is_some() => "has not answered the submission".into(),
             _ if self.state.is_some() => {
                 "answered, but too few agree with it, or its peers have not confirmed its time".into()
             }
@@ -116,6 +117,8 @@ pub(super) struct Tracker {
     /// The replicas have corrected `latching_flags`.
     has_reported_flags: bool,
     sequence: Option<u64>,
+    /// Of the last attempt's [`Plan`].
+    requested_period: Option<Period>,
     /// That of the state which the first attempt has read.
     first_trip_count: Option<u32>,
     /// `None` while the next one waits for its base.
@@ -149,6 +152,7 @@ impl Tracker {
             has_equal_command: false,
             has_reported_flags: false,
             sequence: None,
+            requested_period: None,
             first_trip_count: None,
             attempt: None,
             reading_since: now,
@@ -287,8 +291,9 @@ impl Tracker {
         };
         // A tripped loop takes only latching values, and the replicas say so if these are none.
         self.latching_flags[0] |= state.is_tripped && is_other_build && !self.has_reported_flags;
-        let Plan { first_period, action, timing_result } =
+        let Plan { first_period, requested_period, action, timing_result } =
             self.request.plan_attempt(time, loop_time.find_offset(), self.latching_flags, self.sequence);
+        self.requested_period = requested_period;
         let (period_ns, mut start_period) = (self.timing.period_ns, first_period);
         if let Action::Set(setting) = &action {
             (self.sequence, start_period) =
@@ -361,11 +366,15 @@ impl Tracker {
             _ => outcome,
         };
         let has_equal_command = self.has_equal_command && matches!(outcome, Outcome::Refused { .. });
-        self.result = Some(DispatchResult { outcome, sequence: self.sequence, has_equal_command });
+        let late_period_count = match (&outcome, self.requested_period) {
+            (&Outcome::InEffect { period }, Some(requested)) => Some(period - requested).filter(|&count| count > 0),
+            _ => None,
+        };
+        self.result = Some(DispatchResult { outcome, sequence: self.sequence, late_period_count, has_equal_command });
     }
 
     fn list_replies(&self) -> Vec<String> {
-        self.views.iter().filter_map(ReplicaView::describe_state).collect()
+        self.views.iter().filter_map(|view| view.describe_state(self.attempt.is_some())).collect()
     }
 
     /// Sets `result` if waiting beyond `now` is of no use, or ends an attempt that another must follow.

@@ -73,7 +73,7 @@ pub struct Recipient<'a> {
 impl Recipient<'_> {
     /// See [`CommonStart::wait_for_start`].
     pub fn wait_for_start(&self, delay: Duration) -> Time {
-        self.start.wait_for_start(self.member, self.probe.duration, delay)
+        self.start.wait_for_start(self.member, self.probe.duration, self.configuration.get_period(), delay)
     }
 }
 
@@ -150,6 +150,15 @@ impl FleetResults {
         Self { is_confirmed: sites.iter().all(|site| site.outcome == SiteOutcome::Confirmed), sites }
     }
 
+    /// Makes it a failure that a site has started the command after the common period. It keeps the command.
+    pub fn require_common_start(&mut self) {
+        for site in self.sites.iter_mut().filter(|site| site.outcome == SiteOutcome::Confirmed) {
+            let count = site.loops.iter().filter_map(|it| it.result.late_period_count).max();
+            site.cause = count.map(|count| format!("it has started {count} periods after the common start"));
+            self.is_confirmed &= count.is_none();
+        }
+    }
+
     fn list_periods(&self) -> impl Iterator<Item = Period> {
         self.sites.iter().flat_map(|site| &site.loops).filter_map(|it| match it.result.outcome {
             Outcome::InEffect { period } | Outcome::Scheduled { period } => Some(period),
@@ -158,7 +167,7 @@ impl FleetResults {
     }
 }
 
-/// Lists each site that has not confirmed.
+/// Lists each site that has a cause.
 impl Display for FleetResults {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
         let mut failures = Vec::from_iter(self.sites.iter().filter_map(|site| Some((site, site.cause.clone()?))));
@@ -190,6 +199,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_site_that_has_started_after_the_common_period_is_listed_and_fails_the_command() {
+        let create_site = |(name, period, late_period_count): (&str, _, _)| {
+            let result = DispatchResult { late_period_count, ..Outcome::InEffect { period }.into() };
+            let loops = vec![LoopResult { loop_id: 0, name: String::new(), result }];
+            SiteResult::new(name.into(), Ok(Ok(Delivery { loops, omissions: Vec::new() })))
+        };
+        let mut results = FleetResults::new([("a", 7, None), ("b", 9, Some(2))].map(create_site).into());
+        results.require_common_start();
+        let text = results.to_string();
+        assert!(!results.is_confirmed && results.sites[0].cause.is_none(), "{text}");
+        assert!(text.contains("b     confirmed  it has started 2 periods after the common start"), "{text}");
+    }
+
+    #[test]
     fn a_site_is_confirmed_only_if_all_its_loops_are_and_refused_only_if_none_is_uncertain() {
         let (confirmed, replies) = (Outcome::InEffect { period: 7 }, vec!["cause".to_owned()]);
         for (other, omissions, expected) in [
@@ -200,11 +223,8 @@ mod tests {
             (Outcome::Pending { replies: replies.clone() }, vec![], SiteOutcome::Unknown),
             (Outcome::Unconfirmed { replies: replies.clone() }, vec![], SiteOutcome::Unknown),
         ] {
-            let create_result = |outcome| LoopResult {
-                loop_id: 0,
-                name: String::new(),
-                result: DispatchResult { outcome, sequence: None, has_equal_command: false },
-            };
+            let create_result =
+                |outcome| LoopResult { loop_id: 0, name: String::new(), result: DispatchResult::from(outcome) };
             let loops = [confirmed.clone(), other].map(create_result).into();
             let result = SiteResult::new("a".into(), Ok(Ok(Delivery { loops, omissions })));
             assert_eq!((result.outcome, result.cause.is_none()), (expected, expected == SiteOutcome::Confirmed));

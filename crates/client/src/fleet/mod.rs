@@ -18,6 +18,7 @@ use quorumloop_configuration::init::FILE_NAME;
 use quorumloop_configuration::keys::get_key_path;
 use quorumloop_configuration::parallel::map_in_parallel;
 use quorumloop_controller::Registry;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -73,7 +74,17 @@ pub fn run_on_members<T: Send>(
     quorumloop_node::raise_descriptor_limit();
     // All files are read first, so that this work takes nothing from any site's timeout.
     let read_configuration = |member: &Member| member.read_configuration(registry);
-    let configurations = map_in_parallel(members, quorumloop_node::count_cores(), read_configuration);
+    let mut configurations = map_in_parallel(members, quorumloop_node::count_cores(), read_configuration);
+    // A copy of a site's directory would count twice in the totals, and get each command twice.
+    let mut names = HashMap::new();
+    for (member, result) in members.iter().zip(&mut configurations) {
+        let Ok(configuration) = result else { continue };
+        let first_name = *names.entry(configuration.cluster.id).or_insert(&member.name);
+        if *first_name != member.name {
+            *result =
+                Err(anyhow!("it has the cluster_id of the site {first_name:?}; remove one of the two directories"));
+        }
+    }
     std::thread::scope(|scope| {
         let start_job = |(member, configuration): (_, Result<_>)| {
             let (job, report_result) = (&job, &report_result);

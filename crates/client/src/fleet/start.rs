@@ -1,6 +1,7 @@
 //! The start of a command that names none, which all sites of a fleet share.
 
 use super::{Member, UNREACHABLE_TIMEOUT};
+use crate::dispatch::compute_lead_time;
 use parking_lot::{Condvar, Mutex};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::Time;
@@ -20,14 +21,15 @@ pub struct CommonStart {
 
 struct State {
     awaited_names: BTreeSet<String>,
-    probe_duration_max: Duration,
+    /// Of the slowest site, until the first period in which it can start the command.
+    delivery_time_max: Duration,
     start: Option<Time>,
 }
 
 impl CommonStart {
     pub fn new(members: &[Member]) -> Self {
         let awaited_names = members.iter().map(|member| member.name.clone()).collect();
-        let state = State { awaited_names, probe_duration_max: Duration::ZERO, start: None };
+        let state = State { awaited_names, delivery_time_max: Duration::ZERO, start: None };
         Self { state: state.into(), is_complete: Condvar::new() }
     }
 
@@ -39,17 +41,36 @@ impl CommonStart {
         }
     }
 
-    /// Returns the same time to every caller. It is `delay` after the slowest site can have the command.
-    pub fn wait_for_start(&self, member: &Member, probe_duration: Duration, delay: Duration) -> Time {
+    /// Returns the same time to every caller. It is `delay` after the slowest site can start the command.
+    pub fn wait_for_start(&self, member: &Member, probe_duration: Duration, period: Duration, delay: Duration) -> Time {
         {
-            let mut state = self.state.lock();
-            state.probe_duration_max = state.probe_duration_max.max(probe_duration);
+            let (mut state, delivery_time) =
+                (self.state.lock(), REQUEST_COUNT * probe_duration + compute_lead_time(period));
+            state.delivery_time_max = state.delivery_time_max.max(delivery_time);
         }
         self.release_member(member);
         let mut state = self.state.lock();
         self.is_complete.wait_while_for(&mut state, |state| !state.awaited_names.is_empty(), 2 * UNREACHABLE_TIMEOUT);
-        let time =
-            read_system_clock().now as u64 + (delay + REQUEST_COUNT * state.probe_duration_max).as_nanos() as u64;
+        let time = read_system_clock().now as u64 + (delay + state.delivery_time_max).as_nanos() as u64;
         *state.start.get_or_insert(time.next_multiple_of(START_STEP) as Time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_delay_is_left_after_the_periods_that_the_site_with_the_longest_period_needs() {
+        let members = ["fast", "slow"].map(|name| Member { name: name.into(), path: name.into() });
+        let (start, delay, now) = (&CommonStart::new(&members), Duration::from_millis(1500), read_system_clock().now);
+        let wait_for_start = |index: usize, period_ms| {
+            start.wait_for_start(&members[index], Duration::ZERO, Duration::from_millis(period_ms), delay)
+        };
+        let times = std::thread::scope(|scope| {
+            let thread = scope.spawn(|| wait_for_start(0, 2));
+            [wait_for_start(1, 1000), thread.join().unwrap()]
+        });
+        assert!(times[0] == times[1] && times[0] - now >= 6_500_000_000, "times={times:?}, now={now}");
     }
 }

@@ -71,7 +71,9 @@ pub fn fetch_member_status(configuration: Configuration) -> Result<FleetStatus> 
         let running = controller.and_then(|controller| {
             Configuration::parse_with_placeholder(&configuration.text, &configuration.path, controller).ok()
         });
-        Ok(FleetStatus::new(running.as_ref().unwrap_or(&configuration), &reports))
+        let mut status = FleetStatus::new(running.as_ref().unwrap_or(&configuration), &reports);
+        status.expect_generation(configuration.plan.generation);
+        Ok(status)
     })
 }
 

@@ -323,9 +323,7 @@ impl<'a> SwitchPlan<'a> {
         let mut sent_results = std::mem::take(&mut dispatch.results).into_iter();
         let find_result = |(_, plan)| match plan {
             LoopPlan::Switch { .. } => sent_results.next(),
-            LoopPlan::Unchanged(outcome) | LoopPlan::Failed(outcome) => {
-                Some(DispatchResult { outcome, sequence: None, has_equal_command: false })
-            }
+            LoopPlan::Unchanged(outcome) | LoopPlan::Failed(outcome) => Some(DispatchResult::from(outcome)),
         };
         dispatch.results = self.loops.into_iter().filter_map(find_result).collect();
         Ok(ChangeReport { dispatch, unchanged_loops, warnings })

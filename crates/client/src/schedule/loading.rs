@@ -181,7 +181,7 @@ pub fn load_schedule(
     let mut sent_results = std::mem::take(&mut dispatch.results).into_iter();
     let find_result = |request: Result<_, _>| match request {
         Ok(_) => sent_results.next(),
-        Err(outcome) => Some(DispatchResult { outcome, sequence: None, has_equal_command: false }),
+        Err(outcome) => Some(DispatchResult::from(outcome)),
     };
     dispatch.results = requests.into_iter().filter_map(find_result).collect();
     Ok(LoadReport { dispatch, continued_loops })

@@ -93,6 +93,26 @@ fn a_delayed_request_is_refused_only_after_a_higher_id_that_came_during_its_wait
 }
 
 #[test]
+fn a_command_that_starts_after_its_time_reports_by_how_many_periods() {
+    for (start_period, expected) in [(FIRST_PERIOD, None), (PERIOD + 1, Some(3)), (PERIOD - 10, Some(14))] {
+        let (now, mut state, loop_time) = (Instant::now(), CommandState::default(), TIMING.get_tick(PERIOD));
+        let activation = request::Activation::Time(TIMING.get_tick(start_period));
+        let request = request::Command { values: [1.0].into_iter().collect(), activation, ..Default::default() };
+        let mut tracker = Tracker::new(Request::Command(request), 7, TIMING, Default::default(), now);
+        store_states(&mut tracker, 0..4, &state, PERIOD, now);
+        let (wall_time, utc) = (loop_time, Some(loop_time));
+        let time = SigningTime { timing: TIMING, started_at: now, now, loop_time, is_precise: true, wall_time, utc };
+        tracker.start_attempt(&time, 1, false);
+        let command = tracker.find_submission(0).unwrap();
+        let step = StepTime { period: *command.periods.start(), period_ns: TIMING.period_ns };
+        state.apply_command(command, &mut LoopTime::default(), step).unwrap();
+        store_states(&mut tracker, 0..4, &state, FIRST_PERIOD, now);
+        assert_eq!(find_outcome(&mut tracker, now), Some(Outcome::InEffect { period: step.period }));
+        assert_eq!(tracker.result.unwrap().late_period_count, expected, "start_period={start_period}");
+    }
+}
+
+#[test]
 fn the_three_reports_of_a_success_are_of_one_generation_of_the_members() {
     let now = Instant::now();
     let ((mut tracker, command), mut state) = (create_tracker(create_request(), now), CommandState::default());
