@@ -9,6 +9,7 @@ use quorumloop_client::dispatch::{
     dispatch_delayed_commands,
 };
 use quorumloop_client::fleet::Recipient;
+use quorumloop_client::status::describe_outdated_file;
 use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, Site};
 use quorumloop_controller::{CommandValues, Registry};
@@ -65,7 +66,7 @@ pub struct DispatchArguments {
     values: Vec<Assignment>,
     #[command(flatten)]
     request: RequestArguments,
-    /// From now until the activation; at least 4 periods [default: 250, or for a fleet 1500 after the slowest site can have it, up to the next second]
+    /// From now until the activation; at least 4 periods, and beyond 60 s use --at [default: 250, or for a fleet 1500 after the slowest site can start it, up to the next second]
     #[arg(long, conflicts_with = "activation_period", requires = "values")]
     delay_ms: Option<u32>,
     /// The activation as a period number
@@ -83,7 +84,7 @@ pub struct DispatchArguments {
     /// The values after the expiry [default: the previous command]
     #[arg(long, value_name = "FIELD=VALUE,...", value_parser = parse_assignment, value_delimiter = ',', requires = "expiry")]
     fallback: Option<Vec<Assignment>>,
-    /// Must exceed the loop's last --sequence [default: the activation time in microseconds, which is never refused]
+    /// Must exceed the loop's last --sequence; commands without one do not count
     #[arg(long, requires = "values")]
     sequence: Option<u64>,
     /// Start a new numbering with --sequence, whatever the last one was
@@ -195,11 +196,22 @@ impl RequestArguments {
         loops: &[LoopId],
         report: DispatchReport,
     ) -> Result<ExitCode> {
-        let omissions = self.targets.describe_omitted_loops(configuration, &report.clocks)?;
-        let is_confirmed = omissions.is_empty() && report.results.iter().all(|result| result.outcome.is_confirmed());
+        let (errors, is_confirmed) = self.evaluate_report(configuration, &report)?;
         let results = Vec::from_iter(loops.iter().copied().zip(report.results));
-        print_results(configuration, subject, &results, &omissions, self.json.then_some(is_confirmed));
+        print_results(configuration, subject, &results, &errors, self.json.then_some(is_confirmed));
         Ok(if is_confirmed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// Returns the errors that concern no single loop, and whether every addressed loop has confirmed the request.
+    pub fn evaluate_report(
+        &self,
+        configuration: &Configuration,
+        report: &DispatchReport,
+    ) -> Result<(Vec<String>, bool)> {
+        let mut errors = self.targets.describe_omitted_loops(configuration, &report.clocks)?;
+        let is_confirmed = errors.is_empty() && report.results.iter().all(|result| result.outcome.is_confirmed());
+        errors.extend((!is_confirmed).then(|| describe_outdated_file(configuration)).flatten());
+        Ok((errors, is_confirmed))
     }
 }
 
@@ -244,6 +256,9 @@ impl DispatchArguments {
             time.as_ref().map(|it| self.request.resolve_future_time(it, start)).transpose()
         };
         let start = resolve_time(&self.at, None).context("--at")?;
+        if let Some(start) = start.filter(|_| !self.request.json) {
+            _ = writeln!(stderr(), "The activation is at {}.", format_time(start, &TimeZone::UTC));
+        }
         Ok(CommandTimes { start, expiry: resolve_time(&self.until, start).context("--until")? })
     }
 

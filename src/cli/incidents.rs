@@ -3,9 +3,10 @@
 use super::deployment::OperatorArguments;
 use super::output::OutputArguments;
 use super::recordings::{DefaultParts, RecordingArguments, find_loop};
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use clap::Args;
 use quorumloop_analysis::monitor::{PAGE_FILE_NAME, write_page_of_directory};
+use quorumloop_client::report::list_restarted_nodes;
 use quorumloop_controller::Registry;
 use quorumloop_recorder::request_recordings;
 use serde_json::json;
@@ -42,8 +43,15 @@ pub struct ReportArguments {
 
 pub fn save_recordings(arguments: SaveRecordingArguments, registry: &Registry) -> Result<ExitCode> {
     let (configuration, key) = arguments.operator.read_files(registry)?;
-    let (failures, node_count) =
+    let (mut failures, node_count) =
         (request_recordings(&configuration, &key, arguments.reason)?, configuration.nodes.len());
+    let recorder = &configuration.flight_recorder;
+    for (node, uptime) in recorder.continuous.then(|| list_restarted_nodes(&configuration)).into_iter().flatten() {
+        let age_s = uptime.as_secs();
+        if age_s < recorder.history_s as u64 && failures.iter().all(|(failed, _)| failed.id != node.id) {
+            failures.push((node, anyhow!("the recording has a gap that ended {age_s} s ago: the node was restarted")));
+        }
+    }
     failures.iter().for_each(|(node, error)| eprintln!("{}: {error:#}", node.name));
     let saved_count = node_count - failures.len();
     let errors = Vec::from_iter(

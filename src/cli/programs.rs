@@ -111,14 +111,13 @@ fn print_report(
     loops: &[LoopId],
     ChangeReport { dispatch, unchanged_loops, warnings }: ChangeReport,
 ) -> Result<ExitCode> {
-    let omissions = request.targets.describe_omitted_loops(configuration, &dispatch.clocks)?;
-    let is_confirmed = omissions.is_empty() && dispatch.results.iter().all(|result| result.outcome.is_confirmed());
+    let (errors, is_confirmed) = request.evaluate_report(configuration, &dispatch)?;
     let mut results = Vec::from_iter(loops.iter().copied().zip(dispatch.results));
     let mut warned_loops = BTreeMap::<_, Vec<_>>::new();
     warnings.into_iter().for_each(|(loop_id, text)| warned_loops.entry(text).or_default().push(loop_id));
     warned_loops.values_mut().for_each(Vec::dedup);
     if request.json {
-        let mut object = create_json_results(configuration, &results, &omissions, is_confirmed);
+        let mut object = create_json_results(configuration, &results, &errors, is_confirmed);
         object["unchanged_loops"] = json!(unchanged_loops);
         object["warnings"] = warned_loops.iter().map(|(text, loops)| json!({ "loops": loops, "text": text })).collect();
         print_line(&object.to_string());
@@ -133,7 +132,7 @@ fn print_report(
                 describe_loops(configuration, &unchanged_loops)
             ));
         }
-        print_results(configuration, subject, &results, &omissions, None);
+        print_results(configuration, subject, &results, &errors, None);
         for (text, loops) in warned_loops {
             print_failure(&format!("Warning for {}: {text}.", describe_loops(configuration, &loops)), &[]);
         }

@@ -344,6 +344,27 @@ fn a_notice_that_a_peer_does_not_accept_is_repeated_at_growing_intervals() {
 }
 
 #[test]
+fn a_continuous_recording_has_a_gap_after_the_loss_of_the_data_directory_but_not_after_a_late_first_start() {
+    let mut site = Site::new(1);
+    site.edit_configuration("continuous = true", "continuous = true, history_s = 600");
+    super::NODE_NAMES[..5].iter().for_each(|name| site.start_node(name));
+    wait_until("replica0 votes", || site.fetch_node_status("replica0")["state"] == "voting");
+    site.start_node("replica3");
+    site.wait_for_recovery();
+    site.run_command("save-recording", 0);
+
+    site.stop_node("replica3", Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/replica3")).unwrap();
+    site.start_node("replica3");
+    site.wait_for_recovery();
+    wait_until("save-recording reports the gap", || {
+        let output = super::run_with_timeout(&mut site.create_command("save-recording"));
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stderr).starts_with("replica3: the recording has a gap that ended")
+    });
+}
+
+#[test]
 fn the_trip_of_one_site_is_not_saved_by_another() {
     let mut site = Site::with_site_count(1, 2);
     site.edit_configuration("continuous = true", "");

@@ -53,6 +53,7 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
         "{samples}{audit_log}"
     );
 
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("first.toml")).unwrap();
     site.add_replica("replica4", 7);
     site.remove_replica("replica0");
     let output = site.run_command("apply --dry-run", 0);
@@ -81,6 +82,15 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
     assert_eq!(site.list_members(), ["replica4", "replica5", "replica2", "replica3"]);
     assert!(site.processes.keys().all(|name| site.count_starts(name) == 1));
     site.command_loop("site0/0", 800, 1);
+
+    // The file of generation 0 has 2 of the present members.
+    let text = site.run_command("trip --loop site0/1 --config first.toml", 1);
+    assert!(text.contains("so this file of generation 0 is outdated. Copy the current one."), "{text}");
+    let status: serde_json::Value =
+        serde_json::from_str(&site.run_to_end("status --json --config first.toml", 1).0).unwrap();
+    for node in &status["nodes"].as_array().unwrap()[..2] {
+        assert!(node["state"] == "unreachable" && node["voting_loop_count"] == 0, "{status}");
+    }
 
     // Only the new members have anything.
     for name in ["replica2", "replica3"] {

@@ -7,10 +7,10 @@ use quorumloop_configuration::settings::NodeSettings;
 use quorumloop_configuration::{Configuration, NodeConfiguration};
 use quorumloop_controller::Condition;
 use quorumloop_engine::{Cluster, hash_state};
-use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, ShardId, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, ShardId, Time, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The number of seconds that the recent figures cover.
 pub const RECENT_DURATION_S: usize = 10;
@@ -34,6 +34,29 @@ pub fn fetch_reports(configuration: &Configuration, nodes: &[&NodeConfiguration]
     send_requests(configuration, nodes, &ReportRequest, REQUEST_TIMEOUT + compute_loop_timeout(loop_count))
 }
 
+/// Returns the nodes that 2 peers have heard before the start of their present process, with the time since that start. A node
+/// that has lost its data directory, or could never write in it, does not know that itself.
+pub fn list_restarted_nodes(configuration: &Configuration) -> Vec<(&NodeConfiguration, Duration)> {
+    /// For hosts whose monotonic clocks run at different rates.
+    const DRIFT_PPM_MAX: Time = 1000;
+    let (nodes, started_at) = (Vec::from_iter(&configuration.nodes), Instant::now());
+    let (reports, fetch_time) = (fetch_reports(configuration, &nodes), started_at.elapsed().as_nanos() as Time);
+    let mut heard_ages = BTreeMap::<NodeId, BTreeMap<usize, Time>>::new();
+    for (index, report) in reports.iter().enumerate() {
+        for (&peer, link) in report.iter().flat_map(|it| it.shards.values()).flat_map(|shard| &shard.links) {
+            let age = heard_ages.entry(peer).or_default().entry(index).or_default();
+            *age = link.first_heard_age_ns.unwrap_or(0).max(*age);
+        }
+    }
+    let find_uptime = |id: NodeId, report: &anyhow::Result<NodeReport>| {
+        let uptime = report.as_ref().ok()?.uptime_ns?.max(0);
+        let age_max = uptime.saturating_add(uptime / 1_000_000 * DRIFT_PPM_MAX + fetch_time);
+        let witness_count = heard_ages.get(&id)?.values().filter(|&&age| age > age_max).count();
+        (witness_count >= WEAK_QUORUM_SIZE).then(|| Duration::from_nanos(uptime as u64))
+    };
+    nodes.into_iter().zip(&reports).filter_map(|(node, report)| Some((node, find_uptime(node.id, report)?))).collect()
+}
+
 pub(crate) fn compute_loop_timeout(loop_count: usize) -> Duration {
     LOOP_TIMEOUT * loop_count as u32
 }
@@ -48,6 +71,8 @@ pub struct NodeReport {
     pub node_settings: NodeSettings,
     /// Of the configuration that the node runs. Earlier releases do not report it.
     pub generation: Option<u32>,
+    /// The time since the start of this process. Earlier releases do not report it.
+    pub uptime_ns: Option<Time>,
     /// A sensor or actuator node runs the controller's simulated plant.
     pub is_simulated: bool,
     pub shards: BTreeMap<ShardId, ShardReport>,
@@ -187,6 +212,9 @@ pub struct LinkReport {
     pub refusal: Option<Refusal>,
     /// Only about a peer that is heard.
     pub complaint: Option<Complaint>,
+    /// The time since this node first heard any process of the peer.
+    #[serde(default)]
+    pub first_heard_age_ns: Option<Time>,
 }
 
 /// What is wrong with a replica's recent datagrams, in order of severity.

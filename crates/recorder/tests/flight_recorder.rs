@@ -539,19 +539,6 @@ fn a_gap_is_reported_after_a_restart_and_a_time_correction_if_the_data_directory
 }
 
 #[test]
-#[should_panic(expected = "the request is confirmed despite the gap")]
-fn known_issue_a_restart_forgets_a_gap_if_the_data_directory_was_never_writable() {
-    let mut node = Node::new(CONTINUOUS_KEYS);
-    let obstacle = node.directory.path().join("node");
-    std::fs::write(&obstacle, "").unwrap();
-    node.record_seconds(1000..1010);
-    std::fs::remove_file(obstacle).unwrap();
-    node.restart_continuous_recorder();
-    node.record_seconds(1010..1011);
-    assert!(node.request_recording(1010).is_some(), "the request is confirmed despite the gap");
-}
-
-#[test]
 fn an_outage_before_a_correction_of_the_clock_is_saved_and_marked() {
     for (is_outage, expected_seconds) in [(true, 1000..1010), (false, 0..0)] {
         let mut node = Node::with_unconfirmed_clock("");

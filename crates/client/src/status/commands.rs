@@ -79,7 +79,7 @@ pub struct PendingState {
     pub starts_in_s: Option<i64>,
 }
 
-/// `reports` is indexed by node id. If the controller takes no commands, the result has only the tripped loops.
+/// `reports` is indexed by node id. If the controller takes no commands, the result has only the loops that are or may be tripped.
 pub(super) fn group_commands(configuration: &Configuration, reports: &[Option<&NodeReport>]) -> Vec<CommandGroup> {
     let fields = &configuration.cluster.program.get_description().command_fields;
     let names: Vec<_> = fields.iter().map(|field| field.name.clone()).collect();
@@ -87,7 +87,7 @@ pub(super) fn group_commands(configuration: &Configuration, reports: &[Option<&N
     for shard in &configuration.cluster.shards {
         for loop_id in shard.get_active_loops() {
             let commands = find_agreed_commands(shard, loop_id, reports, &names, period_ns);
-            if commands.is_tripped || !fields.is_empty() {
+            if commands.state != CommandState::None || !fields.is_empty() {
                 groups.entry(commands.format_identity()).or_insert((Vec::new(), commands)).0.push(loop_id);
             }
         }

@@ -44,7 +44,7 @@ pub struct FleetStatus {
     /// By node id.
     pub nodes: Vec<NodeStatus>,
     pub sites: Vec<SiteStatus>,
-    /// Empty if the controller takes no commands.
+    /// If the controller takes no commands, only of the loops that are or may be in an operator's trip.
     pub commands: Vec<CommandGroup>,
     /// The other loops run the configured controller with the configured parameters.
     pub programs: Vec<ProgramGroup>,
@@ -107,6 +107,20 @@ pub fn fetch_status(configuration: &Configuration) -> FleetStatus {
     FleetStatus::new(configuration, &fetch_reports(configuration, &nodes))
 }
 
+fn describe_later_generation(running: u32, generation: u32) -> String {
+    format!("runs generation {running}, so this file of generation {generation} is outdated")
+}
+
+/// Returns a line that names a node which runs a later generation than `configuration`, if one answers. That can explain a failure.
+pub fn describe_outdated_file(configuration: &Configuration) -> Option<String> {
+    let (nodes, generation) = (Vec::from_iter(&configuration.nodes), configuration.plan.generation);
+    let (node, running) = nodes
+        .iter()
+        .zip(fetch_reports(configuration, &nodes))
+        .find_map(|(node, report)| Some((node, report.ok()?.generation.filter(|&running| running > generation)?)))?;
+    Some(format!("{} {}. Copy the current one.", node.name, describe_later_generation(running, generation)))
+}
+
 impl FleetStatus {
     /// `responses` has one entry for each of the configuration's nodes.
     pub fn new(configuration: &Configuration, responses: &[Result<NodeReport>]) -> Self {
@@ -167,9 +181,7 @@ impl FleetStatus {
                     .insert(0, format!("it runs generation {running}, expected {generation}: run `quorumloop apply`"));
                 self.is_healthy = false;
             } else if let Some(running) = node.generation.filter(|&it| it > generation && !node.warnings.is_empty()) {
-                let warning =
-                    format!("it runs generation {running}, so this file of generation {generation} is outdated");
-                node.warnings.insert(0, warning);
+                node.warnings.insert(0, format!("it {}", describe_later_generation(running, generation)));
             }
         }
     }
@@ -203,12 +215,21 @@ fn find_confirmed_loops(reports: &[Option<&NodeReport>], get_loops: fn(&NodeRepo
 }
 
 /// The differences from the file beyond [`SharedSettings`].
-fn describe_other_differences(report: &NodeReport, node: &NodeConfiguration, file: &SettingsFile) -> Vec<String> {
+fn describe_other_differences(
+    report: &NodeReport,
+    node: &NodeConfiguration,
+    file: &SettingsFile,
+    generation: u32,
+) -> Vec<String> {
     let configured = file.list_settings(node);
     let differences = report.node_settings.list_differences(&configured).into_iter();
     differences
         .filter(|difference| !report.node_settings.is_empty() && !report.settings.has_setting(difference.name))
-        .map(|Difference { name, running, configured }| format!("its {name} is {running}, expected {configured}"))
+        .map(|difference @ Difference { name, running, configured }| {
+            let is_edit = difference.needs_apply() && report.generation == Some(generation);
+            let remedy = if is_edit { ": run `quorumloop apply`" } else { "" };
+            format!("its {name} is {running}, expected {configured}{remedy}")
+        })
         .collect()
 }
 
@@ -224,7 +245,7 @@ impl NodeStatus {
         let warnings = match response {
             Err(error) => vec![format!("no answer: {error:#}")],
             Ok(report) => (report.settings.describe_differences(settings))
-                .chain(describe_other_differences(report, node, file))
+                .chain(describe_other_differences(report, node, file, configuration.plan.generation))
                 .chain(alarms.list_node_alarms(report).iter().map(Alarm::to_string))
                 .collect(),
         };

@@ -56,7 +56,16 @@ impl NodeReports<'_> {
     }
 
     pub fn find_votes(self, shard: &Shard, device: &Device, replica: usize) -> Option<VoteCounts> {
-        Some(self.0[usize::from(self.select_actuator(shard, device))]?.shards.get(&shard.id)?.votes?[replica])
+        let actuator = self.select_actuator(shard, device);
+        // The votes are by replica index, which a replacement passes to another node.
+        self.find_link(shard, actuator, shard.replicas[replica])?;
+        Some(self.0[usize::from(actuator)]?.shards.get(&shard.id)?.votes?[replica])
+    }
+
+    /// True if `reporter` runs the shard with other members than `node`.
+    fn has_other_member(self, shard: &Shard, reporter: NodeId, node: NodeId) -> bool {
+        let report = self.0[usize::from(reporter)].and_then(|report| report.shards.get(&shard.id));
+        report.is_some_and(|report| !report.links.contains_key(&node))
     }
 
     /// The others' evidence outlasts a quick restart, which only the replica's own report shows at once.
@@ -122,6 +131,11 @@ impl NodeReports<'_> {
     fn evaluate_for_device(self, shard: &Shard, device: &Device, replica: usize) -> (State, &'static str) {
         let node = shard.replicas[replica];
         let peers = shard.replicas.iter().filter(|&&peer| peer != node);
+        if peers.clone().filter(|&&peer| self.has_other_member(shard, peer, node)).count() >= 2
+            || self.has_other_member(shard, self.select_actuator(shard, device), node)
+        {
+            return (State::Unreachable, "other nodes run the shard with another member in its place");
+        }
         let links: Vec<_> = peers.filter_map(|&peer| self.find_link(shard, peer, node)).collect();
         let refusals: Vec<_> = links.iter().filter_map(|link| link.refusal).collect();
         // The severest complaint that 2 peers make or exceed.

@@ -60,10 +60,18 @@ fn list_reloadable_keys(kind: NodeKind) -> &'static [&'static str] {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeSettings(BTreeMap<String, String>);
 
+#[derive(Clone, Copy)]
 pub struct Difference<'a> {
     pub name: &'a str,
     pub running: &'a str,
     pub configured: &'a str,
+}
+
+impl Difference<'_> {
+    /// True if neither a reload nor a restart removes it.
+    pub fn needs_apply(&self) -> bool {
+        PLANNED_SETTINGS.contains(&self.name) && self.name != "set of addresses"
+    }
 }
 
 impl NodeSettings {

@@ -106,6 +106,7 @@ pub struct Daemon {
     _directory_lock: DirectoryLock,
     signals: Signals,
     created_at: Time,
+    opened_at: Instant,
     is_simulated: bool,
     allows_loop_changes: bool,
     followed_table: Option<running_node::FollowedTable>,
@@ -118,7 +119,7 @@ impl Daemon {
     /// An error is a [`TransientError`] if another attempt can succeed without an operator.
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         reserve_descriptors();
-        let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
+        let (signals, created_at, opened_at) = (Signals::catch_signals()?, read_system_clock().now, Instant::now());
         let configuration = Arc::new(
             Configuration::read_file_for_node(
                 &options.configuration_path,
@@ -193,6 +194,7 @@ impl Daemon {
             _directory_lock: directory_lock,
             signals,
             created_at,
+            opened_at,
             is_simulated: false,
             allows_loop_changes: false,
             followed_table: None,
@@ -403,8 +405,10 @@ impl Daemon {
             SettingsFile::parse_text(&configuration.text)?.list_settings(&node);
         let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, reported_host) = (telemetry.observer.clone(), current_host.clone());
+        let opened_at = self.opened_at;
         handlers.add_handler(move |ReportRequest| {
             Ok(NodeReport {
+                uptime_ns: Some(opened_at.elapsed().as_nanos() as Time),
                 commands: list_commands(reported_host.get_host().get_node()),
                 ..observer.create_report_with_samples()
             })

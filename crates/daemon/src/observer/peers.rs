@@ -93,7 +93,8 @@ impl LinkState {
         ];
         let complaint =
             complaints.into_iter().find_map(|(complaint, applies)| (is_heard && applies).then_some(complaint));
-        LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal), complaint }
+        let first_heard_age_ns = self.presence.find_start().map(|time| now - time);
+        LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal), complaint, first_heard_age_ns }
     }
 }
 

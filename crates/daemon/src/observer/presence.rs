@@ -23,6 +23,10 @@ impl Presence {
         self.0.drain(..self.0.len().saturating_sub(INTERVAL_COUNT_MAX));
     }
 
+    pub fn find_start(&self) -> Option<Time> {
+        self.0.front().map(|interval| interval.start)
+    }
+
     /// Returns the intervals relative to `now`.
     pub fn list_intervals(&self, now: Time) -> Vec<Range<Time>> {
         self.0.iter().map(|interval| interval.start - now..interval.end - now).collect()

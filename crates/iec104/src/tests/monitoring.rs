@@ -4,7 +4,7 @@ use crate::alarms::Alarm;
 use crate::asdu::{decode_time_tag, encode_time_tag};
 use crate::control_centre::EVENT_COUNT_MAX;
 use quorumloop_alarm::AlarmKind;
-use quorumloop_client::dispatch::{CommandReport, LoopCommands};
+use quorumloop_client::dispatch::{CommandReport, LoopCommands, RunningController};
 use quorumloop_client::report::NodeReport;
 
 /// Returns the cause, the address, the value and the quality of each measurement and alarm.
@@ -157,7 +157,9 @@ fn one_replica_raises_no_alarm_and_a_cleared_one_needs_three_replicas_and_the_de
 #[test]
 fn operator_trip_is_invalid_while_no_two_replicas_agree_on_the_commands() {
     let directory = tempfile::tempdir().unwrap();
-    let configuration = create_configuration(directory.path());
+    let inverter = create_configuration(directory.path());
+    let controller = RunningController { field_names: Vec::new(), ..RunningController::new(&inverter.cluster) };
+    let without_fields = Configuration::parse_with_placeholder(&inverter.text, &inverter.path, controller).unwrap();
     let commands = LoopCommands {
         change_period: 1,
         is_tripped: true,
@@ -168,13 +170,15 @@ fn operator_trip_is_invalid_while_no_two_replicas_agree_on_the_commands() {
     };
     let trip_report = CommandReport { commands, is_saved: true, period: None, program: None };
     let cases: [(&[&str], _); _] = [(&[], Some(false)), (&["replica0"], None), (&["replica0", "replica1"], Some(true))];
-    for (reporting_nodes, expected) in cases {
+    for (configuration, (reporting_nodes, expected)) in
+        [&inverter, &without_fields].into_iter().flat_map(|configuration| cases.map(|case| (configuration, case)))
+    {
         // No replica votes yet, as after a restart.
         let responses = Vec::from_iter(configuration.nodes.iter().map(|node| {
             let commands = reporting_nodes.contains(&&*node.name).then(|| (1, trip_report.clone()));
             Ok(NodeReport { commands: commands.into_iter().collect(), ..NodeReport::new(&configuration.cluster) })
         }));
-        let value = AlarmSource::new(&configuration, &responses).find_value(1, Alarm::OperatorTrip);
+        let value = AlarmSource::new(configuration, &responses).find_value(1, Alarm::OperatorTrip);
         assert_eq!(value, expected, "reporting_nodes={reporting_nodes:?}");
     }
 }
