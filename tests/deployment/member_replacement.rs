@@ -88,7 +88,8 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
     assert!(text.contains("so this file of generation 0 is outdated. Copy the current one."), "{text}");
     let status: serde_json::Value =
         serde_json::from_str(&site.run_to_end("status --json --config first.toml", 1).0).unwrap();
-    for node in &status["nodes"].as_array().unwrap()[..2] {
+    for name in ["replica0", "replica1"] {
+        let node = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).unwrap();
         assert!(node["state"] == "unreachable" && node["voting_loop_count"] == 0, "{status}");
     }
 

@@ -247,8 +247,8 @@ fn apply_gives_the_loops_the_edited_values_without_a_restart_and_keeps_the_other
         let files = segments.iter().filter_map(|segment| ProgramFile::read_from(segment).ok());
         serde_json::to_string(&Vec::from_iter(files.flat_map(|file| file.programs))).unwrap()
     };
-    site.run_command("set --loop 2 gain=5.5", 0);
-    let gain = hex::encode(5.5f64.to_le_bytes());
+    site.run_command("set --loop 2 gain=4.5", 0);
+    let gain = hex::encode(4.5f64.to_le_bytes());
     crate::wait_until("replica0 has recorded the program", || list_programs("replica0").contains(&gain));
     assert_eq!(["sensor0", "actuator0"].map(list_programs), ["[]"; 2]);
 
