@@ -325,6 +325,14 @@ impl Site {
         status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).unwrap().clone()
     }
 
+    /// A quorum can report a result while another node is still starting, and neither answers nor handles signals.
+    #[track_caller]
+    fn wait_for_answers(&self, names: &[&str]) {
+        for name in names {
+            wait_until(&format!("{name} answers"), || self.fetch_node_status(name)["version"].is_string());
+        }
+    }
+
     fn scrape_metrics(&self, host: u8) -> String {
         let (mut stream, mut response) =
             (TcpStream::connect(format!("{}.{host}:7401", self.subnet)).unwrap(), String::new());

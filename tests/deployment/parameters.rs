@@ -45,8 +45,10 @@ fn each_loop_follows_its_rating_and_an_edit_of_it_keeps_commands_and_trips() {
         site.wait_for_setpoint(0, "active_power", power_kw.into());
     }
     site.start_node("replica1");
+    site.wait_for_answers(&["replica1"]);
     REPLICA_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
-    REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
+    site.start_replicas();
+    site.wait_for_answers(REPLICA_NAMES);
     // The state names the parameters, so only `apply` changes them.
     site.wait_for_status("with rated_power_kw=4200; the file's edited parameters need `quorumloop apply`");
     site.run_command("apply", 0);
