@@ -70,4 +70,7 @@ The suites with real processes ran in turn at a load average of 100 to 400 on 32
 |---|---|---|
 | `a_trip_that_only_a_dead_actuator_node_has_applied_…` | The feedback had the trip, which only the node that the test had stopped could still hold. `kill` returns before SIGSTOP takes effect: the main thread takes the signal, and real-time workers go on until it gets a core. Inferred from the logs | `send_signal` waits until the process has stopped |
 | `test_python_devices_close_the_loop_…` | Its four replicas polled on 12 cores at normal priority. CI gives that stage 13, also for the devices | `polling = 'sleep'`, as in the other tests |
+| `each_loop_follows_its_rating_…` | Two replicas gave the awaited status while a third was still starting, so `apply` exited with 1 | It waits until each answers |
+| `one_faulty_replica_costs_no_deadline_…` | Any `vote_flood` counted as heavy, so the workers had normal priority. They waited for cores, which the test's real-time stall monitor does not see | Up to 2,000 datagrams a second are a light flood, which leaves the workers their real-time priority |
+| `the_default_run_works_unprivileged_…` | Its nodes have normal priority, and got too little of their two cores at a load of 270 | It no longer runs beside the test whose real-time workers spin. It still needs those cores |
 | `the_report_of_100_000_loops_…` | An unoptimized client beside a load of 150 needed over the 11 s that it allows for the report. CI builds it optimized | None |

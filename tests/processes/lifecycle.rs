@@ -1,12 +1,13 @@
 //! How a run shares its machine: signals, other runs, few cores and no privileges.
 
-use crate::fixture::{BINARY, RUN_COMMAND, Workspace, expect_status};
+use crate::fixture::{BINARY, CORE_LOCK, RUN_COMMAND, Workspace, expect_status};
 use crate::host_stalls::list_allowed_cores;
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::PoisonError;
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -91,7 +92,7 @@ fn two_runs_share_a_machine() {
 
 #[test]
 fn the_default_run_works_unprivileged_on_two_cores_and_says_how() {
-    let workspace = Workspace::new(0, &[]);
+    let (workspace, _guard) = (Workspace::new(0, &[]), CORE_LOCK.read().unwrap_or_else(PoisonError::into_inner));
     // The build directory may be closed to other users. A child copies, so that no thread here holds the file open.
     assert!(Command::new("cp").arg(BINARY).arg(workspace.get_path()).status().unwrap().success());
     std::fs::set_permissions(workspace.get_path(), PermissionsExt::from_mode(0o777)).unwrap();

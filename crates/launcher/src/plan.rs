@@ -20,6 +20,8 @@ const REDUNDANT_WORKER_COUNT: f64 = 3.0;
 const SHARD_SIZE: usize = 200;
 /// In datagrams per second. Sending and dropping so many takes under a tenth of a core.
 const LIGHT_FLOOD_RATE_MAX: f64 = 10_000.0;
+/// Likewise for datagrams whose signature the actuator node verifies.
+const LIGHT_VOTE_FLOOD_RATE_MAX: f64 = 2_000.0;
 /// The loops of the built-in scenario on a machine with enough cores.
 pub const DEFAULT_LOOP_COUNT_MAX: usize = 200;
 
@@ -73,7 +75,8 @@ pub fn format_default_scenario(core_count: usize, registration: &Registration) -
 fn has_heavy_flood(scenario: &Scenario) -> bool {
     scenario.faults.iter().any(|fault| match fault.kind {
         FaultKind::Flood { rate_per_s } => rate_per_s > LIGHT_FLOOD_RATE_MAX,
-        FaultKind::VoteFlood { .. } | FaultKind::BudgetFlood { .. } => true,
+        FaultKind::VoteFlood { rate_per_s, .. } => rate_per_s > LIGHT_VOTE_FLOOD_RATE_MAX,
+        FaultKind::BudgetFlood { .. } => true,
         _ => false,
     })
 }

@@ -83,6 +83,8 @@ fn only_a_load_that_cannot_saturate_the_cores_gets_real_time_priority() {
         ("loop_count = 1\npolling = 'hybrid'", false),
         ("loop_count = 1\nload = [{ extra_step_us = 100 }]", false),
         ("loop_count = 1\nfault = [{ kind = 'flood', node = 'replica0' }]", false),
+        ("loop_count = 1\nfault = [{ kind = 'vote_flood', node = 'replica0' }]", false),
+        ("loop_count = 1\nfault = [{ kind = 'vote_flood', node = 'replica0', rate_per_s = 2000 }]", true),
     ] {
         assert_eq!(Plan::for_cores(&parse_scenario(text), 2, true).is_real_time, expected, "{text}");
     }
