@@ -178,7 +178,13 @@ fn a_node_locks_its_memory_only_if_that_has_no_limit() {
     site.wait_for_log("replica1", "memory is not locked: RLIMIT_MEMLOCK is 1048576 bytes");
     assert_eq!(site.read_process_status("replica1", "VmLck:"), "0 kB");
     // The record rings are resident in both, so a worker's first write causes no page fault.
-    assert_eq!(site.read_process_status("replica0", "RssShmem:"), site.read_process_status("replica1", "RssShmem:"));
+    for name in ["replica0", "replica1"] {
+        let mappings = fs::read_to_string(format!("/proc/{}/smaps", site.processes[name].id())).unwrap();
+        let ring_fields = mappings.split_once("/memfd:quorumloop-records").unwrap().1;
+        let [size, resident_size] = ["Size:", "Rss:"]
+            .map(|field| ring_fields.lines().find_map(|line| line.strip_prefix(field)).unwrap().trim());
+        assert_eq!(resident_size, size, "{name}");
+    }
 
     // Every mapping is locked but the kernel's own, and the heaps' reserves are not resident.
     let read_size_kb = |field| site.read_process_status("replica0", field).replace(" kB", "").parse::<u64>().unwrap();
