@@ -234,7 +234,8 @@ fn an_outdated_sequence_does_not_replace_a_command_that_was_pending_at_its_arriv
 #[test]
 fn commands_that_reached_one_replica_each_do_not_hold_back_another() {
     // The other command is after all of them, after those of its own activation, or between them.
-    for (activations_ms, mode, delay_max) in [([20, 22], TRIP, 0), ([40, 40], TRIP, 7), ([40, 42], STANDBY, 16)] {
+    let cases = [([20, 22], TRIP, 0), ([20, 22], STANDBY, 16), ([40, 40], TRIP, 7), ([40, 42], STANDBY, 16)];
+    for (activations_ms, mode, delay_max) in cases {
         for (faults, replica_count) in [(&[][..], 4), (&["kind = 'crash', node = 'replica3'"], 3)] {
             let format_command = |index: usize| {
                 let (at_ms, sequence, replica) = (activations_ms[index % 2], 1 + index, index / 2);
