@@ -143,8 +143,8 @@ impl SystemHost {
             store: store.create_successor(list_replicated_loops(node), get_certificate_size_max(node)).into(),
             sleepers: sleepers.clone(),
             wake_count: wake_count.clone(),
-            // Step processes keep the tables that they have computed.
-            step_runners: if node.cluster.program.is_isolated() {
+            // Step processes keep the tables that they have computed. A replica has none until its first shard.
+            step_runners: if node.cluster.program.is_isolated() && !step_runners.is_empty() {
                 step_runners.clone()
             } else {
                 create_step_runners(node)?
