@@ -24,8 +24,15 @@ displace valid readings for good. The alarm of a node with more invalid readings
 
 The typical reading is not kept. Repeating an old "normal" during a later alarm would be the more dangerous error.
 
+## Failed steps
+
+The first version answered from the log alone. A step that failed, or that a trip skipped at the start of an epoch, then gave a receipt although the
+controller had kept nothing of it, so a short alarm during 3 failed steps was lost. A replica now gives none while the state shows a failure.
+If the alarm itself makes the step fail, the gateway repeats it without end, and `step_failed` stays raised. That is safer than running on without the trip.
+
 ## Tests
 
+`a_failed_step_gives_no_receipt` covers those, and the layout `failing` of `tests/load` does on real nodes.
 `a_receipt_needs_a_consumed_frame_and_two_replicas_but_no_actuator_node` runs the engine with 512 loops, and covers both triggers.
 `every_alarm_reaches_a_step_whichever_periods_have_none` tries all 16,384 patterns of 14 periods.
 `examples/sunspec/test_short_alarms.py` shows the second trigger on real nodes, and fails with the previous binary.

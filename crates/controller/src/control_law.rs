@@ -133,6 +133,10 @@ impl ControlLaw {
         [self.time_offset, self.program_offset, self.state_size]
     }
 
+    pub fn has_failed_step(&self, state: &[u8]) -> bool {
+        state[self.time_offset - FAILED_STEPS_SIZE..self.time_offset] != [0; FAILED_STEPS_SIZE]
+    }
+
     /// Returns the most bytes that a controller's own state can have.
     pub fn get_controller_capacity(&self) -> usize {
         self.time_offset - FAILED_STEPS_SIZE - self.description.channels.len() * CHANNEL_STATE_SIZE

@@ -25,6 +25,11 @@ impl Program {
         CommandState::decode(self.get_command_bytes(state)).unwrap_or_default()
     }
 
+    /// True if the step that produced `state` has failed or was skipped, so that the controller has kept nothing of its input.
+    pub fn has_failed_step(&self, state: &[u8]) -> bool {
+        self.law.has_failed_step(state)
+    }
+
     /// Returns what `state` knows about UTC.
     #[inline]
     pub fn get_loop_time(&self, state: &[u8]) -> LoopTime {

@@ -16,7 +16,7 @@ pub struct VisitEffects<'a> {
     pub outbox: &'a mut Outbox,
     block: &'a mut BlockWriter,
     shard: &'a Shard,
-    cluster: &'a Cluster,
+    pub cluster: &'a Cluster,
     start_conditions: &'a StartConditions,
     samples: &'a SampleQueues,
     /// Loops that have executed a slot whose setpoints must be signed.

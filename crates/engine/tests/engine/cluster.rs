@@ -33,6 +33,8 @@ pub struct Faults {
     pub failing: Option<NodeId>,
     /// Every step of every replica gives a NaN.
     pub has_non_finite_setpoints: bool,
+    /// The controller fails in every step, which the states then show.
+    pub has_failing_controller: bool,
     pub clock_ahead: Option<NodeId>,
 }
 
@@ -48,6 +50,7 @@ impl Default for Faults {
             corrupted: None,
             failing: None,
             has_non_finite_setpoints: false,
+            has_failing_controller: false,
             clock_ahead: None,
         }
     }
@@ -136,6 +139,13 @@ impl Host for TestHost<'_> {
     }
 
     fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        if self.faults.has_failing_controller {
+            for Step { context, frames, state, setpoints, result, .. } in steps {
+                let error = StepError::NonFiniteSetpoint { index: 0, value: f32::NAN };
+                *result = program.execute_failed_step(context, frames, state, setpoints, error);
+            }
+            return;
+        }
         program.finish_steps(limits.timeout, steps);
         for step in steps {
             step.state[0] ^= u8::from(self.faults.corrupted == Some(self.node_id));

@@ -29,3 +29,17 @@ fn a_receipt_needs_a_consumed_frame_and_two_replicas_but_no_actuator_node() {
         assert_eq!(cluster.receipts.count.load(Relaxed), expected * SHARD_SIZE_MAX, "{name}");
     }
 }
+
+#[test]
+fn a_failed_step_gives_no_receipt() {
+    let mut cluster = TestCluster::with_loops(2, 0);
+    cluster.receipts.is_requesting.store(true, Relaxed);
+    cluster.run_periods(150, &Faults::default());
+    for (has_failing_controller, expected) in [(true, 0), (false, 8)] {
+        let faults = &Faults { has_failing_controller, ..Faults::default() };
+        cluster.run_periods(6, faults);
+        cluster.receipts.count.store(0, Relaxed);
+        cluster.run_periods(4, faults);
+        assert_eq!(cluster.receipts.count.load(Relaxed), expected, "has_failing_controller={has_failing_controller}");
+    }
+}

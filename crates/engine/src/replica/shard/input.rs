@@ -164,7 +164,9 @@ impl ReplicaShard {
             if !device.loops.contains(&loop_id) {
                 return Err(DropReason::Malformed);
             }
-            let input = self.replica.find_executed_input((loop_id - self.first_loop_id) as usize);
+            let index = (loop_id - self.first_loop_id) as usize;
+            let has_failed = effects.cluster.program.has_failed_step(self.replica.get_state(index));
+            let input = self.replica.find_executed_input(index).filter(|_| !has_failed);
             for source in (0..SOURCE_COUNT_MAX).filter(|&source| device.is_supplier(source, link.peer)) {
                 self.frame_selector.note_receipt_request((link.device_index, device), link.peer, source, period);
                 if let Some(input) = input.filter(|input| !input.frames[source].is_empty()) {
