@@ -1,8 +1,8 @@
-//! Runs a replica of a deployment with one site as a liar: it equivocates, and signs false setpoints.
+//! Runs a replica of a deployment as a liar. By default it equivocates, and signs false setpoints.
 //!
-//! Usage: `lying_replica CONFIGURATION NAME`
+//! Usage: `lying_replica CONFIGURATION NAME [KIND...]`, with the kinds of a scenario's faults.
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use quorumloop::Registry;
 use quorumloop_configuration::NodeKind;
 use quorumloop_daemon::{Daemon, DaemonOptions};
@@ -12,8 +12,9 @@ use quorumloop_scenario::Scenario;
 use std::sync::Arc;
 
 fn main() -> Result<()> {
-    let [_, path, name] =
-        std::env::args().collect::<Vec<_>>().try_into().ok().context("expected CONFIGURATION NAME")?;
+    let arguments = Vec::from_iter(std::env::args());
+    let [_, path, name, kinds @ ..] = &arguments[..] else { bail!("expected CONFIGURATION NAME [KIND...]") };
+    let default_kinds = ["equivocate", "false_output"].map(String::from);
     let mut registry = Registry::default();
     quorumloop_inverter::register_controllers(&mut registry);
     quorumloop_daemon::log::start_node_log()?;
@@ -28,10 +29,14 @@ fn main() -> Result<()> {
         1 + usize::from(!site.second_sources.is_empty()),
         site.get_actuators().count()
     );
-    for kind in ["equivocate", "false_output"] {
-        text += &format!("[[fault]]\nkind = \"{kind}\"\nnode = \"{name}\"\n");
+    for kind in if kinds.is_empty() { &default_kinds } else { kinds } {
+        text += &format!("[[fault]]\nkind = \"{kind}\"\nnode = \"replica0\"\n");
     }
-    let scenario = Arc::new(Scenario { timing, ..Scenario::parse(&text, "the lies", &registry)? });
+    let mut scenario = Scenario { timing, ..Scenario::parse(&text, "the lies", &registry)? };
+    // A replica that `apply` has added has an id that no scenario gives to a replica.
+    let node_id = daemon.configuration.plan.node_ids[name];
+    scenario.faults.iter_mut().for_each(|fault| fault.node = Some(node_id));
+    let scenario = Arc::new(scenario);
     let started_at = read_system_clock().monotonic;
     daemon.run_wrapped_replica(|node, workers| {
         Injector::new(node, &scenario, Arc::new(move || Some(started_at)), false).wrap_workers(workers)

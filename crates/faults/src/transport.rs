@@ -69,7 +69,7 @@ impl Transport {
             FaultKind::Equivocate { .. } => kind == Kind::Messages,
             FaultKind::FalseOutput => kind.has_votes(),
             FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Omit(_) | FaultKind::Replay => {
-                kind != Kind::Clock
+                !matches!(kind, Kind::Clock | Kind::Receipts)
             }
             _ => false,
         });
