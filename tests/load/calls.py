@@ -1,19 +1,21 @@
 """Checks the calls of the sensor and actuator devices against the captured frames and votes."""
 
+import itertools
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from datagrams import Traffic
-from record import Record
+from record import NEVER, Record
+from workstation import find_site
 
 # The safe values of probe.c, which are also its trip setpoints.
 SAFE_BYTES = struct.pack("<16f", -7, *[0] * 12, -7, 0, -7)
 
 
 class Call(NamedTuple):
-    # S for a reading, A for an application and M for a miss.
+    # S for a reading, R for a receipt, A for an application, M for a miss, and B for a call that then blocks.
     kind: str
     time: int
     process_id: int
@@ -23,8 +25,8 @@ class Call(NamedTuple):
 
 
 def read_calls(record: Record, prefix: str) -> Iterator[tuple[str, Call]]:
-    for name in (name for name in record.names if name.startswith(prefix)):
-        data, offset = (record.directory / f"{name}.calls").read_bytes(), 0
+    for path in sorted(record.directory.glob(f"{prefix}*.calls")):
+        name, data, offset = path.stem, path.read_bytes(), 0
         while offset + 24 <= len(data):
             kind, value_count, loop, process_id, time_ns, period = struct.unpack_from("<cBHIqq", data, offset)
             offset += 24 + 4 * value_count
@@ -34,24 +36,25 @@ def read_calls(record: Record, prefix: str) -> Iterator[tuple[str, Call]]:
 def check_sensor_calls(record: Record, traffic: Traffic) -> None:
     readings = defaultdict(list)
     for name, call in read_calls(record, "sensor"):
-        record.counts["sensor calls"] += 1
-        readings[name, call.loop, call.period].append(call.values)
-    for (loop, period, source), frame in traffic.frames.items():
-        tables = record.configuration["site"][record.loop_sites[loop]]["sensor"]
-        name = next(table["name"] for table in tables if "abc"[source] in table["sources"])
-        # The first value of the last source is feedback.
-        if not any(
-            frame[4:] == values[8:] and (source == 2 or frame[:4] == values[4 * source :][:4])
-            for values in readings[name, loop, period]
-        ):
-            time_ns = period * record.period_ns - record.wall_offset_ns
-            record.report("frame not from the device", time_ns, f"loop {loop} period {period} source {source}")
+        if call.kind == "S":
+            record.counts["sensor calls"] += 1
+            readings[name, call.loop, call.period].append(call.values)
+    for (loop, period, source), frames in traffic.frames.items():
+        time_ns = period * record.period_ns - record.wall_offset_ns
+        # A removed loop has no device. The first value of the last source is feedback.
+        for name, frame in frames.items() if record.is_running(loop, NEVER, time_ns + record.period_ns) else []:
+            if not any(
+                frame[4:] == values[8:] and (source == 2 or frame[:4] == values[4 * source :][:4])
+                for values in readings[name, loop, period]
+            ):
+                record.report("frame not from the device", time_ns, f"loop {loop} period {period} source {source}")
 
 
 class Actuations:
     def __init__(self, record: Record, traffic: Traffic) -> None:
         self.record, self.traffic = record, traffic
-        self.calls: defaultdict[int, list[Call]] = defaultdict(list)
+        # By actuator node and loop.
+        self.calls: defaultdict[tuple[str, int], list[Call]] = defaultdict(list)
         # By loop, epoch and period: the applied setpoints and their time.
         self.applied_outputs: dict[tuple[int, int, int], tuple[bytes, int]] = {}
         self.interruptions: defaultdict[str, list[list[int]]] = defaultdict(list)
@@ -61,10 +64,35 @@ class Actuations:
             else:
                 end = event["time"] + int(event.get("duration_s", 1e6) * 1e9) + 2_000_000
                 self.interruptions[event["node"]].append([event["time"], end])
-        for _, call in read_calls(record, "actuator"):
-            self.calls[call.loop].extend(self.mutate_call(call) if call.kind == "A" and record.mutation else [call])
+        for event, name in itertools.product(record.select_events("restart"), record.names):
+            self.interruptions[name].append([event["begin"], event["time"] + 10**9])
+        for name, call in read_calls(record, "actuator"):
+            if call.kind == "B":
+                self.note_blocked_call(name, call)
+                continue
+            self.calls[name, call.loop].extend(
+                self.mutate_call(call) if call.kind == "A" and record.mutation else [call]
+            )
         if record.mutation == "omitted_call":
             self.omit_call()
+
+    def note_blocked_call(self, name: str, call: Call) -> None:
+        """It stops the up to 4 loops that share a lock."""
+        record, end = self.record, call.time + call.period + self.record.period_ns
+        record.counts["blocked device calls"] += 1
+        self.interruptions[name].append([call.time, end])
+        for loop in range(call.loop - 3, call.loop + 4):
+            record.blocked_periods[loop].update(range(record.get_period(call.time), record.get_period(end) + 1))
+
+    def list_equipment_calls(self) -> defaultdict[int, list[Call]]:
+        """Returns each loop's calls by time. Of two actuator nodes, one's application cancels the other's miss."""
+        calls: defaultdict[int, list[Call]] = defaultdict(list)
+        for (name, loop), own_calls in self.calls.items():
+            partner_calls = self.calls.get((name[:-1] + "10"[int(name[-1])], loop), [])
+            applied_periods = {call.period for call in partner_calls if call.kind == "A"}
+            calls[loop] += [call for call in own_calls if call.kind == "A" or call.period not in applied_periods]
+            calls[loop].sort(key=lambda call: call.time)
+        return calls
 
     def omit_call(self) -> None:
         """Omits an application between two others. Beside a miss, the record would still be correct."""
@@ -88,24 +116,23 @@ class Actuations:
         }
         return mutants[mutation] if mutation in mutants and self.record.should_mutate(mutation, call.time) else [call]
 
-    def was_interrupted(self, loop: int, begin: int, end: int) -> bool:
-        """Returns True if the loop's actuator node was paused between the two times, or the host has stalled."""
+    def was_interrupted(self, name: str, begin: int, end: int) -> bool:
+        """Returns True if the actuator node `name` was paused between the two times, or the host has stalled."""
         stall_min_ns = min(end - begin, self.record.period_ns) / 3
         stalls = [[first, last] for first, last in self.record.stalls if last - first > stall_min_ns]
-        return any(
-            first < end and last > begin
-            for first, last in self.interruptions[f"actuator{self.record.loop_sites[loop]}"] + stalls
-        )
+        return any(first < end and last > begin for first, last in self.interruptions[name] + stalls)
 
     def check_calls(self) -> None:
         record = self.record
-        for loop, calls in self.calls.items():
+        for (name, loop), calls in self.calls.items():
             last_period = 0
+            if find_site(name) != record.loop_sites[loop]:
+                record.report("call for a loop of another site", calls[0].time, f"{name} loop {loop}")
             for previous, call in zip([None, *calls], calls, strict=False):
                 text = f"loop {loop} period {call.period}"
                 if previous and previous.process_id == call.process_id:
                     if call.time - previous.time > 2.3 * record.period_ns and not self.was_interrupted(
-                        loop, previous.time, call.time
+                        name, previous.time, call.time
                     ):
                         record.report("no call for over 2 periods", call.time, text)
                     if call.kind == previous.kind == "A" and call.period > previous.period + 1:
@@ -118,17 +145,17 @@ class Actuations:
                 if call.period <= last_period:
                     record.report("applied period does not increase", call.time, text)
                 last_period = call.period
-                self.check_application(call, text)
+                self.check_application(name, call, text)
             for first, last in zip(calls[::20], calls[20::20], strict=False):
                 if first.process_id == last.process_id and last.time - first.time < 16 * record.period_ns:
                     record.report("over one call per period", first.time, f"loop {loop}")
 
-    def check_application(self, call: Call, text: str) -> None:
+    def check_application(self, name: str, call: Call, text: str) -> None:
         record = self.record
         lateness_ns = call.time + record.wall_offset_ns - (call.period + 1) * record.period_ns
         if lateness_ns > 0:
             # The promise ends at the node's last reading of the clock.
-            is_excused = lateness_ns < 200_000 or self.was_interrupted(call.loop, call.time - lateness_ns, call.time)
+            is_excused = lateness_ns < 200_000 or self.was_interrupted(name, call.time - lateness_ns, call.time)
             record.report("applied late", call.time, f"{text} by {lateness_ns // 1000} us", is_violation=not is_excused)
         if lateness_ns < -record.period_ns - record.delay_bound_ns:
             record.report("applied before its period", call.time, text)
@@ -155,7 +182,8 @@ class Actuations:
                 continue
             exits = (event["time"] for event in record.select_events("stopped") if event["node"] == stop["node"])
             exit_time = next(time_ns for time_ns in exits if time_ns > stop["time"])
-            for loop, calls in self.calls.items():
+            for (_, loop), calls in self.calls.items():
+                calls = calls if record.is_running(loop, NEVER, exit_time) else []
                 last = next((call for call in reversed(calls) if call.process_id == stop["pid"]), None)
                 record.counts["orderly stops of loops"] += bool(last)
                 if last and (last.kind != "M" or last.time < stop["time"] or exit_time - last.time < 250 * 10**6):

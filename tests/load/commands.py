@@ -31,7 +31,11 @@ class Operation:
         return bool(self.event["action"] == action) and self.outcome not in NEVER_IN_FORCE
 
     def is_trip(self) -> bool:
-        return self.is_action("trip") or (self.is_action("dispatch") and self.event["is_latching"])
+        return (
+            self.is_action("trip")
+            or self.is_action("restore")
+            or (self.is_action("dispatch") and self.event["is_latching"])
+        )
 
     def is_timed(self) -> bool:
         is_delayed = self.event.get("delay_ms", 0) > 250 or "activation_period" in self.event
@@ -50,6 +54,9 @@ def create_operation(record: Record, event: Event, result: Event) -> Operation:
     if effect and event["action"] == "dispatch" and not event["is_latching"]:
         outcome, effect = ("refused", None) if record.should_mutate("refusal", event["time"]) else (outcome, effect)
         effect = effect and effect - record.should_mutate("effect_period", event["time"])
+    # A switch that changes nothing sends no command, and reports the period of an earlier one.
+    if effect and "label" in event and effect < record.get_period(event["started_at"]):
+        effect = record.get_period(event["time"])
     is_delayed = event.get("delay_ms", 0) > 250 or "activation_period" in event
     start_period = record.get_period(event["started_at"]) + record.count_periods(event.get("delay_ms", 0))
     validity_ms, period_count = VALIDITIES[event["action"] == "trip" or event.get("is_latching", False)]
@@ -62,11 +69,16 @@ def create_operation(record: Record, event: Event, result: Event) -> Operation:
 def read_operations(record: Record) -> defaultdict[int, list[Operation]]:
     """Returns each loop's operations, and checks the exit statuses, the sequence numbers and the disks."""
     operations: defaultdict[int, list[Operation]] = defaultdict(list)
-    last_sequence = 0
+    last_sequence, revocations = 0, record.select_events("revocation")
     for event in record.select_events("request"):
         results = (event["output"] or {}).get("loops", [])
         is_confirmed = all(result["outcome"] == "in_effect" for result in results)
-        if [result["loop"] for result in results] != event["loops"] or event["status"] != (not is_confirmed):
+        has_removed_loop = not all(record.is_running(loop, NEVER, event["time"]) for loop in event["loops"])
+        has_revoked_key = any(it["key"] == event["key"] and it["begin"] < event["time"] for it in revocations)
+        if event["status"] < 0 or (event["status"] == 2 and (has_removed_loop or has_revoked_key)):
+            outcome = "killed" if event["status"] < 0 else "refused"
+            results = [{"loop": loop, "outcome": outcome} for loop in event["loops"]]
+        elif [result["loop"] for result in results] != event["loops"] or event["status"] != (not is_confirmed):
             record.report("wrong exit status", event["time"], str(event)[:400])
         for result in results:
             operation = create_operation(record, event, result)
@@ -138,6 +150,7 @@ class LoopCommands:
             if not self.shows_trip(tag):
                 rules.append(self.check_newest_command(tag, output, newest))
             if tag not in (NO_COMMAND, TRIPPED):
+                rules.append(self.check_sequence(tag, output, previous))
                 rules.append(self.check_command(tag, output))
             for rule in rules:
                 if rule and (rule, tag) not in reported:
@@ -209,6 +222,14 @@ class LoopCommands:
         command = self.find_command(tag)
         return "command from before a trip" if trip and command and command.last_period < trip.last_period else ""
 
+    def check_sequence(self, tag: int, output: Output, previous: Output | None) -> str:
+        """Also finds a killed client's command that takes effect beside its repetition."""
+        command, former = self.find_command(tag), self.find_command(previous.get_tag()) if previous else None
+        if not (previous and command and former and command is not former and "sequence" in command.event):
+            return ""
+        is_outdated = previous.epoch == output.epoch and command.event["sequence"] <= former.event["sequence"]
+        return "outdated sequence accepted" if is_outdated else ""
+
     def check_command(self, tag: int, output: Output) -> str:
         command = self.find_command(tag)
         if not command or (tag % 2 == 0 and not command.event["has_fallback"]):
@@ -243,6 +264,7 @@ class LoopCommands:
         if not command:
             time_setting = newest.get("set-time")
             has_time = is_same_epoch or (time_setting and self.is_same_epoch(time_setting.last_period, output))
+            has_time = has_time or self.record.has_offered_time(output.epoch, output.period)
             has_timed_command = any(
                 other.is_timed() and other.event["time"] >= expected.event["started_at"] for other in self.operations
             )
@@ -287,13 +309,18 @@ class LoopCommands:
 
 
 def check_commands(record: Record, operations: defaultdict[int, list[Operation]], outputs: list[list[Output]]) -> None:
-    loops = [LoopCommands(record, loop, operations[loop], outputs[loop]) for loop in record.loops]
-    for loop_commands in loops:
+    """Leaves out the loops that have schedules."""
+    loops = {
+        loop: LoopCommands(record, loop, operations[loop], outputs[loop])
+        for loop in record.loops
+        if all(operation.event["action"] != "load" for operation in operations[loop])
+    }
+    for loop_commands in loops.values():
         loop_commands.check_outputs()
     for event in record.select_events("status"):
         if not event["output"]:
             record.report("status without output", event["time"], event["stderr"][:200])
             continue
         for group in event["output"]["commands"]:
-            for loop in group["loops"] if group["state"] != "unknown" else []:
+            for loop in loops.keys() & group["loops"] if group["state"] != "unknown" else []:
                 loops[loop].check_status(event, group)

@@ -1,6 +1,7 @@
 """Decodes the captured datagrams, and checks signatures, agreement and fences."""
 
 import bisect
+import contextlib
 import hashlib
 import mmap
 import struct
@@ -11,12 +12,13 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from record import Record
+from workstation import find_site
 
 # The header of proxy.c, and then that of the datagram.
 HEADER = struct.Struct("<qiBBHBBHHHIIq")
 FRAMES, CONSENSUS, CHECKPOINTS, FINAL_VOTES, EARLY_VOTES = 1, 2, 3, 4, 6
 GROUP_HEADER = struct.Struct("<BIQQQQH")
-PREPARE, COMMIT, OBSERVATION_DIGEST = 16, 17, 29
+PREPARE, COMMIT, OBSERVATION_DIGEST, MISSING = 16, 17, 29, 33
 VOTE_TYPES = (PREPARE, COMMIT, 18, 23, OBSERVATION_DIGEST, 30, 31)
 
 
@@ -71,16 +73,22 @@ def split_batch(payload: bytes) -> tuple[list[bytes], bytes]:
 class Traffic:
     def __init__(self, record: Record) -> None:
         self.record = record
-        tables = record.configuration["replica"]
+        tables = record.select_events("node")
         self.keys = [Ed25519PublicKey.from_public_bytes(bytes.fromhex(table["public_key"])[:32]) for table in tables]
-        # By loop, period and source.
-        self.frames: dict[tuple[int, int, int], bytes] = {}
+        self.sites = [find_site(name) for name in record.names]
+        # By host: the phases in which it lies.
+        self.lie_intervals = [
+            [range(phase["begin"], phase["time"]) for phase in record.phases if [name, "liar"] in phase["faults"]]
+            for name in record.names
+        ]
+        # By loop, period and source, and then by the sender's name.
+        self.frames: dict[tuple[int, int, int], dict[str, bytes]] = {}
         # By loop and period.
         self.votes: defaultdict[tuple[int, int], list[Vote]] = defaultdict(list)
         # By loop, epoch and period: the first final vote's setpoints and time.
         self.signed_outputs: dict[tuple[int, int, int], tuple[bytes, int]] = {}
-        # By replica and loop.
-        self.vote_times: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+        # By loop and replica.
+        self.vote_times: defaultdict[int, defaultdict[int, list[int]]] = defaultdict(lambda: defaultdict(list))
         self.checkpoint_periods: defaultdict[int, set[int]] = defaultdict(set)
         self.checkpoints: dict[tuple[int, int, int], bytes] = {}
         self.ballot_values: dict[int, int] = {}
@@ -111,7 +119,10 @@ class Traffic:
             )
             if kind in (FRAMES, CONSENSUS, FINAL_VOTES) and time_ns + record.wall_offset_ns - cause_time > allowance_ns:
                 record.late_senders[record.get_period(time_ns)].add(record.names[source])
-            if kind in (FINAL_VOTES, EARLY_VOTES):
+            if any(time_ns in interval for interval in self.lie_intervals[source]):
+                with contextlib.suppress(IndexError, struct.error):
+                    self.store_lies(datagram)
+            elif kind in (FINAL_VOTES, EARLY_VOTES):
                 self.check_outputs(datagram)
             elif last_payloads.get((source, shard, kind)) != payload:
                 last_payloads[source, shard, kind] = payload
@@ -124,13 +135,14 @@ class Traffic:
         record = self.record
         for loop, period, source, _, readings in struct.iter_unpack("<IqBH8s", datagram.payload):
             record.counts["frames"] += 1
-            if self.frames.setdefault((loop, period, source), readings) != readings or record.should_mutate(
+            frames = self.frames.setdefault((loop, period, source), {})
+            if frames.setdefault(record.names[datagram.source], readings) != readings or record.should_mutate(
                 "second_frame", datagram.time
             ):
                 record.report("two frames for one period", datagram.time, f"loop {loop} period {period}")
 
     def verify_batch(self, datagram: Datagram) -> list[bytes]:
-        """Returns the statements if their signature is valid."""
+        """Returns no statements if their signature is invalid."""
         record, (statements, proof) = self.record, split_batch(datagram.payload)
         signature = bytes(64) if record.should_mutate("signature", datagram.time) else proof[2:66]
         root = compute_root(
@@ -143,31 +155,45 @@ class Traffic:
                     signature, context + struct.pack("<HB", datagram.sender, proof[0]) + root
                 )
             except InvalidSignature:
-                record.report("invalid signature", datagram.time, f"replica{datagram.source}")
                 return []
             self.verified_roots.add((datagram.source, root, signature))
             record.counts["signatures verified"] += 1
         return statements
 
+    def store_vote(self, datagram: Datagram, statement: bytes) -> None:
+        _, loop, epoch, period = struct.unpack_from("<BIQQ", statement)
+        if datagram.kind == FINAL_VOTES and struct.unpack_from("<f", statement, -64)[0] < 1000:
+            self.vote_times[loop][datagram.source].append(datagram.time)
+        if datagram.delay_us >= 0:
+            delivery_time = datagram.time + datagram.delay_us * 1000
+            self.votes[loop, period].append(
+                Vote(datagram.source, delivery_time, epoch, statement[21:-64], statement[-64:])
+            )
+
+    def store_lies(self, datagram: Datagram) -> None:
+        """A liar's valid signature counts for a quorum, but nothing that it says is evidence."""
+        self.record.counts["datagrams of liars"] += 1
+        for statement in self.verify_batch(datagram) if datagram.kind in (FINAL_VOTES, EARLY_VOTES) else []:
+            self.store_vote(datagram, statement)
+
     def check_outputs(self, datagram: Datagram) -> None:
         record, time_ns, source = self.record, datagram.time, datagram.source
-        for statement in self.verify_batch(datagram):
+        if not (statements := self.verify_batch(datagram)):
+            record.report("invalid signature", time_ns, f"replica{source}")
+        for statement in statements:
             (_, loop, epoch, period), setpoints = struct.unpack_from("<BIQQ", statement), statement[-64:]
             is_final, text = datagram.kind == FINAL_VOTES, f"loop {loop} period {period} replica{source}"
             if is_final and (loop, epoch, period) in self.signed_outputs and record.should_mutate("vote", time_ns):
                 setpoints = setpoints[:-1] + b"\1"
-            if record.names[datagram.destination] != f"actuator{record.loop_sites[loop]}":
+            if self.sites[datagram.destination] != record.loop_sites[loop]:
                 record.report("vote sent to another site", time_ns, text)
             if struct.unpack_from("<f", setpoints)[0] >= 1000:
                 self.check_corrupted_vote(datagram, text)
-            elif is_final:
-                if self.signed_outputs.setdefault((loop, epoch, period), (setpoints, time_ns))[0] != setpoints:
-                    record.report("outputs differ", time_ns, text)
-                self.vote_times[source, loop].append(time_ns)
-            if datagram.delay_us >= 0:
-                self.votes[loop, period].append(
-                    Vote(source, time_ns + datagram.delay_us * 1000, epoch, statement[21:-64], setpoints)
-                )
+            elif (
+                is_final and self.signed_outputs.setdefault((loop, epoch, period), (setpoints, time_ns))[0] != setpoints
+            ):
+                record.report("outputs differ", time_ns, text)
+            self.store_vote(datagram, statement)
 
     def check_corrupted_vote(self, datagram: Datagram, text: str) -> None:
         record, name = self.record, self.record.names[datagram.source]
@@ -210,6 +236,7 @@ class Traffic:
                 datagram.payload[position - size : position],
                 f"replica{source} type {message_type} after period {previous}",
             )
+            record.counts["requests for missing frames"] += message_type == MISSING
             if message_type not in VOTE_TYPES:
                 continue
             record.counts["vote groups"] += 1

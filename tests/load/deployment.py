@@ -2,11 +2,14 @@
 
 import contextlib
 import ctypes
+import dataclasses
+import itertools
 import json
 import mmap
 import os
 import random
 import re
+import resource
 import shutil
 import signal
 import struct
@@ -15,20 +18,22 @@ import sys
 import threading
 import time
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple, Self
+
+from workstation import ConfigurationFile, Layout, Site, list_site_nodes
 
 DIRECTORY = Path(__file__).resolve().parent
 ROOT = DIRECTORY.parents[1]
 BUILD_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "debug"
 BINARY = os.environ.get("QUORUMLOOP", str(BUILD_DIRECTORY / "quorumloop"))
 DEVICE_BINARY = os.environ.get("QUORUMLOOP_DEVICES", str(BUILD_DIRECTORY / "examples/logging_devices"))
+LIAR_BINARY = os.environ.get("QUORUMLOOP_LIAR", str(BUILD_DIRECTORY / "examples/lying_replica"))
 
 # The control block of proxy.c.
-LINKS_SIZE, LOOP_COUNT_MAX = 32 * 32 * 16, 1024
-# The control block of host_faults.c, which starts with the offset of the wall clock.
-HOST_FAULTS_SIZE = 64
+HOST_COUNT_MAX, LINKS_SIZE, LOOP_COUNT_MAX = 32, 2 * 32 * 32 * 16, 1024
+# The control block of host_faults.c: the offset of the wall clock, and its error, which is 0 if it is not synchronized.
+HOST_FAULTS = struct.Struct("<q48xq")
 CALL_RECORD = struct.Struct("<cBHIqq16f")
 # probe.c has it in each state.
 MARKER = struct.pack("<Q", 0x7C3A91E5D24B68F0)
@@ -36,25 +41,9 @@ MARKER = struct.pack("<Q", 0x7C3A91E5D24B68F0)
 COMMAND_HEADER, COMMAND_PART_SIZE, BINDING_SIZE = struct.Struct("<16qQq"), 176 + 6 * 53 + 40, 8
 PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, WAIT_ALL = 0x4206, 0x4207, 17, 0x40000000
 
+DISK_PATTERNS = ["saved_generation", "checkpoints", "periods", "applied.toml", "joining/*", "artifacts/*", "audit/*"]
+
 Disk = dict[Path, bytes]
-
-
-class Site(NamedTuple):
-    loop_count: int
-    sensor_count: int
-    shard_size: int = 64
-
-
-@dataclass(frozen=True)
-class Layout:
-    sites: Sequence[Site]
-    replica_count: int = 4
-    period_us: int = 40000
-    sites_per_shard: int = 1
-    # Lines for the configuration's root table, and for each node's.
-    settings: str = ""
-    node_settings: str = 'polling = "sleep"'
-    probe_flags: Sequence[str] = ()
 
 
 class SavedState(NamedTuple):
@@ -70,13 +59,16 @@ def compile_c(source: str | Path, output: Path, *flags: str) -> None:
     )
 
 
+def parse_certificate(certificate: bytes) -> SavedState:
+    *receipts, _, change_period = COMMAND_HEADER.unpack_from(certificate, -BINDING_SIZE - COMMAND_PART_SIZE)
+    return SavedState(struct.unpack_from("<Q", certificate, 21)[0], receipts[1::2], change_period)
+
+
 def parse_checkpoints(data: bytes) -> dict[int, SavedState]:
     position, states = 32 + struct.unpack_from("<I", data, 28)[0], {}
     while position < len(data) - 8:
         loop, size = struct.unpack_from("<IH", data, position)
-        certificate, position = data[position + 6 : position + 6 + size], position + 6 + size
-        *receipts, _, change_period = COMMAND_HEADER.unpack_from(certificate, -BINDING_SIZE - COMMAND_PART_SIZE)
-        states[loop] = SavedState(struct.unpack_from("<Q", certificate, 21)[0], receipts[1::2], change_period)
+        states[loop], position = parse_certificate(data[position + 6 : position + 6 + size]), position + 6 + size
     return states
 
 
@@ -96,127 +88,158 @@ def send_signals(process_ids: Iterable[int], number: int) -> None:
 class Deployment:
     """`directory` must not exist. The nodes use 8 ports each, from `first_port` on.
 
-    With `has_own_clocks`, a preloaded library gives each node a wall clock that no time service has synchronized.
+    With `has_own_clocks`, a preloaded library gives each node a wall clock of its own.
+    `apply` can add up to `spare_host_count` nodes.
     """
 
-    def __init__(self, directory: Path, first_port: int, layout: Layout, has_own_clocks: bool) -> None:
+    def __init__(
+        self, directory: Path, first_port: int, layout: Layout, has_own_clocks: bool, spare_host_count: int
+    ) -> None:
         self.directory, self.period_ns, self.lock = directory.resolve(), layout.period_us * 1000, threading.Lock()
         self.directory.mkdir(parents=True)
+        self.layout, self.has_own_clocks = layout, has_own_clocks
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.paused_children: dict[str, list[int]] = {}
         self.marker_addresses: dict[int, list[int]] = {}
-        self.replicas = [f"replica{index}" for index in range(layout.replica_count)]
-        self.site_sensors = [
-            [f"sensor{index}_{number}" for number in range(site.sensor_count)]
-            for index, site in enumerate(layout.sites)
-        ]
-        self.actuators = [f"actuator{index}" for index in range(len(layout.sites))]
-        self.devices = [
-            name
-            for sensors, actuator in zip(self.site_sensors, self.actuators, strict=True)
-            for name in [*sensors, actuator]
-        ]
-        self.names = self.replicas + self.devices
-        self.ports = {name: first_port + 8 * index for index, name in enumerate(self.names)}
-        self.loop_sites = [index for index, site in enumerate(layout.sites) for _ in range(site.loop_count)]
-        self.configuration_path, self.delay_bound_us = self.directory / "quorumloop.toml", layout.period_us // 9
-        self.write_configurations(layout)
-        compile_c("probe.c", self.directory / "libprobe.so", "-shared", "-fPIC", *layout.probe_flags)
+        # These keep the removed nodes and loops, because no host and no loop id is used twice.
+        self.hosts: dict[str, int] = {}
+        self.loop_sites: list[int] = []
+        # These have what the deployment runs. Other threads read them, so a change replaces the object.
+        self.replicas: list[str] = []
+        self.sites: dict[int, Site] = {}
+        self.loop_names: dict[int, str] = {}
+        for library, source in (("libprobe.so", "probe.c"), ("libhosts.so", "hosts.c")):
+            compile_c(source, self.directory / library, "-shared", "-fPIC", *layout.probe_flags, "-ldl")
         compile_c("probe.c", self.directory / "libprobe2.so", "-shared", "-fPIC", "-DVERSION=2", *layout.probe_flags)
         compile_c("proxy.c", self.directory / "proxy", "-pthread")
-        self.has_own_clocks = has_own_clocks
-        if has_own_clocks:
-            compile_c(
-                ROOT / "tests/data/host_faults.c", self.directory / "libhost_faults.so", "-shared", "-fPIC", "-ldl"
-            )
-            for name in self.names:
-                (self.directory / f"{name}.faults").write_bytes(bytes(HOST_FAULTS_SIZE))
-        control_path = self.directory / "control"
-        control_path.write_bytes(bytes(LINKS_SIZE + 8 * 8 * LOOP_COUNT_MAX))
-        with open(control_path, "r+b") as file:
-            self.control = mmap.mmap(file.fileno(), 0)
+        compile_c(ROOT / "tests/data/host_faults.c", self.directory / "libhost_faults.so", "-shared", "-fPIC", "-ldl")
+        self.file = ConfigurationFile(self.directory / "quorumloop.toml", layout, first_port)
+        self.create_configuration()
+        self.host_count = min(HOST_COUNT_MAX, len(self.hosts) + spare_host_count)
         wall_offset_ns = time.time_ns() - time.monotonic_ns()
         self.log_event(
             "setup",
-            names=self.names,
+            layout=dataclasses.asdict(layout),
             period_ns=self.period_ns,
             wall_offset_ns=wall_offset_ns,
-            loop_sites=self.loop_sites,
+            text=self.file.path.read_text(),
         )
-        arguments = [str(len(self.names)), str(first_port), str(control_path)]
+        self.start_proxies(first_port)
+
+    def create_configuration(self) -> None:
+        subprocess.run([BINARY, "init", self.directory], check=True, capture_output=True)
+        for path in self.directory.glob("keys/*[0-9].key"):
+            path.unlink()
+        self.file.write_root_table()
+        self.replicas = [self.add_replica() for _ in range(self.layout.replica_count)]
+        for site in self.layout.sites:
+            index, loop_names = self.add_site(site)
+            self.sites[index] = site
+            self.loop_names |= loop_names
+        self.install_file([*self.names, "operator"])
+
+    def start_proxies(self, first_port: int) -> None:
+        control_path = self.directory / "control"
+        control_path.write_bytes(bytes(LINKS_SIZE + 8 * HOST_COUNT_MAX * LOOP_COUNT_MAX))
+        with open(control_path, "r+b") as file:
+            self.control = mmap.mmap(file.fileno(), 0)
+        # The UDP proxy has 8 sockets per link.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 20000),) * 2)
+        arguments = [str(self.host_count), str(first_port), str(control_path), str(self.layout.network_count)]
         outputs = [str(self.directory / name) for name in ("capture", "stalls")]
-        monitor_interval_us = str(max(3000, self.delay_bound_us // 2))
-        self.processes["proxy"] = subprocess.Popen(
-            [self.directory / "proxy", *arguments, *outputs, monitor_interval_us]
+        monitor_interval_us = str(max(3000, self.layout.period_us // 18))
+        commands = {
+            "proxy": [str(self.directory / "proxy"), *arguments, *outputs, monitor_interval_us],
+            "tcp_proxy": [sys.executable, str(DIRECTORY / "tcp_proxy.py"), *arguments],
+        }
+        for name, command in commands.items():
+            process = self.processes[name] = subprocess.Popen(command, stdout=subprocess.PIPE)
+            assert process.stdout and process.stdout.readline(), f"{name} has not started"
+
+    @property
+    def devices(self) -> list[str]:
+        return [name for item in self.sites.items() for names in list_site_nodes(*item) for name in names]
+
+    @property
+    def names(self) -> list[str]:
+        return self.replicas + self.devices
+
+    def create_node(self, name: str) -> tuple[int, str]:
+        """Returns its host and its public key."""
+        host, public_key = (
+            len(self.hosts),
+            self.run_client("create-key", name, file="quorumloop")["output"]["public_key"],
         )
-        self.processes["tcp_proxy"] = subprocess.Popen([sys.executable, DIRECTORY / "tcp_proxy.py", *arguments])
-        time.sleep(0.5)
+        self.hosts[name] = host
+        (self.directory / f"{name}.faults").write_bytes(HOST_FAULTS.pack(0, self.layout.has_synchronized_clocks))
+        self.log_event("node", name=name, public_key=public_key)
+        return host, public_key
 
-    def write_configurations(self, layout: Layout) -> None:
-        """Takes the keys from `init`, which creates them as replicas' keys. Each node's file has its peers' proxies."""
-        addresses = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
-        subprocess.run(
-            [BINARY, "init", self.directory, "--replicas", addresses, "--loop-count", "64"],
-            check=True,
-            capture_output=True,
-        )
-        initial_text = self.configuration_path.read_text()
-        keys = dict(zip(self.names, re.findall(r"(?m)^public_key = (.*)", initial_text), strict=False))
-        for index, name in enumerate(self.names):
-            (self.directory / f"keys/replica{index}.key").rename(self.directory / f"keys/{name}.key")
+    def create_loops(self, site: int, count: int) -> dict[int, str]:
+        """Returns a name for each of the next `count` ids."""
+        loops = range(len(self.loop_sites), len(self.loop_sites) + count)
+        self.loop_sites += [site] * count
+        self.log_event("loops", sites=[site] * count)
+        return {loop: f"loop{loop}" for loop in loops}
 
-        def format_node(header: str, name: str) -> str:
-            table = f'\n{header}\nname = "{name}"\naddress = "127.0.0.1:{self.ports[name]}"\n'
-            return f"{table}public_key = {keys[name]}\n{layout.node_settings}\n"
+    def add_replica(self) -> str:
+        """Edits only the workstation's file, like `add_site`."""
+        name = f"replica{len(self.hosts)}"
+        self.file.append_tables(self.file.format_node("replica", name, *self.create_node(name)))
+        return name
 
-        text = "\n".join(re.findall(r"(?m)^(?:cluster_id|operator_public_key) = .*", initial_text))
-        text += f'\ncontroller = "probe"\ncontroller_library = "libprobe.so"\nperiod_us = {layout.period_us}\n'
-        text += f"delay_bound_us = {self.delay_bound_us}\nsites_per_shard = {layout.sites_per_shard}\n"
-        text += f"recording_budget_mib = 8\n{layout.settings}\n"
-        text += "".join(format_node("[[replica]]", name) for name in self.replicas)
-        for index, site in enumerate(layout.sites):
-            loops = json.dumps([f"loop{loop}" for loop, owner in enumerate(self.loop_sites) if owner == index])
-            text += (
-                f'\n[[site]]\nname = "site{index}"\nloops = {loops}\nshard_size = {site.shard_size}\nshard_count = 1\n'
-            )
-            for number, name in enumerate(self.site_sensors[index]):
-                sources = json.dumps(list("abc"[number :: site.sensor_count]))
-                text += format_node("[[site.sensor]]", name) + f"sources = {sources}\n"
-            text += format_node("[site.actuator]", self.actuators[index])
-        self.configuration_path.write_text(text)
-        for source, name in enumerate(self.names):
-            own_text = text
-            for destination, (peer, port) in enumerate(self.ports.items()):
-                if peer != name:
-                    own_text = own_text.replace(f'"127.0.0.1:{port}"', f'"127.21.{source}.{destination + 1}:{port}"')
-            (self.directory / f"{name}.toml").write_text(own_text)
+    def add_site(self, site: Site) -> tuple[int, dict[int, str]]:
+        """Returns its index and the names of its loops."""
+        index = max(self.loop_sites, default=-1) + 1
+        nodes = {name: self.create_node(name) for names in list_site_nodes(index, site) for name in names}
+        loop_names = self.create_loops(index, site.loop_count)
+        self.file.append_tables(self.file.format_site(index, site, list(loop_names.values()), nodes))
+        return index, loop_names
+
+    def install_file(self, names: Iterable[str]) -> None:
+        """Copies the workstation's file to the hosts of `names`. The clients read that of "operator"."""
+        for name in names:
+            shutil.copyfile(self.file.path, self.directory / "copy.toml")
+            (self.directory / "copy.toml").replace(self.directory / f"{name}.toml")
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.log_event("end")
-        self.stop_nodes(self.names, is_logged=False)
+        self.stop_nodes(self.hosts, is_logged=False)
         self.stop_nodes(["proxy", "tcp_proxy"], signal.SIGTERM, is_logged=False)
 
     def log_event(self, kind: str, **fields: Any) -> None:
         with self.lock, open(self.directory / "events.jsonl", "a") as file:
             print(json.dumps({"kind": kind, "time": time.monotonic_ns(), **fields}), file=file)
 
-    def start_nodes(self, names: Iterable[str]) -> None:
+    def start_nodes(self, names: Iterable[str], lies: Sequence[str] = ()) -> None:
+        """`lies` are kinds of a scenario's faults."""
         for name in names:
             assert name not in self.processes, name
             disk_periods = {loop: state.period for loop, state in self.read_checkpoints(name).items()}
-            arguments = [name.rstrip("0123456789_"), name, "--config", str(self.directory / f"{name}.toml")]
+            path, kind = str(self.directory / f"{name}.toml"), name.rstrip("0123456789_")
+            command = [BINARY if kind == "replica" else DEVICE_BINARY, kind, name, "--config", path]
             environment = {**os.environ, "DEVICE_LOG": str(self.directory / f"{name}.calls")}
+            environment["LD_PRELOAD"] = f"{self.directory}/libhosts.so:{self.directory}/libhost_faults.so"
+            environment |= {"LOAD_HOST": str(self.hosts[name]), "HOST_FAULTS": str(self.directory / f"{name}.faults")}
+            environment["DEVICE_STALL_MAX_NS"] = str(12 * self.period_ns)
             if self.has_own_clocks:
-                environment["LD_PRELOAD"] = str(self.directory / "libhost_faults.so")
-                environment["HOST_FAULTS"] = str(self.directory / f"{name}.faults")
                 environment["HOST_BOOT_ID"] = "/proc/sys/kernel/random/boot_id"
-            binary, started_at = BINARY if name in self.replicas else DEVICE_BINARY, time.monotonic_ns()
+            command, started_at = [LIAR_BINARY, path, name, *lies] if lies else command, time.monotonic_ns()
             with open(self.directory / f"{name}.log", "ab") as log:
-                self.processes[name] = subprocess.Popen([binary, *arguments], stdout=log, stderr=log, env=environment)
-            self.log_event("start", node=name, time=started_at, disk_periods=disk_periods)
+                self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+            self.log_event("start", node=name, time=started_at, disk_periods=disk_periods, lies=lies)
+
+    def wait_for_exits(self, names: Iterable[str]) -> None:
+        """For the nodes that `apply` has removed. The logged status is `None` if one is still running after 30 s."""
+        for name, process in [(name, self.processes.pop(name)) for name in names if name in self.processes]:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(30)
+            self.log_event("removed_node", node=name, status=process.returncode)
+            process.kill()
+            process.wait()
 
     def stop_nodes(self, names: Iterable[str], number: int = signal.SIGKILL, is_logged: bool = True) -> None:
         processes = {name: self.processes.pop(name) for name in names if name in self.processes}
@@ -249,7 +272,11 @@ class Deployment:
     def set_clock_offset(self, name: str, offset_ns: int) -> None:
         self.log_event("clock", node=name, offset_ns=offset_ns)
         with open(self.directory / f"{name}.faults", "r+b") as file, mmap.mmap(file.fileno(), 0) as faults:
+            # Only a clock that is right may claim to be.
+            struct.pack_into("<q", faults, HOST_FAULTS.size - 8, 0)
+            time.sleep(self.period_ns / 1e9 * self.layout.has_synchronized_clocks)
             struct.pack_into("<q", faults, 0, offset_ns)
+            struct.pack_into("<q", faults, HOST_FAULTS.size - 8, self.layout.has_synchronized_clocks and not offset_ns)
 
     def list_worker_threads(self, name: str) -> list[int]:
         tasks = Path(f"/proc/{self.processes[name].pid}/task").iterdir()
@@ -292,24 +319,35 @@ class Deployment:
                 if generator.random() < fraction and os.pread(memory.fileno(), 8, address) == MARKER:
                     os.pwrite(memory.fileno(), b"\1", address)
 
-    def impair_links(self, name: str, others: Sequence[str] = (), direction: str = "both", **settings: int) -> None:
+    def impair_links(
+        self,
+        name: str,
+        others: Sequence[str] = (),
+        direction: str = "both",
+        networks: Sequence[int] = (0, 1),
+        **settings: int,
+    ) -> None:
         """Without `settings`, restores the links. `direction` is "both", "outbound" or "inbound"."""
         values = [settings.get(key, 0) for key in ("loss_permille", "delay_us", "jitter_us", "duplicate_delay_us")]
-        for other in others or [other for other in self.names if other != name]:
-            own_index, other_index = self.names.index(name), self.names.index(other)
-            if direction != "inbound":
-                struct.pack_into("<4i", self.control, 16 * (32 * own_index + other_index), *values)
-            if direction != "outbound":
-                struct.pack_into("<4i", self.control, 16 * (32 * other_index + own_index), *values)
-        self.log_event("links", node=name, others=others, direction=direction, settings=settings)
+        own_host = self.hosts[name]
+        for other_host in [self.hosts[other] for other in others] or range(self.host_count):
+            links = [32 * own_host + other_host] * (direction != "inbound")
+            links += [32 * other_host + own_host] * (direction != "outbound")
+            for network, link in itertools.product(networks, links):
+                struct.pack_into("<4i", self.control, 16 * (32 * 32 * network + link), *values)
+        self.log_event("links", node=name, others=others, direction=direction, networks=networks, settings=settings)
 
     def restore_links(self) -> None:
         self.control[:LINKS_SIZE] = bytes(LINKS_SIZE)
         self.log_event("links_restored")
 
     def copy_disk(self, name: str) -> Disk:
-        paths = [self.directory / "data" / name / file_name for file_name in ("checkpoints", "periods")]
-        return {path: path.read_bytes() for path in paths if path.exists()}
+        """Leaves out the recordings and the history. It reads `saved_generation` first, as the oldest."""
+        disk, directory = {}, self.directory / "data" / name
+        for path in [path for pattern in DISK_PATTERNS for path in directory.glob(pattern)]:
+            with contextlib.suppress(FileNotFoundError):
+                disk[path] = path.read_bytes()
+        return disk
 
     def change_disk(self, name: str, condition: str, old_disk: Disk) -> None:
         if condition in ("empty", "old", "corrupt"):
@@ -317,8 +355,10 @@ class Deployment:
         if condition == "empty":
             shutil.rmtree(self.directory / "data" / name, ignore_errors=True)
         elif condition == "old":
+            for path in self.copy_disk(name):
+                path.unlink()
             for path, contents in old_disk.items():
-                path.parent.mkdir(exist_ok=True)
+                path.parent.mkdir(exist_ok=True, parents=True)
                 path.write_bytes(contents)
         elif condition == "corrupt":
             for path, contents in self.copy_disk(name).items():
@@ -331,22 +371,42 @@ class Deployment:
         except (OSError, struct.error):
             return {}
 
-    def run_client(self, *arguments: object, unreachable: Sequence[str] = ()) -> dict[str, Any]:
-        """Runs a command with `--json`. Nothing listens at the addresses that it has for the `unreachable` replicas."""
-        path, text = self.directory / f"operator-{threading.get_ident()}.toml", self.configuration_path.read_text()
-        for name in unreachable:
-            text = text.replace(f'"127.0.0.1:{self.ports[name]}"', f'"127.22.0.1:{self.ports[name]}"')
-        path.write_text(text)
+    def run_client(
+        self, *arguments: object, unreachable: Sequence[str] = (), file: str = "operator", timeout_s: float = 180
+    ) -> dict[str, Any]:
+        """Runs a command with `--json`, and kills it after `timeout_s`. It cannot reach the `unreachable` nodes."""
+        environment = {**os.environ, "LD_PRELOAD": str(self.directory / "libhosts.so")}
+        environment["LOAD_UNREACHABLE"] = str(sum(1 << self.hosts[name] for name in unreachable))
+        command = [BINARY, *map(str, arguments), "--json", "--config", str(self.directory / f"{file}.toml")]
         started_at = time.monotonic_ns()
-        command = [BINARY, *map(str, arguments), "--json", "--config", str(path)]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=180)
-        output = json.loads(result.stdout or "null")
-        return {"started_at": started_at, "status": result.returncode, "output": output, "stderr": result.stderr}
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=environment)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.communicate(timeout=timeout_s)
+        process.kill()
+        stdout, stderr = process.communicate()
+        # Only `telemetry` prints several lines.
+        lines = [] if process.returncode < 0 else list(map(json.loads, stdout.splitlines()))
+        output = lines if arguments[0] == "telemetry" else next(iter(lines), None)
+        result = {"started_at": started_at, "status": process.returncode, "output": output, "stderr": stderr}
+        return result | {"timeout_s": timeout_s}
 
     def record_status(self) -> dict[str, Any]:
         result = self.run_client("status")
         self.log_event("status", **result)
         return result
+
+    def record_logs(self) -> None:
+        for command in (["audit"], ["telemetry", "--last", "1h", "--channels", "setpoint.period,setpoint.chain"]):
+            self.log_event(command[0], loop_names=self.loop_names, **self.run_client(*command))
+
+    def forge_audit_log(self, name: str, generator: random.Random) -> None:
+        """Omits, alters and invents records in the files from which the running replica `name` answers."""
+        self.log_event("forgery", node=name)
+        for path in (self.directory / "data" / name).glob("audit/*.jsonl"):
+            records = [json.loads(line) for line in re.findall(r"(?m)^\{.*\}$", path.read_text(errors="replace"))]
+            forgeries = [{}, {"key": "forged"}, {"action": "forged"}, {"period": 1}, {"id": 1, "action": "forged"}]
+            lines = [json.dumps(it | generator.choice(forgeries)) for it in records if generator.random() < 0.8]
+            path.write_text("".join(f"{line}\n" for line in lines))
 
     def wait_until_voting(self, timeout_s: float, since: int = 0, voter_count: int = 4) -> bool:
         """Returns True once `voter_count` replicas have sent a vote for every loop after the monotonic time `since`."""
@@ -354,12 +414,10 @@ class Deployment:
         row = struct.Struct(f"<{len(self.loop_sites)}q")
         while time.monotonic() < deadline:
             times = [
-                row.unpack_from(self.control, LINKS_SIZE + 8 * LOOP_COUNT_MAX * index)
-                for index in range(len(self.replicas))
+                row.unpack_from(self.control, LINKS_SIZE + 8 * LOOP_COUNT_MAX * self.hosts[name])
+                for name in self.replicas
             ]
-            if all(
-                sum(vote_time > since for vote_time in column) >= voter_count for column in zip(*times, strict=True)
-            ):
+            if all(sum(own_times[loop] > since for own_times in times) >= voter_count for loop in self.loop_names):
                 return True
             time.sleep(self.period_ns / 2e9)
         return False
@@ -374,7 +432,8 @@ class Deployment:
 
     def wait_until_applied(self, timeout_s: float) -> bool:
         """Returns True once every actuator node has applied setpoints after this call."""
-        since, deadline, names = time.monotonic_ns(), time.monotonic() + timeout_s, self.actuators
+        since, deadline, names = time.monotonic_ns(), time.monotonic() + timeout_s, self.devices
+        names = [name for name in names if name.startswith("actuator")]
         while names and time.monotonic() < deadline:
             time.sleep(self.period_ns / 2e9)
             names = [name for name in names if not self.has_applied(name, since)]

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from clients import Clients
 from deployment import Deployment, Disk
+from workstation import list_site_nodes
 
 DISK_LOSSES = ["empty", "old", "corrupt"]
 RESTARTS = ["intact", "intact", *DISK_LOSSES, "term"]
@@ -19,6 +20,10 @@ LINK_FAULTS = [
     *("lossy", "delay", "jitter", "duplicate"),
 ]
 REPLICA_FAULTS = [*RESTARTS, "pause", "pause", "repeated_pause", *LINK_FAULTS]
+LIES = [
+    *("equivocate", "false_output", "false_checkpoint", "future_checkpoint"),
+    *("withhold", "omit", "random_lies", "delay_votes", "replay"),
+]
 
 Repair = Callable[[], None]
 
@@ -30,7 +35,6 @@ class Phase:
     faults: list[tuple[str, str]]
     # Whether three replicas have resumed without the fourth, if the mode tries that.
     has_resumed: bool | None = None
-    excused_sites: list[int] = field(default_factory=list)
     repaired_at: int = field(default_factory=time.monotonic_ns)
 
 
@@ -56,6 +60,8 @@ class Faults:
             deployment.stop_nodes([name], signal.SIGTERM if kind == "term" else signal.SIGKILL)
             deployment.change_disk(name, kind, self.old_disks.get(name, {}))
             return lambda: deployment.start_nodes([name])
+        if kind == "liar":
+            return self.start_liar(name, generator.sample(LIES, generator.randint(1, 3)))
         if kind in LINK_FAULTS:
             return self.start_link_fault(
                 name, kind, generator, peers or [other for other in deployment.names if other != name]
@@ -68,7 +74,14 @@ class Faults:
         deployment.pause_node(name, generator.random() < 0.5)
         return lambda: deployment.resume_node(name)
 
-    def start_link_fault(self, name: str, kind: str, generator: random.Random, peers: Sequence[str]) -> Repair:
+    def start_liar(self, name: str, lies: Sequence[str]) -> Repair:
+        self.deployment.stop_nodes([name])
+        self.deployment.start_nodes([name], lies)
+        return lambda: self.start_fault(name, "intact")()
+
+    def start_link_fault(
+        self, name: str, kind: str, generator: random.Random, peers: Sequence[str], networks: Sequence[int] = (0, 1)
+    ) -> Repair:
         if "partial" in kind or (kind in ("lossy", "delay", "jitter") and generator.random() < 0.4):
             peers = [peer for peer in peers if generator.random() < 0.45] or peers[:1]
         direction = kind.removeprefix("partial_").replace("partition", "both")
@@ -81,10 +94,10 @@ class Faults:
             "jitter": {"jitter_us": int(period_us * choose([0.3, 1, 3, 12])), "loss_permille": choose([0, 100])},
             "duplicate": {"duplicate_delay_us": period_us * choose([1, 10, 40]), "loss_permille": choose([0, 300])},
         }.get(kind, {"loss_permille": 1000})
-        self.deployment.impair_links(name, peers, direction, **settings)
+        self.deployment.impair_links(name, peers, direction, networks, **settings)
 
         def restore_links() -> None:
-            self.deployment.impair_links(name, peers, direction)
+            self.deployment.impair_links(name, peers, direction, networks)
             time.sleep(max(settings.get("delay_us", 0), settings.get("jitter_us", 0)) / 1e6)
 
         return restore_links
@@ -220,7 +233,7 @@ class Faults:
         killed = (names[:-1] if survivor_fault else names) + (deployment.devices if variant == "with_devices" else [])
         deployment.stop_nodes(killed, signal.SIGTERM if variant == "orderly" else signal.SIGKILL)
         condition = generator.choice(["intact", *DISK_LOSSES])
-        deployment.change_disk(names[1], condition, self.old_disks[names[1]])
+        deployment.change_disk(names[1], condition, self.old_disks.get(names[1], {}))
         late_names = [names[2]] if variant == "one_stays_down" else []
         repair_survivor()
         for name in generator.sample(killed, len(killed)):
@@ -238,16 +251,11 @@ class Faults:
         return Phase(False, [*faults, ("variant", variant)], has_resumed)
 
     def run_site(self) -> Phase:
-        """Disturbs one site's device nodes, usually beside one faulty replica. An actuator's fault excuses misses."""
+        """Disturbs one site's device nodes, usually beside one faulty replica."""
         deployment, generator = self.deployment, self.generator
-        site = generator.randrange(len(deployment.actuators))
-        names = sorted(
-            set(
-                generator.sample(
-                    [*deployment.site_sensors[site] * 2, deployment.actuators[site]], generator.randint(1, 2)
-                )
-            )
-        )
+        site = generator.choice(list(deployment.sites))
+        sensors, actuators = list_site_nodes(site, deployment.sites[site])
+        names = sorted(set(generator.sample([*sensors * 2, *actuators], generator.randint(1, 2))))
         faults = [
             (name, generator.choice(["intact", "term", "pause", "repeated_pause", *LINK_FAULTS])) for name in names
         ]
@@ -263,7 +271,60 @@ class Faults:
             time.sleep(self.draw_duration_s() * 0.5)
         for repair in repairs:
             repair()
-        return Phase(True, faults, excused_sites=[site] * (deployment.actuators[site] in names))
+        return Phase(True, faults)
+
+    def run_liar(self, *lies: str) -> Phase:
+        """One replica lies. In a third of the phases, another fails meanwhile."""
+        name, other = self.generator.sample(self.deployment.replicas, 2)
+        faults, repair_liar = [(name, "liar")], self.start_liar(name, lies) if lies else self.start_fault(name, "liar")
+        time.sleep(self.generator.uniform(60, 150) * self.period_s)
+        if self.generator.random() < 1 / 3:
+            faults.append((other, self.generator.choice(REPLICA_FAULTS)))
+            repair = self.start_fault(*faults[1])
+            time.sleep(self.draw_duration_s())
+            repair()
+            time.sleep(self.draw_duration_s())
+        repair_liar()
+        return Phase(len(faults) == 1, faults)
+
+    def run_network(self) -> Phase:
+        """One of two networks fails on all links, beside one replica that is restarted or paused."""
+        deployment, generator = self.deployment, self.generator
+        assert deployment.layout.network_count == 2, "the mode network needs a layout with two networks"
+        network, kind = generator.randrange(2), generator.choice(LINK_FAULTS)
+        repairs = [
+            self.start_link_fault(name, kind, generator, [it for it in deployment.names if it != name], [network])
+            for name in deployment.names
+        ]
+        time.sleep(self.draw_duration_s())
+        faults = [(generator.choice(deployment.replicas), generator.choice([*RESTARTS, "pause"]))]
+        repair = self.start_fault(*faults[0])
+        time.sleep(self.draw_duration_s())
+        phase = Phase(True, [*faults, (f"network{network}", kind)])
+        repair()
+        deployment.wait_until_voting(300 * self.period_s, time.monotonic_ns() + 2 * deployment.period_ns)
+        with ThreadPoolExecutor(len(repairs)) as executor:
+            list(executor.map(lambda repair_links: repair_links(), repairs))
+        return phase
+
+    def run_frames(self) -> Phase:
+        """One or two replicas get few or no frames, so that their peers forward them. Another may fail."""
+        deployment, generator = self.deployment, self.generator
+        *names, other = generator.sample(deployment.replicas, generator.choice([2, 2, 3]))
+        sensors = [name for name in deployment.devices if name.startswith("sensor")]
+        for name in names:
+            delay_us = generator.choice([0, 0, deployment.period_ns // 3000])
+            loss_permille = 0 if delay_us else generator.choice([700, 1000])
+            deployment.impair_links(name, sensors, "inbound", loss_permille=loss_permille, delay_us=delay_us)
+        time.sleep(generator.uniform(20, 80) * self.period_s)
+        faults = [(other, generator.choice([*RESTARTS, "pause", "liar"]))] * (generator.random() < 0.6)
+        for repair in [self.start_fault(*fault) for fault in faults]:
+            time.sleep(self.draw_duration_s() + 60 * self.period_s * (faults[0][1] == "liar"))
+            repair()
+        phase = Phase(True, faults + [(name, "lossy") for name in sensors])
+        deployment.wait_until_voting(300 * self.period_s, time.monotonic_ns() + 2 * deployment.period_ns)
+        deployment.restore_links()
+        return phase
 
     def run_clock(self) -> Phase:
         """Steps the wall clocks of any nodes, beside one faulty replica. Each steps back at the end."""
@@ -291,6 +352,19 @@ class Faults:
                 name, thread_id, generator.choice([0.2, 0.5, 0.5, 0.8, 0.8, 0.8, 1.5, 3, 10]) * self.period_s
             )
         return Phase(True, [(name, "worker_stall")])
+
+    def run_device(self) -> Phase:
+        """Blocks device calls of one actuator node, whose other workers substitute. A replica may fail too."""
+        deployment, generator = self.deployment, self.generator
+        name = generator.choice([name for name in deployment.devices if name.startswith("actuator")])
+        faults = [(generator.choice(deployment.replicas), generator.choice(REPLICA_FAULTS))] * generator.randrange(2)
+        repairs = [self.start_fault(*fault) for fault in faults]
+        for _ in range(generator.randint(3, 8)):
+            deployment.processes[name].send_signal(signal.SIGUSR2)
+            time.sleep(generator.uniform(14, 20) * self.period_s)
+        for repair in repairs:
+            repair()
+        return Phase(True, [*faults, (name, "worker_stall")])
 
     def run_steps(self) -> Phase:
         """Kills or stops the step processes of 1 or 2 replicas, which causes crashed steps and timeouts."""

@@ -1,11 +1,12 @@
 """Checks every signed or applied output of probe.c against the frames and its hash chain, and finds the rollbacks."""
 
+import bisect
 import struct
 from typing import NamedTuple
 
-from calls import SAFE_BYTES
+from calls import SAFE_BYTES, read_calls
 from datagrams import Traffic
-from record import Record
+from record import Event, Record
 
 LOOP, PERIOD, PREVIOUS_CHAIN, GAP, ELAPSED, A, _, B, _, MEDIAN, _, FEEDBACK, _, TAG, FLAGS, CHAIN = range(16)
 # The largest integer in a setpoint, and so the gap of a step from the initial state.
@@ -75,10 +76,20 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
             parent = None
         if not output.is_state_lost() and values[ELAPSED] != values[GAP]:
             record.report("wrong elapsed_periods", time_ns, text)
-        # A step that a trip has skipped also takes readings.
+        # A step that has failed, or that a trip has skipped, also takes readings.
         is_after_skip = output.is_state_lost() or (parent and not trip_periods.isdisjoint(range(parent_period, period)))
+        is_after_skip = is_after_skip or (record.has_failed_steps and values[GAP] > 1)
         check_readings(record, traffic, loop, output, None if is_after_skip else parent)
-        if newest and parent_period < newest.period:
+        restores = [
+            event
+            for event in record.restores
+            if newest
+            and newest.time < event["time"] < time_ns + 10**9
+            and epoch > record.get_period(event["begin"]) > newest.epoch
+        ]
+        if restores:
+            check_restored_state(record, loop, output, restores[-1], trip_periods)
+        elif newest and parent_period < newest.period:
             if newest.epoch == epoch:
                 record.report("rollback within an epoch", time_ns, text)
             # The controller's state does not show the steps that a trip has skipped.
@@ -94,32 +105,70 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
 
 def check_readings(record: Record, traffic: Traffic, loop: int, output: Output, parent: Output | None) -> None:
     period, _, time_ns, values = output
-    frames = [traffic.frames.get((loop, period, source), b"\xff" * 8) for source in range(3)]
-    readings = [struct.unpack("<2f", frame) for frame in frames]
+    # By source, and then by the sensor node.
+    readings = [
+        {name: struct.unpack("<2f", frame) for name, frame in traffic.frames.get((loop, period, source), {}).items()}
+        for source in range(3)
+    ]
     for source, index in enumerate((A, B, FEEDBACK, MEDIAN)):
         (value, age), text = values[index : index + 2], f"loop {loop} period {period} channel {index}"
         if age == AGE_UNKNOWN:
             continue
         if age:
             record.counts["stale readings"] += 1
-            is_valid = index != MEDIAN and readings[source][0] == readings[source][0]
-            if is_valid and is_undisturbed(record, loop, output):
+            is_valid = index != MEDIAN and all(first == first for first, _ in readings[source].values())
+            if is_valid and is_undisturbed(record, loop, output, set(readings[source])):
                 record.report("timely frame not used", time_ns, text)
             if parent and (value, age) != (parent.values[index], parent.values[index + 1] + values[GAP]):
                 record.report("wrong held reading or age", time_ns, text)
         elif index == MEDIAN:
-            medians = [(first + second) / 2 for _, first in readings for _, second in readings]
-            if value not in medians:
+            candidates = [second for frames in readings for _, second in frames.values()]
+            if all(value != (first + second) / 2 for first in candidates for second in candidates):
                 record.report("wrong median", time_ns, text)
-        elif value != readings[source][0] or record.should_mutate("reading", time_ns):
+        elif all(value != first for first, _ in readings[source].values()) or record.should_mutate("reading", time_ns):
             record.report("reading not from the sensor", time_ns, text)
 
 
-def is_undisturbed(record: Record, loop: int, output: Output) -> bool:
-    """Returns True within the fault limit, without a delay and without a fault of the loop's sensor nodes."""
-    phase, prefix = record.find_phase(output.time), f"sensor{record.loop_sites[loop]}_"
-    has_sensor_fault = any(name.startswith(prefix) for name, _ in phase["faults"])
-    return phase["is_within_limit"] and not has_sensor_fault and not record.has_other_delay(output.period, phase)
+def is_undisturbed(record: Record, loop: int, output: Output, sender_names: set[str]) -> bool:
+    """Returns True within the fault limit and without a delay, if a sender of the frame has no fault."""
+    phase = record.find_phase(output.time)
+    has_correct_sender = bool(sender_names - {name for name, _ in phase["faults"]})
+    is_within_limit = phase["is_within_limit"] and record.is_running(loop, phase["begin"], output.time)
+    return is_within_limit and has_correct_sender and not record.has_other_delay(output.period, phase)
+
+
+def check_receipts(record: Record, outputs: list[list[Output]]) -> None:
+    """A receipt proves that the step of its period has got those readings, at least in an epoch that was then lost."""
+    for name, call in read_calls(record, "sensor"):
+        if call.kind != "R":
+            continue
+        index = bisect.bisect(outputs[call.loop], (call.period,))
+        pair, readings = outputs[call.loop][max(0, index - 1) : index + 1], struct.unpack("<2f", call.values)
+        if len(pair) < 2 or pair[0].epoch != pair[1].epoch or pair[1].get_tag() == TRIPPED:
+            continue
+        record.counts["receipts compared"] += 1
+        (period, _, _, values), text = pair[1], f"{name} loop {call.loop} period {call.period}"
+        if period == call.period:
+            is_consumed = all(
+                list(values[channel : channel + 2]) == [reading, 0]
+                for reading, channel in zip(readings, (A, B), strict=True)
+                if reading >= 0
+            )
+        else:
+            is_consumed = period - values[GAP] >= call.period
+        if not is_consumed:
+            record.report("receipt for a reading that no step got", call.time, text)
+
+
+def check_restored_state(record: Record, loop: int, output: Output, restore: Event, trip_periods: set[int]) -> None:
+    """`output` is the first that shows a step since `restore`. Trips hide the steps before it."""
+    backup = next(event for event in reversed(record.select_events("backup")) if event["time"] < restore["time"])
+    parent_period, saved_period = output.period - int(output.values[GAP]), backup["states"][str(loop)][0]
+    if parent_period < record.get_period(restore["begin"]):
+        record.counts["restored states compared with the backup"] += 1
+        if parent_period > saved_period or (parent_period < saved_period and saved_period not in trip_periods):
+            text = f"loop {loop} continues from period {parent_period}, expected {saved_period}"
+            record.report("restored state is not the backup's", output.time, text)
 
 
 def check_rollback(record: Record, loop: int, output: Output, parent_period: int, period_count: int) -> None:
@@ -131,7 +180,7 @@ def check_rollback(record: Record, loop: int, output: Output, parent_period: int
         for kind in ("stop", "start")
     )
     restarted = {event["node"] for event in stops if event["node"].startswith("replica")}
-    restarted |= {name for name, kind in faults if kind.startswith("step_") or kind == "memory"}
+    restarted |= {name for name, kind in faults if kind.startswith("step_") or kind in ("memory", "restart")}
     if any(["variant", variant] in faults for variant in ("all", "with_devices", "orderly")):
         starts = [
             event

@@ -7,25 +7,31 @@ from calls import Call
 from datagrams import Traffic
 from outputs import Output
 from record import NEVER, Event, Record
+from workstation import find_site
 
 
 def check_processes(record: Record) -> None:
     failed_stops = [
         event for event in record.select_events("stopped") if event["signal"] == 15 and event["status"] not in (0, -15)
     ]
+    leaving_times = {event["node"]: event["time"] for event in record.select_events("leaving")}
     for event in record.select_events("unexpected_exit", "stop_timeout") + failed_stops:
-        record.report(event["kind"], event["time"], str(event))
-    for name in record.names:
-        for line in (record.directory / f"{name}.log").read_text(errors="replace").splitlines():
+        if event.get("status") != 0 or event["time"] < leaving_times.get(event["node"], NEVER):
+            record.report(event["kind"], event["time"], str(event))
+    for event in record.select_events("request", "status", "apply", "audit", "telemetry"):
+        if event["status"] < 0 and (event["timeout_s"] > 60 or event["status"] != -9):
+            record.report("client crashed or hung", event["time"], str(event)[:400])
+    for path in record.directory.glob("*.log"):
+        for line in path.read_text(errors="replace").splitlines():
             if "panicked" in line:
-                record.report("panic", record.end, f"{name}: {line}")
+                record.report("panic", record.end, f"{path.stem}: {line}")
 
 
 def check_deadlines(record: Record, phase: Event, calls: dict[int, list[Call]]) -> None:
-    actuators = [name for name, kind in phase["faults"] if name.startswith("actuator") and kind != "worker_stall"]
-    excused_sites = phase["excused_sites"] + [int(name.removeprefix("actuator")) for name in actuators]
-    deadlines = [call for loop in record.loops if record.loop_sites[loop] not in excused_sites for call in calls[loop]]
-    misses = [call for call in deadlines if call.kind == "M"]
+    faulty_names = {name for name, kind in phase["faults"] if kind != "worker_stall"}
+    sites = {find_site(name) for name in record.names if name.startswith("actuator") and name not in faulty_names}
+    deadlines = [call for loop in calls if record.loop_sites[loop] in sites for call in calls[loop]]
+    misses = [call for call in deadlines if call.kind == "M" and call.period not in record.blocked_periods[call.loop]]
     unexplained = [call for call in misses if not record.has_other_delay(call.period, phase)]
     record.counts["deadlines within the fault limit"] += len(deadlines)
     record.counts["misses within the fault limit"] += len(misses)
@@ -42,9 +48,7 @@ def check_recovery(record: Record, traffic: Traffic, phase: Event, calls: dict[i
         index = bisect.bisect(times, repaired_at)
         return int((times[index] - repaired_at) // record.period_ns) if index < len(times) else NEVER
 
-    recovery = max(
-        count_periods_until([call.time for call in calls[loop] if call.kind == "A"]) for loop in record.loops
-    )
+    recovery = max(count_periods_until([call.time for call in calls[loop] if call.kind == "A"]) for loop in calls)
     record.counts["longest recovery in periods"] = max(record.counts["longest recovery in periods"], recovery)
     if recovery > 250 or record.should_mutate("recovery", phase["time"]):
         record.report("recovery over 250 periods", begin, f"{recovery} periods")
@@ -57,16 +61,16 @@ def check_recovery(record: Record, traffic: Traffic, phase: Event, calls: dict[i
         begin < last and first < phase["time"] and last - first > 10 * record.period_ns for first, last in record.stalls
     )
     limit = 50 if phase["is_within_limit"] and not has_host_stall else 250
-    for (replica, loop), times in traffic.vote_times.items():
-        if count_periods_until(times) >= limit or record.should_mutate("rejoin", phase["time"]):
-            record.report(
-                "rejoin too long", begin, f"replica{replica} loop {loop}: {count_periods_until(times)} periods"
-            )
+    for loop in calls:
+        # Former members never vote again.
+        delays = sorted((count_periods_until(times), replica) for replica, times in traffic.vote_times[loop].items())
+        if delays[3][0] >= limit or record.should_mutate("rejoin", phase["time"]):
+            record.report("rejoin too long", begin, f"replica{delays[3][1]} loop {loop}: {delays[3][0]} periods")
 
 
 def check_checkpoint_distances(record: Record, traffic: Traffic, phase: Event, outputs: list[list[Output]]) -> None:
     first_period, last_period = record.get_period(phase["begin"]), record.get_period(phase["time"])
-    for loop in record.loops:
+    for loop in (loop for loop in record.loops if record.is_running(loop, phase["begin"], phase["time"])):
         periods = sorted(period for period in traffic.checkpoint_periods[loop] if first_period <= period <= last_period)
         gaps = [range(earlier, later) for earlier, later in pairwise(periods) if later - earlier > 16]
         if any(sum(output.period in gap for output in outputs[loop]) == len(gap) for gap in gaps):
@@ -81,6 +85,7 @@ def check_phases(record: Record, traffic: Traffic, calls: dict[int, list[Call]],
         window = {
             loop: calls[loop][bisect.bisect(times[loop], phase["begin"]) : bisect.bisect(times[loop], phase["time"])]
             for loop in record.loops
+            if record.is_running(loop, phase["begin"], phase["time"])
         }
         check_recovery(record, traffic, phase, window)
         if phase["is_within_limit"]:

@@ -19,16 +19,25 @@ class Record:
         self.directory, self.mutation = directory, mutation
         lines = (directory / "events.jsonl").read_text().splitlines()
         self.events: list[Event] = sorted(map(json.loads, lines), key=lambda event: event["time"])
-        self.configuration = tomllib.loads((directory / "quorumloop.toml").read_text())
         [setup], [end] = self.select_events("setup"), self.select_events("end")
+        # The file with which the run has started.
+        self.configuration = tomllib.loads(setup["text"])
+        self.has_failed_steps = any("FAILURE" in flag for flag in setup["layout"]["probe_flags"])
+        self.has_synchronized_clocks: bool = setup["layout"]["has_synchronized_clocks"]
         self.origin: int = setup["time"]
         self.end: int = end["time"]
         self.period_ns: int = setup["period_ns"]
         self.wall_offset_ns: int = setup["wall_offset_ns"]
-        self.names: list[str] = setup["names"]
-        self.loop_sites: list[int] = setup["loop_sites"]
+        # By host and by loop id, with those that `apply` has added or removed.
+        self.names: list[str] = [event["name"] for event in self.select_events("node")]
+        self.loop_sites: list[int] = [site for event in self.select_events("loops") for site in event["sites"]]
+        changes = self.select_events("change")
+        # By loop: the change that has added it, and the one that has removed it.
+        self.additions = {loop: change for change in changes for loop in change["added"]}
+        self.removals = {loop: change for change in changes for loop in change["removed"]}
         self.loops = range(len(self.loop_sites))
         self.delay_bound_ns: int = self.configuration["delay_bound_us"] * 1000
+        self.restores = self.select_events("restore")
         self.phases = self.select_events("phase")
         self.phase_begins = [phase["begin"] for phase in self.phases]
         rows = [line.split() for line in (directory / "stalls").read_text().splitlines()]
@@ -41,6 +50,8 @@ class Record:
         }
         # By period: the nodes that have sent something late.
         self.late_senders: defaultdict[int, set[str]] = defaultdict(set)
+        # By loop: the periods in which a device call of its actuator node has blocked it.
+        self.blocked_periods: defaultdict[int, set[int]] = defaultdict(set)
         self.counts: Counter[str] = Counter()
         self.violations: defaultdict[str, list[str]] = defaultdict(list)
         self.notes: defaultdict[str, list[str]] = defaultdict(list)
@@ -51,6 +62,15 @@ class Record:
     def get_period(self, time_ns: int) -> int:
         """All clocks are right at the start, and no later step may move the timeline."""
         return (time_ns + self.wall_offset_ns) // self.period_ns
+
+    def is_running(self, loop: int, begin: int, end: int) -> bool:
+        """Returns True if `loop` was added before the time `begin`, and its removal has not begun by `end`."""
+        addition, removal = self.additions.get(loop), self.removals.get(loop)
+        return (not addition or addition["time"] < begin) and (not removal or removal["begin"] > end)
+
+    def has_offered_time(self, epoch: int, period: int) -> bool:
+        """Returns True if synchronized replicas have had the time to give a loop their UTC. They try once a second."""
+        return self.has_synchronized_clocks and period - epoch > self.count_periods(5000)
 
     def count_periods(self, duration_ms: int) -> int:
         return -(-duration_ms * 10**6 // self.period_ns)

@@ -1,4 +1,4 @@
-"""Usage: tcp_proxy.py NODE_COUNT FIRST_PORT CONTROL_FILE
+"""Usage: tcp_proxy.py NODE_COUNT FIRST_PORT CONTROL_FILE NETWORK_COUNT
 
 Forwards the management connections between nodes, with the addresses of proxy.c. While a link loses all datagrams in
 either direction, its connections carry no data.
@@ -7,12 +7,17 @@ either direction, its connections carry no data.
 import asyncio
 import contextlib
 import functools
+import itertools
 import mmap
+import os
 import struct
 import sys
 
 # A node ends each connection after 2 s.
 CONNECTION_TIMEOUT_S = 5
+
+# The network, the source and the destination.
+Link = tuple[int, int, int]
 
 
 class Proxy:
@@ -21,13 +26,11 @@ class Proxy:
         with open(control_path, "rb") as file:
             self.control = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 
-    def is_partitioned(self, source: int, destination: int) -> bool:
+    def is_partitioned(self, network: int, source: int, destination: int) -> bool:
         links = (32 * source + destination, 32 * destination + source)
-        return any(struct.unpack_from("<i", self.control, 16 * link)[0] == 1000 for link in links)
+        return any(struct.unpack_from("<i", self.control, 16 * (32 * 32 * network + link))[0] == 1000 for link in links)
 
-    async def copy_stream(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, link: tuple[int, int]
-    ) -> None:
+    async def copy_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, link: Link) -> None:
         with contextlib.suppress(OSError):
             while data := await reader.read(65536):
                 while self.is_partitioned(*link):
@@ -37,13 +40,13 @@ class Proxy:
             writer.write_eof()
 
     async def forward_connection(
-        self, link: tuple[int, int], client_reader: asyncio.StreamReader, client_writer: asyncio.StreamWriter
+        self, link: Link, client_reader: asyncio.StreamReader, client_writer: asyncio.StreamWriter
     ) -> None:
-        source, destination = link
+        network, source, destination = link
         with contextlib.suppress(OSError, TimeoutError), contextlib.closing(client_writer):
-            local_address = (f"127.21.{destination}.{source + 1}", 0)
+            local_address = (f"127.{21 + network}.{destination}.{source + 1}", 0)
             reader, writer = await asyncio.open_connection(
-                "127.0.0.1", self.first_port + 8 * destination, local_addr=local_address
+                f"127.0.0.{network + 1}", self.first_port + 8 * destination, local_addr=local_address
             )
             with contextlib.closing(writer):
                 copies = asyncio.gather(
@@ -51,23 +54,22 @@ class Proxy:
                 )
                 await asyncio.wait_for(copies, CONNECTION_TIMEOUT_S)
 
-    async def serve_links(self, node_count: int) -> None:
-        links = [
-            (source, destination)
-            for source in range(node_count)
-            for destination in range(node_count)
-            if source != destination
-        ]
+    async def serve_links(self, node_count: int, network_count: int) -> None:
         servers = [
             await asyncio.start_server(
-                functools.partial(self.forward_connection, link),
-                f"127.21.{link[0]}.{link[1] + 1}",
-                self.first_port + 8 * link[1],
+                functools.partial(self.forward_connection, (network, source, destination)),
+                f"127.{21 + network}.{source}.{destination + 1}",
+                self.first_port + 8 * destination,
             )
-            for link in links
+            for network in range(network_count)
+            for source, destination in itertools.permutations(range(node_count), 2)
         ]
+        print("ready", flush=True)
         await asyncio.gather(*(server.serve_forever() for server in servers))
 
 
 if __name__ == "__main__":
-    asyncio.run(Proxy(int(sys.argv[2]), sys.argv[3]).serve_links(int(sys.argv[1])))
+    # It stands for the network, which the load of the host does not slow down.
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    asyncio.run(Proxy(int(sys.argv[2]), sys.argv[3]).serve_links(int(sys.argv[1]), int(sys.argv[4])))

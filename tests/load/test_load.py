@@ -5,15 +5,16 @@ import platform
 import subprocess
 import sys
 from collections.abc import Iterator
-from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from check import check_run
+from check import TIMING_RULES, check_run
+from falsifications import FALSIFICATIONS, write_falsified_record
+from outputs import GAP, Output, check_restored_state
+from record import Record
 
-# These depend on the host's speed, which a test on real processes does not assert.
-TIMING_RULES = {"miss within the fault limit", "timely frame not used", "rejoin too long", "no call for over 2 periods"}
 EXPECTED_RULES = {
     "second_frame": "two frames for one period",
     "signature": "invalid signature",
@@ -42,13 +43,26 @@ EXPECTED_RULES = {
     "recovery": "recovery over 250 periods",
     "rejoin": "rejoin too long",
 }
+CHANGE_ARGUMENTS = (
+    "--layout pairs --switches --schedules --kill-probability 0.05 --synchronized-clocks --spare-host-count 3 --phases "
+    "loops:remove loops:return members:lost sites:add keys restore:lost sites:remove network device liar:false_output"
+)
 
 
-def run_load(directory: Path, *arguments: str) -> Path:
-    first_port = os.environ.get("QUORUMLOOP_FIRST_PORT", "18000")
+def run_load(directory: Path, *arguments: str, port_offset: int = 0) -> Path:
+    first_port = str(int(os.environ.get("QUORUMLOOP_FIRST_PORT", "18000")) + port_offset)
     command = [sys.executable, str(Path(__file__).with_name("load.py")), str(directory), "--first-port", first_port]
-    subprocess.run([*command, "--duration-s", "30", *arguments], check=True, timeout=300)
+    subprocess.run([*command, "--duration-s", "30", *arguments], check=True, timeout=600)
     return directory
+
+
+@pytest.fixture(scope="module", autouse=True)
+def changed_run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Future[Path]]:
+    """It takes as long as the other runs together, and mostly waits, so it runs beside them."""
+    with ThreadPoolExecutor(1) as executor:
+        yield executor.submit(
+            run_load, tmp_path_factory.mktemp("changes") / "run", *CHANGE_ARGUMENTS.split(), port_offset=256
+        )
 
 
 @pytest.fixture(scope="module")
@@ -76,6 +90,25 @@ def test_power_losses_break_no_safety_rule(tmp_path: Path) -> None:
     assert record.counts["dispatch in_effect"] >= 5 and record.counts["new epochs of loops"] > 0
 
 
+def test_changes_break_no_safety_rule(changed_run: Future[Path]) -> None:
+    record = check_run(changed_run.result())
+    assert set(record.violations) <= TIMING_RULES, dict(record.violations)
+    for name in ("trips by a change", "trips by a restore", "requests of revoked keys", "steps with a schedule's row"):
+        assert record.counts[name] > 0, name
+    assert record.counts["removed nodes"] == 2 and record.counts["dispatch in_effect"] >= 30
+
+
+def test_a_state_from_after_the_backup_is_reported(changed_run: Future[Path]) -> None:
+    """A run shows the restored state only if the reset comes within 32 periods, so this test makes up the output."""
+    record = Record(changed_run.result(), "")
+    [backup], [restore] = record.select_events("backup"), record.restores
+    period = record.get_period(restore["time"]) + 100
+    for offset, expected_count in ((0, 0), (1, 1), (-1, 2)):
+        values = [float(period - backup["states"]["0"][0] - offset) * (index == GAP) for index in range(16)]
+        check_restored_state(record, 0, Output(period, period, restore["time"], values), restore, set())
+        assert len(record.violations["restored state is not the backup's"]) == expected_count
+
+
 def check_falsified_run(directory: Path, mutation: str) -> tuple[set[str], str]:
     """Returns the reported rules, and `mutation` if it was never applied."""
     record = check_run(directory, mutation)
@@ -84,10 +117,12 @@ def check_falsified_run(directory: Path, mutation: str) -> tuple[set[str], str]:
 
 
 @pytest.fixture(scope="module")
-def falsified_runs(run_directory: Path) -> Iterator[dict[str, Future[tuple[set[str], str]]]]:
+def falsified_runs(run_directory: Path, changed_run: Future[Path]) -> Iterator[dict[str, Future[tuple[set[str], str]]]]:
     """Each check takes seconds, so they run side by side, once no deployment runs any more."""
+    directories = {rule: write_falsified_record(changed_run.result(), rule) for rule in FALSIFICATIONS}
     with ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as executor:
-        yield {name: executor.submit(check_falsified_run, run_directory, name) for name in EXPECTED_RULES}
+        futures = {name: executor.submit(check_falsified_run, run_directory, name) for name in EXPECTED_RULES}
+        yield futures | {rule: executor.submit(check_falsified_run, path, "") for rule, path in directories.items()}
 
 
 @pytest.mark.parametrize("mutation", EXPECTED_RULES)
@@ -95,3 +130,10 @@ def test_a_falsified_record_is_reported(falsified_runs: dict[str, Future[tuple[s
     rules, unapplied_mutation = falsified_runs[mutation].result()
     assert EXPECTED_RULES[mutation] in rules
     assert unapplied_mutation == ""
+
+
+@pytest.mark.parametrize("name", FALSIFICATIONS)
+def test_an_edited_record_of_changes_is_reported(
+    falsified_runs: dict[str, Future[tuple[set[str], str]]], name: str
+) -> None:
+    assert set(FALSIFICATIONS[name].rules) <= falsified_runs[name].result()[0]

@@ -1,0 +1,87 @@
+"""Checks the exports of `audit` and `telemetry` against the requests and the outputs."""
+
+import re
+from collections import defaultdict
+from datetime import datetime
+
+from commands import NEVER_IN_FORCE, Operation
+from outputs import CHAIN, PERIOD, TRIPPED, VALUE_MAX, Output
+from record import Event, Record
+
+# The start of an entry's action. Those of the switches depend on what the loop has had before.
+ACTION_TEXTS = {"cancel": "cancel-pending", "load": "schedule load", "clear": "schedule clear"}
+SWITCH_TEXTS = ("set ", "deploy ", "rollback", "roll back", "switch ")
+
+
+def is_entry_of(entry: Event, request: Event) -> bool:
+    if request["action"] in ("set", "deploy", "rollback"):
+        return bool(entry["key"] == request["key"] and entry["action"].startswith(SWITCH_TEXTS))
+    text = (
+        f"dispatch tag={request['tag']} "
+        if "tag" in request
+        else ACTION_TEXTS.get(request["action"], request["action"])
+    )
+    return bool(entry["key"] == request["key"] and entry["action"].startswith(text))
+
+
+def check_audit_log(record: Record, operations: defaultdict[int, list[Operation]]) -> None:
+    for event in record.select_events("audit"):
+        if event["status"] != 0:
+            record.report("audit has failed", event["time"], event["stderr"][:200], is_violation=False)
+            continue
+        entries = defaultdict(list)
+        for entry in event["output"]["entries"]:
+            for loop in entry["loops"]:
+                entries[loop].append(entry)
+                if not entry["only_reporter"]:
+                    check_entry(record, event, entry, operations[loop])
+        # Only 2 replicas need to have had a command. If one loses its disk, no other copies the entry from the second.
+        last_loss = max(
+            (
+                it["time"]
+                for it in record.select_events("disk")
+                if it["time"] < event["time"] and "replica" in it["node"]
+            ),
+            default=0,
+        )
+        for loop in record.loops:
+            for operation in (it for it in operations[loop] if it.effect and it.event["time"] < event["started_at"]):
+                own_entries = [it for it in entries[loop] if is_entry_of(it, operation.event)]
+                record.counts["commands compared with the audit log"] += 1
+                if not own_entries:
+                    is_lost = operation.event["started_at"] < last_loss
+                    text = f"loop {loop} {operation.event['action']} in period {operation.effect}"
+                    record.report("command missing from the audit log", operation.event["time"], text, not is_lost)
+
+
+def check_entry(record: Record, event: Event, entry: Event, operations: list[Operation]) -> None:
+    """`entry` is not marked as unverified."""
+    requests = [operation for operation in operations if is_entry_of(entry, operation.event)]
+    if entry["result"] == "in_effect":
+        # Steps that were then lost can have had a command that the client reports as cancelled.
+        requests = [
+            it for it in requests if it.outcome not in NEVER_IN_FORCE[:2] and it.first_period - 50 <= entry["period"]
+        ]
+    if not requests:
+        text = re.sub(r"'names': \[.*?\], ", "", str(entry))
+        record.report("audit entry without a request", event["time"], text[:300])
+
+
+def check_telemetry(record: Record, outputs: list[list[Output]]) -> None:
+    """Each row has the setpoints `period` and `chain`."""
+    chains = defaultdict(set)
+    for loop in record.loops:
+        for output in outputs[loop]:
+            chains[loop, int(output.values[PERIOD])].add(output.values[CHAIN])
+    for event in record.select_events("telemetry"):
+        loops = {name: int(loop) for loop, name in event["loop_names"].items()}
+        for row in event["output"]:
+            loop = loops[row["loop"].split("/")[1]]
+            period, chain = row["values"]["setpoint.period"], row["values"]["setpoint.chain"]
+            if chain in (None, TRIPPED) or (loop, period) not in chains:
+                continue
+            record.counts["telemetry rows compared"] += 1
+            row_period = int(datetime.fromisoformat(row["time"]).timestamp() * 1e9) // record.period_ns
+            distance = min((row_period - int(period)) & VALUE_MAX, (int(period) - row_period) & VALUE_MAX)
+            if chain not in chains[loop, period] or distance > record.count_periods(1000):
+                record.report("telemetry differs from the outputs", event["time"], str(row))
