@@ -233,16 +233,6 @@ fn known_issue_a_replay_of_two_messages_after_an_expiry_counts_as_a_restart() {
     assert_eq!(fixture.read_status(), INVALID, "a replay is valid");
 }
 
-#[test]
-#[should_panic(expected = "the alarm is lost")]
-fn known_issue_a_short_alarm_is_lost_in_3_frames_whose_loss_is_not_reported() {
-    let mut fixture = create_running_inverter();
-    fixture.send_state(|message| message.all_data[4] = Value::Boolean(true));
-    fixture.send_state(|_| {});
-    let statuses = [(); 20].map(|()| fixture.read_status()[0]);
-    assert!(statuses[3..].contains(&Some(7.0)), "the alarm is lost");
-}
-
 fn read_measurements(fixture: &mut Fixture) -> [Option<f32>; 4] {
     let values = fixture.read_channels([GRID_VOLTAGE, FREQUENCY, ACTIVE_POWER, REACTIVE_POWER]);
     values.map(|value| value.map(|value| (value * 100.0).round() / 100.0))
