@@ -2,7 +2,7 @@
 
 mod actuation;
 mod device;
-mod loop_groups;
+mod loop_locks;
 mod state;
 mod visit;
 
@@ -19,10 +19,10 @@ use crate::{BlockWriter, Host, LinkSet, Node, Record, Role, Shard, Worker};
 use actuation::Actuation;
 pub use device::ActuatorDevice;
 use device::NoDevice;
-use loop_groups::retry_until_timeout;
+use loop_locks::retry_until_timeout;
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_protocol::{Actuator, Clock, LoopSet, Timing};
-use quorumloop_wire::{Kind, LoopId, Period, Time};
+use quorumloop_wire::{Kind, LoopId, OutputStatement, Period, Time};
 use state::{ActuatorShard, Loop, Loops, ShardView};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -162,9 +162,20 @@ impl ActuatorService {
         if was_interrupted || !new_masked_loops.is_empty() || lane.shard.member_generation > view.member_generation {
             let Some(mut exchange) = loops.lock_exchange(host) else { return drop_input() };
             loops.record_waiting_blocks(&mut exchange, lane.shard.id, host);
-            let (mut cursor, replaced) = (loops.create_cursor(true), voters.follow_members(&lane.shard));
+            let lock_loop = |loop_index| loops.lock_loop(loop_index, true).expect("no substitute has a loop");
+            let monotonic = host.read_clock().monotonic;
+            for (replica, statement) in exchange.take_deferred_votes() {
+                let vote = OutputStatement::parse(&statement).expect("the substitute has parsed it");
+                let loop_index = lane.shard.find_loop_index(vote.loop_id).expect("the substitute has found it");
+                _ = lock_loop(loop_index).actuator.store_vote(
+                    replica,
+                    &vote,
+                    Clock { now: monotonic + view.offset, monotonic },
+                );
+            }
+            let replaced = voters.follow_members(&lane.shard);
             for loop_index in 0..lane.shard.loops.len() {
-                let state = cursor.lock_loop(loop_index).expect("no substitute has a group");
+                let mut state = lock_loop(loop_index);
                 replaced.iter().for_each(|replica| state.actuator.discard_votes(replica));
                 if new_masked_loops.contains(loop_index) {
                     state.device = Box::new(NoDevice);

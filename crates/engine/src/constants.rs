@@ -19,8 +19,6 @@ pub const STARVATION_PERIODS: Period = 2;
 pub const STANDBY_STEP_RATE_MAX: f64 = 35_000.0;
 /// The visits of about 10 periods. A takeover must first replay them, so a standby that lags by more is detached.
 pub const REPLAY_LAG_MAX: usize = 128;
-/// The loops of an actuator node that share a lock. A stalled worker blocks so many, and each lock costs about 10 ns per pass.
-pub const LOOP_GROUP_SIZE: usize = 4;
 /// For this long others substitute for a worker that has stalled with an actuator node's lock. They cannot follow the timeline.
 pub const SUBSTITUTION_PERIODS: Period = quorumloop_protocol::CLOCK_REQUEST_PERIODS;
 /// The bytes of their records that wait for that worker: those periods of the largest shard.

@@ -42,20 +42,20 @@ impl Actuation {
         if !is_due && ready_loops.is_empty() {
             return wake_at;
         }
-        let (period, mut cursor) = (visit.timing.get_period(clock.now), visit.create_cursor());
+        let period = visit.timing.get_period(clock.now);
         if is_due && visit.program.is_isolated() {
             self.missing_setpoints.clear();
             for loop_index in 0..lane.shard.loops.len() {
-                let state = cursor.lock_loop(loop_index).filter(|it| it.actuator.get_applied_period() < period - 1);
-                self.missing_setpoints.extend_from_slice(state.map_or(&[], |state| state.held.get_values()));
+                let state = visit.lock_loop(loop_index).filter(|it| it.actuator.get_applied_period() < period - 1);
+                self.missing_setpoints.extend_from_slice(state.as_ref().map_or(&[], |state| state.held.get_values()));
             }
             let setpoint_count = visit.program.get_description().setpoints.len();
             visit.program.prepare_safe_setpoints(self.missing_setpoints.chunks_exact(setpoint_count));
         }
         let polled_loops = if is_due { LoopSet::ALL } else { ready_loops } - masked_loops;
         for loop_index in polled_loops.into_iter().take_while(|&index| index < lane.shard.loops.len()) {
-            let Some(state) = cursor.lock_loop(loop_index) else { continue };
-            self.poll_loop(lane.shard.loops.start + loop_index as LoopId, state, visit);
+            let Some(mut state) = visit.lock_loop(loop_index) else { continue };
+            self.poll_loop(lane.shard.loops.start + loop_index as LoopId, &mut state, visit);
             shared.demand.publish_loop(loop_index, &state.actuator);
             if is_due {
                 wake_at = wake_at.min(state.actuator.get_wake_time(clock));

@@ -2,7 +2,7 @@
 
 use quorumloop_wire::{Period, Time};
 
-/// The outputs of one loop. It is called under a lock that a few loops share, so it must return within microseconds.
+/// The outputs of one loop. It is called by a worker that serves other loops too, so it must return within microseconds.
 ///
 /// It gets one call in every period of elapsed time, whatever the wall clocks do. The numbers of applied periods increase
 /// strictly. Those of misses can jump either way while the node learns the time from the replicas.

@@ -1,7 +1,7 @@
 //! The state of an actuator node's lane, by the lock that guards it.
 
 use super::device::ActuatorDevice;
-use super::loop_groups::LoopGroups;
+use super::loop_locks::LoopLocks;
 use crate::timeline::LaneTimeline;
 use crate::unused_votes::UnusedVotes;
 use crate::voters::Voters;
@@ -41,4 +41,4 @@ pub struct ActuatorShard {
     pub voters: Voters,
 }
 
-pub type Loops = LoopGroups<Loop, ShardView>;
+pub type Loops = LoopLocks<Loop, ShardView>;

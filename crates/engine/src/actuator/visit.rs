@@ -1,6 +1,6 @@
 //! One visit to a lane of an actuator node, by the holder of its lock or by a substitute.
 
-use super::loop_groups::{Exchange, LoopCursor};
+use super::loop_locks::Exchange;
 use super::state::{ActuatorShard, Loop, Loops, ShardView};
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
@@ -9,6 +9,7 @@ use crate::{BlockWriter, DropReason, Host, Node, Record, Role, Work};
 use quorumloop_controller::Program;
 use quorumloop_protocol::{Clock, LoopSet, Timing};
 use quorumloop_wire::{OutputStatement, SignedBatch};
+use spin::mutex::SpinMutexGuard;
 
 /// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock or the exchange.
 pub(super) struct Visit<'a> {
@@ -59,8 +60,8 @@ impl<'a> Visit<'a> {
     }
 
     #[inline]
-    pub fn create_cursor(&self) -> LoopCursor<'a, Loop> {
-        self.loops.create_cursor(self.exchange.is_some())
+    pub fn lock_loop(&self, loop_index: usize) -> Option<SpinMutexGuard<'a, Loop>> {
+        self.loops.lock_loop(loop_index, self.exchange.is_some())
     }
 
     /// True if this is the holder, and a substitute may have acted before its latest clock reading.
@@ -103,26 +104,31 @@ impl<'a> Visit<'a> {
         admit_unused: &mut impl FnMut(usize, &[u8]) -> bool,
     ) -> LoopSet {
         let (lane, clock, mut ready_loops) = (self.lane, self.clock, LoopSet::EMPTY);
-        let (loops, has_exchange, block) = (self.loops, self.exchange.is_some(), &mut *self.block);
+        let (loops, exchange, block) = (self.loops, &mut self.exchange, &mut *self.block);
+        let period = self.timing.get_period(clock.now);
         let mut store_votes = |Datagram { link_index, timeline_id, payload, .. }: Datagram, host: &mut dyn Host| {
             let Role::Replica(replica) = lane.links[link_index].role else { return Err(DropReason::Malformed) };
             if !check_voter(replica, timeline_id) {
                 return Err(DropReason::OutOfRange);
             }
             let (mut statements, mut is_used) = (SignedBatch::parse(payload)?.get_statements(), false);
-            host.note_work(Work::Messages(statements.len()));
-            let mut cursor = loops.create_cursor(has_exchange);
+            let mut work = Some(Work::Messages(statements.len()));
             let result = statements.try_for_each(|statement| {
                 let vote = OutputStatement::parse(statement)?;
                 let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-                let Some(Loop { actuator, .. }) = cursor.lock_loop(loop_index) else { return Ok(()) };
+                let mut guard = loops.lock_loop(loop_index, exchange.is_some());
+                // A simulated stall can only begin in a call of the host, and must be able to block a loop.
+                work.take().into_iter().for_each(|work| host.note_work(work));
+                let Some(Loop { actuator, .. }) = guard.as_deref_mut() else {
+                    is_used |= exchange.as_mut().is_some_and(|it| it.defer_vote(replica, (&vote, statement), period));
+                    return Ok(());
+                };
                 is_used |= actuator.store_vote(replica, &vote, clock)?;
                 if actuator.has_quorum() {
                     ready_loops.add_member(loop_index);
                 }
                 Ok(())
             });
-            drop(cursor);
             if is_used || admit_unused(replica, payload) {
                 block.push_record(&Record::Votes { replica, payload });
             }

@@ -1,14 +1,16 @@
 //! Lets a *substitute* serve the loops of an actuator node's lane while a stalled worker, the *holder*, has the lane's lock.
 //!
-//! A few loops share a lock of their own, so the holder blocks only those that it is at. A substitute first interrupts the holder,
-//! which from then on locks no further group and uses no further clock reading. So all that the holder has done precedes all that
-//! substitutes do, and their blocks wait until the holder's are recorded. `journal/device-stalls.md` has the alternatives.
+//! Each loop has a lock of its own, so the holder blocks only the one that it is at, and gets that loop's votes when it continues.
+//! A substitute first interrupts the holder, which from then on locks no further loop and uses no further clock reading. So all
+//! that the holder has done precedes all that substitutes do, and their blocks wait until the holder's are recorded.
+//! `journal/device-stalls.md` has the alternatives.
 
-use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT, LOOP_GROUP_SIZE, SUBSTITUTION_PERIODS, WAITING_BLOCK_SIZE_MAX};
+use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT, SUBSTITUTION_PERIODS, WAITING_BLOCK_SIZE_MAX};
 use crate::{Host, Work};
 use quorumloop_protocol::Timing;
-use quorumloop_wire::{ShardId, Time};
+use quorumloop_wire::{LoopId, OutputStatement, Period, ShardId, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI64};
 
@@ -19,6 +21,8 @@ pub struct Exchange<View> {
     block_sizes: Vec<usize>,
     /// Only a stall allocates.
     block_bytes: Vec<u8>,
+    /// The statements for the loop that the holder has locked, by period, loop, replica and whether the vote is early.
+    deferred_votes: BTreeMap<(Period, LoopId, usize, bool), Vec<u8>>,
 }
 
 impl<View> Exchange<View> {
@@ -26,10 +30,24 @@ impl<View> Exchange<View> {
         self.block_sizes.push(block.len());
         self.block_bytes.extend_from_slice(block);
     }
+
+    /// Keeps `vote`, which is the parsed `statement`, for the holder. Returns false if it is repeated, or for neither `period` nor the next.
+    #[cold]
+    pub fn defer_vote(&mut self, replica: usize, (vote, statement): (&OutputStatement, &[u8]), period: Period) -> bool {
+        let key = (vote.period, vote.loop_id, replica, vote.early_slot.is_some());
+        let is_new = (period..=period + 1).contains(&vote.period) && !self.deferred_votes.contains_key(&key);
+        self.deferred_votes.extend(is_new.then(|| (key, statement.to_vec())));
+        is_new
+    }
+
+    /// Returns each replica index with its statement.
+    pub fn take_deferred_votes(&mut self) -> impl Iterator<Item = (usize, Vec<u8>)> + use<View> {
+        std::mem::take(&mut self.deferred_votes).into_iter().map(|((_, _, replica, _), statement)| (replica, statement))
+    }
 }
 
-pub struct LoopGroups<Loop, View> {
-    groups: Box<[SpinMutex<Vec<Loop>>]>,
+pub struct LoopLocks<Loop, View> {
+    loops: Box<[SpinMutex<Loop>]>,
     exchange: SpinMutex<Exchange<View>>,
     /// A substitute has started since the holder last called [`Self::record_waiting_blocks`].
     is_interrupted: AtomicBool,
@@ -38,12 +56,17 @@ pub struct LoopGroups<Loop, View> {
     timing: Timing,
 }
 
-impl<Loop, View> LoopGroups<Loop, View> {
-    pub fn new(mut loops: impl Iterator<Item = Loop>, view: View, timing: Timing) -> Self {
-        let take_group = || Some(Vec::from_iter(loops.by_ref().take(LOOP_GROUP_SIZE))).filter(|it| !it.is_empty());
+impl<Loop, View> LoopLocks<Loop, View> {
+    pub fn new(loops: impl Iterator<Item = Loop>, view: View, timing: Timing) -> Self {
         Self {
-            groups: std::iter::from_fn(take_group).map(SpinMutex::new).collect(),
-            exchange: Exchange { view, block_sizes: Vec::new(), block_bytes: Vec::new() }.into(),
+            loops: loops.map(SpinMutex::new).collect(),
+            exchange: Exchange {
+                view,
+                block_sizes: Vec::new(),
+                block_bytes: Vec::new(),
+                deferred_votes: BTreeMap::new(),
+            }
+            .into(),
             is_interrupted: false.into(),
             overdue_at: Time::MAX.into(),
             timing,
@@ -76,7 +99,7 @@ impl<Loop, View> LoopGroups<Loop, View> {
         Some((exchange, !self.is_interrupted.swap(true, SeqCst)))
     }
 
-    /// For the holder, which can then lock every group. Returns `None` if a substitute has stalled too.
+    /// For the holder, which can then lock every loop. Returns `None` if a substitute has stalled too.
     #[cold]
     pub fn lock_exchange(&self, host: &mut dyn Host) -> Option<SpinMutexGuard<'_, Exchange<View>>> {
         self.exchange.try_lock().or_else(|| retry_until_timeout(LOCK_TIMEOUT, host, |_| self.exchange.try_lock()))
@@ -93,11 +116,11 @@ impl<Loop, View> LoopGroups<Loop, View> {
         self.is_interrupted.store(false, SeqCst);
     }
 
-    /// `has_exchange` tells that the caller has locked the exchange, as a substitute has.
+    /// `has_exchange` tells that the caller has locked the exchange, as a substitute has. Returns `None` to a substitute if the
+    /// holder is at that loop, and to the holder once it is interrupted.
     #[inline]
-    pub fn create_cursor(&self, has_exchange: bool) -> LoopCursor<'_, Loop> {
-        let is_interrupted = (!has_exchange).then_some(&self.is_interrupted);
-        LoopCursor { groups: &self.groups, is_interrupted, locked_group: None }
+    pub fn lock_loop(&self, loop_index: usize, has_exchange: bool) -> Option<SpinMutexGuard<'_, Loop>> {
+        self.loops[loop_index].try_lock().filter(|_| has_exchange || !self.is_interrupted())
     }
 }
 
@@ -115,50 +138,25 @@ pub fn retry_until_timeout<T>(timeout: Time, host: &mut dyn Host, attempt: impl 
     }
 }
 
-/// Has at most one group locked.
-pub struct LoopCursor<'a, Loop> {
-    groups: &'a [SpinMutex<Vec<Loop>>],
-    is_interrupted: Option<&'a AtomicBool>,
-    locked_group: Option<(usize, SpinMutexGuard<'a, Vec<Loop>>)>,
-}
-
-impl<Loop> LoopCursor<'_, Loop> {
-    /// Returns `None` to a substitute if the holder is at the loop's group, and to the holder once it is interrupted.
-    #[inline]
-    pub fn lock_loop(&mut self, loop_index: usize) -> Option<&mut Loop> {
-        let group_index = loop_index / LOOP_GROUP_SIZE;
-        if self.locked_group.as_ref().is_none_or(|&(index, _)| index != group_index) {
-            self.locked_group = None;
-            let guard = self.groups[group_index].try_lock();
-            let guard = guard.filter(|_| !self.is_interrupted.is_some_and(|flag| flag.load(SeqCst)));
-            self.locked_group = guard.map(|guard| (group_index, guard));
-        }
-        Some(&mut self.locked_group.as_mut()?.1[loop_index % LOOP_GROUP_SIZE])
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_substitute_gets_all_groups_but_the_holders_and_the_holder_no_further_one() {
+    fn a_substitute_gets_all_loops_but_the_holders_and_the_holder_no_further_one() {
         let timing = Timing::new(2_000_000, 200_000);
-        let loops = LoopGroups::new(0..3 * LOOP_GROUP_SIZE, (), timing);
-        let list_loops = |cursor: &mut LoopCursor<usize>, indexes: std::ops::Range<usize>| {
-            Vec::from_iter(indexes.filter_map(|index| cursor.lock_loop(index).copied()))
-        };
-        let mut holder = loops.create_cursor(false);
+        let loops = LoopLocks::new(0..3, (), timing);
+        let list_loops =
+            |has_exchange| Vec::from_iter((0..3).filter_map(|index| Some(*loops.lock_loop(index, has_exchange)?)));
         loops.start_holding(0);
-        holder.lock_loop(LOOP_GROUP_SIZE).unwrap();
+        let guard = loops.lock_loop(1, false).unwrap();
         let times = [199_999, 200_000, 200_000 + timing.get_tick(SUBSTITUTION_PERIODS)];
         assert_eq!(times.map(|now| loops.needs_substitute(now)), [false, true, false]);
 
         let (_exchange, is_first) = loops.start_substitution().unwrap();
         assert!(is_first && !loops.needs_substitute(200_000));
-        let free_loops = Vec::from_iter((0..LOOP_GROUP_SIZE).chain(2 * LOOP_GROUP_SIZE..3 * LOOP_GROUP_SIZE));
-        assert_eq!(list_loops(&mut loops.create_cursor(true), 0..3 * LOOP_GROUP_SIZE), free_loops);
-        let held_loops = Vec::from_iter(LOOP_GROUP_SIZE..2 * LOOP_GROUP_SIZE);
-        assert_eq!(list_loops(&mut holder, LOOP_GROUP_SIZE..3 * LOOP_GROUP_SIZE), held_loops);
+        assert_eq!(list_loops(true), [0, 2]);
+        drop(guard);
+        assert_eq!((list_loops(false), list_loops(true)), (vec![], vec![0, 1, 2]));
     }
 }
