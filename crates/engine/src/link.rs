@@ -3,10 +3,9 @@
 use crate::constants::{DISCARD_READ_COUNT_MAX, VISIT_DATAGRAM_COUNT, WITNESS_PERIODS};
 use crate::fair_queue::{Postponed, VISIT_PAYLOAD_COUNT_MAX, VISIT_SIZE_MAX, list_links};
 use crate::lane::{Lane, Link};
+use crate::network_pair::Arrivals;
 use crate::visit_log::{Choices, EntryReader, EntryWriter};
-use crate::{
-    ALL_NETWORKS, ArrivalCounts, BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role,
-};
+use crate::{ALL_NETWORKS, BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
 use quorumloop_protocol::{Clock, FRAME_PERIODS, LOG_LENGTH, Timing, allocate_bytes};
 use quorumloop_wire::{
     ClockMessage, DatagramBuffer, Fingerprint, Header, Kind, MessageGroup, MessageType, NonceSequence, Period,
@@ -69,7 +68,7 @@ pub struct Inbox {
     /// The reads of this visit that have yielded only outdated datagrams.
     outdated_read_count: usize,
     /// Of the current read, if the node has two networks.
-    arrivals: ArrivalCounts,
+    arrivals: Arrivals,
     /// The visit has read something other than second copies.
     has_new_input: bool,
 }
@@ -92,7 +91,7 @@ impl Inbox {
             has_skipped_input: false,
             excess_link_index: 0,
             outdated_read_count: 0,
-            arrivals: ArrivalCounts::default(),
+            arrivals: Arrivals::default(),
             has_new_input: false,
         }
     }
@@ -382,9 +381,13 @@ impl Inbox {
         self.read_counts[link_index] += reception.get_datagram_count();
         let mut outdated_count = 0;
         for offset in (start..end).step_by(segment_size) {
-            if let Err(reason) =
-                self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size), started_at)
-            {
+            if let Err(reason) = self.accept_datagram(
+                node,
+                lane,
+                (link_index, network),
+                offset..end.min(offset + segment_size),
+                started_at,
+            ) {
                 lane.count_drops(link, reason, 1);
                 outdated_count += usize::from(reason == DropReason::Backlog);
             }
@@ -393,10 +396,10 @@ impl Inbox {
         let mut copy_count = 0;
         if let Some(pair) = &link.network_pair {
             let arrivals = std::mem::take(&mut self.arrivals);
-            pair.note_read(network, datagram_count, arrivals);
-            copy_count = arrivals.get_copy_count() as usize;
+            pair.note_read(network, datagram_count, &arrivals);
+            copy_count = arrivals.counts.get_copy_count() as usize;
             if credited_networks != 0 {
-                charged_count = arrivals.first_count as usize;
+                charged_count = arrivals.counts.first_count as usize;
                 self.read_counts[link_index] -= datagram_count - charged_count;
                 self.used_size = if charged_count == 0 { start } else { end };
             }
@@ -422,7 +425,7 @@ impl Inbox {
         &mut self,
         node: &Node,
         lane: &Lane<State>,
-        link_index: usize,
+        (link_index, network): (usize, usize),
         range: Range<usize>,
         now: Time,
     ) -> Result<(), DropReason> {
@@ -431,7 +434,7 @@ impl Inbox {
         let datagram = &self.bytes[range];
         let (header, kind, payload) = open_datagram(datagram, key).map_err(|_| DropReason::Unauthenticated)?;
         if let Some(pair) = &link.network_pair
-            && !pair.accept_copy(get_nonce(datagram), now, &mut self.arrivals)
+            && !pair.accept_copy(network, get_nonce(datagram), now, &mut self.arrivals)
         {
             return Ok(());
         }

@@ -17,6 +17,10 @@ pub const ALL_NETWORKS: NetworkSet = (1 << NETWORK_COUNT_MAX) - 1;
 const SLOT_COUNT: usize = 256;
 /// A nonce that is further behind its slot's is of another sequence, such as that of a restarted sender.
 const LAG_MAX: u64 = 1 << 24;
+/// A sequence spans at most this many nonces.
+const SEQUENCE_LENGTH_MAX: u64 = 1 << 48;
+/// A network that has delivered nothing for this long shows nothing about the age of the other's datagrams.
+const SILENCE_TIMEOUT: Time = 500_000_000;
 /// The datagrams that a network may deliver without a use, before it is read only in idle time.
 const CREDIT_MAX: i32 = 32;
 /// The kernel coalesces at most this many datagrams in one read.
@@ -32,6 +36,15 @@ pub struct ArrivalCounts {
     /// At most the delay bound after their first copy.
     pub timely_count: u64,
     pub late_count: u64,
+}
+
+/// Those of one read.
+#[derive(Default)]
+pub struct Arrivals {
+    pub counts: ArrivalCounts,
+    /// The first copies outside the sequence that the other network delivers, such as those that were sent before this node's
+    /// start or by the peer's former process. They show no loss on the other network, so they are not reported.
+    unrelated_count: u64,
 }
 
 impl ArrivalCounts {
@@ -66,8 +79,36 @@ struct Slot {
     read_at: AtomicI64,
 }
 
+/// The sequence that one network delivers.
+struct Sequence {
+    first_number: AtomicU64,
+    /// Monotonic: the last read of a later number.
+    continued_at: AtomicI64,
+}
+
+impl Sequence {
+    #[inline]
+    fn contains_number(&self, number: u64) -> bool {
+        number.wrapping_sub(self.first_number.load(Relaxed)) < SEQUENCE_LENGTH_MAX
+    }
+
+    #[inline]
+    fn note_number(&self, number: u64, now: Time) {
+        match self.contains_number(number) {
+            true => self.continued_at.store(now, Relaxed),
+            false => self.first_number.store(number, Relaxed),
+        }
+    }
+
+    #[inline]
+    fn excludes_number(&self, number: u64, now: Time) -> bool {
+        !self.contains_number(number) && self.continued_at.load(Relaxed) > now - SILENCE_TIMEOUT
+    }
+}
+
 pub struct NetworkPair {
     slots: [Slot; SLOT_COUNT],
+    sequences: [Sequence; NETWORK_COUNT_MAX],
     /// By network. A switch that floods or repeats datagrams uses up its credit, and not the link's share.
     credits: [AtomicI32; NETWORK_COUNT_MAX],
     delay_bound: Time,
@@ -78,23 +119,27 @@ impl NetworkPair {
     pub fn new(counters: &NetworkCounters, peer: NodeId, delay_bound: Time) -> Self {
         Self {
             slots: std::array::from_fn(|_| Slot::default()),
+            sequences: std::array::from_fn(|_| Sequence { first_number: 0.into(), continued_at: Time::MIN.into() }),
             credits: [CREDIT_MAX; _].map(AtomicI32::new),
             delay_bound,
             counters: counters.0.lock().unwrap_or_else(PoisonError::into_inner).entry(peer).or_default().clone(),
         }
     }
 
-    /// Returns true if the authenticated datagram with `nonce` is to be served, and adds it to `counts`.
+    /// Returns true if the authenticated datagram with `nonce` from `network` is to be served, and adds it to `arrivals`.
     #[inline]
-    pub fn accept_copy(&self, nonce: u128, now: Time, counts: &mut ArrivalCounts) -> bool {
+    pub fn accept_copy(&self, network: usize, nonce: u128, now: Time, arrivals: &mut Arrivals) -> bool {
+        let Arrivals { counts, unrelated_count } = arrivals;
         // A sender's sequences differ only in the upper bits.
         let number = (nonce as u64).wrapping_add(((nonce >> 64) as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let slot = &self.slots[number as usize % SLOT_COUNT];
+        self.sequences[network].note_number(number, now);
         let is_new = |last: u64| last.wrapping_sub(number) > LAG_MAX;
         match slot.number.fetch_update(Relaxed, Relaxed, |last| is_new(last).then_some(number)) {
             Ok(_) => {
                 slot.read_at.store(now, Relaxed);
                 counts.first_count += 1;
+                *unrelated_count += u64::from(self.sequences[1 - network].excludes_number(number, now));
                 return true;
             }
             Err(last) if last == number && now - slot.read_at.load(Relaxed) <= self.delay_bound => {
@@ -111,11 +156,12 @@ impl NetworkPair {
         self.credits.iter().rfold(0, |networks, credit| networks << 1 | NetworkSet::from(credit.load(Relaxed) > 0))
     }
 
-    /// Notes a read of `datagram_count` datagrams from `network`, of which `counts` has the authenticated ones.
+    /// Notes a read of `datagram_count` datagrams from `network`, of which `arrivals` has the authenticated ones.
     #[inline]
-    pub fn note_read(&self, network: usize, datagram_count: usize, counts: ArrivalCounts) {
-        let ArrivalCounts { first_count, timely_count, late_count } = counts;
-        for (counter, count) in self.counters[network].iter().zip([first_count, timely_count, late_count]) {
+    pub fn note_read(&self, network: usize, datagram_count: usize, arrivals: &Arrivals) {
+        let Arrivals { counts: ArrivalCounts { first_count, timely_count, late_count }, unrelated_count } = *arrivals;
+        let counts = [first_count - unrelated_count, timely_count, late_count];
+        for (counter, count) in self.counters[network].iter().zip(counts) {
             if count > 0 {
                 counter.fetch_add(count, Relaxed);
             }
@@ -140,8 +186,9 @@ mod tests {
     }
 
     fn count_arrivals(pair: &NetworkPair, nonces: impl Iterator<Item = u128>, now: Time) -> [u64; 3] {
-        let mut counts = ArrivalCounts::default();
-        let served_count = nonces.filter(|&nonce| pair.accept_copy(nonce, now, &mut counts)).count();
+        let mut arrivals = Arrivals::default();
+        let served_count = nonces.filter(|&nonce| pair.accept_copy(0, nonce, now, &mut arrivals)).count();
+        let counts = arrivals.counts;
         assert_eq!(served_count as u64, counts.first_count);
         [counts.first_count, counts.timely_count, counts.late_count]
     }
@@ -164,17 +211,54 @@ mod tests {
         }
     }
 
+    /// Each network delivers the nonce that `find_nonces` gives for each of 1,000 steps of 2 ms. Returns the counts of both.
+    fn count_deliveries(find_nonces: impl Fn(u128) -> [Option<u128>; 2]) -> [[u64; 3]; 2] {
+        let counters = NetworkCounters::default();
+        let pair = NetworkPair::new(&counters, 0, 200);
+        for step in 0..1000 {
+            for (network, nonce) in find_nonces(step).into_iter().enumerate() {
+                let mut arrivals = Arrivals::default();
+                nonce
+                    .into_iter()
+                    .for_each(|it| _ = pair.accept_copy(network, it, step as Time * 2_000_000, &mut arrivals));
+                pair.note_read(network, nonce.iter().count(), &arrivals);
+            }
+        }
+        counters.read_counts()[&0].map(|counts| [counts.first_count, counts.timely_count, counts.late_count])
+    }
+
+    #[test]
+    fn datagrams_from_before_a_start_are_no_loss_on_the_other_network() {
+        // They were sent before the start of the receiver, or by the sender's former process.
+        for old_seed in [SEED - 5000, SEED + (7 << 64)] {
+            let counts = count_deliveries(|step| [Some(SEED + step), Some(old_seed + step)]);
+            assert!(counts[1][0] <= 2 && counts[0][2] == 0, "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn the_datagrams_that_one_network_loses_are_first_copies_of_the_other() {
+        let counts = count_deliveries(|step| [Some(SEED + step).filter(|_| step % 10 != 5), Some(SEED + step)]);
+        assert_eq!(counts, [[900, 0, 0], [100, 900, 0]]);
+        // The sender restarts while network 0 is down.
+        let counts =
+            count_deliveries(|step| [(step < 100).then_some(SEED + step), Some(SEED + step + ((step / 500) << 64))]);
+        assert_eq!(counts, [[100, 0, 0], [900, 100, 0]]);
+    }
+
     #[test]
     fn a_network_that_floods_loses_its_credit_and_regains_it() {
-        let (pair, first_copies) = (create_pair(), |first_count| ArrivalCounts { first_count, ..Default::default() });
+        let pair = create_pair();
+        let first_copies =
+            |first_count| Arrivals { counts: ArrivalCounts { first_count, ..Default::default() }, unrelated_count: 0 };
         for datagram_count in [1, 44, 64, 1] {
-            pair.note_read(0, datagram_count, first_copies(datagram_count as u64));
-            pair.note_read(1, datagram_count, ArrivalCounts::default());
+            pair.note_read(0, datagram_count, &first_copies(datagram_count as u64));
+            pair.note_read(1, datagram_count, &Arrivals::default());
             assert_eq!(pair.select_networks(), ALL_NETWORKS);
         }
-        (0..100).for_each(|_| pair.note_read(1, 64, ArrivalCounts::default()));
+        (0..100).for_each(|_| pair.note_read(1, 64, &Arrivals::default()));
         assert_eq!(pair.select_networks(), 1);
-        (0..65).for_each(|_| pair.note_read(0, 1, first_copies(1)));
+        (0..65).for_each(|_| pair.note_read(0, 1, &first_copies(1)));
         assert_eq!(pair.select_networks(), ALL_NETWORKS);
     }
 }

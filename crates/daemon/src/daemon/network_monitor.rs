@@ -65,10 +65,6 @@ impl PeerState {
         }
         (self.counts, self.started_at, self.window_index) = (counts, now, self.window_index + 1);
         let faults = window.map(|counts| find_fault(counts, datagram_count));
-        // After a restart, the old datagrams of such a network count as first copies, which the other one seems to have lost.
-        let has_old_datagrams =
-            faults.iter().any(|it| matches!(it, Some(NetworkFault::Repeating | NetworkFault::Late)));
-        let faults = faults.map(|fault| fault.filter(|it| !(has_old_datagrams && matches!(it, NetworkFault::Lossy))));
         for ((fault, faulty_index), reported) in faults.into_iter().zip(&mut self.faulty_indexes).zip(&mut self.faults)
         {
             let distance = faulty_index.map_or(u64::MAX, |index| self.window_index - index);
@@ -161,30 +157,6 @@ mod tests {
                 "{causes:?}"
             );
         }
-    }
-
-    #[test]
-    fn old_datagrams_on_one_network_are_no_loss_on_the_other() {
-        let mut state = PeerState::default();
-        for second in 1..5 {
-            let repeating = ArrivalCounts { first_count: 8 * second, timely_count: 0, late_count: 96 * second };
-            let healthy = ArrivalCounts { first_count: 32 * second, timely_count: 0, late_count: 0 };
-            state.update_faults([repeating, healthy], second as Time * 1_000_000_000);
-        }
-        assert!(matches!(state.faults, [Some(NetworkFault::Repeating), None]));
-    }
-
-    /// Network 0 has too few repeated datagrams for a fault of its own.
-    #[test]
-    #[should_panic(expected = "the healthy network has a fault")]
-    fn known_issue_a_few_old_datagrams_on_one_network_count_as_a_loss_on_the_other() {
-        let mut state = PeerState::default();
-        for second in 1..5 {
-            let repeating = ArrivalCounts { first_count: 8 * second, timely_count: 32 * second, late_count: 0 };
-            let healthy = ArrivalCounts { first_count: 32 * second, timely_count: 0, late_count: 0 };
-            state.update_faults([repeating, healthy], second as Time * 1_000_000_000);
-        }
-        assert!(state.faults[1].is_none(), "the healthy network has a fault");
     }
 
     #[test]
