@@ -12,7 +12,7 @@ because a device knows its own last application. Three things that the first des
 - A node's last miss on SIGTERM names the current period, so the equipment would take it and drop to the safe values until the partner's next setpoints. It now comes 4 periods later.
 - A miss that names a later period than the equipment has shows that setpoints were lost. Setpoints older than that period are then refused, or they could end the trip which that miss has delivered.
 - Each node would have its own ride-through latch. An isolated node would latch alone, a restart of either would reset both, and a trip that passes one latch is an outdated miss to the
-  equipment. The combination is refused. It needs the latch in the arbiter.
+  equipment. The combination is refused, as a stated limit. No rule in the nodes is safe: a node that is cut off must either latch, or apply what its latched partner refuses. It needs the latch in the equipment.
 
 ### Feedback
 
@@ -36,7 +36,8 @@ unless the node hears no replica either: it cannot tell its own isolation from a
 
 A node that returned after its partner had stopped therefore counted its whole downtime. Leaving those periods open until the partner returns would hide an outage if it never does.
 The node now asks the replicas when they have heard the partner, and counts the times that fewer than 2 of them name. The partner has counted the others itself.
-The time at which it was last heard is not enough: two nodes that return together would each excuse all of their downtime. Replicas that have restarted since know nothing, and the whole downtime then counts.
+The time at which it was last heard is not enough: two nodes that return together would each excuse all of their downtime. Replicas that had restarted since knew nothing, and the whole downtime then counted.
+They now keep those times in the file `presence`. Counting only what running replicas have witnessed needs no file, but a node whose partner is dead would then count nothing for a power loss.
 
 ## Sensor nodes
 

@@ -135,19 +135,32 @@ fn misses_count_while_no_replica_runs_and_actuator_nodes_restart_or_stay_down() 
     wait_until("actuator0 counts misses alone", || site.fetch_missed_count() >= earlier_count + 50);
 }
 
-#[test]
-fn a_node_that_returns_after_its_partner_has_stopped_counts_no_period_that_the_partner_has_applied() {
+fn assert_returning_node_counts_only_common_downtime(restarts_replicas: bool) {
     let mut site = Site::start_with_pairs();
     site.stop_node("actuator0", Signal::TERM);
     (0..4).for_each(|_| _ = site.wait_for_applications());
     site.stop_node("actuator1", Signal::KILL);
     std::thread::sleep(std::time::Duration::from_millis(500));
+    if restarts_replicas {
+        site.stop_replicas(Signal::KILL);
+        site.start_replicas();
+    }
     site.start_real_node("actuator0");
     wait_until("the common downtime counts", || site.fetch_site_status()["missed_count"].as_i64() >= Some(25));
     site.wait_for_applications();
     // The partner has applied at least 100 periods alone.
     let (count, equipment_count) = (site.fetch_missed_count(), site.count_equipment_misses());
     assert!(count < equipment_count + 50, "count={count}, equipment_count={equipment_count}");
+}
+
+#[test]
+fn a_node_that_returns_after_its_partner_has_stopped_counts_no_period_that_the_partner_has_applied() {
+    assert_returning_node_counts_only_common_downtime(false);
+}
+
+#[test]
+fn restarted_replicas_still_know_when_the_stopped_partner_was_running() {
+    assert_returning_node_counts_only_common_downtime(true);
 }
 
 #[test]

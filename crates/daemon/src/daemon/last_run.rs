@@ -21,16 +21,42 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 const SHORT_RUN_DURATION: Time = 60_000_000_000;
 const RESTART_LOOP_RUN_COUNT: u32 = 3;
 
+/// A time that a later process can compare with its own, also after a boot.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Timestamp {
+    boot_id: u64,
+    pub monotonic: Time,
+    wall_time: Time,
+}
+
+impl Timestamp {
+    pub fn read_clocks() -> Self {
+        Self { boot_id: read_boot_id(), monotonic: 0, wall_time: 0 }.update_clocks()
+    }
+
+    /// Returns the present time, without reading the boot id again.
+    pub fn update_clocks(self) -> Self {
+        let clock = read_system_clock();
+        Self { monotonic: clock.monotonic, wall_time: clock.now, ..self }
+    }
+
+    pub fn compute_time_since(self, earlier: Self) -> Time {
+        match self.boot_id == earlier.boot_id {
+            true => self.monotonic.saturating_sub(earlier.monotonic),
+            // At least the time since the boot has passed, whatever the wall clock shows.
+            false => self.wall_time.saturating_sub(earlier.wall_time).max(self.monotonic),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Run {
-    boot_id: u64,
     /// The number of preceding processes in a row that had a successor within [`SHORT_RUN_DURATION`].
     short_run_count: u32,
     /// Monotonic.
     started_at: Time,
-    /// The clocks at the last update.
-    monotonic: Time,
-    wall_time: Time,
+    #[serde(flatten)]
+    updated_at: Timestamp,
 }
 
 /// Updates the file until it is dropped.
@@ -44,13 +70,8 @@ pub struct RunLog {
 impl Run {
     /// Sets [`Self::short_run_count`], and returns the time since the end of `previous`.
     fn follow_run(&mut self, previous: Self) -> Time {
-        let is_same_boot = self.boot_id == previous.boot_id;
-        let downtime = match is_same_boot {
-            true => self.monotonic.saturating_sub(previous.monotonic),
-            // The host has been down for at least the time since its boot, whatever its wall clock shows.
-            false => self.wall_time.saturating_sub(previous.wall_time).max(self.monotonic),
-        };
-        let start_interval = previous.monotonic.saturating_sub(previous.started_at).saturating_add(downtime);
+        let downtime = self.updated_at.compute_time_since(previous.updated_at);
+        let start_interval = previous.updated_at.monotonic.saturating_sub(previous.started_at).saturating_add(downtime);
         if (0..SHORT_RUN_DURATION).contains(&start_interval) {
             self.short_run_count = previous.short_run_count.saturating_add(1);
         }
@@ -58,8 +79,7 @@ impl Run {
     }
 
     fn update_file(self, path: &Path) -> io::Result<()> {
-        let clock = read_system_clock();
-        let json = serde_json::to_string(&Self { monotonic: clock.monotonic, wall_time: clock.now, ..self })?;
+        let json = serde_json::to_string(&Self { updated_at: self.updated_at.update_clocks(), ..self })?;
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
         file.write_all_at(format!("{json:FILE_SIZE$}\n").as_bytes(), 0)
     }
@@ -67,9 +87,8 @@ impl Run {
 
 impl RunLog {
     pub fn start_thread(data_directory: &Path) -> io::Result<Self> {
-        let (path, clock) = (data_directory.join(FILE_NAME), read_system_clock());
-        let (boot_id, monotonic) = (read_boot_id(), clock.monotonic);
-        let mut run = Run { boot_id, short_run_count: 0, started_at: monotonic, monotonic, wall_time: clock.now };
+        let (path, updated_at) = (data_directory.join(FILE_NAME), Timestamp::read_clocks());
+        let mut run = Run { short_run_count: 0, started_at: updated_at.monotonic, updated_at };
         let previous = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
         let downtime = previous.map_or(0, |previous| run.follow_run(previous));
         let (stop, stop_receiver) = channel();

@@ -16,6 +16,7 @@ mod last_run;
 mod network_monitor;
 mod orderly_stop;
 mod partner;
+mod presence_file;
 mod peers;
 mod reload;
 mod roles;
@@ -382,6 +383,7 @@ impl Daemon {
             state_claims::start_exchange(&mut handlers, current_host.clone(), &open_node.stored, configuration)?;
             let (host, configuration, observer) =
                 (current_host.clone(), configuration.clone(), telemetry.observer.clone());
+            presence_file::start_thread(&data_directory, telemetry.observer.clone()).map_err(classify_system_error)?;
             let context = ServiceContext {
                 data_directory,
                 read_node: Arc::new(move || host.get_host().get_node().clone()),

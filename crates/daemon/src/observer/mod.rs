@@ -53,6 +53,9 @@ fn get_evidence_timeout(timing: quorumloop_engine::Timing) -> Time {
     timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN)
 }
 
+/// A shard, a peer, and the times at which this node has heard it there.
+pub(crate) type LinkPresence = (ShardId, NodeId, Vec<std::ops::Range<Time>>);
+
 struct ShardState {
     shard: Shard,
     /// The shard's time minus the monotonic clock and minus the wall clock, in the last block.
@@ -236,6 +239,31 @@ impl Observer {
     pub(crate) fn list_presence(&self, peer: NodeId, monotonic: Time) -> BTreeMap<ShardId, Vec<std::ops::Range<Time>>> {
         let links = self.shards.iter().filter_map(|(&id, state)| Some((id, state.links.get(&peer)?)));
         links.map(|(id, link)| (id, link.presence.list_intervals(monotonic))).collect()
+    }
+
+    /// Returns [`Self::list_presence`] for each actuator node that has a partner.
+    pub(crate) fn list_pair_presence(&self, monotonic: Time) -> Vec<LinkPresence> {
+        let mut presence = Vec::new();
+        for (&shard_id, ShardState { shard, links, .. }) in &self.shards {
+            let pairs = shard.devices.iter().filter_map(|device| Some([device.actuator, device.second_actuator?]));
+            let links = pairs.flatten().filter_map(|peer| links.get_key_value(&peer));
+            presence.extend(links.map(|(&peer, link)| (shard_id, peer, link.presence.list_intervals(monotonic))));
+        }
+        presence
+    }
+
+    /// Takes an earlier process's [`Self::list_pair_presence`], of the time `monotonic`.
+    pub(crate) fn restore_pair_presence(&mut self, presence: Vec<LinkPresence>, monotonic: Time) {
+        let convert_time = |time: Time| monotonic.saturating_add(time.min(0)).max(Time::MIN / 4);
+        for (shard_id, peer, intervals) in presence {
+            let Some(link) = self.shards.get_mut(&shard_id).and_then(|state| state.links.get_mut(&peer)) else {
+                continue;
+            };
+            for interval in intervals {
+                link.presence.note_heard(convert_time(interval.start), 0);
+                link.presence.note_heard(convert_time(interval.end), Time::MAX);
+            }
+        }
     }
 
     /// Returns the last period that this process has applied in each of its shards, or 0.

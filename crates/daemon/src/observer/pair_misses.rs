@@ -328,17 +328,6 @@ mod tests {
         assert_eq!(count_misses(&mut node, None, true, 9000), 5);
     }
 
-    /// The partner has applied up to period 70, and the replicas have restarted since.
-    #[test]
-    #[should_panic(expected = "periods that the partner has applied count as missed")]
-    fn known_issue_a_node_that_returns_after_its_partner_and_the_replicas_have_stopped_counts_its_whole_downtime() {
-        let (mut node, claims) = (create_node(Some(20), 80..100, 0..0), [(); 4].map(|()| Vec::new()));
-        let absences = crate::observer::list_absences(claims.iter());
-        let answer = [(7, node.create_downtime_answer(&absences, 100 * PERIOD_NS))].into();
-        let count: u64 = node.close_misses(&answer, true, 100 * PERIOD_NS).iter().map(|misses| misses.1).sum();
-        assert!(count <= 10, "periods that the partner has applied count as missed: count={count}");
-    }
-
     #[test]
     fn a_silent_partner_has_missed_unless_this_node_is_isolated() {
         let mut node = create_node(None, 10..100, 20..50);
