@@ -33,6 +33,11 @@ Probes would test another path than the datagrams', and anybody could answer the
 datagrams, so each direction has its own verdict, and a peer that is down raises none. One faulty window of a second is no alarm, because a stalled node discards its backlog
 unread. The slowest link, from an actuator node to a replica, has one datagram in 16 periods, which limits the 5 s to periods of 10 ms.
 
+A network that delivers datagrams seconds late made the other look lossy after a start: what was sent before the start arrives only on the late one, as first copies. The first fix
+ignored a loss beside a late or repeating network, which needs enough old datagrams for that verdict. Now each network keeps the first nonce of the sequence that it delivers,
+and a first copy outside the other network's sequence is served but not counted. Counting it as late failed: if each network delivers another process's sequence, the nonces do not
+tell which is older, and both were accused. The cause time would tell, but clock messages carry a challenge there.
+
 ## The management channel
 
 Racing two connections picks a lossy network half of the time, and TCP then waits 200 ms or more for each lost segment. Repeating a whole request could run a change twice at once,
