@@ -55,6 +55,8 @@ class Site:
         self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
         # Precedes each command on the switch and on the equipment.
         self.tool_prefix = list[str]()
+        # Each with its time of day.
+        self.events = list[tuple[float, str]]()
 
     def get_prefix(self, host: str) -> list[Arguments]:
         tool_prefix = self.tool_prefix if host in [SWITCH, EQUIPMENT] else []
@@ -147,6 +149,9 @@ class Site:
     def add_node_setting(self, name: str, line: str) -> None:
         self.replace_text(f'name = "{name}"\n', f'name = "{name}"\n{line}\n')
 
+    def record_continuously(self) -> None:
+        self.path.write_text(self.path.read_text() + "\n[flight_recorder]\ncontinuous = true\n")
+
     def start_node(self, name: str) -> None:
         self.start_program(name, name, self.program, name[:-1], name)
 
@@ -168,6 +173,7 @@ class Site:
         return path
 
     def print_event(self, text: str) -> None:
+        self.events.append((time.time(), text))
         print(f"{time.monotonic() - self.capture_started_at:.1f} s: {text}", flush=True)
 
     def start_flood(self) -> None:

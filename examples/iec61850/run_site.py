@@ -3,7 +3,7 @@
 Each node is killed while station bridge 0 is down, and stopped with SIGTERM while bridge 1 is. The replicas come first,
 because a liar and a restarting replica together would be two faults. Then replica3 lies, while the device nodes restart
 and are flooded. It exits with 1 above 1 miss per million or 2 in a row, if a decoder rejects a frame, and if a node
-takes over 5 s to name a failed bridge.
+takes over 5 s to name a failed bridge. It explains the first misses from the nodes' recordings.
 """
 
 import argparse
@@ -18,6 +18,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from namespaces import (
     DEVICE_NAMES,
@@ -41,6 +42,8 @@ FLOOD_TIME_S = 10
 ALARM_DELAY_MAX_S = 5
 # One failure and repair of a bridge takes less than this.
 BRIDGE_CYCLE_TIME_S = 12
+# The runs of misses that are explained, and the periods before each whose events are listed.
+EXPLAINED_MISS_COUNT, EXPLAINED_PERIOD_COUNT = 3, 2
 
 
 def assign_cores(site: Site) -> None:
@@ -77,6 +80,7 @@ def fail_bridge(site: Site, network: int, alarm_delays_s: list[float]) -> Iterat
     site.wait_for_network_alarms(network)
     alarm_delays_s.append(time.monotonic() - failed_at)
     yield
+    site.print_event(f"bridge {network} returns")
     site.set_bridge_state(network, is_up=True)
     site.wait_for_network_alarms(None)
 
@@ -107,12 +111,34 @@ def check_decoders(site: Site, capture: Path) -> bool:
     return malformed_count == 0 and decoded_count == len(rows) > 0
 
 
+def read_cpu_times() -> tuple[int, int]:
+    """Returns the time that a hypervisor has taken from all cores, and their total time."""
+    times = [int(text) for text in Path("/proc/stat").read_text().split()[1:9]]
+    return times[7], sum(times)
+
+
+def explain_misses(site: Site, counts: Any, period_us: int) -> None:
+    """Prints the event before each of the first runs of misses, and each node's actions and stalls in its first period."""
+    for time_s, run_length in counts["first_runs"][:EXPLAINED_MISS_COUNT]:
+        period = counts["first_period"] + round(time_s * 1e6 / period_us)
+        missed_at = period * period_us / 1e6
+        event_at, event = max((event for event in site.events if event[0] <= missed_at), default=site.events[0])
+        print(f"\nMissed periods: {run_length}, from {time_s:.3f} s, {missed_at - event_at:.3f} s after: {event}")
+        options = ["--loop=0", f"--period={period}"]
+        text = site.run_command("replay", site.directory, *options, expected_status=None).partition("\nslot ")[0]
+        for line in text.splitlines():
+            if not (match := re.match(r" *-(\d+) ", line)) or int(match[1]) < EXPLAINED_PERIOD_COUNT * period_us:
+                print(line)
+
+
 def run_site(site: Site, period_us: int, duration_s: float) -> bool:
     site.create_configuration(f"--period-us={period_us}")
+    site.record_continuously()
     assign_cores(site)
     site.start_equipment()
     site.start_at_power(POWER_KW)
     capture, first_line = site.start_capture(), len(site.read_log("equipment"))
+    first_cpu_times = read_cpu_times()
     alarm_delays_s = restart_nodes(site, [signal.SIGKILL, signal.SIGTERM])
     site.print_event("flood")
     site.start_flood()
@@ -125,6 +151,7 @@ def run_site(site: Site, period_us: int, duration_s: float) -> bool:
             pass
     time.sleep(max(0, ends_at - time.monotonic()))
     site.stop_program("capture")
+    stolen_time, total_time = (last - first for first, last in zip(first_cpu_times, read_cpu_times(), strict=True))
     powers_kw = [int(text) for text in re.findall(r"(?m)^(-?\d+) kW", site.read_log("equipment")[first_line:])]
     for name in [*site.processes]:
         site.stop_program(name)
@@ -133,7 +160,9 @@ def run_site(site: Site, period_us: int, duration_s: float) -> bool:
     options = ["--capture", str(capture), "--json"]
     result = json.loads(site.run_command("check-iec61850", "actuator0", *options, expected_status=None))
     report, counts = "\n".join(result["notes"]), result["deadlines"]["site0/0"]
+    explain_misses(site, counts, period_us)
     print(report[report.index("  Periods:") :])
+    print(f"A hypervisor took {stolen_time / total_time:.2%} of the cores' time.")
     print(f"The inverter's power, twice a second: {min(powers_kw[1:])} to {max(powers_kw[1:])} kW")
     print(f"Bridge failures: {len(alarm_delays_s)}. All nodes named each within {max(alarm_delays_s):.1f} s.")
     misses_per_million, run_length = 1e6 * counts["miss_count"] / counts["period_count"], counts["longest_run"]

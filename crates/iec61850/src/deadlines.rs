@@ -16,7 +16,9 @@ const LISTED_RUN_COUNT: usize = 10;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct DeadlineCounts {
-    /// From the first period with setpoints to the end of the capture.
+    /// The first with setpoints.
+    pub first_period: Period,
+    /// From that period to the end of the capture.
     pub period_count: i64,
     /// The periods without setpoints before their deadline.
     pub miss_count: i64,
@@ -109,7 +111,7 @@ impl DeadlineCounter {
         let last_arrival = self.timing.get_tick(last_applied) + last_latency;
         let last_period = last_applied + ((listened_until - last_arrival) / self.timing.period_ns - 2).max(0);
         let deadline = if self.has_common_clock() { self.timing.period_ns } else { Time::MAX };
-        let mut counts = DeadlineCounts { period_count: last_period - first_period + 1, ..self.counts.clone() };
+        let mut counts = DeadlineCounts { first_period, period_count: last_period - first_period + 1, ..self.counts.clone() };
         let met_periods =
             self.applications.iter().filter(|&&(_, latency)| latency < deadline).map(|&(period, _)| period);
         let mut previous_period = first_period - 1;

@@ -230,7 +230,11 @@ impl<'a> Evidence<'a> {
     /// Keeps an incident that began before the deadline and ended recently enough to explain a miss.
     fn note_incident(&mut self, node: NodeId, clock: Clock, time: Time, record: Record) {
         let period_ns = self.subject.setup.scenario.timing.period_ns;
-        let duration = if let Record::LateHop { caused_at, .. } = record { clock.now - caused_at } else { 0 };
+        let duration = match record {
+            Record::LateHop { caused_at, .. } => clock.now - caused_at,
+            Record::HostStall { duration } => duration,
+            _ => 0,
+        };
         if time - duration < period_ns
             && time >= -ASYNCHRONY_PERIODS * period_ns
             && let Some((kind, peer, text)) = self.describe_incident(record, duration)
@@ -246,6 +250,9 @@ impl<'a> Evidence<'a> {
             Record::LateHop { peer, .. } => {
                 let (name, duration_us) = (subject.get_name(peer), duration / 1000);
                 ("late_hop", Some(peer), format!("handled a datagram from {name} {duration_us} us after its cause"))
+            }
+            Record::HostStall { duration } => {
+                ("host_stall", None, format!("had a worker that its host stalled for {} us", duration / 1000))
             }
             Record::Dropped { peer, reason, count } => {
                 let (name, reason) = (subject.get_name(peer), reason.get_name());
