@@ -111,7 +111,8 @@ impl DeadlineCounter {
         let last_arrival = self.timing.get_tick(last_applied) + last_latency;
         let last_period = last_applied + ((listened_until - last_arrival) / self.timing.period_ns - 2).max(0);
         let deadline = if self.has_common_clock() { self.timing.period_ns } else { Time::MAX };
-        let mut counts = DeadlineCounts { first_period, period_count: last_period - first_period + 1, ..self.counts.clone() };
+        let mut counts =
+            DeadlineCounts { first_period, period_count: last_period - first_period + 1, ..self.counts.clone() };
         let met_periods =
             self.applications.iter().filter(|&&(_, latency)| latency < deadline).map(|&(period, _)| period);
         let mut previous_period = first_period - 1;
