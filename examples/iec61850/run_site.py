@@ -118,7 +118,7 @@ def read_cpu_times() -> tuple[int, int]:
 
 
 def explain_misses(site: Site, counts: Any, period_us: int) -> None:
-    """Prints the event before each of the first runs of misses, and each node's actions and stalls in its first period."""
+    """Prints the event before each of the first runs of misses, and the nodes' actions and stalls at its start."""
     for time_s, run_length in counts["first_runs"][:EXPLAINED_MISS_COUNT]:
         period = counts["first_period"] + round(time_s * 1e6 / period_us)
         missed_at = period * period_us / 1e6
