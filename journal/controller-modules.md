@@ -31,7 +31,7 @@ solver up to 10 times as slow as native code. So the rewriter does all three.
 - **Growth.** A real `memory.grow` cannot be undone, so the module gets pages that its instance already has.
 - **Exhausted fuel.** The first version repeated such a step in every slot. On real nodes, a trip whose step ran out of fuel was then never applied, because each step took
   4 periods, and four replicas starved everything else on 4 cores. A retry once in 128 periods fixed both.
-  An endless loop of square roots still cost a tripped loop 42 of every 128 periods, so a trip without a command now has no retry.
+  An endless loop of square roots still cost a tripped loop 42 of every 128 periods, so an operator's trip now has no retry, with or without latching values. The loop outputs the declared trip setpoints until `reset` or a switch.
 
 ## Measurements
 

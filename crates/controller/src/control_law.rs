@@ -295,8 +295,7 @@ impl ControlLaw {
             ages,
         };
         setpoints.copy_from_slice(&self.safe_values);
-        let is_output_fixed = selection.is_tripped && selection.values.is_none();
-        let result = match is_awaiting_retry(*failed_steps, context, is_output_fixed) {
+        let result = match is_awaiting_retry(*failed_steps, context, selection.is_tripped) {
             true => Err(StepError::OutOfFuel),
             false => call(controller_state, &input, setpoints).and_then(|()| canonicalize_setpoints(setpoints)),
         };

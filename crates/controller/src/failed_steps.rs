@@ -22,17 +22,17 @@ fn decode_failure(failed_steps: [u8; FAILED_STEPS_SIZE]) -> (u32, bool) {
     (if is_out_of_fuel { value ^ OUT_OF_FUEL_BIT } else { value }, is_out_of_fuel)
 }
 
-/// True if the step of `context` runs out of fuel without a call of the controller. If `is_output_fixed`, as under an operator's
-/// trip without a command, a retry could only delay that output, so there is none.
+/// True if the step of `context` runs out of fuel without a call of the controller. If `is_tripped`, the failed step outputs
+/// the operator's trip, which a retry would make miss its deadlines, so there is none.
 #[inline]
 pub(crate) fn is_awaiting_retry(
     failed_steps: [u8; FAILED_STEPS_SIZE],
     context: &StepContext,
-    is_output_fixed: bool,
+    is_tripped: bool,
 ) -> bool {
     decode_failure(failed_steps).1
         && !context.is_state_lost
-        && (is_output_fixed
+        && (is_tripped
             || context.period.div_euclid(RETRY_PERIOD_COUNT) == context.previous_period.div_euclid(RETRY_PERIOD_COUNT))
 }
 

@@ -284,9 +284,13 @@ fn a_step_that_has_run_out_of_fuel_is_repeated_once_in_128_periods() {
         );
         assert_eq!(control_loop.execute_step(1100, false, None, Some(crash.clone())), Err(StepError::OutOfFuel));
         assert_eq!(control_loop.clone().execute_step(1101, true, None, Some(crash.clone())), Err(crash.clone()));
-        let (mut tripped_loop, trip) = (control_loop.clone(), control_loop.sign_action(Action::Trip));
-        assert_eq!(tripped_loop.execute_step(1101, false, Some(&trip), Some(crash.clone())), Ok(TRIP_POWER));
-        assert_eq!(tripped_loop.execute_step(1152, false, None, Some(crash.clone())), Ok(TRIP_POWER));
+        for action in [Action::Trip, Action::Set(create_setting(LATCHING_POWER))] {
+            let (mut tripped_loop, trip) = (control_loop.clone(), control_loop.sign_action(action));
+            assert_eq!(tripped_loop.execute_step(1101, false, Some(&trip), Some(crash.clone())), Ok(TRIP_POWER));
+            assert_eq!(tripped_loop.execute_step(1152, false, None, Some(crash.clone())), Ok(TRIP_POWER));
+            let reset = tripped_loop.sign_action(Action::Reset);
+            assert_eq!(tripped_loop.execute_step(1280, false, Some(&reset), Some(crash.clone())), Err(crash.clone()));
+        }
         assert_eq!(control_loop.execute_step(1151, false, None, None), Err(StepError::OutOfFuel));
         assert!([1152, 1153].iter().all(|&period| control_loop.execute_step(period, false, None, None).is_ok()));
     }
