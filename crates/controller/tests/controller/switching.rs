@@ -126,6 +126,17 @@ fn the_loops_of_one_batch_continue_their_integrals_under_different_programs() {
     );
 }
 
+/// Replicas check the conversion on the saved state, which is the initial one here. A crash of a step costs its loop an epoch.
+#[test]
+#[should_panic(expected = "the conversion has crashed the step")]
+fn known_issue_a_native_conversion_that_crashes_only_on_a_newer_state_fails_only_the_switch() {
+    let mut loops = Loops::new();
+    let artifact = loops.create_artifact(0, loops.add_controller(&["VERSION 2", "CONVERSION 3"]), 1.0);
+    assert_eq!(loops.program.add_program(&artifact).unwrap().check_conversion(&loops.program, 0, None), Ok(()));
+    let [output, ..] = loops.execute_period([Some(artifact.compute_hash()), None, None]);
+    crate::assert_promise(output == Ok([3.0, 1.0]), "the conversion has crashed the step");
+}
+
 #[test]
 fn a_controller_adapts_its_state_to_new_parameters_after_the_conversion() {
     let mut loops = Loops::new();
