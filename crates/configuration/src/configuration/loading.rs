@@ -1,6 +1,6 @@
 //! Loads a configuration file together with its controller.
 
-use super::stored::select_node_text;
+use super::stored::select_node_table;
 use super::{Configuration, RootTable, read_text};
 use anyhow::{Context, Result};
 use quorumloop_controller::{Registration, Registry};
@@ -19,18 +19,21 @@ impl Configuration {
         name: &str,
         data_directory: Option<&Path>,
     ) -> Result<Self> {
-        let configuration = Self::load_text(&select_node_text(path, name, data_directory)?, path, registry)?;
+        let (text, table) = select_node_table(path, name, data_directory)?;
+        let configuration = Self::load_table(table, &text, path, registry)?;
         configuration.check_loop_ids(data_directory.unwrap_or(&configuration.data_directory.join(name)))?;
         configuration.check_descriptors().map(|()| configuration)
     }
 
     /// As [`Self::read_file`], for a file `path` that has `text`.
     pub fn load_text(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
-        let convert_table = |table| {
-            let registration = load_registration(&table, path, registry)?;
-            Self::convert_table(table, text, path, &registration)
-        };
-        RootTable::parse_text(text).and_then(convert_table).with_context(|| path.display().to_string())
+        Self::load_table(RootTable::parse_text(text).with_context(|| path.display().to_string())?, text, path, registry)
+    }
+
+    fn load_table(table: RootTable, text: &str, path: &Path, registry: &Registry) -> Result<Self> {
+        let registration = load_registration(&table, path, registry);
+        let result = registration.and_then(|registration| Self::convert_table(table, text, path, &registration));
+        result.with_context(|| path.display().to_string())
     }
 }
 

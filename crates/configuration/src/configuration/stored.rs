@@ -87,6 +87,11 @@ impl AppliedFile {
 
 /// Returns the text with which the node `name` runs: that of the file `path`, unless the node has stored a later generation.
 pub fn select_node_text(path: &Path, name: &str, data_directory: Option<&Path>) -> Result<String> {
+    select_node_table(path, name, data_directory).map(|(text, _)| text)
+}
+
+/// As [`select_node_text`], with the parsed text.
+pub(super) fn select_node_table(path: &Path, name: &str, data_directory: Option<&Path>) -> Result<(String, RootTable)> {
     let text = read_text(path)?;
     let select_text = || {
         let table = RootTable::parse_text(&text)?;
@@ -94,7 +99,7 @@ pub fn select_node_text(path: &Path, name: &str, data_directory: Option<&Path>) 
         // A rejoin waits for this, so the usual cases parse no more.
         let stored_text = read_text(&AppliedFile::get_path(&data_directory)).unwrap_or_default();
         if stored_text == text || table.applied.is_none() && has_initial_table(&stored_text) {
-            return Ok(text.clone());
+            return Ok((text.clone(), table));
         }
         let stored = AppliedFile::read_from_directory(&data_directory, &table.cluster_id);
         let file = table.applied.as_ref().map(|_| AppliedFile::parse_text(&text)).transpose()?.flatten();
@@ -107,7 +112,7 @@ pub fn select_node_text(path: &Path, name: &str, data_directory: Option<&Path>) 
                     AppliedFile::get_path(&data_directory).display(),
                     stored.plan.generation
                 );
-                return Ok(stored.text);
+                return RootTable::parse_text(&stored.text).map(|table| (stored.text, table));
             }
             // The operator's key may have been replaced since.
             (Some(file), Some(stored)) if stored.plan.generation == generation => file.check_succession(&stored)?,
@@ -116,7 +121,7 @@ pub fn select_node_text(path: &Path, name: &str, data_directory: Option<&Path>) 
             }
             _ => {}
         }
-        anyhow::Ok(text.clone())
+        anyhow::Ok((text.clone(), table))
     };
     select_text().with_context(|| path.display().to_string())
 }

@@ -56,8 +56,11 @@ impl Reloader {
 
     /// Keeps the node from returning to an earlier generation. A failing disk does not stop the node.
     pub fn store_configuration(&self, configuration: &Arc<Configuration>) {
-        // No generation precedes 0, so no rejoin waits for it.
-        let timeout = if configuration.plan.generation == 0 { Duration::ZERO } else { SAVE_DURATION_MAX };
+        // A rejoin waits only for a file that can differ from the stored one in its generation.
+        let stored_path = AppliedFile::get_path(&self.data_directory);
+        let is_stored = || std::fs::read(stored_path).is_ok_and(|bytes| bytes == configuration.text.as_bytes());
+        let needs_write = configuration.plan.generation > 0 && !is_stored();
+        let timeout = if needs_write { SAVE_DURATION_MAX } else { Duration::ZERO };
         let (store, configuration) = (self.store.clone(), configuration.clone());
         _ = write_with_timeout(timeout, move || {
             if let Err(error) = configuration.create_applied_file().and_then(|file| store.store_file(file)) {
