@@ -14,6 +14,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [late-decisions](late-decisions.md): a budget of late joins stops a liar from keeping one replica out of every period.
 - [epoch-change](epoch-change.md): a new epoch with three signers replaces the degraded mode.
 - [expiring-evidence](expiring-evidence.md): whatever a peer leaves behind expires, so successive liars do not add up.
+- [rejoin-under-load](rejoin-under-load.md): requests starved the checkpoints of workers that were never idle.
 - [rejoin-limits](rejoin-limits.md): a rejoin takes at most 50 periods at any step time, state size and shard size.
 - [contested-candidates](contested-candidates.md): a slow step keeps its full time while one source is inconsistent.
 - [mechanisms](mechanisms.md): a heuristic stays only if switching it off costs deadlines.

@@ -12,8 +12,11 @@ pub const LOCK_TIMEOUT: Time = 1_000_000;
 pub const LOCK_RETRY_DELAY: Time = 20_000;
 /// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
 pub const LEASE_RENEWAL_INTERVAL: Time = 20_000;
-/// A lane that has had no visit for this long precedes the others of its worker.
+/// A lane that has had no visit for this long precedes the others of its worker. Checkpoints that have waited as long precede all replies.
 pub const STARVATION_PERIODS: Period = 2;
+/// A worker that is never idle spends one in this many parts of its time on waiting background work, and at least one piece per
+/// period. With less, its replies to the requests of many shards miss those of the other peers; see `journal/rejoin-under-load.md`.
+pub const BACKGROUND_SHARE_DIVISOR: Time = 4;
 /// The steps per second and worker up to which a replica keeps a second copy of its shards: 70 loops at 500 Hz. Beyond that,
 /// a period has too little idle time to replay the visits, or to copy the state.
 pub const STANDBY_STEP_RATE_MAX: f64 = 35_000.0;

@@ -1,6 +1,8 @@
 //! Which lane a worker serves next: its usual ones, then those whose lease has expired or whose work is overdue.
 
-use crate::constants::{LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY, RETIREMENT_PERIODS, STARVATION_PERIODS};
+use crate::constants::{
+    BACKGROUND_SHARE_DIVISOR, LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY, RETIREMENT_PERIODS, STARVATION_PERIODS,
+};
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::parallel::map_in_parallel;
@@ -157,7 +159,7 @@ struct ScheduledWorker<S: Service> {
     service: S,
     /// A second reference to `context.pool`, usable while the service borrows `context` mutably.
     pool: Arc<WorkerPool<S::State>>,
-    /// A worker that has not been idle for a period does one piece of background work, which may end the overload.
+    /// A worker that has not been idle for a period gives background work a share of its time, which may end the overload.
     background_due_at: Time,
     /// The last lane whose excess input it served.
     excess_lane_index: usize,
@@ -234,6 +236,7 @@ impl<S: Service> ScheduledWorker<S> {
         let is_due = now >= *background_due_at;
         *background_due_at = if is_due { next_due_at } else { next_due_at.min(*background_due_at) };
         if is_due && service.serve_background(context, now, host).is_ok() {
+            *background_due_at = next_due_at.min(now + BACKGROUND_SHARE_DIVISOR * (host.read_clock().monotonic - now));
             return Ok(());
         }
         let mut wake_at = request_overdue_work(pool, now);

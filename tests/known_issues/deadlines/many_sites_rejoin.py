@@ -2,6 +2,7 @@
 (--control: 1 site with 200 loops). Expected: it votes within 50 periods of its process's creation.
 Only the four replicas run. A UDP socket at the address of the first site's actuator node timestamps the replica's first vote."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -23,6 +24,7 @@ assert len(CORES) >= OWN_CORE_COUNT + 6, f"core_count={len(CORES)}, expected at 
 SITE_COUNT = 1 if "--control" in sys.argv else 200
 WORKER_COUNT = min(OWN_CORE_COUNT - 2, 4 if SITE_COUNT == 1 else 8)
 SO_TIMESTAMPNS, OUTPUTS_KIND = 35, 4
+LOG_LINE_COUNT = 15
 REPLICA_PORTS, SENSOR_PORT, ACTUATOR_PORT = (
     [BASE_PORT + 20 * index for index in range(4)],
     BASE_PORT + 80,
@@ -43,14 +45,24 @@ def start_replica(index):
         )
 
 
+def describe_replica(index: int, vote_count: int) -> str:
+    log_lines = (directory / f"replica{index}.log").read_text().splitlines()[-LOG_LINE_COUNT:]
+    return "\n".join([f"replica{index}: exit_status={processes[index].poll()}, vote_count={vote_count}", *log_lines])
+
+
 def wait_for_vote(index, earliest_time, timeout_s=20):
     """Returns the kernel's reception time of the first vote of replica `index` after earliest_time."""
+    vote_counts = dict.fromkeys(REPLICA_PORTS, 0)
     while time.time() < earliest_time + timeout_s:
-        datagram, ancillary_data, _, (_, port) = actuator_socket.recvmsg(2048, 64)
-        seconds, nanoseconds = struct.unpack("qq", ancillary_data[0][2])
-        if port == REPLICA_PORTS[index] and datagram[1] == OUTPUTS_KIND and seconds + nanoseconds / 1e9 > earliest_time:
-            return seconds + nanoseconds / 1e9
-    raise TimeoutError(f"replica{index} sent no vote within timeout_s={timeout_s}")
+        with contextlib.suppress(TimeoutError):
+            datagram, ancillary_data, _, (_, port) = actuator_socket.recvmsg(2048, 64)
+            seconds, nanoseconds = struct.unpack("qq", ancillary_data[0][2])
+            if datagram[1] == OUTPUTS_KIND and seconds + nanoseconds / 1e9 > earliest_time:
+                vote_counts[port] += 1
+                if port == REPLICA_PORTS[index]:
+                    return seconds + nanoseconds / 1e9
+    descriptions = map(describe_replica, range(4), vote_counts.values())
+    raise TimeoutError("\n".join([f"replica{index} sent no vote within timeout_s={timeout_s}", *descriptions]))
 
 
 try:
@@ -79,7 +91,7 @@ try:
     )
     actuator_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     actuator_socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-    actuator_socket.settimeout(20)
+    actuator_socket.settimeout(1)
     actuator_socket.bind(("127.0.1.1", ACTUATOR_PORT))
     for index in range(4):
         start_replica(index)

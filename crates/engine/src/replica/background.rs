@@ -180,11 +180,14 @@ impl ReplicaService {
         });
         let (candidate_at, lane_index) = candidates.min().unwrap_or((Time::MAX, 0));
         let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !self.is_lane_in_use(pool, index, now));
-        let get_time = |index: usize| {
-            self.backlogs.lanes[index].background_at.load(Relaxed).min(pool.lanes[index].get_reply_time(now))
+        let get_order = |index: usize| {
+            let backlog = &self.backlogs.lanes[index];
+            match backlog.overdue_signing_at.load(Relaxed) {
+                overdue_at if now >= overdue_at => (false, overdue_at, index),
+                _ => (true, backlog.background_at.load(Relaxed).min(pool.lanes[index].get_reply_time(now)), index),
+            }
         };
-        let background = lanes.map(|index| (get_time(index), index)).min();
-        let (background_at, background_lane_index) = background.unwrap_or((Time::MAX, 0));
+        let (_, background_at, background_lane_index) = lanes.map(get_order).min().unwrap_or((true, Time::MAX, 0));
         let background_visit =
             (now >= background_at).then_some(BackgroundWork::Visit(background_lane_index, Purpose::Background));
 

@@ -33,6 +33,8 @@ pub struct Backlog {
     /// The tick of the first period that a loop with a quick step has not decided.
     pub busy_from: AtomicI64,
     pub background_at: AtomicI64,
+    /// From this time the lane's checkpoints precede the background work of all lanes.
+    pub overdue_signing_at: AtomicI64,
     /// The last slot of most loops needed a recovery ballot.
     pub is_contested: AtomicBool,
 }
@@ -51,6 +53,7 @@ impl Default for Backlog {
             has_contested_slow_loop,
             busy_from,
             background_at,
+            overdue_signing_at: Time::MAX.into(),
             is_contested,
         }
     }

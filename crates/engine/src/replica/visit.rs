@@ -181,6 +181,9 @@ impl Visit {
                 .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps))
                 .or_else(|| state.take_expected_outputs(batch, clock).then_some(Task::SignExpectedOutputs)),
             Purpose::SlowStep(priority) => state.take_slow_step(steps, priority, clock).then_some(Task::ExecuteSteps),
+            Purpose::Background if clock.monotonic >= state.get_overdue_signing_time() => {
+                state.take_checkpoints(batch).then_some(Task::SignCheckpoints)
+            }
             Purpose::Background if state.answer_requests(lane, &mut self.reply_sizes, clock, effects, choices) => None,
             Purpose::Background => (state.take_certificates(lane, verifier, choices).map(Task::VerifyCertificates))
                 .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))

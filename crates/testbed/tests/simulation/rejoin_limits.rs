@@ -1,10 +1,12 @@
 //! A replica rejoins within 50 periods at the documented limits of step time, state size, frame size and shard size.
 
-use crate::fixture::{CountingPlant, NO_FAULT, REJOIN_PERIODS_MAX, Run, format_scenario};
+use crate::fixture::{CountingPlant, NO_FAULT, PERIOD_NS, REJOIN_PERIODS_MAX, Run, create_registry, format_scenario};
 use quorumloop_analysis::report::{Check, Report};
 use quorumloop_controller::{Channel, Controller, Description, Input, Registry, Setpoint, Source};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, LOG_LENGTH};
 use quorumloop_scenario::get_replica_node;
 use quorumloop_testbed::simulator::SlowLink;
+use quorumloop_wire::{Checkpoint, Kind, SignedBatch};
 use std::sync::LazyLock;
 
 /// Each step changes the first word of the state, and one other.
@@ -104,6 +106,30 @@ fn a_replica_rejoins_when_its_steps_leave_no_worker_free() {
     check_rejoins("controller = 'small'; worker_count = 1", 100.0, get_step_limit_us(100.0));
     check_rejoins("controller = 'small'; loop_count = 4", 10.0, 4500);
     check_rejoins("controller = 'small'; loop_count = 20", 10.0, 850);
+}
+
+/// 13 shards take each replica's only worker about a period, so deadlines are missed.
+#[test]
+fn a_replica_rejoins_many_shards_while_no_worker_is_ever_idle() {
+    let keys = "controller = 'inverter'; loop_count = 104; shard_count = 13; worker_count = 1; sensor_worker_count = 4; \
+                actuator_worker_count = 4; duration_ms = 160; load = [{ extra_step_us = 6, at_ms = 1 }]";
+    let text = format_scenario(keys, &["kind = 'restart', node = 'replica1', disk = 'empty', at_ms = 16"]);
+    let run = Run::simulate_unchecked(&create_registry(), text, true, |_| ());
+    run.expect_rejoin(1, 8..8);
+    assert!(run.report.violations.iter().all(|violation| violation.check == Check::Overload), "{run}");
+
+    // A peer can continue from a certificate only while the log still has the slot after it.
+    let mut delays = Vec::new();
+    for replica in [0, 2, 3] {
+        let datagrams = run.get_datagrams(get_replica_node(replica));
+        for (delivery, _, _, payload) in datagrams.filter(|&(_, _, kind, _)| kind == Kind::Checkpoints) {
+            let statement = SignedBatch::parse(payload).unwrap().get_statements().next().unwrap();
+            let period = Checkpoint::parse(statement).unwrap().period - run.first_period;
+            delays.extend((period >= 0).then(|| delivery.arrived_at / PERIOD_NS - period));
+        }
+    }
+    let delay_max = delays.into_iter().max().unwrap();
+    assert!(delay_max <= LOG_LENGTH - CHECKPOINT_PERIODS, "a checkpoint was signed after {delay_max} periods\n{run}");
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::claimed_step::StepEstimate;
 use super::effects::VisitEffects;
 use super::output_queue::OutputQueue;
 use super::suspensions::SuspendedLoops;
+use crate::constants::STARVATION_PERIODS;
 use crate::frame_selector::FrameSelector;
 use crate::lane::Lane;
 use crate::timeline::LaneTimeline;
@@ -152,6 +153,12 @@ impl ReplicaShard {
         self.early_outputs.set_loops(self.replica.get_early_output_loops(), clock.monotonic);
     }
 
+    /// Returns the monotonic time from which unsigned checkpoints precede replies. A peer that lags repeats its requests, and their
+    /// replies are of no use once the log has moved past the last certificate.
+    pub fn get_overdue_signing_time(&self) -> Time {
+        self.replica.get_signing_time().saturating_add(self.timing.get_tick(STARVATION_PERIODS))
+    }
+
     /// Tells the other workers when this lane has which work.
     pub fn publish_status(&self, lane: &Lane<()>, backlog: &Backlog, clock: Clock) {
         let has_urgent_work = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Likely);
@@ -182,6 +189,7 @@ impl ReplicaShard {
         let requests = (0..REPLICA_COUNT).map(|peer| u8::from(self.replica.has_request(peer)) << peer);
         lane.requesting_peers.store(requests.sum(), Relaxed);
         let has_certificate = (0..REPLICA_COUNT).any(|peer| self.is_certificate_due(peer));
+        backlog.overdue_signing_at.store(self.get_overdue_signing_time(), Relaxed);
         let background_at = if has_certificate { Time::MIN } else { self.replica.get_signing_time() };
         backlog.background_at.store(
             if self.has_waiting_step(false, Priority::Alternative) { Time::MIN } else { background_at },
