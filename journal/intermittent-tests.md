@@ -74,4 +74,6 @@ The suites with real processes ran in turn at a load average of 100 to 400 on 32
 | `one_faulty_replica_costs_no_deadline_…` | Any `vote_flood` counted as heavy, so the workers had normal priority. They waited for cores, which the test's real-time stall monitor does not see | Up to 2,000 datagrams a second are a light flood, which leaves the workers their real-time priority |
 | `the_default_run_works_unprivileged_…` | Its nodes have normal priority, and got too little of their two cores at a load of 270 | It no longer runs beside the test whose real-time workers spin. It still needs those cores |
 | `a_node_locks_its_memory_…` | It compared `RssShmem` of two nodes, which includes the executable if that is on a tmpfs | It requires that each node's record rings are wholly resident |
+| `a_retry_replaces_an_earlier_command_…` | The same delay of SIGSTOP. Inferred: a client that should have been stopped connected again, and the test took that for the next client's first attempt. That one so read the time of its request only when it resumed | `send_signal` |
+| `nodes_with_a_full_log_pipe_…` | It expected the command in the log of replica0, but `dispatch` does not wait for a slow replica | All replicas share the pipe. Two must log the command, and all their stop |
 | `the_report_of_100_000_loops_…` | An unoptimized client beside a load of 150 needed over the 11 s that it allows for the report. CI builds it optimized | None |

@@ -1,7 +1,7 @@
 //! `--fleet`, on sites that are deployments of their own.
 
-use super::{NODE_NAMES, Site, run_with_timeout, wait_until};
-use rustix::process::{Pid, Signal, kill_process};
+use super::{NODE_NAMES, Site, run_with_timeout, send_signal, wait_until};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
 use std::net::{TcpListener, TcpStream};
@@ -23,7 +23,7 @@ struct PausedClient(Child);
 impl PausedClient {
     /// Returns the result for the first site.
     fn resume_client(mut self) -> Value {
-        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
+        send_signal([&self.0], Signal::CONT);
         serde_json::from_reader::<_, Value>(self.0.stdout.take().unwrap()).unwrap()["sites"][0].take()
     }
 }
@@ -83,18 +83,11 @@ impl Fleet {
         let arguments = format!("{arguments} --fleet fleet --json --retry-until {retry_until}");
         let client = PausedClient(self.workstation.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap());
         wait_until("the client's first attempt", || listener.accept().is_ok());
-        kill_process(Pid::from_child(&client.0), Signal::STOP).unwrap();
+        send_signal([&client.0], Signal::STOP);
         // A process that another test has forked holds the listener until it executes its program.
         drop(listener);
         wait_until("the port is closed", || TcpStream::connect(&address).is_err());
         client
-    }
-
-    fn send_signal(&self, index: usize, signal: Signal) {
-        self.sites[index]
-            .processes
-            .values()
-            .for_each(|process| kill_process(Pid::from_child(process), signal).unwrap());
     }
 }
 
@@ -105,7 +98,7 @@ fn a_command_reaches_each_site_that_answers_and_says_what_became_of_the_others()
         NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
     }
     fleet.sites[..3].iter().for_each(|site| _ = site.wait_for_recovery());
-    fleet.send_signal(2, Signal::STOP);
+    send_signal(fleet.sites[2].processes.values(), Signal::STOP);
     fs::create_dir(fleet.workstation.get_path("fleet/zero")).unwrap();
 
     let (outcomes, result) =
@@ -143,11 +136,11 @@ fn a_command_reaches_each_site_that_answers_and_says_what_became_of_the_others()
     assert!(east.contains("not_started") && west.starts_with("west") && west.contains("unreachable"), "{text}");
 
     // One replica alone cannot take a command, so the client does not go on to read the states.
-    kill_process(Pid::from_child(&fleet.sites[2].processes["replica0"]), Signal::CONT).unwrap();
+    fleet.sites[2].signal_nodes(&["replica0"], Signal::CONT);
     let (loops, result) = fleet.run_with_fleet("trip --site south", "loops");
     assert!(loops == json!([[]]) && result["sites"][0]["outcome"] == "unknown", "{result}");
 
-    fleet.send_signal(2, Signal::CONT);
+    send_signal(fleet.sites[2].processes.values(), Signal::CONT);
     let commands = &fleet.sites[2].wait_for_recovery()["commands"][0];
     assert_eq!((&commands["state"], &commands["pending"]), (&json!("none"), &json!([])));
 }

@@ -2,7 +2,7 @@
 
 use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_recorder::{IncidentFile, Severity, Trigger, find_node_recordings};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
@@ -16,10 +16,6 @@ impl Site {
         let site = Self::new(loop_count);
         site.edit_configuration("continuous = true", "");
         site
-    }
-
-    fn send_signal(&self, name: &str, signal: Signal) {
-        kill_process(Pid::from_child(&self.processes[name]), signal).unwrap();
     }
 
     /// Returns the output of `arguments` as soon as it contains all of `expected`.
@@ -49,14 +45,14 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
         log.lines().rfind(|line| line.contains("holding safe setpoints")).is_none_or(|line| line.contains("cleared: "))
     });
     site.stop_node("replica1", Signal::KILL);
-    site.send_signal("replica2", Signal::STOP);
+    site.signal_nodes(&["replica2"], Signal::STOP);
     site.wait_for_alarm("actuator0", "holding safe setpoints", true);
     let times = [(); 5].map(|()| {
         let time = read_utc_time().strftime("%T%.3f").to_string();
         std::thread::sleep(Duration::from_millis(100));
         time
     });
-    site.send_signal("replica2", Signal::CONT);
+    site.signal_nodes(&["replica2"], Signal::CONT);
 
     // No node is stopped or asked. The sensor node sees no miss, and replica2 was paused when the notices were sent.
     // A stall of the host leaves a period without a frame, and its incident may join this one with records of replica1.
@@ -268,9 +264,9 @@ fn a_notice_is_sent_although_a_thread_could_not_start() {
     let mut time_s = 0;
     // Only the actuator node sees its misses. One that an earlier incident covers sends no notice.
     wait_until("a thread start fails", || {
-        site.send_signal("actuator0", Signal::STOP);
+        site.signal_nodes(&["actuator0"], Signal::STOP);
         std::thread::sleep(Duration::from_millis(300));
-        site.send_signal("actuator0", Signal::CONT);
+        site.signal_nodes(&["actuator0"], Signal::CONT);
         time_s = read_utc_time().as_second();
         site.get_path("thread-failed").exists()
     });
@@ -324,9 +320,9 @@ fn a_notice_that_a_peer_does_not_accept_is_repeated_at_growing_intervals() {
     let listener = TcpListener::bind(site.read_configuration().get_node(0).address.resolve_host().unwrap()).unwrap();
     listener.set_nonblocking(true).unwrap();
     // The misses of the actuator node are an incident.
-    site.send_signal("actuator0", Signal::STOP);
+    site.signal_nodes(&["actuator0"], Signal::STOP);
     std::thread::sleep(Duration::from_millis(500));
-    site.send_signal("actuator0", Signal::CONT);
+    site.signal_nodes(&["actuator0"], Signal::CONT);
     let (end, mut attempt_counts) = (Instant::now() + Duration::from_secs(12), BTreeMap::<String, u32>::new());
     while Instant::now() < end {
         let Ok((mut stream, _)) = listener.accept() else {

@@ -73,7 +73,8 @@ fn nodes_with_a_full_log_pipe_take_commands_and_stop() {
     let (mut site, (_reader, writer)) = (Site::new(1), create_full_pipe());
     let (mut replica_reader, replica_writer) = create_full_pipe();
     for name in NODE_NAMES {
-        site.start_node_with_log(name, if name == "replica0" { &replica_writer } else { &writer }.try_clone().unwrap());
+        let log = if name.starts_with("replica") { &replica_writer } else { &writer };
+        site.start_node_with_log(name, log.try_clone().unwrap());
     }
     site.wait_for_recovery();
     site.run_command("dispatch --loop 0 --delay-ms 1000 active_power_kw=500 reactive_power_kvar=0 mode=1", 0);
@@ -88,7 +89,9 @@ fn nodes_with_a_full_log_pipe_take_commands_and_stop() {
     site.terminate_nodes(None);
     let command = "command for loop 0 (site0/0): active_power_kw=500 reactive_power_kvar=0 mode=1, sequence ";
     let log = reader.join().unwrap();
-    assert!(log.contains(command) && log.ends_with("replica0 has stopped\n"), "{}", log.trim());
+    // A command needs two replicas to accept it. It does not wait for the others.
+    assert!(log.matches(command).count() >= 2, "{}", log.trim());
+    assert!(NODE_NAMES[2..].iter().all(|name| log.contains(&format!("{name} has stopped\n"))), "{}", log.trim());
 }
 
 #[test]
