@@ -30,23 +30,23 @@ pub(crate) fn advance_trip_timers(
     interval: Interval,
 ) -> Option<Cause> {
     let [voltages_v @ .., frequency_hz] = GRID_CHANNELS.map(|channel_index| read_channel(input, channel_index));
-    let [first_pu, second_pu, third_pu] = voltages_v.map(|voltage_v| voltage_v / settings.nominal_phase_voltage_v);
+    let voltages_pu = voltages_v.map(|voltage_v| voltage_v / settings.nominal_phase_voltage_v);
     let ages = GRID_CHANNELS.map(|channel_index| input.get_age(channel_index));
     let mut expired_limit = None;
     for (limit_index, condition, duration_s) in settings.list_trip_limits() {
         let timer = &mut trip_timers[limit_index];
-        let are_met = match condition {
-            TripCondition::VoltageAbovePu(limit) => [first_pu > limit, second_pu > limit, third_pu > limit, false],
-            TripCondition::VoltageBelowPu(limit) => [first_pu < limit, second_pu < limit, third_pu < limit, false],
-            TripCondition::FrequencyAboveHz(limit) => [false, false, false, frequency_hz > limit],
-            TripCondition::FrequencyBelowHz(limit) => [false, false, false, frequency_hz < limit],
+        let is_met = |index: usize| match condition {
+            TripCondition::VoltageAbovePu(limit) => voltages_pu.get(index).is_some_and(|&voltage| voltage > limit),
+            TripCondition::VoltageBelowPu(limit) => voltages_pu.get(index).is_some_and(|&voltage| voltage < limit),
+            TripCondition::FrequencyAboveHz(limit) => index == voltages_pu.len() && frequency_hz > limit,
+            TripCondition::FrequencyBelowHz(limit) => index == voltages_pu.len() && frequency_hz < limit,
         };
         let previous_count = std::mem::take(timer).period_count;
-        if are_met == [false; GRID_CHANNEL_COUNT] {
+        if !(0..GRID_CHANNEL_COUNT).any(is_met) {
             continue;
         }
         let (mut counted_periods, mut has_recent_reading) = (None, false);
-        for index in (0..GRID_CHANNEL_COUNT).filter(|&index| are_met[index]) {
+        for index in (0..GRID_CHANNEL_COUNT).filter(|&index| is_met(index)) {
             let (age, reading_count) = (ages[index], reading_timers[index].period_count);
             if is_age_recent(age, input, settings.reading_age_max_ms) {
                 let unobserved_count = reading_count.checked_sub(1).filter(|_| age == 0);

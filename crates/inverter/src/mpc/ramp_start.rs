@@ -43,7 +43,7 @@ impl RampStarts {
 
     /// Selects the longest ramp that stays within `input_limits` and whose multipliers all have the sign of its moves.
     /// `power`, `previous_input` and `input_limits` are relative to the reference.
-    #[inline]
+    #[inline(always)]
     pub fn select_start(&self, power: f64, previous_input: f64, step_max: f64, input_limits: Limits) -> Start<'_> {
         let unconstrained_move = self.0[0].compute_value(0, [power, previous_input, 0.0]);
         let sign = 1f64.copysign(unconstrained_move);

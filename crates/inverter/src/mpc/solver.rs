@@ -10,7 +10,7 @@ use quorumloop_controller_api::math;
 
 use super::model::Cost;
 use super::problem::{HORIZON, Problem};
-use super::ramp_start::RampStarts;
+use super::ramp_start::{RampStarts, Start};
 use super::tableau::{Column, PIVOT_COUNT_MAX, Tableau, Updates};
 use crate::signal::Limits;
 
@@ -30,16 +30,39 @@ impl Solver {
     }
 
     /// Returns the optimal inputs. The work is bounded by a fixed number of pivots.
+    #[inline]
     pub fn solve_problem(&self, problem: &Problem) -> [f64; HORIZON] {
-        let mut updates = Updates::new();
-        let mut search = Search::new(self, problem, &mut updates);
-        while let Some(index) = search.find_most_violated() {
-            if search.enforce_constraint(index).is_none() {
-                break;
-            }
+        let Problem { power, previous_input, reference, input_limits, step_max } = *problem;
+        let lower = math::min(input_limits.lower, previous_input + step_max) - reference;
+        let upper = math::max(input_limits.upper, previous_input - step_max) - reference;
+        let (move_limits, input_limits) = (Limits::new_symmetric(step_max), Limits { lower, upper });
+        let start = self.starts.select_start(power - reference, previous_input - reference, step_max, input_limits);
+        let (moves, inputs) = start.values.split_at(HORIZON);
+        // Near the reference no constraint is active, and setting up a search would take longer than all of the above.
+        let is_optimal = start.move_count == 0 && are_within(moves, move_limits) && are_within(inputs, input_limits);
+        match is_optimal {
+            true => array::from_fn(|step| reference + inputs[step]),
+            false => search_inputs(&start, move_limits, input_limits).map(|input| reference + input),
         }
-        array::from_fn(|step| problem.reference + search.get_quantity(HORIZON + step))
     }
+}
+
+#[inline(always)]
+fn are_within(values: &[f64], Limits { lower, upper }: Limits) -> bool {
+    values.iter().fold(true, |are_within, &value| are_within & (lower <= value) & (value <= upper))
+}
+
+/// Returns the optimal inputs, relative to the reference.
+#[inline(never)]
+fn search_inputs(start: &Start, move_limits: Limits, input_limits: Limits) -> [f64; HORIZON] {
+    let mut updates = Updates::new();
+    let mut search = Search::new(start, move_limits, input_limits, &mut updates);
+    while let Some(index) = search.find_most_violated() {
+        if search.enforce_constraint(index).is_none() {
+            break;
+        }
+    }
+    array::from_fn(|step| search.get_quantity(HORIZON + step))
 }
 
 /// The current iterate. Inputs are relative to the reference.
@@ -56,20 +79,16 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn new(solver: &'a Solver, problem: &Problem, updates: &'a mut Updates) -> Self {
-        let Problem { power, previous_input, reference, input_limits, step_max } = *problem;
-        let lower = math::min(input_limits.lower, previous_input + step_max) - reference;
-        let upper = math::max(input_limits.upper, previous_input - step_max) - reference;
-        let input_limits = Limits { lower, upper };
-        let start = solver.starts.select_start(power - reference, previous_input - reference, step_max, input_limits);
-        let mut lower_bounds = array::from_fn(|index| if index < HORIZON { -step_max } else { lower });
-        let mut upper_bounds = array::from_fn(|index| if index < HORIZON { step_max } else { upper });
+    fn new(start: &Start<'a>, move_limits: Limits, input_limits: Limits, updates: &'a mut Updates) -> Self {
+        let get_limits = |index| if index < HORIZON { move_limits } else { input_limits };
+        let mut lower_bounds = array::from_fn(|index| get_limits(index).lower);
+        let mut upper_bounds = array::from_fn(|index| get_limits(index).upper);
         let multiplier_bounds = get_multiplier_bounds(start.sign);
         lower_bounds[..start.move_count].fill(multiplier_bounds.lower);
         upper_bounds[..start.move_count].fill(multiplier_bounds.upper);
         Self {
             tableau: Tableau::new(start.columns, start.move_count, updates),
-            move_limits: Limits::new_symmetric(step_max),
+            move_limits,
             input_limits,
             values: start.values,
             lower_bounds,
