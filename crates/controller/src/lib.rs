@@ -56,5 +56,5 @@ pub use program_artifact::{LoopSetup, PROGRAM_MAGIC, ProgramArtifact};
 pub use quorumloop_controller_api::*;
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
-pub use step::{Preemption, Step, StepContext, StepLimits, Suspension};
+pub use step::{Preemption, Prefetcher, Step, StepContext, StepLimits, Suspension};
 pub use step_error::StepError;

@@ -46,6 +46,8 @@ pub struct Step<'a> {
     pub suspension: Option<Box<dyn Suspension>>,
     /// The batch has ended without this step, whose state, setpoints and result are invalid. See [`StepLimits::batch_duration`].
     pub is_deferred: bool,
+    /// Called before a step on the calling thread.
+    pub prefetcher: Option<&'a dyn Prefetcher>,
     /// The parameters that the state names, if they are not those which the executing law has for the loop.
     pub(crate) profile: Option<Arc<LoopProfile>>,
 }
@@ -60,8 +62,14 @@ impl<'a> Step<'a> {
         setpoints: &'a mut [f32],
     ) -> Self {
         let (result, duration, suspension, profile) = (Ok(()), None, None, None);
-        Self { context, frames, state, setpoints, result, duration, suspension, is_deferred: false, profile }
+        Self { context, frames, state, setpoints, result, duration, suspension, is_deferred: false, prefetcher: None, profile }
     }
+}
+
+/// Starts loading what the caller needs after a batch. A step mostly computes, so the loads overlap with it.
+pub trait Prefetcher: Sync {
+    /// Must not wait for the loads.
+    fn prefetch_memory(&self);
 }
 
 /// The limits of a batch and of each of its steps.

@@ -6,7 +6,7 @@
 use crate::agreement::CandidateValue;
 use crate::result_rows::ResultRows;
 use crate::{LoopSet, Priority, SPECULATING_LOOP_COUNT, Settings, StepFailure, StepJob};
-use quorumloop_wire::{CheckpointId, Period, Value};
+use quorumloop_wire::{CheckpointId, Period, PrefetchRange, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
@@ -135,6 +135,11 @@ impl Executor {
     #[inline(always)]
     pub fn get_setpoints(&self, index: usize) -> &[f32] {
         self.results.get_setpoints(self.loops[index].current_row)
+    }
+
+    #[inline(always)]
+    pub fn get_result_range(&self, index: usize) -> PrefetchRange {
+        PrefetchRange::from_value(self.results.get_state(self.loops[index].next_row))
     }
 
     /// The period and the state of the slot before the last executed one, unless the state was installed since.

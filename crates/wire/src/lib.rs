@@ -13,6 +13,7 @@ mod group;
 mod keys;
 mod merkle;
 mod message;
+mod prefetch;
 mod public_key;
 mod replica_set;
 mod report;
@@ -41,6 +42,7 @@ pub use merkle::{BATCH_SIZE_MAX, MerkleTree};
 pub use message::{
     Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message, MessageType, Request, SlotId, StoredVotes, get_relayed_origins,
 };
+pub use prefetch::PrefetchRange;
 pub use public_key::{KeyError, PublicKey};
 pub use replica_set::ReplicaSet;
 pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, REPORT_TAG_COUNT_MAX, Report, ValueTag};

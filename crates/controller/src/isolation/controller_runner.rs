@@ -75,6 +75,7 @@ pub fn execute_in_sequence(limits: &StepLimits, steps: &mut [Step], mut execute_
     let mut now = started_at;
     for (index, step) in steps.iter_mut().enumerate() {
         step.is_deferred = index > 0 && now - started_at >= limits.batch_duration;
+        step.prefetcher.inspect(|prefetcher| prefetcher.prefetch_memory());
         if !step.is_deferred && (execute_step(step) || limits.needs_durations || (index + 1) % UNTIMED_STEP_COUNT == 0)
         {
             let previous_time = std::mem::replace(&mut now, read_monotonic_time());

@@ -3,9 +3,9 @@
 use super::suspension_token::SuspensionToken;
 use crate::constants::{SHORT_STEP_DURATION, SLOW_STEP_DURATION, UNSPECULATED_PERIODS};
 use crate::{Host, Node, Work};
-use quorumloop_controller::{Step, StepContext, StepError, Suspension};
+use quorumloop_controller::{Prefetcher, Step, StepContext, StepError, Suspension};
 use quorumloop_protocol::{StepFailure, StepJob, Timing};
-use quorumloop_wire::{Period, Time};
+use quorumloop_wire::{Period, PrefetchRange, Time};
 use std::sync::{Arc, Weak};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -73,9 +73,26 @@ pub fn hash_arguments(job: &mut StepJob) -> u64 {
     input.frames.iter().fold(xxh3_64(state), |hash, frame| xxh3_64_with_seed(frame, hash))
 }
 
+/// The rows that the visit after a batch copies. They were last used a period or more ago; see `journal/replica-work.md`.
+#[derive(Default)]
+pub struct UpcomingRows {
+    /// Takes the result of this step.
+    pub result: PrefetchRange,
+    /// The state for a step of the next batch.
+    pub state: PrefetchRange,
+}
+
+impl Prefetcher for UpcomingRows {
+    fn prefetch_memory(&self) {
+        self.result.prefetch_lines();
+        self.state.prefetch_lines();
+    }
+}
+
 pub struct ClaimedStep {
     pub loop_index: usize,
     pub job: StepJob,
+    pub upcoming_rows: UpcomingRows,
     pub error: Option<StepError>,
     pub duration: Time,
     /// The loop's, when the step was claimed.
@@ -94,6 +111,7 @@ impl ClaimedStep {
         Self {
             loop_index: 0,
             job,
+            upcoming_rows: UpcomingRows::default(),
             error: None,
             duration: 0,
             estimate: StepEstimate::default(),

@@ -174,8 +174,9 @@ impl StepBatch {
         let total = {
             // The steps are dropped where they are, because moving them would copy the whole array.
             let mut steps = ArrayVec::<_, STEP_BATCH_SIZE_MAX>::new();
-            for step in claimed_steps.iter_mut().filter(is_pending) {
-                steps.push(create_step(&mut step.job, node));
+            for ClaimedStep { job, upcoming_rows, .. } in claimed_steps.iter_mut().filter(is_pending) {
+                steps.push(create_step(job, node));
+                steps.last_mut().expect("one was pushed").prefetcher = Some(upcoming_rows);
             }
             let started_at = host.read_clock().monotonic;
             host.execute_steps(&node.cluster.program, &limits, &mut steps);

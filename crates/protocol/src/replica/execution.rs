@@ -7,7 +7,7 @@ use crate::{
     Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet, StepFailure,
     StepJob,
 };
-use quorumloop_wire::{CheckpointId, Epoch, Input, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
+use quorumloop_wire::{CheckpointId, Epoch, Input, LoopId, OutputStatement, Period, PrefetchRange, SOURCE_COUNT_MAX, SlotIndex};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +30,15 @@ impl Output<'_> {
 
 impl Replica {
     /// The state after the loop's last executed slot.
+    #[inline]
     pub fn get_state(&self, index: usize) -> &[u8] {
         self.executor.get_state(index)
+    }
+
+    /// The memory to which [`Self::complete_step`] copies the state of the loop's first candidate.
+    #[inline]
+    pub fn get_result_range(&self, index: usize) -> PrefetchRange {
+        self.executor.get_result_range(index)
     }
 
     /// Returns the input of the loop's last executed slot, unless the state is from a certificate.

@@ -62,18 +62,7 @@ pub fn list_groups<'a, Entry: Copy, const N: usize>(
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn prefetch_entry<Entry>(entry: &Entry) {
-    use fearless_simd::{Level, kernel};
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    kernel!(
-        #[inline(always)]
-        fn prefetch_line(_simd: Sse2, address: *const i8) {
-            _mm_prefetch::<_MM_HINT_T0>(address)
-        }
-    );
-    let (Some(simd), start) = (Level::baseline().as_sse2(), std::ptr::from_ref(entry).cast::<i8>()) else { return };
-    for offset in (0..size_of::<Entry>()).step_by(64).chain([size_of::<Entry>() - 1]) {
-        prefetch_line(simd, start.wrapping_add(offset));
-    }
+    crate::PrefetchRange::from_value(entry).prefetch_lines();
 }
 
 #[cfg(not(target_arch = "x86_64"))]

@@ -3,13 +3,14 @@
 use super::ReplicaShard;
 use crate::constants::{REPLY_LOOP_COUNT, STEP_BATCH_COUNT, STEP_BATCH_SIZE_MIN};
 use crate::lane::Lane;
+use crate::replica::claimed_step::UpcomingRows;
 use crate::replica::effects::VisitEffects;
 use crate::replica::replies::ReplySizes;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use crate::visit_log::Choices;
 use quorumloop_protocol::{Clock, LoopSet, Priority};
-use quorumloop_wire::{BatchBuilder, Time};
+use quorumloop_wire::{BatchBuilder, PrefetchRange, Time};
 
 impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.
@@ -47,12 +48,17 @@ impl ReplicaShard {
 
     pub fn take_quick_steps(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
         // A part of the steps fills the wait for each round, instead of all of them delaying the second.
-        self.take_steps(
-            steps,
-            false,
-            priority_min,
-            self.estimates.len().div_ceil(STEP_BATCH_COUNT).max(STEP_BATCH_SIZE_MIN),
-        )
+        let count_max = self.estimates.len().div_ceil(STEP_BATCH_COUNT).max(STEP_BATCH_SIZE_MIN);
+        if !self.take_steps(steps, false, priority_min, count_max) {
+            return false;
+        }
+        let mut later_loops = self.get_waiting_loops(false, priority_min).into_iter();
+        for step in steps.get_steps() {
+            let state = later_loops.next().map(|index| PrefetchRange::from_value(self.replica.get_state(index)));
+            let result = self.replica.get_result_range(step.loop_index);
+            step.upcoming_rows = UpcomingRows { result, state: state.unwrap_or_default() };
+        }
+        true
     }
 
     /// The monotonic time from which a waiting slow alternative may start, or [`Time::MAX`].
