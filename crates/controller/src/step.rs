@@ -62,7 +62,18 @@ impl<'a> Step<'a> {
         setpoints: &'a mut [f32],
     ) -> Self {
         let (result, duration, suspension, profile) = (Ok(()), None, None, None);
-        Self { context, frames, state, setpoints, result, duration, suspension, is_deferred: false, prefetcher: None, profile }
+        Self {
+            context,
+            frames,
+            state,
+            setpoints,
+            result,
+            duration,
+            suspension,
+            is_deferred: false,
+            prefetcher: None,
+            profile,
+        }
     }
 }
 

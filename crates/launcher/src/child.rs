@@ -138,8 +138,12 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     let reports_scheduling =
         plan.reports_scheduling && process.node_ids.contains(&ACTUATOR_NODE) && (nodes[0].2)().is_none();
     let runtime = if setup.scenario.find_device(process.node_ids[0]).is_some() {
+        let hosts = Vec::from_iter(nodes.iter().map(|(open_node, ..)| open_node.host.clone()));
         let nodes = nodes.into_iter().map(|(open_node, workers, _)| (open_node.host, workers));
-        Runtime::start_nodes(nodes.collect(), process.thread_count, &scheduling)?
+        let runtime = Runtime::start_nodes(nodes.collect(), process.thread_count, &scheduling)?;
+        // As in a deployed node. The launcher has only allocated the pages, and each would fault once in this process.
+        hosts.iter().for_each(|host| host.get_rings().touch_pages());
+        runtime
     } else {
         start_replica(setup, nodes.remove(0), &scheduling)?
     };

@@ -141,6 +141,7 @@ impl HandoverTracker {
     fn find_new_certificates(&mut self, node: &Node, file: &mut CheckpointFile) -> bool {
         let (mut opener, had_unsettled_loop) = (CertificateOpener::default(), !self.unsettled_loops.is_empty());
         let is_settled = |&loop_id: &LoopId, loaded: &mut Option<Checkpoint>| {
+            crate::yield_if_idle();
             let revocation_period =
                 node.cluster.find_shard(loop_id).and_then(|shard| self.revocation_periods.get(&shard.id));
             let is_new =
@@ -238,7 +239,7 @@ pub(crate) fn save_certificates(
         }
         if !has_unsaved_changes {
             handover.note_saved_file(node);
-            node.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
+            node.note_saved_certificates(|loop_id| file.find_certificate(loop_id).inspect(|_| crate::yield_if_idle()));
         }
     }
     Ok(())

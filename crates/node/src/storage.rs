@@ -1,5 +1,6 @@
 //! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
 
+use crate::yield_if_idle;
 use quorumloop_engine::{CHECKPOINT_VERSION, Layout, Predecessor, STABLE_ID_VERSION, SigningKeys};
 use quorumloop_migration::MigrationError;
 use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, Reader, Time};
@@ -132,6 +133,7 @@ impl CheckpointFile {
         let size = (header.len() as u32).to_le_bytes();
         let mut bytes = [&MAGIC[..], &CHECKPOINT_VERSION.to_le_bytes(), cluster_id, &size, &header].concat();
         for (loop_id, certificate) in &self.certificates {
+            yield_if_idle();
             bytes.extend(loop_id.to_le_bytes());
             bytes.extend((certificate.len() as u16).to_le_bytes());
             bytes.extend_from_slice(certificate);
@@ -235,6 +237,7 @@ impl CheckpointStore {
         let is_requested = self.signals.is_requested.swap(false, AcqRel);
         let mut has_changes = self.signals.has_changes.swap(false, Relaxed);
         for (loop_id, buffer) in &self.buffers {
+            yield_if_idle();
             let Some(mut buffer) = buffer.try_lock() else {
                 self.signals.has_changes.store(true, Relaxed);
                 self.signals.is_requested.fetch_or(is_requested, Relaxed);

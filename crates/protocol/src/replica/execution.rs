@@ -7,7 +7,9 @@ use crate::{
     Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SPECULATING_LOOP_COUNT, SlotSet, StepFailure,
     StepJob,
 };
-use quorumloop_wire::{CheckpointId, Epoch, Input, LoopId, OutputStatement, Period, PrefetchRange, SOURCE_COUNT_MAX, SlotIndex};
+use quorumloop_wire::{
+    CheckpointId, Epoch, Input, LoopId, OutputStatement, Period, PrefetchRange, SOURCE_COUNT_MAX, SlotIndex,
+};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
