@@ -98,7 +98,7 @@ impl FrameSelector {
         }
     }
 
-    /// Returns the frame to store now, if any. `sender` must supply the source of `frame` for `device`.
+    /// Returns the readings to store now, if any. `sender` must supply the source of `frame` for `device`.
     #[inline(always)]
     pub fn select_frame<'a>(
         &'a mut self,
@@ -106,11 +106,12 @@ impl FrameSelector {
         sender: NodeId,
         frame: Sample<'a>,
         clock: Clock,
-    ) -> Option<Sample<'a>> {
-        match device.find_second_sensor(frame.source) {
-            None => Some(frame),
-            Some(second) => self.select_among_pair(device_index, sender == second, frame, clock),
-        }
+    ) -> Option<&'a [u8]> {
+        let Some(second) = device.find_second_sensor(frame.source) else { return Some(frame.values) };
+        // The copy keeps `frame` in registers on the path above.
+        let Sample { loop_id, period, source, values } = frame;
+        let frame = Sample { loop_id, period, source, values };
+        Some(self.select_among_pair(device_index, sender == second, frame, clock)?.values)
     }
 
     /// The frame with fewer invalid readings wins, and otherwise that of the preferred node.
@@ -205,7 +206,7 @@ mod tests {
                         selector.note_receipt_request((0, &device), sender, 0, period);
                     }
                     let frame = Sample { loop_id: 0, period, source: 0, values: &[sender as u8, 0, 0, 0] };
-                    selector.select_frame((0, &device), sender, frame, clock).map(|frame| frame.values[0])
+                    selector.select_frame((0, &device), sender, frame, clock).map(|values| values[0])
                 });
                 assert_eq!(Vec::from_iter(selected.into_iter().flatten()), [expected], "period={period}");
             }

@@ -132,7 +132,7 @@ impl ReplicaShard {
                     let selected =
                         self.frame_selector.select_frame((link.device_index, device), link.peer, shifted, clock);
                     if let Some(Err(rejection)) =
-                        selected.map(|selected| row.store_frame(frame.source, selected.values))
+                        selected.map(|values| row.store_frame(frame.source, values))
                     {
                         return Ok((frame_count, Err(rejection.into())));
                     }
