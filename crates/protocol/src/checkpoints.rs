@@ -6,7 +6,8 @@ use crate::vouchers::Vouchers;
 use crate::{Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing, allocate_bytes};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time, WEAK_QUORUM_SIZE,
+    Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, PrefetchRange, REPLICA_COUNT, ReplicaSet, Time,
+    WEAK_QUORUM_SIZE,
 };
 
 /// Each replica's newest signature of one kind. The proofs lie apart, because most rules read none.
@@ -169,6 +170,29 @@ impl Checkpoints {
     /// Returns the state of a snapshot that is to be signed and has not been hashed.
     pub fn find_unhashed_state(&self) -> Option<&[u8]> {
         (self.snapshot.needs_signature && self.snapshot.digest.is_none()).then_some(&self.snapshot.state)
+    }
+
+    /// True if the signature of `signer` on `checkpoint` is the second for the slot of [`Self::find_unhashed_state`].
+    pub fn needs_digest_for(&self, signer: usize, checkpoint: &Checkpoint) -> bool {
+        let has_signed =
+            |other: usize| other != signer && self.signatures.checkpoints[other].as_ref() == Some(checkpoint);
+        self.find_unhashed_state().is_some() && checkpoint.id == self.snapshot.id && (0..REPLICA_COUNT).any(has_signed)
+    }
+
+    /// Starts loading the fields that a snapshot and its signatures use. They were last used a checkpoint interval ago.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        let Self { certified, certified_state, snapshot, signatures, resets, .. } = self;
+        let ranges = [
+            PrefetchRange::from_value(certified),
+            PrefetchRange::from_value(certified_state),
+            PrefetchRange::from_value(snapshot),
+            PrefetchRange::from_value(&signatures.checkpoints),
+            PrefetchRange::from_value(&signatures.expiry_times),
+            PrefetchRange::from_value(&resets.expiry_times),
+            PrefetchRange::from_value(&self.has_diverged),
+        ];
+        ranges.into_iter().chain(self.vouchers.get_own_ranges()).for_each(PrefetchRange::prefetch_lines);
     }
 
     /// `state_digest` is that of the snapshot's state.

@@ -6,7 +6,8 @@
 use crate::{OFFER_PERIODS, RESET_STATE_COUNT_MAX};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Checkpoint, CheckpointId, Digest, Period, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet, Time,
+    Checkpoint, CheckpointId, Digest, Period, PrefetchRange, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet,
+    Time,
 };
 use std::ops::RangeInclusive;
 
@@ -56,6 +57,12 @@ impl Vouchers {
 
     pub fn store_own_checkpoint(&mut self, checkpoint: Checkpoint, certified: Checkpoint) {
         push_distinct(&mut self.own_checkpoints, checkpoint, certified);
+    }
+
+    /// The memory that a certificate of this replica's own checkpoint reads.
+    #[inline]
+    pub fn get_own_ranges(&self) -> [PrefetchRange; 2] {
+        [PrefetchRange::from_value(&self.own_checkpoints), PrefetchRange::from_value(&self.reset_periods)]
     }
 
     pub fn get_own_checkpoints(&self) -> &[Checkpoint] {

@@ -13,7 +13,7 @@ use arrayvec::ArrayVec;
 use quorumloop_wire::{QUORUM_SIZE, REPLICA_COUNT, Value, WEAK_QUORUM_SIZE};
 
 impl Agreement {
-    #[inline]
+    #[inline(always)]
     pub(super) fn get_candidate_value(&self, slot: usize, id: ValueId) -> CandidateValue {
         if id == OBSERVED_ID { CandidateValue::Observation } else { CandidateValue::Other(*self.get_value(slot, id)) }
     }

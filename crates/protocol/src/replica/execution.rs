@@ -233,6 +233,7 @@ impl Replica {
             self.executor.loops[index].has_output = has_output;
             let is_new_interval = schedule.get_checkpoint_period(index, row.period) > previous_period;
             let evidence = (is_new_interval && is_voted).then(|| {
+                self.recoveries.get(index + 2).inspect(|later| later.checkpoints.prefetch_fields());
                 let mut evidence = self.evidence.take_evidence(index);
                 evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());
                 evidence

@@ -8,6 +8,9 @@ use quorumloop_wire::{
     BATCH_SIZE_MAX, Certificate, Checkpoint, CheckpointId, Digest, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE,
 };
 
+/// A peer signs the checkpoints of consecutive loops. This many fill the lanes of a vector.
+const HASHED_SNAPSHOT_COUNT: usize = 16;
+
 impl Replica {
     /// Call after anything that may have changed the loop's checkpoints.
     #[inline]
@@ -39,6 +42,10 @@ impl Replica {
         let index = self.find_index(checkpoint.loop_id)?;
         if checkpoint.period > self.period + 1 || (checkpoint.is_reset() && checkpoint.period != checkpoint.id.epoch) {
             return Err(Rejection::OutOfRange);
+        }
+        if self.recoveries[index].checkpoints.needs_digest_for(signer, &checkpoint) {
+            let later_loops = self.unsigned_loops.into_iter().filter(|&other| other >= index);
+            self.hash_snapshots(later_loops.take(HASHED_SNAPSHOT_COUNT).collect());
         }
         self.recoveries[index].checkpoints.store_signature(signer, checkpoint, proof, self.clock)?;
         self.incomplete_loops.set_member(index, self.recoveries[index].checkpoints.lacks_spare_signature());
@@ -87,13 +94,8 @@ impl Replica {
         if self.unsigned_loops.is_empty() { Time::MAX } else { self.signing_at }
     }
 
-    /// Passes at most one batch of checkpoints to `sign`. The caller sends the signatures to the peers, and passes them
-    /// to [`Self::store_signature`].
-    pub fn take_unsigned_checkpoints(&mut self, mut sign: impl FnMut(Checkpoint)) {
-        if self.clock.monotonic < self.get_signing_time() {
-            return;
-        }
-        let loops = LoopSet::from_iter(self.unsigned_loops.into_iter().take(BATCH_SIZE_MAX));
+    /// Hashes the unsigned snapshots of at most [`BATCH_SIZE_MAX`] `loops` together, which is faster than one by one.
+    fn hash_snapshots(&mut self, loops: LoopSet) {
         let find_state = |index: usize| self.recoveries[index].checkpoints.find_unhashed_state();
         let (unhashed_loops, mut digests) =
             (loops.select_members(|index| find_state(index).is_some()), [Digest::ABSENT; BATCH_SIZE_MAX]);
@@ -101,6 +103,16 @@ impl Replica {
         for (index, digest) in unhashed_loops.into_iter().zip(digests) {
             self.recoveries[index].checkpoints.set_snapshot_digest(digest);
         }
+    }
+
+    /// Passes at most one batch of checkpoints to `sign`. The caller sends the signatures to the peers, and passes them
+    /// to [`Self::store_signature`].
+    pub fn take_unsigned_checkpoints(&mut self, mut sign: impl FnMut(Checkpoint)) {
+        if self.clock.monotonic < self.get_signing_time() {
+            return;
+        }
+        let loops = LoopSet::from_iter(self.unsigned_loops.into_iter().take(BATCH_SIZE_MAX));
+        self.hash_snapshots(loops);
         for index in loops {
             let checkpoints = &mut self.recoveries[index].checkpoints;
             checkpoints.take_unsigned_checkpoint().map(&mut sign);

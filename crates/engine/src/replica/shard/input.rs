@@ -131,9 +131,7 @@ impl ReplicaShard {
                     }
                     let selected =
                         self.frame_selector.select_frame((link.device_index, device), link.peer, shifted, clock);
-                    if let Some(Err(rejection)) =
-                        selected.map(|values| row.store_frame(frame.source, values))
-                    {
+                    if let Some(Err(rejection)) = selected.map(|values| row.store_frame(frame.source, values)) {
                         return Ok((frame_count, Err(rejection.into())));
                     }
                     if period != frame.period {
