@@ -173,3 +173,27 @@ impl FetchWindow {
         self.waiting_loops -= loops;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the requests that the window admits after they have waited for a period in which `peers` sent certificates.
+    fn count_requests_after_queue(peers: &[usize]) -> usize {
+        let mut window = FetchWindow::new(true);
+        assert!(window.admit_request(0));
+        for _ in 0..2 {
+            peers.iter().for_each(|&peer| window.note_certificate_part(peer, 1));
+            window.enter_period(false);
+            window.note_datagrams(true);
+        }
+        window.release_loops(LoopSet::ALL);
+        (0..2 * TRANSFER_COUNT_MAX).filter(|&index| window.admit_request(index)).count()
+    }
+
+    #[test]
+    fn the_window_halves_while_the_replies_of_2_peers_queue() {
+        assert_eq!(count_requests_after_queue(&[1]), TRANSFER_COUNT_MAX);
+        assert_eq!(count_requests_after_queue(&[1, 2]), TRANSFER_COUNT_MAX / 2);
+    }
+}

@@ -53,6 +53,7 @@ struct QueueHost {
     stall: Option<(usize, Arc<Mutex<usize>>)>,
     /// The period and the lateness of each [`Record::LateOutput`].
     late_outputs: Vec<(Period, Time)>,
+    malformed_count: u32,
 }
 
 impl QueueHost {
@@ -116,8 +117,10 @@ impl Host for QueueHost {
 
     fn record_block(&mut self, _: ShardId, bytes: &[u8]) {
         for record in Block::parse(bytes).unwrap() {
-            if let Record::LateOutput { period, lateness, .. } = record.unwrap() {
-                self.late_outputs.push((period, lateness));
+            match record.unwrap() {
+                Record::LateOutput { period, lateness, .. } => self.late_outputs.push((period, lateness)),
+                Record::Dropped { reason: DropReason::Malformed, count, .. } => self.malformed_count += count,
+                _ => {}
             }
         }
     }
@@ -395,6 +398,28 @@ fn start_replica(cluster: &Arc<Cluster>) -> (Box<dyn Worker>, QueueHost) {
     let mut worker = create_replica_workers(create_node(cluster, 0), &mut host, |_| None).remove(0);
     host.poll_until_idle(&mut *worker, TIMING.get_tick(FIRST_PERIOD));
     (worker, host)
+}
+
+#[test]
+fn a_replica_drops_a_frame_for_a_loop_of_another_device() {
+    let program = create_cluster(1).program.clone();
+    let sources = &program.get_description().sources;
+    let (source_count, reading_count) = (sources.len(), sources[0].channel_indexes.len());
+    let devices = [(0..1, SENSORS, ACTUATOR), (1..2, 6, 7)]
+        .map(|(loops, sensor, actuator)| Device::new(loops, vec![sensor; source_count], actuator));
+    let shards = place_devices(&devices, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3]);
+    let keys = (0..8).map(|node_id| SecretKey([node_id; 32]).derive_public_key()).collect();
+    let cluster = Arc::new(Cluster::new([1; 16], program, TIMING, ExecutionMode::Eager, 8, shards, keys).unwrap());
+    let count_drops = |loop_id| {
+        let ((mut worker, mut host), mut buffer) = (start_replica(&cluster), DatagramBuffer::new(1));
+        Sample::encode_in_buffer(&mut buffer, Kind::Frames, (loop_id, FIRST_PERIOD, 0), reading_count, |values| {
+            values.fill([0; 4])
+        });
+        host.push_datagrams(SENSORS, &seal_buffer(buffer, &create_node(&cluster, SENSORS), 0));
+        host.poll_until_idle(&mut *worker, host.now);
+        host.malformed_count
+    };
+    assert_eq!([0, 1].map(count_drops), [0, 1]);
 }
 
 /// Returns one coalesced read for replica 0, with one datagram for each of `periods`. Each costs one verification.

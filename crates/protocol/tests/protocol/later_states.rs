@@ -36,9 +36,9 @@ fn find_signed_state(node: &mut Node, peers: [Peer; 2], first_period: Period) ->
     find_state_signed_in(node, peers, first_period..=LAST_PERIOD)
 }
 
-fn find_state_signed_in(
+fn find_state_signed_in<const PEER_COUNT: usize>(
     node: &mut Node,
-    peers: [Peer; 2],
+    peers: [Peer; PEER_COUNT],
     mut periods: std::ops::RangeInclusive<Period>,
 ) -> Option<i64> {
     let reset = periods.find_map(|period| {
@@ -189,6 +189,24 @@ fn a_deadlock_ends_only_after_the_usual_attempts_and_keeps_every_certified_slot(
     assert_eq!(find_state_in_deadlock(3, EPOCH + REPORT_DELAY_PERIODS + DEADLOCK_PERIODS), None);
     assert_eq!(find_state_in_deadlock(3, EPOCH + 160), Some(3));
     assert_eq!(find_state_in_deadlock(4, EPOCH + 300), None);
+}
+
+/// Replica 3 reports once in 32 periods, from a new process. That report has expired in each attempt that leaves out replica 1.
+#[test]
+fn a_replica_that_keeps_restarting_does_not_prolong_a_deadlock() {
+    let (mut node, peer) = (Node::start_voting(0), Peer { head_slot: 3, proposal: Some((3, 3)), ..Peer::default() });
+    node.run_slots(1..=5);
+    node.receive_certificate(&[1, 2], &create_certificate(3));
+    let restarted = Peer { is_restarted: true, ..peer.clone() };
+    let state = (EPOCH + 6..=EPOCH + 160).find_map(|period| match period % 32 {
+        9 => find_state_signed_in(
+            &mut node,
+            [&peer, &restarted, &create_restarted_peer()].map(Peer::clone),
+            period..=period,
+        ),
+        _ => find_state_signed_in(&mut node, [&peer, &restarted].map(Peer::clone), period..=period),
+    });
+    assert_eq!(state, Some(3));
 }
 
 /// The replica gets the same messages as after a real restart beside a crash, in which it must resume.
