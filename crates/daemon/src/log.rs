@@ -65,6 +65,14 @@ fn write_lines(lines: Receiver<Vec<u8>>, mut output: File) {
     }
 }
 
+/// This is the first thread of a node, so the table of descriptors must grow before it.
+fn start_log_thread(output: File) -> io::Result<SyncSender<Vec<u8>>> {
+    quorumloop_node::reserve_descriptors();
+    let (queue, lines) = sync_channel(QUEUED_LINE_COUNT_MAX);
+    std::thread::Builder::new().name("log".into()).spawn(move || write_lines(lines, output))?;
+    Ok(queue)
+}
+
 /// Sends the log to standard error. `RUST_LOG` selects the level. Returns false if the program has set its own subscriber.
 pub fn start_log() -> bool {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
@@ -80,8 +88,7 @@ pub fn start_node_log() -> io::Result<()> {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     // A blocked write must not hold the lock of `io::stderr`.
     let output = File::from(io::stderr().as_fd().try_clone_to_owned()?);
-    let (queue, lines) = sync_channel(QUEUED_LINE_COUNT_MAX);
-    std::thread::Builder::new().name("log".into()).spawn(move || write_lines(lines, output))?;
+    let queue = start_log_thread(output)?;
     NODE_PID.get_or_init(std::process::id);
     if QUEUE.set(queue).is_ok() && start_log() {
         std::panic::set_hook(Box::new(|panic| {
@@ -115,6 +122,14 @@ pub fn count_dropped_lines() -> u64 {
 mod tests {
     use super::*;
     use std::io::{BufRead, BufReader};
+
+    #[test]
+    fn the_table_of_descriptors_has_grown_when_the_log_thread_runs() {
+        start_log_thread(File::create("/dev/null").unwrap()).unwrap();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:")?.trim().parse::<usize>().ok());
+        assert!(table_size >= Some(1024), "table_size={table_size:?}");
+    }
 
     #[test]
     fn lines_beyond_the_queue_are_counted_and_reported_in_the_log() {

@@ -101,6 +101,17 @@ fn the_inverter_passes_check_controller() {
     assert!(report.contains("PASS"), "{report}");
 }
 
+/// A replica without a cached module votes only after this.
+#[test]
+#[ignore = "needs Rust's wasm32 target"]
+#[should_panic(expected = "expected at most 50")]
+fn known_issue_the_inverter_is_compiled_within_the_periods_of_a_rejoin() {
+    let (path, started_at) = (build_inverter(), std::time::Instant::now());
+    load_module(&path);
+    let period_count = started_at.elapsed().as_nanos() / PERIOD_NS as u128;
+    assert!(period_count <= 50, "loading took {period_count} periods, expected at most 50");
+}
+
 /// The commands of docs/tutorial.md.
 #[test]
 #[ignore = "needs Rust's wasm32 target"]
