@@ -506,19 +506,22 @@ fn replicas_that_boot_with_clocks_behind_or_absurd_skip_the_periods_that_no_disk
 
 #[test]
 fn a_replica_does_not_return_to_a_saved_period_for_tentative_peers() {
-    let mut shard = Shard::start();
-    let saved = shard.save_timeline(2);
-    (shard.wall_errors, shard.timelines[3]) = ([-HOUR; _], None);
-    [Default::default(), Default::default(), saved]
-        .into_iter()
-        .zip(0..)
-        .for_each(|(saved, node)| shard.restart_node(node, saved));
-    shard.run_periods(200);
-    assert_eq!(shard.get_errors()[..3], [None; 3]);
-    // The certificates of replica 2 reach the others.
-    shard.used_periods = [UsedPeriods { logged: saved.period, offered: Some(saved.period) }; _];
-    shard.run_periods(200);
-    assert!((0..3 * SECOND).contains(&shard.get_common_error()));
+    for first_logging_replica in [0, 2] {
+        let mut shard = Shard::start();
+        let saved = shard.save_timeline(2);
+        (shard.wall_errors, shard.timelines[3]) = ([-HOUR; _], None);
+        [Default::default(), Default::default(), saved]
+            .into_iter()
+            .zip(0..)
+            .for_each(|(saved, node)| shard.restart_node(node, saved));
+        shard.run_periods(200);
+        assert_eq!(shard.get_errors()[..3], [None; 3]);
+        // The certificates of replica 2 reach the others, which may only hold them as offers.
+        shard.used_periods = [UsedPeriods { logged: 0, offered: Some(saved.period) }; _];
+        shard.used_periods[first_logging_replica..].iter_mut().for_each(|used| used.logged = saved.period);
+        shard.run_periods(200);
+        assert!((0..3 * SECOND).contains(&shard.get_common_error()));
+    }
 }
 
 /// The saved period is older than the last one that the earlier process used.
