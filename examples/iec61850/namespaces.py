@@ -53,14 +53,11 @@ class Site:
         self.path = directory / "quorumloop.toml"
         self.holders, self.processes = dict[str, subprocess.Popen[str]](), dict[str, subprocess.Popen[str]]()
         self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
-        # Precedes each command on the switch and on the equipment.
-        self.tool_prefix = list[str]()
         # Each with its time of day.
         self.events = list[tuple[float, str]]()
 
     def get_prefix(self, host: str) -> list[Arguments]:
-        tool_prefix = self.tool_prefix if host in [SWITCH, EQUIPMENT] else []
-        return ["nsenter", f"--net=/proc/{self.holders[host].pid}/ns/net", "setpriv", "--pdeathsig=KILL", *tool_prefix]
+        return ["nsenter", f"--net=/proc/{self.holders[host].pid}/ns/net", "setpriv", "--pdeathsig=KILL"]
 
     def run_program(self, host: str, *command: Arguments, expected_status: int | None = 0) -> str:
         result = subprocess.run(

@@ -56,7 +56,8 @@ def assign_cores(site: Site) -> None:
         return
     for name in site.node_names:
         site.add_node_setting(name, f'cores = {[cores.pop() for _ in range(WORKER_COUNT)]}\npolling = "busy"')
-    site.tool_prefix = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    # Every later process inherits it, and only the workers leave it.
+    os.sched_setaffinity(0, cores)
 
 
 def restart_node(site: Site, name: str, signal_number: signal.Signals, is_liar: bool = False) -> None:
