@@ -78,7 +78,7 @@ struct TestHost<'a> {
     shard: &'a Shard,
     world: &'a mut World,
     faults: &'a Faults,
-    /// Runs once, while the worker holds a copy of the state and has stored a part of its input.
+    /// Runs once, while the worker holds a lock and has handled a part of its input.
     stall: Option<&'a mut dyn FnMut(&mut World)>,
 }
 
@@ -129,8 +129,8 @@ impl Host for TestHost<'_> {
     }
 
     fn note_work(&mut self, work: Work) {
-        if let (0, Work::Messages(count)) = (self.node_id, work) {
-            self.world.stored_count += count;
+        if let Work::Messages(count) = work {
+            self.world.stored_count += if self.node_id == 0 { count } else { 0 };
             self.stall.take().into_iter().for_each(|stall| stall(self.world));
         }
         if self.node_id == ACTUATOR && matches!(work, Work::Messages(_)) {
@@ -342,24 +342,29 @@ impl TestCluster {
 
     /// Stops the worker at `worker_index` of replica 0 inside its next visit or replay, for `period_count` periods.
     pub fn stall_inside_lock(&mut self, worker_index: usize, period_count: i64, faults: &Faults) {
+        self.stall_worker((0, worker_index), period_count * TIMING.period_ns, faults);
+    }
+
+    /// Runs one period, which a stall of `duration` inside the worker's next visit prolongs.
+    pub fn stall_worker(&mut self, (node_id, worker_index): (NodeId, usize), duration: Time, faults: &Faults) {
         let (mut worker, cluster, mut has_stalled) =
-            (self.workers[0].remove(worker_index), self.cluster.clone(), false);
+            (self.workers[usize::from(node_id)].remove(worker_index), self.cluster.clone(), false);
         for _ in 0..TIMING.period_ns / POLL_INTERVAL {
             self.run_for(POLL_INTERVAL, faults);
             let (mut world, is_armed) = (std::mem::take(&mut self.world), !has_stalled);
             let run_others: &mut dyn FnMut(&mut World) = &mut |world| {
                 std::mem::swap(world, &mut self.world);
-                self.run_for(period_count * TIMING.period_ns, faults);
+                self.run_for(duration, faults);
                 std::mem::swap(world, &mut self.world);
                 has_stalled = true;
             };
             let stall = is_armed.then_some(run_others);
-            let host = &mut TestHost { node_id: 0, shard: &cluster.shards[0], world: &mut world, faults, stall };
+            let host = &mut TestHost { node_id, shard: &cluster.shards[0], world: &mut world, faults, stall };
             while worker.poll(host) == Poll::Busy {}
             self.world = world;
         }
         assert!(has_stalled, "worker_index={worker_index}");
-        self.workers[0].insert(worker_index, worker);
+        self.workers[usize::from(node_id)].insert(worker_index, worker);
     }
 
     /// Removes the markers of lost blocks, and returns their number.

@@ -45,6 +45,28 @@ fn a_worker_that_stalls_before_it_has_read_a_link_costs_no_deadline() {
     assert_no_miss(cluster, &create_faults(Some(0)));
 }
 
+/// The worker stalls with the first of three votes, so its substitute reads the other two.
+#[test]
+fn a_stall_under_an_actuator_nodes_lock_costs_only_the_locked_loop_and_only_past_the_deadline() {
+    for (duration, expected_count) in [(TIMING.period_ns / 2, 0), (TIMING.period_ns, 1)] {
+        let (cluster, faults) = (&mut start_cluster(0), &create_faults(None));
+        cluster.stall_worker((ACTUATOR, 0), duration, faults);
+        cluster.run_periods(2, faults);
+        let records = cluster.get_blocks().flatten();
+        let miss_count = records.filter(|record| matches!(record, Ok(Record::Missed { .. }))).count();
+        assert_eq!(miss_count, expected_count, "duration={duration}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an input is stale")]
+fn known_issue_a_stall_under_a_sensor_nodes_lock_makes_no_input_stale() {
+    let (cluster, faults) = (&mut start_cluster(0), &create_faults(None));
+    cluster.stall_worker((SENSORS, 0), TIMING.period_ns / 2, faults);
+    let is_stale = |record: &Record| matches!(record, Record::Decision(decision) if decision.frames[0] == 0);
+    assert!(!cluster.take_records(is_stale), "an input is stale");
+}
+
 #[test]
 fn the_sensor_delay_extends_the_lease_of_a_replica_worker() {
     for (sensor_delay, expected) in [(0, true), (SENSOR_DELAY, false)] {
