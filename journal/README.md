@@ -28,6 +28,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [several-devices](several-devices.md): sites with their own keys can share a shard.
 - [device-pairs](device-pairs.md): two sensor nodes and two active actuator nodes, between which the equipment arbitrates.
 - [two-networks](two-networks.md): each datagram goes on both networks, and a table of nonces discards the second copy.
+- [redundancy-cost](redundancy-cost.md): the CPU time and latency of a second network, actuator node and sensor node.
 - [device-nodes](device-nodes.md): sensors get a delay, and the actuator skips votes that it does not need.
 - [long-runs](long-runs.md): what 30 minutes under random faults miss, and why.
 - [device-throughput](device-throughput.md): what sensor and actuator nodes cost at thousands of loops.

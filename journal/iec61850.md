@@ -95,3 +95,7 @@ Only authentication (IEC 62351-6) tells a replay from a restart.
 
 Three runs of `run_site.py` at 7c0ef1f0 on a quiet host missed 1 of 38,250, 0 of 38,500 and 0 of 38,875 periods, which is 9 per million. The miss came 3.7 s after the last actuator node's SIGTERM, and its cause was not traced.
 The p50 was 281 to 283 us, against 178 to 213 with one network on another host. All nodes named each of the 12 bridge failures within 2.1 s, and both decoders read every frame.
+
+## A million periods
+
+The question for a machine of its own with 32 cores, for about half an hour: does the whole site miss at most 1 deadline per million, and what causes each miss?

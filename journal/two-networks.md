@@ -62,11 +62,8 @@ with 32 cores, whose cores the host held back for 43 to 387 s per round.
 So the second network adds about 85 us, and one network is no slower than the noise shows. On loopback a send also runs the receiver's network stack, and each hop has twice as many.
 Sending to all peers on network 0 first might hide some of that, but needs a buffer per recipient, and was not tried.
 
-With sleeping workers, and on 4 cores, that host missed 3 to 100% of the deadlines in all three columns, so those runs show nothing about the cost. On 4 cores, two networks missed 54 to 100%, and one 33 to 98%.
-So the cost in CPU time is not measured.
+With sleeping workers, and on 4 cores, that host missed 3 to 100% of the deadlines in all three columns, so those runs show nothing about the cost. [The cost of redundancy](redundancy-cost.md) has the CPU time.
 
 ## The whole site
 
-`examples/iec61850/run_site.py` now has two station bridges. One is down during each restart: bridge 0 forwards nothing, and bridge 1 takes the carrier from its ports.
-It has run once, at 10 ms, with the development build on 4 cores of a host that stole about 65% of their time. All nodes named each of the 4 failures within 3.4 s, and both decoders took all 21,316 frames.
-It missed 5,189 of 12,045 periods, which shows only that the command works. The run at 2 ms on a quiet host is still to be done.
+`examples/iec61850/run_site.py` has two station bridges. One is down during each restart: bridge 0 forwards nothing, and bridge 1 takes the carrier from its ports. [Its runs](iec61850.md#the-whole-site-with-two-bridges) have the figures.
