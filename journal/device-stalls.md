@@ -50,7 +50,45 @@ clock reading. So its actions precede the substitutes', and one queue of blocks 
 | On, with 4 shards and 4 workers in each replica and in the actuator node | 162, 24, 52 | 315, 291, 285 |
 
 Both variants have the locks of the groups, so their cost was not measured alone. With substitutes, a missed period mostly has 3 or 4 loops. Three periods in the second row had a whole shard or two, and account for most of its
-misses. Three later runs with 3 workers missed 50, 558 and 564, so the target of 100 is not met. Those misses were not traced. Two stalled workers of one replica, each with a copy's lock, would look so.
+misses. Three later runs with 3 workers missed 50, 558 and 564, so the target of 100 is not met.
+
+## Where the misses under interference come from
+
+The competing program logged each stall, and each missed period was matched with the workers that were stalled in it. These are three runs of 30 s at 87ffbafe, with 3 workers per node.
+
+| Time for which the hypervisor held the cores back | 39 s | 22 s | 3 s |
+|---|---|---|---|
+| Misses in ppm | 1,639 | 540 | 278 |
+| Of those, in periods that missed at most 8 loops | 88 | 73 | 50 |
+| Periods that missed more, mostly one shard | 51 | 17 | 10 |
+| Stale inputs in ppm | 1,424 | 1,130 | 799 |
+
+The guess was that the sensor node's lock dominates. It was wrong: a stall there makes inputs stale, and the replicas still decide in time. In each of the quietest run's 10 larger misses, two or
+three workers of one replica were stalled at once. That fits a stall under the lock of each copy: 22 stalls per second, in two windows of about 0.45 ms, for 9 pairs of replica and shard, give about 290 ppm.
+In the noisier runs some had one logged stall early in the period, and then a recovery ballot that decided after 1,800 to 2,200 us.
+
+## The votes for a locked loop
+
+The small misses were the actuator node's, and also the most frequent ones on a quiet host. A substitute dropped the votes for the loops that the holder had locked. If it read the second and the third
+vote, a stall of just over Δ cost those loops their deadline. No simulation showed it, because a simulated stall begins in a call of the host, and storing the votes made none.
+
+The substitute now leaves those votes for the holder, and each loop has its own lock. Six alternating runs, with nothing stolen, of 8 s under interference and 2 s otherwise:
+
+| | Groups of 4, dropped votes | Now |
+|---|---|---|
+| `machine/heavy-interference`: loops in small misses, of 800,000 | 32, 22, 29, 9, 31, 16 | 1, 1, 2, 4, 0, 2 |
+| All its misses in ppm | 374, 28, 203, 260, 455, 354 | 626, 166, 253, 256, 84, 251 |
+| `latency/200`: p50, us | 309, 298, 298, 286, 284, 266 | 296, 280, 277, 292, 261, 271 |
+| `work/even`: the actuator node's work per period, us | 208, 200, 197, 205, 196, 198 | 191, 192, 188, 189, 196, 188 |
+
+So the actuator node's share fell from 29 to 2 ppm, at no cost. The two changes were not measured apart; the lock alone can explain a factor of 4. The total has not moved, because one missed
+shard is 83 ppm in such a run, and the replicas lose about 3 in each. The target of 100 is not met. It needs a third copy, or shorter visits.
+
+## No substitute in a sensor node
+
+A substitute could start at 5/8 of the time after which the replicas declare a frame absent, and would then sample most of the shard with a cold cache. Its frames would arrive around that cutoff, so
+some replicas would have them. Beside a liar that is a recovery ballot, which can cost the deadline, in place of an input that is one period old. It would also send frames before their records.
+That estimate was not tested. A second sensor node removes nearly all stale inputs under interference, and the stall under the lock stays a known issue.
 
 ## Two frames for one period
 

@@ -27,3 +27,18 @@ Together they cost more than their sum, because each device's datagrams are sent
 feed itself: one such run missed 11%. On loopback a send also runs the receiver's network stack, so real interfaces may cost less. That was not measured.
 
 The host stole more as more cores polled, so the misses of the first two rounds measure the host and not the redundancy.
+
+## What a second actuator node gains under interference
+
+`machine/heavy-interference` takes 5% of each core. These are six alternating runs of 8 s, with nothing stolen, after the fix of [the votes for a locked loop](device-stalls.md#the-votes-for-a-locked-loop).
+
+| | 1 actuator node | 2 |
+|---|---|---|
+| Misses in ppm | 626, 166, 253, 256, 84, 251 | 0, 500, 166, 416, 135, 251 |
+| Loops in misses of at most 12 loops, of 800,000 | 1, 1, 2, 4, 0, 2 | 0 in each |
+| Periods that missed more | 6, 2, 2, 2, 1, 2 | 0, 4, 2, 3, 1, 2 |
+
+It removes the 2 ppm that stalls still cost an actuator node with 3 workers. The means of 273 and 245 ppm differ by less than the noise, because the replicas cause the rest.
+A node with one worker [gains 97%](device-pairs.md#measurements). Three earlier rounds of 10 s, on a host that stole 0.2 to 13%, missed 7,185, 4,194 and 430 ppm with one node,
+7,996, 6,515 and 1,002 with two, and 25,936, 39,113 and 2,192 with two sensor nodes as well. There each further polling worker raised the stolen time. The stale inputs were 1,202 to 5,218 ppm
+with one sensor node, and 0 to 67 with two.

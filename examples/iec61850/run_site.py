@@ -32,7 +32,8 @@ from namespaces import (
 
 LIAR = "replica3"
 POWER_KW = 500
-WORKER_COUNT = 2
+# Beside the liar, each period needs all other replicas, and a host stalls two cores at once too often.
+WORKER_COUNTS = dict.fromkeys(REPLICA_NAMES, 3) | dict.fromkeys(DEVICE_NAMES, 2)
 # For the equipment, the capture, the nodes' other threads and this script.
 SPARE_CORE_COUNT = 4
 MISSES_PER_MILLION_MAX, RUN_LENGTH_MAX = 1, 2
@@ -48,14 +49,14 @@ EXPLAINED_MISS_COUNT, EXPLAINED_PERIOD_COUNT = 3, 2
 
 def assign_cores(site: Site) -> None:
     """Gives each worker a core, and keeps all other threads off those. With too few cores, the workers sleep."""
-    cores, worker_core_count = sorted(os.sched_getaffinity(0)), WORKER_COUNT * len(site.node_names)
-    if len(cores) < worker_core_count + SPARE_CORE_COUNT:
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < sum(WORKER_COUNTS.values()) + SPARE_CORE_COUNT:
         print(f"With only {len(cores)} cores the workers sleep, which costs deadlines at 2 ms.")
         for name in site.node_names:
             site.add_node_setting(name, 'polling = "sleep"')
         return
-    for name in site.node_names:
-        site.add_node_setting(name, f'cores = {[cores.pop() for _ in range(WORKER_COUNT)]}\npolling = "busy"')
+    for name, worker_count in WORKER_COUNTS.items():
+        site.add_node_setting(name, f'cores = {[cores.pop() for _ in range(worker_count)]}\npolling = "busy"')
     # Every later process inherits it, and only the workers leave it.
     os.sched_setaffinity(0, cores)
 
