@@ -151,6 +151,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [many-devices](many-devices.md): 200 sites on one machine share device threads and rounds of agreement, and why batched sends gain little.
 - [thousands-of-loops](thousands-of-loops.md): one shard per worker, the limit of one machine, and the work that sets it.
 - [checkpoint-peaks](checkpoint-peaks.md): groups of 64 loops take their checkpoints in periods that are far apart.
+- [replica-work](replica-work.md): each stage against the floor, what cache misses cost, and the first periods on 4 cores.
 - [durability](durability.md): checks that a new epoch keeps confirmed commands, and the fault in rule L that they led to.
 - [fuzzing](fuzzing.md): which decoders the fuzz targets reach, and the test of the portable code.
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.
