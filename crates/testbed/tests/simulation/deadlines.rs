@@ -63,7 +63,7 @@ fn a_liar_that_floods_one_peer_and_ignores_the_others_throttles_no_correct_repli
 #[test]
 fn a_liar_that_lets_one_replica_decide_first_costs_nothing_with_the_largest_frames() {
     let mut registry = Registry::default();
-    registry.register(WideController, |_: &_| CountingPlant(0.0), &[]).unwrap();
+    registry.register_trusted(WideController, |_: &_| CountingPlant(0.0), &[]).unwrap();
     let keys = "controller = 'wide'; duration_ms = 1500; period_us = 20_000; delay_bound_us = 2000; sensor_delay_us = 0; \
                 loop_count = 100; shard_size = 100; shard_count = 1; worker_count = 4";
     let faults = [

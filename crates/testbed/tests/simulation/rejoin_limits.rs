@@ -52,9 +52,9 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     let small = SizedController::<4> { name: "small", source_count: 1, source_channel_count: 4 };
     let large_state = SizedController::<4090> { name: "large_state", source_count: 1, source_channel_count: 4 };
     let largest = SizedController::<3736> { name: "largest", source_count: 4, source_channel_count: 60 };
-    registry.register(small, create_plant, &[]).unwrap();
-    registry.register(large_state, create_plant, &[]).unwrap();
-    registry.register(largest, create_plant, &[]).unwrap();
+    registry.register_trusted(small, create_plant, &[]).unwrap();
+    registry.register_trusted(large_state, create_plant, &[]).unwrap();
+    registry.register_trusted(largest, create_plant, &[]).unwrap();
     registry
 });
 
