@@ -76,3 +76,8 @@ only those and their misses count now. `rollback` alternates between two program
 
 A restored state names its program, without which the loop cannot step. `restore` uploads it to running replicas. It also writes it beside the configuration, where a replica that starts later finds it.
 Putting it into the configuration file, like the states, would add up to 8 MiB per controller to every later `apply`.
+
+## The second question for separate machines
+
+With a release build, does `status` for those 500 sites answer within 4 s, and does the longer margin keep a dispatch in one period? The earlier figure had an unoptimized client.
+The same 15 hosts of 8 cores answer it. The run of 200 sites on one machine needs one host of 32 cores that runs nothing else.
