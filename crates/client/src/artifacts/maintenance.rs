@@ -85,7 +85,7 @@ impl Maintenance {
         let program = &node.cluster.program;
         for shard in node.get_shards() {
             for (loop_id, status) in
-                shard.loops.clone().filter_map(|id| Some((id, node.command_mailbox.read_status(id)?)))
+                shard.loops.clone().filter_map(|id| Some((id, node.command_mailbox.read_executed_status(id)?)))
             {
                 is_complete &= !status.certified.bytes.is_empty();
                 let start_state = program.find_start_state(loop_id).filter(|_| status.certified.bytes.is_empty());
@@ -109,7 +109,8 @@ impl Maintenance {
             return Ok((bytes, true));
         }
         let cluster = (self.context.read_node)().cluster;
-        let mut programs = cluster.get_loops().filter_map(|id| Some((id, cluster.program.find_program(id, hash)?)));
+        let loops = cluster.shards.iter().flat_map(|shard| shard.loops.clone());
+        let mut programs = loops.filter_map(|id| Some((id, cluster.program.find_program(id, hash)?)));
         if let Some((loop_id, program)) = programs.next() {
             return Ok((program.get_artifact(loop_id).encode(), false));
         }

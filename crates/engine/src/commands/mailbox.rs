@@ -194,6 +194,11 @@ impl CommandMailbox {
         self.find_active_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
     }
 
+    /// As [`Self::read_status`], also for a masked loop, which is still executed.
+    pub fn read_executed_status(&self, loop_id: LoopId) -> Option<CommandStatus> {
+        self.find_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
+    }
+
     /// Returns the loops whose newest certified state gives no command, because that depends on a time which it lacks.
     pub fn list_loops_without_time(&self) -> impl Iterator<Item = LoopId> {
         let lacks_time = |CommandSnapshot { time, bytes, .. }: &CommandSnapshot| {
