@@ -9,7 +9,6 @@ pub mod audit;
 #[warn(missing_docs)]
 pub mod dispatch;
 pub mod fleet;
-mod hedged_requests;
 #[warn(missing_docs)]
 pub mod programs;
 mod replica_services;

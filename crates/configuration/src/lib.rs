@@ -9,6 +9,7 @@
 mod address;
 pub mod apply;
 mod configuration;
+pub mod hedged_requests;
 mod hedging;
 pub mod init;
 #[warn(missing_docs)]

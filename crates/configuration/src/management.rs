@@ -84,7 +84,7 @@ impl Handlers {
             });
             // The time to create a large response does not count against the client.
             connection.renew_deadline();
-            Ok(write_message(&mut connection, message)?)
+            Ok(connection.write_all(&frame_message(message))?)
         })
     }
 }
@@ -100,8 +100,49 @@ fn get_signed_bytes(cluster_id: &ClusterId, request: &[u8], response: &[u8]) -> 
     [SIGNATURE_CONTEXT, cluster_id, &(request.len() as u32).to_le_bytes(), request, response].concat()
 }
 
-fn write_message(connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
-    connection.write_all(&[&(bytes.len() as u32).to_le_bytes(), bytes].concat())
+pub(crate) fn frame_message(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
+}
+
+/// Returns the size of the message that follows.
+pub(crate) fn parse_header(header: [u8; 4], size_max: usize) -> Result<usize> {
+    let size = u32::from_le_bytes(header) as usize;
+    ensure!(size <= size_max, "the message has {size} bytes, expected at most {size_max}");
+    Ok(size)
+}
+
+pub(crate) fn compute_response_size_max(loop_count: usize) -> usize {
+    RESPONSE_SIZE_MAX + loop_count * LOOP_RESPONSE_SIZE_MAX
+}
+
+/// Each result has a nonce of its own.
+pub(crate) fn encode_request<R: Request>(request: &R) -> Result<Vec<u8>> {
+    let (nonce, arguments) = (draw_random_bytes()?, serde_json::to_value(request)?);
+    let request = serde_json::to_vec(&Envelope { name: R::NAME.into(), nonce, arguments })?;
+    let size = request.len();
+    ensure!(size <= REQUEST_SIZE_MAX, "the request has {size} bytes, expected at most {REQUEST_SIZE_MAX}");
+    Ok(request)
+}
+
+/// Returns the response in `message`, if `node` has signed it for `request`.
+pub(crate) fn verify_response(
+    cluster_id: &ClusterId,
+    node: &NodeConfiguration,
+    request: &[u8],
+    message: &[u8],
+) -> Result<Vec<u8>> {
+    let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
+    let signed_bytes = get_signed_bytes(cluster_id, request, response);
+    ensure!(
+        VerifyingKey::new(node.id, &node.public_key)?.verify_signature(&signed_bytes, signature),
+        "the response is not signed with the key that the configuration gives for {}",
+        node.name
+    );
+    Ok(response.into())
+}
+
+pub(crate) fn decode_response<R: Request>(response: &[u8]) -> Result<R::Response> {
+    serde_json::from_slice::<Result<R::Response, String>>(response)?.map_err(|reason| anyhow!(reason))
 }
 
 fn read_message(
@@ -111,8 +152,7 @@ fn read_message(
 ) -> Result<Vec<u8>> {
     let mut header = [0; 4];
     connection.read_exact(&mut header)?;
-    let size = u32::from_le_bytes(header) as usize;
-    ensure!(size <= size_max, "the message has {size} bytes, expected at most {size_max}");
+    let size = parse_header(header, size_max)?;
     connection.deadline += extend_deadline(size);
     let mut bytes = vec![0; size];
     connection.read_exact(&mut bytes)?;
@@ -138,10 +178,7 @@ pub(crate) fn send_cluster_request<R: Request>(
     request: &R,
     timeout: Duration,
 ) -> Result<R::Response> {
-    let (nonce, arguments) = (draw_random_bytes()?, serde_json::to_value(request)?);
-    let request = serde_json::to_vec(&Envelope { name: R::NAME.into(), nonce, arguments })?;
-    let size = request.len();
-    ensure!(size <= REQUEST_SIZE_MAX, "the request has {size} bytes, expected at most {REQUEST_SIZE_MAX}");
+    let request = encode_request(request)?;
     let response = match &node.second_address {
         None => exchange_messages(cluster_id, node, &node.address, loop_count, &request, timeout)?,
         Some(second_address) => {
@@ -152,7 +189,7 @@ pub(crate) fn send_cluster_request<R: Request>(
             })?
         }
     };
-    serde_json::from_slice::<Result<R::Response, String>>(&response)?.map_err(|reason| anyhow!(reason))
+    decode_response::<R>(&response)
 }
 
 /// Sends `request` to `node` at `address`, and returns the response once its signature is verified.
@@ -166,18 +203,10 @@ fn exchange_messages(
 ) -> Result<Vec<u8>> {
     let connection = &mut Connection::connect_socket(address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
     connection.deadline += compute_transfer_time(request.len());
-    write_message(connection, request)?;
+    connection.write_all(&frame_message(request))?;
     // The size of a response extends nothing, or else a faulty node could delay its client.
-    let message =
-        read_message(connection, RESPONSE_SIZE_MAX + loop_count * LOOP_RESPONSE_SIZE_MAX, |_| Duration::ZERO)?;
-    let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
-    let signed_bytes = get_signed_bytes(cluster_id, request, response);
-    ensure!(
-        VerifyingKey::new(node.id, &node.public_key)?.verify_signature(&signed_bytes, signature),
-        "the response is not signed with the key that the configuration gives for {}",
-        node.name
-    );
-    Ok(response.into())
+    let message = read_message(connection, compute_response_size_max(loop_count), |_| Duration::ZERO)?;
+    verify_response(cluster_id, node, request, &message)
 }
 
 /// Sends `request` to `nodes` concurrently, and returns their responses in the same order.

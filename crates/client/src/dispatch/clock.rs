@@ -2,8 +2,8 @@
 
 use super::messages::{ClockResponse, ReadRequest};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, REQUEST_TIMEOUT, to_time};
-use crate::hedged_requests::send_hedged_requests;
 use anyhow::{Context, Result, anyhow};
+use quorumloop_configuration::hedged_requests::send_hedged_requests;
 use quorumloop_configuration::management::{repeat_call_while_busy, send_request};
 use quorumloop_configuration::{Configuration, RunningController, Site};
 use quorumloop_controller::CLOCK_TOLERANCE;
@@ -116,9 +116,8 @@ impl LoopClocks {
         let (mut clocks, started_at) = (Self::new(configuration), Instant::now());
         let node_ids =
             BTreeSet::from_iter(configuration.cluster.shards.iter().flat_map(|shard| shard.replicas.clone()));
-        let request = ReadRequest(Vec::new());
-        for (node_id, result) in send_hedged_requests(clocks.configuration.clone(), node_ids.clone(), request, timeout)?
-        {
+        let (configuration, request) = (&clocks.configuration.clone(), &ReadRequest(Vec::new()));
+        for (node_id, result) in send_hedged_requests(configuration, node_ids.clone(), request, timeout)? {
             let response = result.map(|response| (response.clock, started_at..Instant::now()));
             clocks.responses.insert(node_id, response.map_err(|error| format!("{error:#}")));
             if clocks.find_agreed_value(|response| Some(response.controller.clone())).is_some() {
@@ -126,8 +125,7 @@ impl LoopClocks {
             }
         }
         let describe_failure = |&node_id: &NodeId| {
-            let cause =
-                clocks.responses.get(&node_id).map_or(Some("timed out"), |it| it.as_ref().err().map(String::as_str))?;
+            let cause = clocks.responses.get(&node_id)?.as_ref().err()?;
             Some(format!("{} did not answer: {}", configuration.get_node(node_id).name, cause.escape_debug()))
         };
         Ok(Err(node_ids.iter().find_map(describe_failure).unwrap_or("no 2 replicas run the same controller".into())))

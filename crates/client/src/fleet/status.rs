@@ -1,10 +1,10 @@
 //! One row for each site of a fleet, and their totals.
 
 use super::{Member, UNREACHABLE_TIMEOUT, probe_site};
-use crate::hedged_requests::send_hedged_requests;
 use crate::report::{ColumnReport, ReportRequest, compute_loop_timeout};
 use crate::status::{FleetStatus, LoopStatus, State, format_values, write_first_rows};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result};
+use quorumloop_configuration::hedged_requests::send_hedged_requests;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_controller::ValueNames;
 use serde::Serialize;
@@ -58,23 +58,20 @@ pub struct FleetOverview {
 /// A node that has not answered after [`UNREACHABLE_TIMEOUT`] counts as unreachable, even if only its name is slow to resolve.
 pub fn fetch_member_status(configuration: Configuration) -> Result<FleetStatus> {
     let timeout = UNREACHABLE_TIMEOUT + compute_loop_timeout(configuration.cluster.get_loop_count() as usize);
-    let configuration = Arc::new(configuration);
-    let node_ids = configuration.nodes.iter().map(|node| node.id).collect();
-    std::thread::scope(|scope| {
-        let probe = configuration.has_placeholder.then(|| scope.spawn(|| probe_site(&configuration)));
-        let mut results =
-            BTreeMap::from_iter(send_hedged_requests(configuration.clone(), node_ids, ReportRequest, timeout)?);
-        let take_report =
-            |node: &NodeConfiguration| results.remove(&node.id).unwrap_or_else(|| Err(anyhow!("timed out")));
-        let reports = Vec::from_iter(configuration.nodes.iter().map(take_report));
-        let controller = probe.and_then(|thread| Some(thread.join().ok()?.ok()?.ok()?.controller));
-        let running = controller.and_then(|controller| {
-            Configuration::parse_with_placeholder(&configuration.text, &configuration.path, controller).ok()
-        });
-        let mut status = FleetStatus::new(running.as_ref().unwrap_or(&configuration), &reports);
-        status.expect_generation(configuration.plan.generation);
-        Ok(status)
-    })
+    let configuration = &Arc::new(configuration);
+    let node_ids = configuration.nodes.iter().map(|node| node.id);
+    // The requests run during the probe.
+    let results = send_hedged_requests(configuration, node_ids, &ReportRequest, timeout)?;
+    let probe = configuration.has_placeholder.then(|| probe_site(configuration)).transpose()?.and_then(Result::ok);
+    let mut results = BTreeMap::from_iter(results);
+    let take_report = |node: &NodeConfiguration| results.remove(&node.id).context("the request has panicked")?;
+    let reports = Vec::from_iter(configuration.nodes.iter().map(take_report));
+    let running = probe.and_then(|probe| {
+        Configuration::parse_with_placeholder(&configuration.text, &configuration.path, probe.controller).ok()
+    });
+    let mut status = FleetStatus::new(running.as_ref().unwrap_or(configuration), &reports);
+    status.expect_generation(configuration.plan.generation);
+    Ok(status)
 }
 
 fn find_cause(status: &FleetStatus) -> Option<String> {
