@@ -9,7 +9,6 @@ use quorumloop_client::dispatch::{
     dispatch_delayed_commands,
 };
 use quorumloop_client::fleet::Recipient;
-use quorumloop_client::status::describe_outdated_file;
 use quorumloop_client::times::{Direction, TimeZone, TypedTime, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, Site};
 use quorumloop_controller::{CommandValues, Registry};
@@ -210,7 +209,7 @@ impl RequestArguments {
     ) -> Result<(Vec<String>, bool)> {
         let mut errors = self.targets.describe_omitted_loops(configuration, &report.clocks)?;
         let is_confirmed = errors.is_empty() && report.results.iter().all(|result| result.outcome.is_confirmed());
-        errors.extend((!is_confirmed).then(|| describe_outdated_file(configuration)).flatten());
+        errors.extend(report.clocks.describe_outdated_file().filter(|_| !is_confirmed));
         Ok((errors, is_confirmed))
     }
 }

@@ -149,6 +149,17 @@ impl LoopClocks {
         })
     }
 
+    /// Names a replica that runs a later generation than the configuration, if one has answered. That can explain a failure.
+    pub fn describe_outdated_file(&self) -> Option<String> {
+        let generation = self.configuration.plan.generation;
+        self.responses.iter().find_map(|(&node_id, response)| {
+            let (name, running) = (&self.configuration.get_node(node_id).name, response.as_ref().ok()?.0.generation);
+            (running > generation).then(|| {
+                format!("{name} runs generation {running}, so this file of generation {generation} is outdated. Copy the current one.")
+            })
+        })
+    }
+
     /// Returns the configuration's controller, or the build of it that the replicas still run if its library file has
     /// been replaced.
     pub fn get_running_controller(&self) -> RunningController {
@@ -289,6 +300,7 @@ mod tests {
             loop_count: 1,
             site_loop_counts: BTreeMap::new(),
             controller: RunningController::new(&configuration.cluster),
+            generation: 0,
         };
         clocks
             .responses

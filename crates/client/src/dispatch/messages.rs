@@ -50,6 +50,9 @@ pub(super) struct ClockResponse {
     /// By the id of each site of which the node has a loop.
     pub site_loop_counts: BTreeMap<String, usize>,
     pub controller: RunningController,
+    /// Of the configuration that the node runs.
+    #[serde(default)]
+    pub generation: u32,
 }
 
 /// A [`LoopView`] on the wire.

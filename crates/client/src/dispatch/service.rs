@@ -58,6 +58,7 @@ pub(crate) fn add_handlers(
             loop_count: node.cluster.get_loop_count() as usize,
             site_loop_counts: count_site_loops(&node),
             controller: RunningController::new(&node.cluster),
+            generation: node.cluster.generation,
         };
         Ok(ReadResponse { clock, loops })
     });

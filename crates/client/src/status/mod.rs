@@ -107,20 +107,6 @@ pub fn fetch_status(configuration: &Configuration) -> FleetStatus {
     FleetStatus::new(configuration, &fetch_reports(configuration, &nodes))
 }
 
-fn describe_later_generation(running: u32, generation: u32) -> String {
-    format!("runs generation {running}, so this file of generation {generation} is outdated")
-}
-
-/// Returns a line that names a node which runs a later generation than `configuration`, if one answers. That can explain a failure.
-pub fn describe_outdated_file(configuration: &Configuration) -> Option<String> {
-    let (nodes, generation) = (Vec::from_iter(&configuration.nodes), configuration.plan.generation);
-    let (node, running) = nodes
-        .iter()
-        .zip(fetch_reports(configuration, &nodes))
-        .find_map(|(node, report)| Some((node, report.ok()?.generation.filter(|&running| running > generation)?)))?;
-    Some(format!("{} {}. Copy the current one.", node.name, describe_later_generation(running, generation)))
-}
-
 impl FleetStatus {
     /// `responses` has one entry for each of the configuration's nodes.
     pub fn new(configuration: &Configuration, responses: &[Result<NodeReport>]) -> Self {
@@ -181,7 +167,9 @@ impl FleetStatus {
                     .insert(0, format!("it runs generation {running}, expected {generation}: run `quorumloop apply`"));
                 self.is_healthy = false;
             } else if let Some(running) = node.generation.filter(|&it| it > generation && !node.warnings.is_empty()) {
-                node.warnings.insert(0, format!("it {}", describe_later_generation(running, generation)));
+                let warning =
+                    format!("it runs generation {running}, so this file of generation {generation} is outdated");
+                node.warnings.insert(0, warning);
             }
         }
     }
