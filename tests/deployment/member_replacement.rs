@@ -123,7 +123,6 @@ fn a_running_and_a_lost_replica_are_replaced_without_a_restart() {
 fn an_incoming_member_gets_the_program_of_a_removed_loop() {
     let mut site = Site::install_hosts(2);
     site.run_command("set --loop site0/1 droop_percent=3", 0);
-    let hash = site.wait_for_recovery()["programs"][0]["hash"].as_str().unwrap().to_owned();
     site.edit_configuration("loop_count = 2", "loop_count = 1");
     site.run_command("apply --allow-removal", 0);
     site.add_replica("replica4", 7);
@@ -132,7 +131,12 @@ fn an_incoming_member_gets_the_program_of_a_removed_loop() {
     let output = site.run_command("apply", 0);
     assert!(output.contains("replica4 votes in shard 0"), "{output}");
     // Without it on any member, the loop gets no new checkpoint, for which the next replacement would wait.
-    assert!(site.get_path(&format!("data/replica4/artifacts/{hash}")).exists());
+    let list_artifacts = |name: &str| {
+        let entries = site.get_path(&format!("data/{name}/artifacts")).read_dir().unwrap();
+        BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name()))
+    };
+    wait_until("replica4 has both programs", || list_artifacts("replica4").len() == 2);
+    wait_until("replica1 has the same ones", || list_artifacts("replica4") == list_artifacts("replica1"));
 }
 
 /// Returns when the obstacles to the replacement of replica0 have just ended. The loop may have stalled, because replica0 was
