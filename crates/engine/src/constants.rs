@@ -17,6 +17,13 @@ pub const STARVATION_PERIODS: Period = 2;
 /// A worker that is never idle spends one in this many parts of its time on waiting background work, and at least one piece per
 /// period. With less, its replies to the requests of many shards miss those of the other peers; see `journal/rejoin-under-load.md`.
 pub const BACKGROUND_SHARE_DIVISOR: Time = 4;
+/// A worker is busy if urgent work takes over this part of a period. A ballot in every loop can then outlast the period.
+pub const BUSY_SHARE_DIVISOR: Time = 4;
+/// It stays busy for this long, which covers its idle periods while it waits for a slower peer.
+pub const BUSY_PERIODS: Period = 32;
+/// On a busy worker, a late shard counts as this many more loops for the others, because it needs system calls and signatures of
+/// its own. A higher value would let fewer stalled loops hold back a late one.
+pub const SHARD_OVERHEAD_LOOP_COUNT: usize = 8;
 /// The steps per second and worker up to which a replica keeps a second copy of its shards: 70 loops at 500 Hz. Beyond that,
 /// a period has too little idle time to replay the visits, or to copy the state.
 pub const STANDBY_STEP_RATE_MAX: f64 = 35_000.0;

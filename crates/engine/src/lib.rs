@@ -47,6 +47,7 @@ mod visit_log;
 mod vote_demand;
 mod vote_verifier;
 mod voters;
+mod work_meter;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use certificates::{CertificateOpener, OpenError};

@@ -6,6 +6,7 @@ use crate::constants::{
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::parallel::map_in_parallel;
+use crate::work_meter::WorkMeter;
 use crate::{BlockWriter, Host, LoopSet, Node, Poll, Shard, Worker};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::Timing;
@@ -47,6 +48,7 @@ pub struct WorkerContext<State> {
     pub sender: Sender,
     pub block: BlockWriter,
     pub assignment: LaneAssignment,
+    pub work_meter: WorkMeter,
 }
 
 /// Which lanes of the [`WorkerPool`] one worker serves, and in what order.
@@ -203,6 +205,7 @@ pub fn create_workers<S: Service>(
             pool: pool.clone(),
             inbox: Inbox::new(&pool.node),
             sender: Sender,
+            work_meter: WorkMeter::default(),
             block: create_block_writer(&pool.node),
             assignment: LaneAssignment { index, usual_lanes, other_lanes, lease_duration, has_announced_work: false },
         };
@@ -278,7 +281,8 @@ impl<S: Service> ScheduledWorker<S> {
     /// Adds the last poll, which has ended by `now`, to the busy duration, and has that recorded if it exceeds the delay bound.
     #[inline]
     fn update_busy_duration(&mut self, now: Time, host: &dyn Host) {
-        let delay_bound = self.pool.node.cluster.settings.timing.delay_bound_ns;
+        let Timing { period_ns, delay_bound_ns: delay_bound, .. } = self.pool.node.cluster.settings.timing;
+        self.served_at.inspect(|at| self.context.work_meter.add_work(now - at, now, period_ns));
         self.busy_duration = self.served_at.take().map_or(0, |at| self.busy_duration + (now - at).min(delay_bound));
         if self.busy_duration > delay_bound && host.has_own_core() {
             for &lane_index in &self.context.assignment.usual_lanes {

@@ -345,7 +345,7 @@ impl Service for SensorService {
         now: Time,
         host: &mut dyn Host,
     ) -> bool {
-        let WorkerContext { pool, inbox, sender, block, assignment } = context;
+        let WorkerContext { pool, inbox, sender, block, assignment, .. } = context;
         let (node, lane, timing) = (&pool.node, &pool.lanes[lane_index], pool.node.cluster.settings.timing);
         let links = lane.poll_links(host);
         if !inbox.receive_datagrams(node, lane, links, now, host) && !lane.is_due(now) {

@@ -21,9 +21,14 @@ pub const DECISION_HOP_COUNT: i64 = 7;
 pub const EARLY_BALLOT_INTERVAL: Period = 4;
 /// The loops of a shard that may start a ballot in one period after their deadline. They take about a third of a period.
 pub const LATE_BALLOT_LOOP_COUNT: usize = 64;
-/// If more loops of a shard are slow at once, the cause is probably load, and not loss. Their ballots then outlast one tick, and
-/// none repeats a `FETCH` within a period.
+/// If more loops of a worker are late at once, the cause is probably load, and not loss.
 pub const OVERLOAD_LOOP_COUNT: usize = 32;
+/// The longest wait of a late loop for the others. A slot that has been open for longer needs a peer, and not processor time.
+pub const DRAIN_PERIODS_MAX: Period = 24;
+/// A loop that was late in an overload has a later cutoff for its frames, for one to two times this many periods.
+pub const FRAME_WAIT_PERIODS: Period = 12;
+/// That cutoff, in hops. It leaves time for ballot 0 and the votes.
+pub const LATE_CUTOFF_HOP_COUNT: i64 = 4;
 /// A ballot is long if it is a multiple of this, and at least this far above the previous slot's period.
 pub const LONG_BALLOT_INTERVAL: Period = 32;
 /// Three rounds of [`LONG_TIMEOUT_PERIODS`] fit in a long ballot.

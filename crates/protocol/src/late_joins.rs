@@ -18,7 +18,7 @@ pub struct LateJoinBudget {
 
 impl LateJoinBudget {
     /// Call when a contested slot decides `decided_period`. Returns the earliest period of the next slot.
-    /// `is_isolated`: the slot before was decided at least Δ before its deadline, or an overload explains why not.
+    /// `is_isolated`: the slot before was decided at least Δ before its deadline.
     pub fn note_decision(&mut self, timing: Timing, decided_period: Period, now: Time, is_isolated: bool) -> Period {
         let period = timing.get_period(now);
         let strict_period = period + 1 + Period::from(now > timing.get_hop_time(period, DECISION_HOP_COUNT));

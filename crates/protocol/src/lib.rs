@@ -43,6 +43,7 @@ pub use constants::*;
 pub use effects::{Effects, Event, Evidence, Execution, MessageSink, Milestones, RestartCause};
 pub use frame_layout::FrameLayout;
 pub use memory::{allocate_bytes, allocate_vector};
+pub use overload::Load;
 pub use rejection::Rejection;
 pub use replica::{Output, Replica};
 pub use settings::*;

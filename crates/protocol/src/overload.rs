@@ -1,37 +1,91 @@
-//! What a shard does differently while many of its loops are late. A period that is started too late, or only by some replicas,
-//! needs a ballot in each of them, which prolongs the overload. These are timing rules; see `journal/stall-recovery.md`.
+//! While many loops of a worker are late, those loops finish their slots and steps before they open new ones. A late period so costs
+//! less than a quiet one, and the loops resume together at a tick, as in a quiet period. These are timing rules, and affect only
+//! loops that have missed a deadline; see `journal/overload-drain.md`.
 
-use crate::{FRAME_PERIODS, LoopSet, OVERLOAD_LOOP_COUNT, Timing};
+use crate::{DRAIN_PERIODS_MAX, FRAME_PERIODS, FRAME_WAIT_PERIODS, LoopSet, OVERLOAD_LOOP_COUNT, Timing};
 use quorumloop_wire::{Period, Time};
 
-/// After this many hops, a period has too little time left for ballot 0 in the loops that have just ended a stall.
+/// After this many hops, a period has too little time left for ballot 0 in the loops that have just decided an earlier one.
 const RESUMPTION_HOP_COUNT: i64 = 2;
 /// After this many hops, the replies to the first requests after a stop may arrive only in the next period.
 const REQUEST_HOP_COUNT: i64 = 4;
 
+/// The voting loops of one or more shards at their last tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// They have missed the last period.
+    pub late_count: usize,
+    /// The part of those that still have a recent slot to decide, or a quick step to execute.
+    pub unfinished_count: usize,
+}
+
 #[derive(Clone, Default)]
 pub struct Overload {
-    /// Over [`OVERLOAD_LOOP_COUNT`] loops had not decided the last period when this one began.
+    pub load: Load,
+    /// Of the other shards of the same worker.
+    pub other_load: Load,
+    /// Over [`OVERLOAD_LOOP_COUNT`] loops of the worker were late at the last tick.
     pub is_active: bool,
-    was_active: bool,
-    /// They propose no value in this period, but adopt that of a peer.
-    pub resuming_loops: LoopSet,
+    pub is_worker_busy: bool,
+    /// The ticks in a row at which that many were unfinished.
+    drain_periods: Period,
+    /// They have been late at a tick of this overload, or have decided late since the last tick.
+    pub late_loops: LoopSet,
+    /// They propose no value in this period unless a peer does.
+    pub waiting_loops: LoopSet,
     /// They were late when a stop of this process ended. Their peers have probably observed an earlier period.
     stopped_loops: LoopSet,
+    /// They propose no value in this period, but ask for that observation.
+    pub resuming_loops: LoopSet,
+    /// In this interval of [`FRAME_WAIT_PERIODS`] and in the one before: the loops that were late in an overload, and those that have
+    /// observed without all frames.
+    overloaded_loops: [LoopSet; 2],
+    incomplete_loops: [LoopSet; 2],
 }
 
 impl Overload {
-    /// `late_loops` have not decided the last period. `period_count` periods have passed since the last call.
-    pub fn enter_period(&mut self, late_loops: LoopSet, period_count: Period) {
-        self.was_active = std::mem::replace(&mut self.is_active, late_loops.count_members() > OVERLOAD_LOOP_COUNT);
-        self.stopped_loops |= late_loops.keep_if(self.is_active && period_count > FRAME_PERIODS);
+    /// `unfinished_loops` are a part of `late_loops`; see [`Load`].
+    pub fn enter_period(&mut self, [last_period, period]: [Period; 2], late_loops: LoopSet, unfinished_loops: LoopSet) {
+        self.load = Load { late_count: late_loops.count_members(), unfinished_count: unfinished_loops.count_members() };
+        let unfinished_count = self.load.unfinished_count + self.other_load.unfinished_count;
+        self.is_active = self.load.late_count + self.other_load.late_count > OVERLOAD_LOOP_COUNT;
+        let must_drain =
+            self.is_worker_busy && unfinished_count > OVERLOAD_LOOP_COUNT && self.drain_periods < DRAIN_PERIODS_MAX;
+        self.drain_periods = if must_drain { self.drain_periods + 1 } else { 0 };
+        let decided_loops = self.late_loops;
+        self.late_loops = (self.late_loops | unfinished_loops).keep_if(must_drain);
+        self.waiting_loops = self.late_loops;
+        self.stopped_loops |= late_loops.keep_if(self.is_active && period - last_period > FRAME_PERIODS);
         self.resuming_loops = LoopSet::EMPTY;
+        if period / FRAME_WAIT_PERIODS != last_period / FRAME_WAIT_PERIODS {
+            for loops in [&mut self.overloaded_loops, &mut self.incomplete_loops] {
+                *loops = [LoopSet::EMPTY, loops[0]];
+            }
+        }
+        self.overloaded_loops[0] |= (decided_loops | unfinished_loops).keep_if(self.is_caused_by_load())
+            - self.incomplete_loops[0]
+            - self.incomplete_loops[1];
     }
 
-    /// True if a late decision probably comes from the overload, and not from a faulty replica.
+    /// False if the late loops wait for a peer or the network. They would gain nothing from longer timeouts, or from waiting for each other.
     #[inline]
-    pub fn is_recent(&self) -> bool {
-        self.is_active || self.was_active
+    pub fn is_caused_by_load(&self) -> bool {
+        self.is_active && self.is_worker_busy
+    }
+
+    /// The loops whose frames have a later cutoff. An overload delays the sensor nodes too, and a frame that only some replicas have
+    /// costs a ballot.
+    #[inline]
+    pub fn get_recently_late_loops(&self) -> LoopSet {
+        self.overloaded_loops[0] | self.overloaded_loops[1]
+    }
+
+    /// Call when `loops` have observed without all their frames. The later cutoff can make a ballot miss its deadline, and that
+    /// miss must not renew it.
+    #[inline]
+    pub fn note_incomplete_observations(&mut self, loops: LoopSet) {
+        self.incomplete_loops[0] |= loops & self.get_recently_late_loops();
+        self.overloaded_loops.iter_mut().for_each(|overloaded| *overloaded -= loops);
     }
 
     /// Call before the rules apply. After a stop that can be periods later than [`Self::enter_period`], because input comes first.
@@ -46,18 +100,18 @@ impl Overload {
     /// Call when `loops` have opened a slot.
     #[inline]
     pub fn remove_loops(&mut self, loops: LoopSet) {
-        self.stopped_loops -= loops;
-        self.resuming_loops -= loops;
+        for set in [&mut self.late_loops, &mut self.waiting_loops, &mut self.stopped_loops, &mut self.resuming_loops] {
+            *set -= loops;
+        }
     }
 
-    /// `loops` have decided, and `stalled_loops` among them a slot that had waited for this replica's vote for over a period. Returns
-    /// those that wait for the next period.
+    /// `loops` have decided, and `late_loops` among them too late for their deadline.
     #[inline]
-    pub fn note_decisions(&mut self, loops: LoopSet, stalled_loops: LoopSet, timing: Timing, now: Time) -> LoopSet {
-        let waiting_loops = stalled_loops.keep_if(has_passed_hop(timing, now, RESUMPTION_HOP_COUNT));
+    pub fn note_decisions(&mut self, loops: LoopSet, late_loops: LoopSet, timing: Timing, now: Time) {
         self.remove_loops(loops);
-        self.resuming_loops |= waiting_loops;
-        waiting_loops
+        self.late_loops |= late_loops;
+        let must_wait = self.is_active && (self.drain_periods > 0 || has_passed_hop(timing, now, RESUMPTION_HOP_COUNT));
+        self.waiting_loops |= late_loops.keep_if(must_wait);
     }
 }
 

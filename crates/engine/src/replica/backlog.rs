@@ -1,5 +1,6 @@
 //! The work of each lane that is not urgent.
 
+use super::worker_loads::WorkerLoads;
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::Priority;
 use quorumloop_wire::Time;
@@ -73,11 +74,16 @@ pub struct Backlogs {
     pub lanes: Vec<CachePadded<Backlog>>,
     /// Workers that are executing a slow step, decided or not.
     pub slow_step_count: AtomicUsize,
+    pub loads: WorkerLoads,
 }
 
 impl Backlogs {
-    pub fn new(lane_count: usize) -> Self {
-        Self { lanes: (0..lane_count).map(|_| Default::default()).collect(), slow_step_count: 0.into() }
+    pub fn new(lane_count: usize, worker_count: usize) -> Self {
+        Self {
+            lanes: (0..lane_count).map(|_| Default::default()).collect(),
+            slow_step_count: 0.into(),
+            loads: WorkerLoads::new(lane_count, worker_count),
+        }
     }
 
     pub fn has_likely_step(&self) -> bool {

@@ -17,6 +17,7 @@ mod suspension_token;
 mod suspensions;
 mod time_slices;
 mod visit;
+mod worker_loads;
 
 use crate::constants::LOCK_RETRY_DELAY;
 use crate::lane::{InputClaim, Lane};
@@ -99,7 +100,8 @@ pub fn create_replica_workers<'a>(
         }));
     }
     let lanes: Vec<_> = node.get_new_shards().map(|shard| Lane::new(&node, shard, ())).collect();
-    let (backlogs, offered_steps) = (Arc::new(Backlogs::new(shards.len())), Arc::new(OfferedSteps::default()));
+    let (backlogs, offered_steps) =
+        (Arc::new(Backlogs::new(shards.len(), node.worker_count)), Arc::new(OfferedSteps::default()));
     create_workers(node, lanes, |node| ReplicaService {
         backlogs: backlogs.clone(),
         shards: shards.clone(),
@@ -153,11 +155,13 @@ impl ReplicaService {
     ) {
         self.unfinished_lane = None;
         self.suspended_steps.offer_steps();
-        let WorkerContext { pool, inbox, assignment, .. } = context;
+        let WorkerContext { pool, inbox, assignment, work_meter, .. } = context;
+        self.visit.is_worker_busy = work_meter.is_busy(inbox.polled_at);
         // The worker may stall after it has taken a task and released the lock, before it can announce that task.
         let lease_duration = Self::get_lease_duration(pool.node.cluster.settings.timing);
         assignment.announce_work(pool, lane_index, inbox.polled_at + 2 * lease_duration);
         self.visit.verifier.verify_signature_batches(&pool.node, &pool.lanes[lane_index], inbox, host);
+        self.visit.other_load = self.backlogs.loads.get_other_load(&pool.node, lane_index);
         let (visit, backlog) = (&mut self.visit, &self.backlogs.lanes[lane_index]);
         let (wake_at, waiting_priorities) =
             (pool.lanes[lane_index].wake_at.load(Relaxed), backlog.get_waiting_priorities());
@@ -184,7 +188,8 @@ impl ReplicaService {
         if has_suspended_steps || has_new_steps || !is_usual_worker && lane.wake_at.load(Relaxed) < wake_at {
             host.wake_workers();
         }
-        let Some(Outcome { task, caused_at, clock }) = result else { return };
+        let Some(Outcome { task, caused_at, clock, load }) = result else { return };
+        self.backlogs.loads.set_load(node, lane_index, load, self.visit.is_worker_busy);
         let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
         let preemption = if is_speculating { self.select_preemption(context, clock) } else { Preemption::Never };
         let WorkerContext { pool, sender, assignment, .. } = context;

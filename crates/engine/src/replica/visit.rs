@@ -14,7 +14,7 @@ use crate::link::Inbox;
 use crate::timeline::ClockOutbox;
 use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, Host, Node, Record};
-use quorumloop_protocol::{Clock, Priority, TRANSFER_COUNT_MAX};
+use quorumloop_protocol::{Clock, Load, Priority, TRANSFER_COUNT_MAX};
 use quorumloop_wire::{BatchBuilder, REPLICA_COUNT, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -49,6 +49,9 @@ pub struct Visit {
     /// A worker has stalled with work from this lane.
     pub is_repeat: bool,
     pub is_stopping: bool,
+    /// Of the other lanes of this one's usual worker.
+    pub other_load: Load,
+    pub is_worker_busy: bool,
     /// It was read from the log.
     is_replay: bool,
     pub suspended_loops: SuspendedLoops,
@@ -70,6 +73,7 @@ pub struct Outcome {
     pub clock: Clock,
     /// The cause time of the new messages.
     pub caused_at: Time,
+    pub load: Load,
 }
 
 impl Visit {
@@ -80,6 +84,8 @@ impl Visit {
             wall: Clock { now: 0, monotonic: 0 },
             is_repeat: false,
             is_stopping: false,
+            other_load: Load::default(),
+            is_worker_busy: false,
             is_replay: false,
             suspended_loops: Default::default(),
             resumable_ids: Vec::new(),
@@ -114,7 +120,8 @@ impl Visit {
     pub fn write_entry(&mut self, inbox: &Inbox, writer: &mut EntryWriter) {
         let purpose = Purpose::ALL.iter().position(|&purpose| purpose == self.purpose).expect("ALL has the purpose");
         writer.write_words([self.wall.now as u64, self.wall.monotonic as u64, purpose as u64]);
-        writer.write_words([self.is_repeat, self.is_stopping].map(u64::from));
+        writer.write_words([self.is_repeat, self.is_stopping, self.is_worker_busy].map(u64::from));
+        writer.write_words([self.other_load.late_count as u64, self.other_load.unfinished_count as u64]);
         for loops in self.suspended_loops {
             writer.write_word(loops.into_iter().count() as u64);
             loops.into_iter().for_each(|index| writer.write_word(index as u64));
@@ -132,7 +139,8 @@ impl Visit {
         let [now, monotonic, purpose] = reader.read_words();
         (self.wall, self.purpose) =
             (Clock { now: now as Time, monotonic: monotonic as Time }, Purpose::ALL[purpose as usize]);
-        [self.is_repeat, self.is_stopping] = reader.read_words().map(|flag| flag != 0);
+        [self.is_repeat, self.is_stopping, self.is_worker_busy] = reader.read_words().map(|flag| flag != 0);
+        self.other_load = Load { late_count: reader.read_size(), unfinished_count: reader.read_size() };
         self.suspended_loops = std::array::from_fn(|_| (0..reader.read_size()).map(|_| reader.read_size()).collect());
         self.resumable_ids.clear();
         self.resumable_ids.extend((0..reader.read_size()).flat_map(|_| reader.read_words::<1>()));
@@ -163,6 +171,7 @@ impl Visit {
         outbox.sender = state.replica_index;
         let effects = &mut VisitEffects::new(outbox, block, &lane.shard, node);
         effects.is_replay = self.is_replay;
+        state.replica.set_worker_load(self.other_load, self.is_worker_busy);
         state.set_clock(clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams((lane, inbox), clock, effects, choices, host);
@@ -189,7 +198,7 @@ impl Visit {
                 .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
         };
-        Outcome { task: task.unwrap_or(Task::None), clock, caused_at }
+        Outcome { task: task.unwrap_or(Task::None), clock, caused_at, load: state.replica.get_load() }
     }
 
     /// Returns false if the other copy has derived other messages or steps from this visit.

@@ -50,6 +50,8 @@ pub struct Context {
     pub lagging_loops: LoopSet,
     /// The loops that adopt no observation of a single peer, because they are skipping a period.
     pub catching_up_loops: LoopSet,
+    /// The loops that wait for their frames until [`LATE_CUTOFF_HOP_COUNT`](crate::LATE_CUTOFF_HOP_COUNT).
+    pub recently_late_loops: LoopSet,
     /// The loops for which this replica has signed a `RESET`.
     pub reset_loops: LoopSet,
     /// The loops with slow steps, for which the peers need the readings of every alternative candidate at once.

@@ -2,7 +2,9 @@
 
 use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, unite_slots};
 use super::{Agreement, Context, get_loop_index};
-use crate::{FRAME_PERIODS, LONG_BALLOT_PERIODS, LoopSet, MessageSink, SlotSet, TIMELINE_MOVE_MAX};
+use crate::{
+    FRAME_PERIODS, LATE_CUTOFF_HOP_COUNT, LONG_BALLOT_PERIODS, LoopSet, MessageSink, SlotSet, TIMELINE_MOVE_MAX,
+};
 use quorumloop_wire::{
     Body, Period, QUORUM_SIZE, ReplicaSet, Request, SlotId, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
 };
@@ -90,6 +92,24 @@ impl Agreement {
         (slots & self.masks.open).to_loops()
     }
 
+    /// Returns the part of `loops` in whose open slot a peer has observed the current period. The local value is then far cheaper to
+    /// propose than to adopt.
+    #[inline]
+    pub fn select_begun_loops(&self, loops: LoopSet) -> LoopSet {
+        let unobserved = (loops.to_slots() & self.masks.open) - self.observations.present[self.replica_index];
+        let select_begun = |peer| {
+            (unobserved & self.get_observing_slots(peer))
+                .select_members(|slot| self.find_observed_period(peer, slot) == Some(self.period))
+        };
+        unite_slots(self.get_peers().iter(), select_begun).to_loops()
+    }
+
+    /// Returns the loops that lacked a frame when they observed in one of `slots`.
+    #[inline]
+    pub fn select_incomplete_loops(&self, slots: SlotSet) -> LoopSet {
+        (slots & self.masks.incomplete).to_loops()
+    }
+
     /// The slots in which this replica may vote and has observed.
     #[inline]
     pub(crate) fn get_observed_slots(&self) -> SlotSet {
@@ -97,10 +117,14 @@ impl Agreement {
     }
 
     /// Returns the next time after `now` within the period at which a rule can become enabled without input.
-    pub fn find_next_timer(&self, now: Time) -> Option<Time> {
-        let cutoff = self.timing.get_hop_time(self.period, 1);
+    pub fn find_next_timer(&self, now: Time, recently_late_loops: LoopSet) -> Option<Time> {
         let unobserved = self.masks.eligible - self.masks.fenced - self.observations.present[self.replica_index];
-        Some(cutoff).filter(|&cutoff| cutoff > now && !unobserved.is_empty()).or_else(|| self.find_ballot_timer(now))
+        let find_cutoff = |hop_count, loops: LoopSet| {
+            Some(self.timing.get_hop_time(self.period, hop_count)).filter(|&cutoff| cutoff > now && !loops.is_empty())
+        };
+        find_cutoff(1, unobserved.to_loops())
+            .or_else(|| self.find_ballot_timer(now))
+            .or_else(|| find_cutoff(LATE_CUTOFF_HOP_COUNT, unobserved.to_loops() & recently_late_loops))
     }
 
     /// Rule K.
@@ -124,9 +148,10 @@ impl Agreement {
 
     /// The loops whose local value of `period`, which is not in the future, is complete or past its cutoff.
     #[inline]
-    fn get_ready_loops(&self, period: Period, now: Time) -> LoopSet {
-        let is_cut_off = now >= self.timing.get_hop_time(period, 1);
-        if is_cut_off { LoopSet::ALL } else { self.frames.get_complete_loops(period) }
+    fn get_ready_loops(&self, period: Period, context: &Context) -> LoopSet {
+        let has_passed = |hop_count| context.now >= self.timing.get_hop_time(period, hop_count);
+        let awaited_loops = context.recently_late_loops.keep_if(!has_passed(LATE_CUTOFF_HOP_COUNT));
+        (LoopSet::ALL - awaited_loops).keep_if(has_passed(1)) | self.frames.get_complete_loops(period)
     }
 
     /// Rule O.
@@ -138,7 +163,7 @@ impl Agreement {
         }
         let forwarded = self.adopt_forwarded_readings(pending - self.masks.decided);
         let (pending, is_timely) = (pending - forwarded, self.timing.is_proposal_timely(period, now));
-        let may_propose = (self.get_ready_loops(period, now) - context.lagging_loops).keep_if(is_timely).to_slots();
+        let may_propose = (self.get_ready_loops(period, context) - context.lagging_loops).keep_if(is_timely).to_slots();
         // Only the first step of an epoch can read what the actuator has held, so its signers wait for a late frame.
         let incomplete = (context.reset_loops - self.frames.get_complete_loops(period)).to_slots() & pending;
         let is_first = |id: SlotId| id.previous_period == id.epoch && period - id.epoch <= FRAME_PERIODS;
@@ -207,7 +232,7 @@ impl Agreement {
         let is_local = |value: &Value| {
             periods.contains(&value.period)
                 && self.period - value.period < FRAME_PERIODS
-                && (self.get_ready_loops(value.period, context.now) - context.catching_up_loops).contains(index)
+                && (self.get_ready_loops(value.period, context) - context.catching_up_loops).contains(index)
                 && self.frames.is_local_value(index, value)
         };
         let ids = self.get_peers().iter().filter_map(|peer| Some(self.observations.find_vote(peer, slot)?.value_id));

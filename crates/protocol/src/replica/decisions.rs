@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::agreement::{CandidateValue, get_loop_index, get_other_slot};
-use crate::{ALARM_PERIODS, BALLOT_START_HOP_COUNT, LOG_LENGTH, LoopSet, SlotSet};
+use crate::{ALARM_PERIODS, LOG_LENGTH, LoopSet, SlotSet};
 use quorumloop_wire::{Period, SlotId, SlotIndex};
 use std::ops::RangeInclusive;
 
@@ -30,7 +30,8 @@ impl Replica {
             self.recovered_loops = (self.recovered_loops - loops) | recovered_loops;
             self.mispredicted_loops = (self.mispredicted_loops - loops) | mispredicted_loops;
             let periods = self.open_next_slots(decided);
-            self.delay_resumed_loops(decided);
+            let late_loops = (loops & self.voting_loops) - self.timely_loops;
+            self.overload.note_decisions(loops, late_loops, self.settings.timing, self.clock.now);
             self.unexecuted_loops |= loops;
             self.executable_loops |= loops;
             self.early_voted_loops -= loops;
@@ -62,14 +63,14 @@ impl Replica {
     fn open_next_slots(&mut self, decided: SlotSet) -> RangeInclusive<Period> {
         let (timing, now, mut first_period, mut last_period) =
             (self.settings.timing, self.clock.now, Period::MAX, Period::MIN);
-        let (mut run, mut run_key) = (SlotSet::EMPTY, None);
+        let (mut run, mut run_key, is_overloaded) = (SlotSet::EMPTY, None, self.is_overloaded());
         for slot in decided {
             let (index, mut earliest_period) = (get_loop_index(slot), 0);
             let id = self.log.heads[index].get_open_slot_id();
-            if self.agreement.is_contested(slot) {
+            // A skipped period would contest the next slot, and its ballot would prolong an overload.
+            if self.agreement.is_contested(slot) && !is_overloaded {
                 let budget = &mut self.progress[index].late_join_budget;
-                let is_isolated = self.timely_loops.contains(index) || self.overload.is_recent();
-                let period = budget.note_decision(timing, id.previous_period, now, is_isolated);
+                let period = budget.note_decision(timing, id.previous_period, now, self.timely_loops.contains(index));
                 earliest_period = if period > id.previous_period + 1 { period } else { 0 };
                 self.late_loops.set_member(index, budget.used_count > 0);
             }
@@ -82,22 +83,6 @@ impl Replica {
         }
         run_key.inspect(|&key| self.open_slots(run, key));
         first_period..=last_period
-    }
-
-    /// Call once the slots after `decided` are open. A loop that waits for the next period has nothing to ask for until then.
-    #[inline]
-    fn delay_resumed_loops(&mut self, decided: SlotSet) {
-        let stalled = decided.keep_if(self.overload.is_active).select_members(|slot| {
-            self.agreement.has_committed(slot) && self.log.heads[get_loop_index(slot)].period + 1 < self.period
-        });
-        let timing = self.settings.timing;
-        let loops = self.overload.note_decisions(decided.to_loops(), stalled.to_loops(), timing, self.clock.now);
-        if !loops.is_empty() {
-            let fetch_at = timing.get_hop_time(self.period + 1, BALLOT_START_HOP_COUNT) - self.clock.get_offset();
-            for index in loops - self.fetch_window.get_overtaken_loops() {
-                self.progress[index].fetch_at = fetch_at;
-            }
-        }
     }
 
     /// Call when the loops of `slots` have decided the period before `id`.

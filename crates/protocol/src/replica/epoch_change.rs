@@ -85,6 +85,11 @@ impl Replica {
             self.minimal_quorum_loops.set_member(index, false);
             return;
         }
+        // The reports of all late loops would prolong an overload. No new epoch needs them this early.
+        if self.overload.is_active && self.is_voting(index) && self.count_stalled_periods(index) < RESUMED_STALL_PERIODS
+        {
+            return;
+        }
         self.recoveries[index].epoch_change.reports.expire_reports(self.settings.timing, self.clock.monotonic);
         let history =
             (!self.has_forgotten_votes(index)).then(|| self.agreement.get_history(self.agreement.get_open_slot(index)));
@@ -386,10 +391,7 @@ impl Replica {
             tags,
             period: self.period,
         };
-        // A stopped peer would have to read the reports of all loops first. One that runs sends a `FETCH` within this time.
-        let heard_at_min = self.clock.monotonic - self.settings.timing.get_tick(REPORT_DELAY_PERIODS);
-        let is_recipient = |peer: &usize| !self.overload.is_active || self.heard_at[*peer] > heard_at_min;
-        self.send_message(self.get_peers().iter().filter(is_recipient).collect(), index, Body::Report(report), effects);
+        self.send_message(self.get_peers(), index, Body::Report(report), effects);
     }
 
     /// A voter gives up its epoch only for a peer that cannot vote in it.

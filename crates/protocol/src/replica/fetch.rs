@@ -36,7 +36,15 @@ impl Replica {
     pub(super) fn postpone_fetches(&mut self, loops: LoopSet) {
         let fetch_at = self.get_postponed_fetch_time();
         let in_flight_until = self.sending_at + self.settings.timing.delay_bound_ns;
+        // A round of the late loops of an overload can take a period.
+        let slow_loops = if self.overload.is_caused_by_load() {
+            loops - self.fetch_window.get_overtaken_loops()
+        } else {
+            LoopSet::EMPTY
+        };
         for index in loops {
+            let is_late = slow_loops.contains(index) && self.log.heads[index].period + 1 < self.period;
+            let fetch_at = fetch_at + if is_late { self.settings.timing.period_ns } else { 0 };
             let progress = &mut self.progress[index];
             (progress.fetch_at, progress.in_flight_until) = (fetch_at.max(progress.fetch_at), in_flight_until);
         }
@@ -97,11 +105,14 @@ impl Replica {
         let awaiting_loops = (self.undecided_loops - (self.voting_loops - self.minimal_quorum_loops))
             .select_members(|index| self.awaits_reported_certificate(index));
         let late_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);
+        let observed_loops = self.agreement.select_open_loops(self.agreement.get_observed_slots());
         let windowed_loops = awaiting_loops | outdated_loops | (overtaken_loops & late_loops);
         let interval_min = if late_loops.count_members() > OVERLOAD_LOOP_COUNT { timing.period_ns } else { 0 };
         self.fetch_window.release_loops(self.loops - windowed_loops);
-        let (loops, waiting_loops) =
-            (self.undecided_loops | outdated_loops, windowed_loops - self.fetch_window.admitted_loops);
+        // A loop that waits for an overload to drain lacks nothing, unless its peers lead.
+        let loops =
+            (self.undecided_loops - (self.overload.waiting_loops - observed_loops - overtaken_loops)) | outdated_loops;
+        let waiting_loops = windowed_loops - self.fetch_window.admitted_loops;
         for index in waiting_loops.rotate_members(self.fetch_window.next_index).chain(loops - waiting_loops) {
             let (head, slot) = (self.log.heads[index], self.agreement.get_open_slot(index));
             let hop_count = if self.agreement.is_contested(slot) { BALLOT_START_HOP_COUNT } else { 2 };

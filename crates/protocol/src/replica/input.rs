@@ -36,7 +36,6 @@ impl Replica {
         if self.fetch_window.note_datagrams(!self.has_late_input) {
             self.fetch_check_at = Time::MIN;
         }
-        self.heard_at[sender] = self.clock.monotonic;
         let mut result = Ok(());
         if is_vote {
             if matches!(message_type, MessageType::Prepare | MessageType::Observed) {

@@ -6,6 +6,7 @@ mod epoch_change;
 mod execution;
 mod fetch;
 mod input;
+mod overload;
 mod recomputation;
 mod rejoin;
 mod timers;
@@ -104,8 +105,6 @@ pub struct Replica {
     wake_at: Time,
     /// By peer: the monotonic time of its last `PREPARE`.
     voted_at: [Time; REPLICA_COUNT],
-    /// By peer: the monotonic time of its last message.
-    heard_at: [Time; REPLICA_COUNT],
     overload: Overload,
     agreement: Agreement,
     deferred: [DeferredMessages; REPLICA_COUNT],
@@ -213,7 +212,6 @@ impl Replica {
             sending_at: clock.monotonic,
             wake_at: clock.now,
             voted_at: [clock.monotonic; _],
-            heard_at: [clock.monotonic; _],
             overload: Overload::default(),
             agreement: Agreement::new(timing, frame_layout, replica_index, loop_ids.clone(), period),
             deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
@@ -323,15 +321,19 @@ impl Replica {
                 awaited_peers: self.select_recent_voters(STALL_PERIODS),
                 lagging_loops: ((self.select_lagging_loops(2) | self.backlog.lasting_loops)
                     - self.backlog.blocked_loops)
+                    | (self.overload.waiting_loops - self.agreement.select_begun_loops(self.overload.waiting_loops))
                     | self.overload.resuming_loops
                     | self.loops.keep_if(self.fetch_window.is_queue_visible()),
                 catching_up_loops: self.backlog.catching_up_loops - self.backlog.blocked_loops,
+                recently_late_loops: self.overload.get_recently_late_loops(),
                 reset_loops: self.reset_loops,
                 speculating_loops: self.speculating_loops,
             };
             let observed = self.agreement.get_observed_slots();
             let voted = self.agreement.apply_rules(&context, effects);
-            self.rename_candidates(self.agreement.get_observed_slots() - observed);
+            let observed = self.agreement.get_observed_slots() - observed;
+            self.rename_candidates(observed);
+            self.overload.note_incomplete_observations(self.agreement.select_incomplete_loops(observed));
             self.postpone_fetches(self.agreement.select_open_loops(voted));
             self.needs_agreement |= !voted.is_empty();
         }

@@ -56,7 +56,7 @@ impl Replica {
         self.fetch_window.enter_period(period != last_period + 1);
 
         let behind_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < period);
-        self.overload.enter_period(behind_loops, period - last_period);
+        self.update_overload(last_period, behind_loops);
         if !(behind_loops | self.backlog.lasting_loops).is_empty() {
             self.fetch_check_at = Time::MIN;
         }
@@ -102,7 +102,8 @@ impl Replica {
     pub(super) fn find_next_timer(&self) -> Time {
         let (timing, now) = (self.settings.timing, self.clock.now);
         let next_tick = timing.get_tick(self.period + 1);
-        let wake_at = self.agreement.find_next_timer(now).map_or(next_tick, |time| time.min(next_tick));
+        let wake_at = self.agreement.find_next_timer(now, self.overload.get_recently_late_loops());
+        let wake_at = wake_at.map_or(next_tick, |time| time.min(next_tick));
         let may_fetch =
             self.fetch_check_at < wake_at && !(self.undecided_loops | self.backlog.lasting_loops).is_empty();
         if may_fetch { timing.get_next_boundary(now.max(self.fetch_check_at.saturating_sub(1))) } else { wake_at }

@@ -9,6 +9,7 @@ mod cluster;
 mod deferral;
 mod digests;
 mod documented_trace;
+mod drain;
 mod early_votes;
 mod epochs;
 mod evidence;

@@ -125,7 +125,18 @@ fn known_issue_four_shards_on_one_slow_worker_miss_over_4_periods_after_a_stall(
     expect_recovery("worker_count = 1; shard_size = 50", Pause(20), &PHASES, 4);
 }
 
-/// A quiet period takes this worker over half of the period.
+/// A quiet period takes this worker over half of the period. Without the drain, 14 to 26 further periods have misses.
+#[test]
+fn a_stall_does_not_sustain_an_overload_of_500_loops() {
+    expect_recovery(
+        "worker_count = 1; loop_count = 500; shard_size = 500; host_slowdown = 1.0",
+        Pause(3),
+        &PHASES[..3],
+        8,
+    );
+}
+
+/// This host misses some deadlines even without the late frames.
 #[test]
 #[should_panic(expected = "periods have misses")]
 fn known_issue_late_frames_sustain_an_overload_of_500_loops() {

@@ -126,6 +126,7 @@ impl Participant {
             awaited_peers,
             lagging_loops: LoopSet::EMPTY,
             catching_up_loops: LoopSet::EMPTY,
+            recently_late_loops: LoopSet::EMPTY,
             reset_loops: LoopSet::EMPTY,
             speculating_loops: LoopSet::ALL,
         };

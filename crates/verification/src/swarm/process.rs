@@ -94,6 +94,7 @@ impl<'a> Process<'a> {
         let Schedule { ref settings, loop_count, checkpoint_phase, .. } = schedules[0];
         let loop_ids = FIRST_LOOP_ID..FIRST_LOOP_ID + loop_count as LoopId;
         let mut replica = Replica::new(settings, loop_ids, index, checkpoint_phase, |_, state| state.fill(0), clock);
+        replica.set_worker_load(Default::default(), schedules[0].scenario.has_busy_workers);
         let mut outbox = Outbox::new(schedules, index);
         for (schedule_index, versions) in disk.iter().enumerate() {
             replica.set_speculation(schedules[schedule_index].loop_index, random.draw_chance(70));
