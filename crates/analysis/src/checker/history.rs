@@ -86,6 +86,8 @@ impl History {
                 return None;
             }
             self.close_epoch(0, context);
+            // The next epoch can start from a slot that only this log has.
+            self.check_origin(1, context);
             self.epochs.remove(0);
         }
         self.epochs.iter_mut().rev().skip(1).for_each(|log| log.evict_slots(OLD_EPOCH_SLOT_COUNT, |_| false));

@@ -135,6 +135,18 @@ fn a_new_epoch_starts_from_a_corrupted_state_only_if_two_replicas_have_it() {
     }
 }
 
+/// No epoch has an application or 64 slots, so the checker examines their origins only when it drops their logs.
+#[test]
+fn many_short_epochs_without_an_application_each_start_from_a_known_state() {
+    let restarts =
+        [0, 1].map(|index| format!("kind = 'restart', node = 'replica{index}', at_ms = 20, repeat_ms = 180"));
+    let run = Run::simulate(
+        "duration_ms = 6000",
+        &[&restarts[0], &restarts[1], "kind = 'link', loss = 1, to = ['actuators']"],
+    );
+    assert!(run.report.epoch_change_count > 16, "{run}");
+}
+
 #[test]
 fn repeated_corruption_is_repaired_repeatedly() {
     let fault = "kind = 'corrupt_state', node = 'replica2', interval_periods = 40";
