@@ -142,7 +142,7 @@ impl<'a> Evidence<'a> {
     /// `clock` is the reading of the record's block, and `time` the true time then.
     pub fn note_record(&mut self, node: NodeId, clock: Clock, time: Time, record: Record) {
         let (Some(period), Some(tick)) = (self.absolute_period, self.find_tick()) else { return };
-        let (subject, time) = (self.subject, time - tick);
+        let (subject, time, period_ns) = (self.subject, time - tick, self.subject.setup.scenario.timing.period_ns);
         let is_requested = |loop_id, record_period| (loop_id, record_period) == (subject.loop_id, period);
         match record {
             Record::Frame { sample, recipients } if is_requested(sample.loop_id, sample.period) => {
@@ -171,6 +171,11 @@ impl<'a> Evidence<'a> {
                 if loop_id == subject.loop_id && (0..period_count).contains(&(period - first_period)) =>
             {
                 self.push_event(time, node, format!("signalled the miss and held {}", format_floats(setpoints)), None)
+            }
+            // Each is listed, because it takes several stalled workers to delay a node.
+            Record::HostStall { duration } if (0..duration.saturating_add(period_ns)).contains(&time) => {
+                let text = format!("had a worker that its host stalled for {} us", duration / 1000);
+                self.push_event(time, node, text, None)
             }
             _ => self.note_incident(node, clock, time, record),
         }
@@ -230,11 +235,7 @@ impl<'a> Evidence<'a> {
     /// Keeps an incident that began before the deadline and ended recently enough to explain a miss.
     fn note_incident(&mut self, node: NodeId, clock: Clock, time: Time, record: Record) {
         let period_ns = self.subject.setup.scenario.timing.period_ns;
-        let duration = match record {
-            Record::LateHop { caused_at, .. } => clock.now - caused_at,
-            Record::HostStall { duration } => duration,
-            _ => 0,
-        };
+        let duration = if let Record::LateHop { caused_at, .. } = record { clock.now - caused_at } else { 0 };
         if time - duration < period_ns
             && time >= -ASYNCHRONY_PERIODS * period_ns
             && let Some((kind, peer, text)) = self.describe_incident(record, duration)
@@ -250,9 +251,6 @@ impl<'a> Evidence<'a> {
             Record::LateHop { peer, .. } => {
                 let (name, duration_us) = (subject.get_name(peer), duration / 1000);
                 ("late_hop", Some(peer), format!("handled a datagram from {name} {duration_us} us after its cause"))
-            }
-            Record::HostStall { duration } => {
-                ("host_stall", None, format!("had a worker that its host stalled for {} us", duration / 1000))
             }
             Record::Dropped { peer, reason, count } => {
                 let (name, reason) = (subject.get_name(peer), reason.get_name());

@@ -93,6 +93,25 @@ fn an_applied_period_shows_who_got_which_frame_and_who_computed_a_wrong_result()
 }
 
 #[test]
+fn each_host_stall_that_overlaps_the_period_is_listed() {
+    let trace = FAULTY_RUN.rewrite_records(|origin, record, writer| {
+        if (origin.node, origin.period) == (get_replica_node(0), 31)
+            && matches!(record, Record::Decision(decision) if decision.loop_id == LOOP_ID)
+        {
+            [1_000, 2_500_000, 4_000_000]
+                .into_iter()
+                .for_each(|duration| writer.push_record(&Record::HostStall { duration }));
+        }
+        writer.push_record(&record);
+    });
+    let text = explain_period(&trace, 30);
+    ["for 2500 us", "for 4000 us"]
+        .into_iter()
+        .for_each(|duration| expect_line(&text, &["replica0", "stalled", duration]));
+    assert!(!text.contains("stalled for 1 us"), "{text}");
+}
+
+#[test]
 fn an_absolute_period_number_names_the_same_period() {
     assert_eq!(explain_period(&FAULTY_RUN, FAULTY_RUN.first_period + 55), explain_period(&FAULTY_RUN, 55));
 }
