@@ -1,5 +1,6 @@
 """Checks the calls of the sensor and actuator devices against the captured frames and votes."""
 
+import bisect
 import itertools
 import struct
 from collections import defaultdict
@@ -119,8 +120,11 @@ class Actuations:
     def was_interrupted(self, name: str, begin: int, end: int) -> bool:
         """Returns True if the actuator node `name` was paused between the two times, or the host has stalled."""
         stall_min_ns = min(end - begin, self.record.period_ns) / 3
-        stalls = [[first, last] for first, last in self.record.stalls if last - first > stall_min_ns]
-        return any(first < end and last > begin for first, last in self.interruptions[name] + stalls)
+        if any(first < end and last > begin for first, last in self.interruptions[name]):
+            return True
+        record = self.record
+        bounds = [bisect.bisect(record.stalls, (time_ns,)) for time_ns in (begin - record.stall_max_ns, end)]
+        return any(last > begin and last - first > stall_min_ns for first, last in record.stalls[slice(*bounds)])
 
     def check_calls(self) -> None:
         record = self.record

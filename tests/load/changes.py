@@ -18,6 +18,7 @@ from workstation import Site, find_site, list_site_nodes, read_generation
 APPLY_TIMEOUT_S = 240
 # A replica has a port for each shard, and one for `preflight`.
 SHARD_COUNT_MAX = 6
+PENDING_DELAY_MS = 5000
 ADDED_SITE = Site(2, 1)
 
 
@@ -49,7 +50,7 @@ class Changes(Faults):
         for attempt in itertools.count():
             timeout_s = self.generator.uniform(0, kill_delay_max_s) if attempt < kill_count else 180
             result = self.execute_apply("apply", *options, timeout_s=timeout_s)
-            if read_generation(deployment.file.path) > generation:
+            if read_generation(deployment.file.path) > generation or result["status"] == 0:
                 deployment.install_file([*new_names, "operator"])
                 deployment.start_nodes(new_names)
                 new_names = ()
@@ -178,7 +179,21 @@ class Changes(Faults):
         deployment.wait_for_exits(former_names)
         return phase
 
-    def run_keys(self) -> Phase:
+    def revoke_during_outage(self, phase: Phase, key: str) -> None:
+        """The replicas are down from before the revocation until after the start of the pending command."""
+        deployment, begin = self.deployment, time.monotonic_ns()
+        deployment.stop_nodes(deployment.replicas, self.generator.choice([signal.SIGKILL, signal.SIGTERM]))
+        phase.faults, phase.is_within_limit = [(name, "intact") for name in deployment.replicas], False
+        outage_time = time.monotonic_ns()
+        self.execute_apply("apply")
+        deployment.install_file(deployment.names)
+        time.sleep(PENDING_DELAY_MS / 1000)
+        deployment.log_event("revocation", begin=begin, key=key, outage_time=outage_time)
+        deployment.start_nodes(deployment.replicas)
+        self.complete_change()
+        phase.repaired_at = time.monotonic_ns()
+
+    def run_keys(self, variant: str = "") -> Phase:
         """Replaces the clients' named key while it has a pending command, and then uses the revoked one."""
         deployment, clients, phase = self.deployment, self.clients, Phase(True, [])
         former_key, key = clients.key, f"key{read_generation(deployment.file.path)}"
@@ -188,21 +203,24 @@ class Changes(Faults):
             self.complete_change()
             deployment.install_file(deployment.names)
             clients.key = key
-            return self.run_keys()
+            return self.run_keys(variant)
         assert deployment.run_client("key", "revoke", former_key, file="quorumloop")["status"] == 0
         loops = sorted(self.generator.sample(clients.cold_loops, 3))
         with ThreadPoolExecutor(1) as executor:
-            pending = executor.submit(clients.dispatch_command, loops, key=former_key, delay_ms=5000)
+            pending = executor.submit(clients.dispatch_command, loops, key=former_key, delay_ms=PENDING_DELAY_MS)
             time.sleep(1)
             with clients.schedule_lock:
                 begin = time.monotonic_ns()
                 # The clients' file keeps the key, so that the replicas have to refuse it.
                 (deployment.directory / "former.toml").write_text((deployment.directory / "operator.toml").read_text())
-                with self.disturb_change(phase):
-                    self.complete_change()
-                    deployment.log_event("revocation", begin=begin, key=former_key)
-                    clients.key = key
-                    clients.dispatch_command(loops, key=former_key, file="former")
+                if (variant or self.generator.choice(["running", "running", "outage"])) == "outage":
+                    self.revoke_during_outage(phase, former_key)
+                else:
+                    with self.disturb_change(phase):
+                        self.complete_change()
+                        deployment.log_event("revocation", begin=begin, key=former_key)
+                clients.key = key
+                clients.dispatch_command(loops, key=former_key, file="former")
             pending.result()
         return phase
 

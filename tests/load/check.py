@@ -17,7 +17,13 @@ from record import Record
 from schedules import check_schedules
 
 # These depend on the host's speed, which a test on real processes does not assert.
-TIMING_RULES = {"miss within the fault limit", "timely frame not used", "rejoin too long", "no call for over 2 periods"}
+TIMING_RULES = {
+    "miss within the fault limit",
+    "timely frame not used",
+    "rejoin too long",
+    "no call for over 2 periods",
+    "row not in force",
+}
 
 
 def check_run(directory: Path, mutation: str = "") -> Record:

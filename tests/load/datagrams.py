@@ -93,6 +93,7 @@ class Traffic:
         self.checkpoints: dict[tuple[int, int, int], bytes] = {}
         self.ballot_values: dict[int, int] = {}
         self.verified_roots: set[tuple[int, bytes, bytes]] = set()
+        self.last_batches: dict[int, tuple[bytes, bytes]] = {}
         self.process_starts: dict[tuple[int, bytes], int] = {}
         starts = record.select_events("start")
         self.start_times = [[event["time"] for event in starts if event["node"] == name] for name in record.names]
@@ -145,6 +146,9 @@ class Traffic:
         """Returns no statements if their signature is invalid."""
         record, (statements, proof) = self.record, split_batch(datagram.payload)
         signature = bytes(64) if record.should_mutate("signature", datagram.time) else proof[2:66]
+        # A pair of actuator nodes and two networks get the same batch.
+        if (datagram.payload, signature) == self.last_batches.get(datagram.source):
+            return statements
         root = compute_root(
             statements, proof[1], proof[0], [proof[index : index + 20] for index in range(66, len(proof), 20)]
         )
@@ -158,6 +162,7 @@ class Traffic:
                 return []
             self.verified_roots.add((datagram.source, root, signature))
             record.counts["signatures verified"] += 1
+        self.last_batches[datagram.source] = (datagram.payload, signature)
         return statements
 
     def store_vote(self, datagram: Datagram, statement: bytes) -> None:

@@ -312,12 +312,15 @@ class Deployment:
                 addresses = self.marker_addresses[process_id] = []
                 for first, last, resident_kib in re.findall(pattern, Path(f"/proc/{process_id}/smaps").read_text()):
                     start, size = int(first, 16), min(int(last, 16) - int(first, 16), 48 << 20)
-                    data = os.pread(memory.fileno(), size, start) if int(resident_kib) > 64 else b""
-                    addresses.extend(start + match.start() for match in re.finditer(re.escape(MARKER), data))
+                    # The node can unmap a region meanwhile.
+                    with contextlib.suppress(OSError):
+                        data = os.pread(memory.fileno(), size, start) if int(resident_kib) > 64 else b""
+                        addresses.extend(start + match.start() for match in re.finditer(re.escape(MARKER), data))
             self.log_event("corruption", node=name, fraction=fraction)
             for address in self.marker_addresses[process_id]:
-                if generator.random() < fraction and os.pread(memory.fileno(), 8, address) == MARKER:
-                    os.pwrite(memory.fileno(), b"\1", address)
+                with contextlib.suppress(OSError):
+                    if generator.random() < fraction and os.pread(memory.fileno(), 8, address) == MARKER:
+                        os.pwrite(memory.fileno(), b"\1", address)
 
     def impair_links(
         self,

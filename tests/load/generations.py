@@ -112,6 +112,7 @@ def find_revocation_period(record: Record, revocation: Event, outputs: list[Outp
 def check_revocations(record: Record, loop: int, operations: list[Operation], outputs: list[Output]) -> None:
     for revocation in record.select_events("revocation"):
         period, tags = find_revocation_period(record, revocation, outputs), {output.get_tag() for output in outputs}
+        period = record.get_period(revocation["outage_time"]) if "outage_time" in revocation else period
         for operation in (it for it in operations if it.event.get("key") == revocation["key"]):
             is_pending = operation.first_period > period and not operation.is_trip()
             if operation.event["started_at"] > revocation["time"] or is_pending:

@@ -42,6 +42,7 @@ class Record:
         self.phase_begins = [phase["begin"] for phase in self.phases]
         rows = [line.split() for line in (directory / "stalls").read_text().splitlines()]
         self.stalls = sorted((int(row[0]), int(row[1])) for row in rows if len(row) == 3)
+        self.stall_max_ns = max((end - begin for begin, end in self.stalls), default=0)
         self.stalled_periods = {
             period
             for begin, end in self.stalls

@@ -45,7 +45,7 @@ EXPECTED_RULES = {
 }
 CHANGE_ARGUMENTS = (
     "--layout pairs --switches --schedules --kill-probability 0.05 --synchronized-clocks --spare-host-count 3 --phases "
-    "loops:remove loops:return members:lost sites:add keys restore:lost sites:remove network device liar:false_output"
+    "loops:remove loops:return members:lost sites:add keys:running restore:lost sites:remove network device liar:false_output"
 )
 
 
