@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use quorumloop_configuration::management::send_requests;
 use quorumloop_configuration::{NodeConfiguration, NodeKind};
 use quorumloop_node::{read_system_clock, write_atomically};
-use quorumloop_wire::{NodeId, Time};
-use std::collections::BTreeSet;
+use quorumloop_wire::{LoopId, NodeId, Time};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,9 @@ const INTERVAL_MAX: Duration = Duration::from_secs(600);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Has the time up to which the log has been found complete.
 const PROGRESS_FILE_NAME: &str = "compared_until";
+
+/// By [`Record::id`].
+type KnownLoops = BTreeMap<u64, Vec<Range<LoopId>>>;
 
 pub(crate) struct Repair {
     context: ServiceContext,
@@ -107,26 +110,54 @@ fn find_missing_records(
 ) -> Result<(Vec<Record>, Vec<String>)> {
     let (configuration, node_id) = ((context.read_configuration)(), (context.read_node)().get_id());
     let log = read_logs(&configuration, peers, times.clone());
-    let (mut known_ids, mut next_position) = (BTreeSet::new(), Some((0, 0)));
+    let (mut known_loops, mut next_position) = (KnownLoops::new(), Some((0, 0)));
     while let Some(position) = next_position.filter(|_| !log.entries.is_empty()) {
         let (records, position) = files.read_records(&(times.start - DAY..times.end + DAY), position)?;
-        known_ids.extend(records.iter().map(|record| record.id));
+        records.into_iter().for_each(|record| known_loops.entry(record.id).or_default().extend(record.loops));
         next_position = position;
     }
-    let is_own_loop =
-        |&loop_id: &_| configuration.cluster.find_shard(loop_id).is_none_or(|shard| shard.replicas.contains(&node_id));
-    let is_missing = |entry: &AuditEntry| {
-        entry.only_reporter.is_none()
-            && !known_ids.contains(&entry.id)
-            && (entry.loops.is_empty() || entry.loops.iter().any(is_own_loop))
+    let is_own_loop = |&loop_id: &LoopId| {
+        configuration.cluster.find_shard(loop_id).is_none_or(|shard| shard.replicas.contains(&node_id))
     };
-    let create_record = |AuditEntry { time, id, key, action, loops, result, .. }| Record {
+    let records = log.entries.into_iter().filter_map(|entry| find_missing_record(entry, &known_loops, is_own_loop));
+    Ok((records.collect(), log.failures))
+}
+
+/// A replica can have a command for only some of its loops: it may have got the others too late, or have joined their shard since.
+fn find_missing_record(
+    AuditEntry { time, id, key, action, mut loops, result, only_reporter }: AuditEntry,
+    known_loops: &KnownLoops,
+    is_own_loop: impl Fn(&LoopId) -> bool,
+) -> Option<Record> {
+    let (ranges, is_change) = (known_loops.get(&id), loops.is_empty());
+    loops.retain(|loop_id| ranges.is_none_or(|ranges| ranges.iter().all(|range| !range.contains(loop_id))));
+    let is_missing = if is_change { ranges.is_none() } else { loops.iter().any(is_own_loop) };
+    (is_missing && only_reporter.is_none()).then(|| Record {
         time,
         id,
         key,
         action,
         loops: create_ranges(loops),
         result,
-    };
-    Ok((log.entries.into_iter().filter(is_missing).map(create_record).collect(), log.failures))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::record::AuditResult;
+    use super::*;
+
+    #[test]
+    fn an_entry_is_copied_for_the_loops_that_the_log_lacks() {
+        let known_loops = KnownLoops::from([(1, vec![0..2, 5..6]), (2, Vec::new())]);
+        let find_ranges = |id, loops: &[LoopId]| {
+            let (key, action, result) = (String::new(), String::new(), AuditResult::Applied);
+            let entry = AuditEntry { time: 0, id, key, action, loops: loops.into(), result, only_reporter: None };
+            find_missing_record(entry, &known_loops, |&loop_id| loop_id < 9).map(|record| record.loops)
+        };
+        assert_eq!(find_ranges(1, &[0, 1, 2, 3, 5, 6]), Some(vec![2..4, 6..7]));
+        assert_eq!(find_ranges(3, &[0, 9]), Some(vec![0..1, 9..10]));
+        assert_eq!(find_ranges(3, &[]), Some(Vec::new()));
+        assert_eq!([find_ranges(1, &[0, 5]), find_ranges(1, &[0, 9]), find_ranges(2, &[])], [None, None, None]);
+    }
 }
