@@ -281,6 +281,16 @@ fn a_change_with_a_restart_keeps_the_parameters_and_needs_the_deployed_controlle
 }
 
 #[test]
+#[should_panic(expected = "the rollback has not undone the set")]
+fn known_issue_an_apply_that_adopts_a_deployed_controller_keeps_the_rollback_target() {
+    let site = Site::start_integrators(1, "");
+    for arguments in ["deploy libfirst.so --all", "set gain=7 --all", "apply", "rollback --all"] {
+        site.run_command(arguments, 0);
+    }
+    assert!(!site.read_programs().to_string().contains("gain"), "the rollback has not undone the set");
+}
+
+#[test]
 fn a_backup_has_the_deployed_programs_and_a_restore_gives_them_to_running_and_to_stopped_replicas() {
     let mut site = Site::start_integrators(1, "");
     site.change_program("deploy libsecond.so gain=4 --all");
