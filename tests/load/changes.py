@@ -47,8 +47,8 @@ class Changes(Faults):
         """Repeats `apply` until it succeeds, and starts the nodes `new_names` once the file is signed."""
         deployment, generation = self.deployment, read_generation(self.deployment.file.path)
         deadline, kill_count = time.monotonic() + APPLY_TIMEOUT_S, self.generator.choice([0, 0, 1, 1, 2, 4])
-        for attempt in itertools.count():
-            timeout_s = self.generator.uniform(0, kill_delay_max_s) if attempt < kill_count else 180
+        timeouts_s = [self.generator.uniform(0, kill_delay_max_s) for _ in range(kill_count)]
+        for timeout_s in itertools.chain(timeouts_s, itertools.repeat(APPLY_TIMEOUT_S)):
             result = self.execute_apply("apply", *options, timeout_s=timeout_s)
             if read_generation(deployment.file.path) > generation or result["status"] == 0:
                 deployment.install_file([*new_names, "operator"])
@@ -71,7 +71,7 @@ class Changes(Faults):
             time.sleep(generator.uniform(0, duration_s))
             candidates = [
                 name
-                for name in list(deployment.processes)
+                for name in sorted(deployment.processes)
                 if name not in spared_names and (find_site(name) is not None if kind == "device" else "replica" in name)
             ]
             names = candidates if kind == "power" else [generator.choice(candidates)]
@@ -238,7 +238,7 @@ class Changes(Faults):
         directory = deployment.directory / f"backup{time.monotonic_ns()}"
         variant = variant or self.generator.choice(["running", "lost", "lost"])
         with clients.program_lock:
-            result = deployment.run_client("backup", directory)
+            result = deployment.repeat_client("backup", directory)
             assert result["status"] == 0, result
             certificates = json.loads((directory / "states.json").read_text())["certificates"]
             states = {loop: parse_certificate(bytes.fromhex(text)) for loop, text in certificates.items()}
@@ -254,8 +254,10 @@ class Changes(Faults):
             assert (result := self.execute_apply("restore", directory))["status"] in (0, 1), result
             deployment.install_file([*deployment.names, "operator"])
             if variant == "lost":
-                deployment.stop_nodes(deployment.devices, signal.SIGTERM)
+                deployment.stop_nodes(deployment.devices)
                 deployment.start_nodes(self.generator.sample(deployment.names, len(deployment.names)))
+            elif result["status"] == 1:
+                self.complete_change("--allow-restart")
             deployment.log_event("restart", begin=begin)
             deployment.log_event("restore", begin=begin, loops=list(deployment.loop_names), variant=variant)
         phase = Phase(False, [*((name, "restart") for name in deployment.names), ("variant", f"restore {variant}")])

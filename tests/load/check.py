@@ -23,6 +23,7 @@ TIMING_RULES = {
     "rejoin too long",
     "no call for over 2 periods",
     "row not in force",
+    "added loop starts too late",
 }
 
 

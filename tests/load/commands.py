@@ -69,7 +69,7 @@ def create_operation(record: Record, event: Event, result: Event) -> Operation:
 def read_operations(record: Record) -> defaultdict[int, list[Operation]]:
     """Returns each loop's operations, and checks the exit statuses, the sequence numbers and the disks."""
     operations: defaultdict[int, list[Operation]] = defaultdict(list)
-    last_sequence, revocations = 0, record.select_events("revocation")
+    last_sequence, last_sequence_time, revocations = 0, 0, record.select_events("revocation")
     for event in record.select_events("request"):
         results = (event["output"] or {}).get("loops", [])
         is_confirmed = all(result["outcome"] == "in_effect" for result in results)
@@ -85,10 +85,14 @@ def read_operations(record: Record) -> defaultdict[int, list[Operation]]:
             operations[result["loop"]].append(operation)
             record.counts[f"{event['action']} {operation.outcome}"] += 1
             if operation.effect and "sequence" in event:
+                # A restore returns to the backup's number.
+                last_sequence *= not record.has_restore(last_sequence_time, event["time"])
                 if event["sequence"] <= last_sequence or record.should_mutate("sequence", event["time"]):
                     record.report("outdated sequence accepted", event["time"], f"sequence {event['sequence']}")
-                last_sequence = event["sequence"]
-            if operation.effect and str(result["loop"]) in event["disks"]:
+                last_sequence, last_sequence_time = event["sequence"], event["started_at"]
+            # The disks are read once the client has ended, and a removal or a restore replaces their states.
+            is_kept = not has_removed_loop and not record.has_restore(event["started_at"], event["time"])
+            if operation.effect and is_kept and str(result["loop"]) in event["disks"]:
                 check_disks(record, event, result["loop"], result["period"])
     return operations
 

@@ -393,6 +393,22 @@ class Deployment:
         result = {"started_at": started_at, "status": process.returncode, "output": output, "stderr": stderr}
         return result | {"timeout_s": timeout_s}
 
+    def repeat_client(self, *arguments: object) -> dict[str, Any]:
+        """Runs a command that only reads, until it succeeds and every node has answered, or for 60 s."""
+        deadline = time.monotonic() + 60
+        while True:
+            result = self.run_client(*arguments)
+            has_errors = isinstance(result["output"], dict) and result["output"].get("errors")
+            if (result["status"] == 0 and not has_errors) or time.monotonic() > deadline:
+                return result
+
+    def wait_for_start(self, name: str, log_size: int) -> None:
+        """Returns once the node has logged a start after the first `log_size` bytes, or has exited."""
+        while self.processes[name].poll() is None:
+            if b" is running at " in (self.directory / f"{name}.log").read_bytes()[log_size:]:
+                return
+            time.sleep(0.05)
+
     def record_status(self) -> dict[str, Any]:
         result = self.run_client("status")
         self.log_event("status", **result)
@@ -400,7 +416,7 @@ class Deployment:
 
     def record_logs(self) -> None:
         for command in (["audit"], ["telemetry", "--last", "1h", "--channels", "setpoint.period,setpoint.chain"]):
-            self.log_event(command[0], loop_names=self.loop_names, **self.run_client(*command))
+            self.log_event(command[0], loop_names=self.loop_names, **self.repeat_client(*command))
 
     def forge_audit_log(self, name: str, generator: random.Random) -> None:
         """Omits, alters and invents records in the files from which the running replica `name` answers."""

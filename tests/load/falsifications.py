@@ -22,7 +22,7 @@ def edit_reports(record: Record, _: Path) -> None:
     next(event for event in applications if event["status"] == 0)["stored_generations"]["actuator0_0"] = 0
     next(event for event in applications if event["status"] == 0)["started_at"] = record.end
     [event for event in applications if event["has_edited_file"]][-1]["status"] = 2
-    record.select_events("removed_node")[0]["status"] = None
+    record.select_events("removed_node")[0].update(status=None, node="sensor9_0")
     record.select_events("status")[0]["status"] = -11
     record.select_events("backup")[0]["states"]["1"][0] = 0
     record.events = [it for it in record.events if it["kind"] != "start" or it["node"] != "sensor0_0"]
@@ -51,15 +51,16 @@ def edit_returning_loops(record: Record, _: Path) -> None:
 
 
 def edit_requests(record: Record, _: Path) -> None:
-    """It also adds a schedule whose row the first steps of its loop lack."""
+    """It also adds a schedule to loops that have none, and that are often without a command."""
     requests = record.select_events("request")
     for event in requests:
         event["rows"] = [(time_s + 1, tag) for time_s, tag in event.get("rows", [])]
         if "sequence" in event:
             event.update(sequence=1, status=-9, timeout_s=0)
-    period = next(call.period for _, call in read_calls(record, "actuator") if call.kind == "A" and call.loop == 2)
-    output = {"loops": [{"loop": 2, "outcome": "in_effect", "period": period}]}
-    request: Event = {"kind": "request", "loops": [2], "key": "", "disks": {}, "status": 0, "output": output}
+    period = min(call.period for _, call in read_calls(record, "actuator") if call.kind == "A")
+    loops = list(range(4, 11))
+    output = {"loops": [{"loop": loop, "outcome": "in_effect", "period": period} for loop in loops]}
+    request: Event = {"kind": "request", "loops": loops, "key": "", "disks": {}, "status": 0, "output": output}
     request |= {"started_at": record.origin, "time": record.origin, "rows": [(0, 1 << 20)]}
     record.events += [request | {"action": "set-time"}, request | {"action": "load"}]
 

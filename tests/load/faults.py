@@ -76,7 +76,9 @@ class Faults:
 
     def start_liar(self, name: str, lies: Sequence[str]) -> Repair:
         self.deployment.stop_nodes([name])
+        log_size = (self.deployment.directory / f"{name}.log").stat().st_size
         self.deployment.start_nodes([name], lies)
+        self.deployment.wait_for_start(name, log_size)
         return lambda: self.start_fault(name, "intact")()
 
     def start_link_fault(
@@ -274,9 +276,11 @@ class Faults:
         return Phase(True, faults)
 
     def run_liar(self, *lies: str) -> Phase:
-        """One replica lies. In a third of the phases, another fails meanwhile."""
+        """One replica lies, and in a third of the phases another fails. Given `lies` must not withhold its votes."""
         name, other = self.generator.sample(self.deployment.replicas, 2)
         faults, repair_liar = [(name, "liar")], self.start_liar(name, lies) if lies else self.start_fault(name, "liar")
+        if lies:
+            self.deployment.wait_until_voting(1000 * self.period_s)
         time.sleep(self.generator.uniform(60, 150) * self.period_s)
         if self.generator.random() < 1 / 3:
             faults.append((other, self.generator.choice(REPLICA_FAULTS)))

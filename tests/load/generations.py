@@ -57,9 +57,10 @@ def check_applications(record: Record) -> None:
 def check_nodes(record: Record) -> None:
     for event in record.select_events("removed_node"):
         record.counts["removed nodes"] += 1
-        kinds = [kind for name, kind in record.find_phase(event["time"])["faults"] if name == event["node"]]
-        # A second fault can keep the order from it.
-        if event["status"] != 0 and len(kinds) < 2:
+        # A second fault can keep the order from it, and so can a timeout, which `apply` reports.
+        fault_count = sum(name == event["node"] for name, _ in record.find_phase(event["time"])["faults"])
+        has_timeout = any(f"{event['node']} does not run" in str(it["output"]) for it in record.select_events("apply"))
+        if event["status"] != 0 and fault_count < 2 and not has_timeout:
             record.report("removed node has not stopped", event["time"], str(event))
     for path in record.directory.glob("*.log"):
         limit = sum(event.get("node", path.stem) == path.stem for event in record.select_events("start", "restart"))

@@ -69,6 +69,9 @@ class Record:
         addition, removal = self.additions.get(loop), self.removals.get(loop)
         return (not addition or addition["time"] < begin) and (not removal or removal["begin"] > end)
 
+    def has_restore(self, begin: int, end: int) -> bool:
+        return any(restore["begin"] < end and begin < restore["time"] for restore in self.restores)
+
     def has_offered_time(self, epoch: int, period: int) -> bool:
         """Returns True if synchronized replicas have had the time to give a loop their UTC. They try once a second."""
         return self.has_synchronized_clocks and period - epoch > self.count_periods(5000)

@@ -13,7 +13,7 @@ import pytest
 from check import TIMING_RULES, check_run
 from falsifications import FALSIFICATIONS, write_falsified_record
 from outputs import GAP, Output, check_restored_state
-from record import Record
+from record import NEVER, Record
 
 EXPECTED_RULES = {
     "second_frame": "two frames for one period",
@@ -45,7 +45,8 @@ EXPECTED_RULES = {
 }
 CHANGE_ARGUMENTS = (
     "--layout pairs --switches --schedules --kill-probability 0.05 --synchronized-clocks --spare-host-count 3 --phases "
-    "loops:remove loops:return members:lost sites:add keys:running restore:lost sites:remove network device liar:false_output"
+    "loops:remove loops:return members:lost sites:add keys:running restore:lost "
+    "sites:remove network device liar:false_output"
 )
 
 
@@ -92,7 +93,9 @@ def test_power_losses_break_no_safety_rule(tmp_path: Path) -> None:
 
 def test_changes_break_no_safety_rule(changed_run: Future[Path]) -> None:
     record = check_run(changed_run.result())
-    assert set(record.violations) <= TIMING_RULES, dict(record.violations)
+    # A restore starts all nodes at once, for which a loaded host needs longer. The run ends if they do not recover.
+    assert set(record.violations) <= TIMING_RULES | {"recovery over 250 periods"}, dict(record.violations)
+    assert record.counts["phases liar"] == 1 and record.counts["longest recovery in periods"] < NEVER
     for name in ("trips by a change", "trips by a restore", "requests of revoked keys", "steps with a schedule's row"):
         assert record.counts[name] > 0, name
     assert record.counts["removed nodes"] == 2 and record.counts["dispatch in_effect"] >= 30
