@@ -100,7 +100,7 @@ mod wall_clock;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
@@ -359,8 +359,14 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        self.processes.values_mut().for_each(|process| _ = process.kill().and_then(|()| process.wait()));
-        for name in NODE_NAMES.into_iter().filter(|_| std::thread::panicking()) {
+        for (name, process) in &mut self.processes {
+            if let (true, Ok(Some(status))) = (std::thread::panicking(), process.try_wait()) {
+                println!("{name} has ended with {status}");
+            }
+            _ = process.kill().and_then(|()| process.wait());
+        }
+        let names = BTreeSet::from_iter(NODE_NAMES.iter().chain(self.processes.keys()));
+        for name in names.into_iter().filter(|_| std::thread::panicking()) {
             // A test may have replaced the log by a pipe.
             let path = Some(self.get_path(&format!("{name}.log"))).filter(|path| path.is_file());
             let log = path.and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
@@ -402,8 +408,7 @@ fn a_site_survives_a_rolling_restart_and_a_host_replacement() {
     assert!(site.run_command("check data", 0).contains("violations 0"));
     let lines = site.export_lines_of_type("data --loops 1", "applied").into_iter();
     let votes = lines.filter_map(|mut line| line["votes"].take().as_array().cloned()).flatten();
-    let keys: std::collections::BTreeSet<_> =
-        votes.map(|vote| vote["public_key"].as_str().unwrap().to_owned()).collect();
+    let keys: BTreeSet<_> = votes.map(|vote| vote["public_key"].as_str().unwrap().to_owned()).collect();
     let configuration = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
     assert!(keys.iter().filter(|&key| configuration.contains(key)).count() >= 3, "{keys:?}");
 }
