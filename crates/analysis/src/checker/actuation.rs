@@ -14,6 +14,8 @@ const REFUSABLE_VOTE_COUNT_MAX: usize = 32;
 pub struct Actuation {
     pub votes: VoteStore<()>,
     applied_period: Period,
+    /// The true period after the last one that was applied or signalled.
+    pub open_period: Period,
     held: HeldSetpoints,
     /// The records have every miss since an application or the start of the process, so `held` follows the latch.
     pub is_latch_known: bool,
@@ -46,6 +48,7 @@ impl Actuation {
         Self {
             votes: VoteStore::default(),
             applied_period: 0,
+            open_period: 0,
             held,
             is_latch_known: false,
             has_recorded_latch: false,

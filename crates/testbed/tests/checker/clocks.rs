@@ -31,6 +31,35 @@ fn an_actuator_that_is_silent_while_an_offset_persists_is_a_violation() {
 }
 
 #[test]
+fn a_move_of_a_stalled_actuators_timeline_skips_a_period_at_the_start_of_the_stall() {
+    let partition = "at_ms = 10, kind = 'partition', sides = [['replica0', 'replica1'], ['replica2', 'replica3']]";
+    // Both moves are below half of a period, so the actuator renumbers no period, but their sum is above that.
+    // It stalls after period 20, and signals the misses of the next 10 periods at once, after the second move.
+    let trace = Trace::simulate(100, &[partition]).rewrite_records(|origin, record, writer| {
+        if origin.node == ACTUATOR_NODE && origin.period >= 10 && writer.find_block().is_none() {
+            let delay = if (21..30).contains(&origin.period) { (30 - origin.period) * PERIOD_NS } else { 0 };
+            let shift = -PERIOD_NS * if origin.period <= 20 { 3 } else { 7 } / 10;
+            let clock = Clock { now: origin.clock.now + delay + shift, monotonic: origin.clock.monotonic + delay };
+            writer.start_shifted_block(clock, shift);
+        }
+        writer.push_record(&record);
+    });
+    let trace = trace.ignore_feedback();
+    trace.expect_violations(&[]);
+    // The move excuses no period at the end of the stall. Each rewritten block needs its shift again.
+    let silent = trace.rewrite_records(|origin, record, writer| {
+        let shift = origin.clock.get_offset() - trace.setup.manifest.monotonic_offset.unwrap();
+        if origin.node == ACTUATOR_NODE && writer.find_block().is_none() {
+            writer.start_shifted_block(origin.clock, shift);
+        }
+        if !matches!(record, Record::Missed { first_period, .. } if first_period == trace.first_period + 28) {
+            writer.push_record(&record);
+        }
+    });
+    assert_eq!(silent.expect_violations(&[Check::MissSignal]).violation_count, 1);
+}
+
+#[test]
 fn a_miss_long_after_a_common_step_has_no_excuse() {
     let is_removed = |period, record: &Record| period == 340 && matches!(record, Record::Applied { .. });
     let trace =

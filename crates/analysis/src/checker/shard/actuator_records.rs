@@ -113,6 +113,7 @@ impl ShardChecker {
                 context,
             );
             state.get_actuation(visit.role).check_elapsed_time(period, latency, lag, context);
+            state.get_actuation(visit.role).open_period = period + 1 - visit.period_shift;
             if let Some(feedback) = &mut state.feedback {
                 feedback.note_report(&self.feedback_layout, period, setpoints, context);
             }
@@ -152,6 +153,7 @@ impl ShardChecker {
             feedback.note_report(&self.feedback_layout, end - 1, setpoints, context);
         }
         let (true_start, true_end) = (start - visit.period_shift, end - visit.period_shift);
+        self.loops[index].get_actuation(visit.role).open_period = true_end;
         let mut ordered_count = 0;
         self.timeline.update_periods(true_start..=true_end - 1, |facts| {
             ordered_count += u64::from(!facts.is_signalled(index) && !facts.applied.contains(index));

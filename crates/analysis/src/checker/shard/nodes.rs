@@ -229,10 +229,14 @@ impl ShardChecker {
         let previous_shift = self.timing.round_to_periods(visit.clock_offset - distance);
         self.reporter.period_shifts[indexes.clone()].fill(visit.period_shift);
         if visit.period_shift != previous_shift || distance.abs() > self.timing.delay_bound_ns {
-            // The actuator's ticks have moved, so one of these true periods may have none of its periods.
-            self.timeline.update_periods(visit.period - 2..=visit.period + 1, |facts| {
-                indexes.clone().for_each(|index| facts.signalled[get_pair_index(visit.role)].add_member(index))
-            });
+            // A move renumbers each loop's open period, which after a stall is long before the visit. The node rounds each
+            // move and the checker their sum, so the next true periods may have none of the node's periods.
+            for index in indexes {
+                let open_period = self.loops[index].get_actuation(visit.role).open_period;
+                self.timeline.update_periods(open_period..=open_period + 1, |facts| {
+                    facts.signalled[get_pair_index(visit.role)].add_member(index)
+                });
+            }
         }
     }
 
