@@ -96,6 +96,26 @@ Only authentication (IEC 62351-6) tells a replay from a restart.
 Three runs of `run_site.py` at 7c0ef1f0 on a quiet host missed 1 of 38,250, 0 of 38,500 and 0 of 38,875 periods, which is 9 per million. The miss came 3.7 s after the last actuator node's SIGTERM, and its cause was not traced.
 The p50 was 281 to 283 us, against 178 to 213 with one network on another host. All nodes named each of the 12 bridge failures within 2.1 s, and both decoders read every frame.
 
-## A million periods
+## Tracing the misses
 
 The question for a machine of its own with 32 cores, for about half an hour: does the whole site miss at most 1 deadline per million, and what causes each miss?
+The nodes now record continuously, and the script replays the first misses. Two causes were the script's own. It confined only the tools to the spare cores, so the nodes' other threads
+could preempt a worker; that gain was not measured. And it gave each replica 2 workers, although a deployed node takes 3.
+
+These runs used the release build of 7055a201, with a development build as the liar, on an EPYC virtual machine. Two sites do not fit on its cores. The stolen time is a share of all 32 cores, of which 16 or 20 poll.
+
+| Workers of a replica | Runs | Stolen | Periods | Missed | Longest run |
+|---|---|---|---|---|---|
+| 2 | 1 | 1.2% | 38,250 | 4 | 1 |
+| 3 | 17 | 0.2 to 10.5% | 656,250 | 22, or 34 per million | 5 |
+| Of those | 14 | Up to 3.9% | 537,875 | 3, or 5.6 per million | 1 |
+| | 3 | 6.8, 8.8 and 10.5% | 118,375 | 3, 1 and 15 | 5 |
+
+So the target is missed on that host. 11 of the 17 runs missed nothing, and the p50 was 308 to 374 us. All nodes named each of the 68 bridge failures within 2.2 s, and both decoders read every frame.
+Each run ended with 10 s of a flood of about 180,000 frames a second. One of the 10 misses that were explained fell into a flood, beside a stall of 2 ms. All 10 came with a stall that a worker had measured:
+
+| Pattern | Evidence |
+|---|---|
+| A replica is late while another is down or lies | Its observation or commit comes after 1.7 to 2.2 ms. `replay` then showed only a node's last stall, and now lists each |
+| A replica observes after 0.5 to 1 ms, and handles its frames later | Presumably a worker has stalled with the frames that it has read, and another has reported them absent. The recovery ballot then decided after 2.5 to 3.3 ms |
+| Both actuator nodes have the votes, and apply nothing | Each was still in the previous period's visit, presumably in its send. Across namespaces, both sends run the equipment's receive path in one kernel, so they can wait for the same stalled core |

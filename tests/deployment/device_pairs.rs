@@ -138,7 +138,8 @@ fn misses_count_while_no_replica_runs_and_actuator_nodes_restart_or_stay_down() 
 fn assert_returning_node_counts_only_common_downtime(restarts_replicas: bool) {
     let mut site = Site::start_with_pairs();
     site.stop_node("actuator0", Signal::TERM);
-    (0..4).for_each(|_| _ = site.wait_for_applications());
+    // The 70 misses of a new epoch count 2 s later, so the partner's periods must exceed those too.
+    (0..if restarts_replicas { 8 } else { 4 }).for_each(|_| _ = site.wait_for_applications());
     site.stop_node("actuator1", Signal::KILL);
     std::thread::sleep(std::time::Duration::from_millis(500));
     if restarts_replicas {
