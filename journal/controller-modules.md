@@ -58,5 +58,23 @@ worker, a replica's work fell from 850, 990 and 885 us to 706, 746 and 733, besi
 | Rejoin in periods, with an empty data directory | 13, 14, 13 | 21, 16, 22 |
 | The same without the cache | | 159, 178, 161 |
 
+## A start without the cache
+
+Cranelift takes about nine tenths of the loading time. The table has the milliseconds of 5 compilations of the inverter's 135 kB of code, before rewriting, with Wasmtime 51's Python package on 4 cores.
+Its largest function is 39% of that code.
+
+| Compiler | ms |
+|---|---|
+| Cranelift, as used | 200 to 231 |
+| On 4 threads | 65 to 89 |
+| Without optimization | 151 to 165 |
+| And with the single-pass register allocator | 83 to 88 |
+| Winch | 21 to 25 |
+
+A rejoin leaves about 60 ms, so only Winch would fit on any host. It was not built: it is a second trusted compiler, and every instance of a running worker would have to be replaced once
+Cranelift has finished. Threads were written and dropped. They miss the limit too, and the compiler runs in a fork of a process that may have threads, where starting another can wait for a lock for good.
+
+## Tests
+
 The differential test passed 2,500 generated modules, with 4,854 returns and 7,328 traps. ARM was not tested.
 The fuzz target `rewriter` builds, and has passed 617 inputs without coverage feedback.
