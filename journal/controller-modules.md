@@ -77,4 +77,17 @@ Cranelift has finished. Threads were written and dropped. They miss the limit to
 ## Tests
 
 The differential test passed 2,500 generated modules, with 4,854 returns and 7,328 traps. ARM was not tested.
-The fuzz target `rewriter` builds, and has passed 617 inputs without coverage feedback.
+The fuzz target `rewriter` has passed 617 inputs without coverage feedback, and 187 with it, in an unoptimized build.
+
+## On a slower host
+
+`scripts/benchmark-modules 4` at 457ae542, three runs on an EPYC host with up to 11% stolen time. Native steps took 1.5 times the work above. Cells are as in the first table.
+
+| Case | Worker | Step processes | Module |
+|---|---|---|---|
+| Default workers | 103,760, 1,692, 168; 2,982, 1,875, 1,653 | 10,772, 70, 0; 2,716, 2,157, 1,981 | 1,092, 5,850, 1,642; 2,761, 2,363, 2,282 |
+| One worker | 16,525, 3,065, 3,860; 837, 773, 775 | 14,260, 6,065, 1,000; 1,145, 1,093, 970 | 5,812, 26,938, 500; 1,166, 1,298, 1,245 |
+| 4 cores | 126,982, 6,928, 3,272; 985, 792, 812 | 999,328, 917,242, 512,612; 1,807, 1,595, 1,334 | 1,000,000, 999,852, 999,836; 1,762, 1,766, 1,761 |
+
+**The module does not miss less than step processes.** On one worker it adds 330 to 525 us for 200 loops, and they add 195 to 320. Six of the nine runs with one worker had violations by overload.
+A slow module's p50 was 1,129 to 1,138 us with eager execution, and 1,506 to 1,517 without. A rejoin took 58, 32 and 25 periods with the cache, and 235, 239 and 227 without.

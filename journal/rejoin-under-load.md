@@ -45,3 +45,7 @@ In another case it cost 346 and 540 instead of 352 and 174. These figures are fr
 ## Test
 
 `a_replica_rejoins_many_shards_while_no_worker_is_ever_idle`, with a mutation for each rule. Without the share, the replica does not rejoin. Without the order, checkpoints are signed 14 periods late.
+
+## No cause of the collapse on 4 cores
+
+In three alternating runs of one build, 200 loops beside a liar missed 1.0, 2.3 and 0% without the two rules, and 2.3, 0.1 and 0.3% with them. 280 and 340 loops missed over 98% either way.

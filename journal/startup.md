@@ -79,3 +79,22 @@ A replica without a checkpoint file wrote an empty one, with two `fsync` calls, 
 
 With one worker and 200 loops, a profile on a loaded machine shows what remains: 6 ms to load the program and parse its input, 3 for the trial, 6 for keys
 and the stored checkpoints, 13 for the shard's 2,800 page faults, and 8 for the second verification and the worker's buffers.
+
+## Rejoins of deployed replicas
+
+A trace showed two avoidable parts. The table of descriptors grew after the log thread had started, which cost 20 to 40 ms, and the configuration was parsed twice, which cost about 10 ms with 200 sites.
+With one site of 200 loops, 7 restarts took 32 to 40 periods before both changes, and 8 took 17 to 22 after them, at real-time priority on a loaded host.
+
+The table has the periods from the creation of the process to its first vote, at 457ae542, with only the replicas running. The EPYC host had stolen time. Each row has 6 to 22 restarts.
+
+| Case | Periods | What remains over 50 |
+|---|---|---|
+| 200 inverters; the same with another executable | 24 to 32; 25 to 30 | |
+| A C step of about a tenth of the period; the same with an empty disk | 20 to 24; 19 to 25 | |
+| That step as a cached module; 200 inverters as one | 15 to 20; 30 to 36 | |
+| Those modules without a cache | 61 to 72; 204 to 243 | Presumably the synthetic steps; [the compiler](controller-modules.md#a-start-without-the-cache) |
+| A peer is down, and the replica was for 10 or 200 ms | 66 to 70; 60 to 68 | The loops have stalled, so they wait for a new epoch |
+| 200 sites on 4 workers: the first shard; six shards | 45 to 59; up to 70 | The start: keys, 455 sockets, `mlockall`, the configuration and the shards' memory |
+| The same on 2 workers | 50 to 60; a median of 149 to 223, and up to 1,430 | The workers are never idle |
+
+At fd496113, at real-time priority on another host, the six shards of 200 sites took up to 44 periods with 4 workers, and up to 72 with 2. The peers had 3 and 2.

@@ -13,3 +13,6 @@ whenever it doubles the descriptor table. The keys of 400 device nodes took abou
 
 **Not confirmed.** The host was so busy that even one site took 62 to 93 periods. There, 8 restarts with 200 sites took 80 to 508 periods before and 62 to 108
 after. So `many_sites_rejoin.py` remains among the expected failures.
+
+**The fix was incomplete.** The log thread already ran when the table grew, so every node waited 20 to 40 ms at its start. The table now grows before that thread.
+[startup](../startup.md#rejoins-of-deployed-replicas) has the figures, and [rejoin-under-load](../rejoin-under-load.md) the rejoins that never ended.
