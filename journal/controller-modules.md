@@ -89,5 +89,5 @@ The fuzz target `rewriter` has passed 617 inputs without coverage feedback, and 
 | One worker | 16,525, 3,065, 3,860; 837, 773, 775 | 14,260, 6,065, 1,000; 1,145, 1,093, 970 | 5,812, 26,938, 500; 1,166, 1,298, 1,245 |
 | 4 cores | 126,982, 6,928, 3,272; 985, 792, 812 | 999,328, 917,242, 512,612; 1,807, 1,595, 1,334 | 1,000,000, 999,852, 999,836; 1,762, 1,766, 1,761 |
 
-**The module does not miss less than step processes.** On one worker it adds 330 to 525 us for 200 loops, and they add 195 to 320. Six of the nine runs with one worker had violations by overload.
+**The module missed more than step processes in 6 of the 9 pairs.** On one worker it adds 330 to 525 us for 200 loops, and they add 195 to 320. Five of the nine runs with one worker had violations by overload.
 A slow module's p50 was 1,129 to 1,138 us with eager execution, and 1,506 to 1,517 without. A rejoin took 58, 32 and 25 periods with the cache, and 235, 239 and 227 without.
