@@ -33,3 +33,26 @@ A patch that leaves `decided_observed` uncleared was tried and not added. It is 
 
 The tests of `protocol` and `engine` that mutations name are short, so the script builds these crates without optimization for them. A mutation of `protocol`
 then takes 2 to 4 s.
+
+## The full run at 87ffbafe
+
+It caught 368 of 378 mutations. None of the other ten shows a fault of the product, and none was deleted.
+
+| Mutation | Why it was not caught | Change |
+|---|---|---|
+| `any-quorum-commits-observation` | It no longer compiled | The patch |
+| `campaign-keeps-offset`, `timeline-counts-as-utc` | Their test took over 30 minutes without optimization, on a loaded host | It is built with optimization |
+| `command-never-passed-over` | Trips and higher ids go first, so no case had a command that others hold back | A further case |
+| `devices-accept-foreign-frames` | The replica's check had moved, and the patch changed only the unreplicated baseline | The patch, and a test of the engine |
+| `crash-loop-hides-deadlock` | Its simulation passed anyway | A scripted test |
+| `timeline-ignores-logs` | The same | An existing scripted test catches it |
+| `tentative-replica-ignores-offers` | The same | A further case of a scripted test, in which the replicas without disks have no log |
+| `fetch-window-never-shrinks` | The same | A unit test. It shows that the window shrinks, and not that a rejoin needs that |
+| `durability-claimed-base-repeated` | No seed below 5,000 failed | An existing scripted test catches it, and others catch the two mutations of durability whose seeds had become 1745 and 4693 |
+
+Why the four simulations pass without their rule was not traced.
+
+### Speed
+
+The run took 90 minutes of about 2 cores, at a load average of 100 to 700. Each job keeps its build options while any mutation needs them, since a change rebuilds the workspace.
+A pinned schedule is now replayed without optimization, and only a search has it: 55 replays took under 10 minutes with 2 jobs. Each job still builds the dependencies by itself.

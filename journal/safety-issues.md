@@ -33,7 +33,8 @@ Fourteen of those are new. Where it is empty, the fix deleted a mechanism, or it
 | S12: thousands separators | Local | `a_mark_that_may_separate_thousands_needs_decimal_mark` | `decimal-mark-guessed` |
 | Seed 4 of `wide-async` | Local | `a_loop_that_is_one_slot_behind_does_not_wait_for_the_certificate_window` | `next-slot-counts-as-lead` |
 
-Eight further bugs were found in that version's procedures and reports:
+Eight further bugs were found in that version's procedures and reports. Six of their scripts, two of them adapted, also ran again at 87ffbafe, and showed the right result.
+The other two need `carry_over`, which is gone.
 
 | Bug | Test | Mutation |
 |---|---|---|
@@ -66,7 +67,7 @@ Eight further bugs were found in that version's procedures and reports:
 
 These three are known issues with expected failures. They are neither fixed nor stated in the promises.
 
-- **S3, for native controllers.** The known issue said that a trip waits for the table. On real nodes at 20 ms, with a table of 4 s, the trip took effect 74 periods after its activation, in one run.
+- **S3, for native controllers.** The known issue said that a trip waits for the table. On real nodes at 20 ms, with a table of 4 s, `dispatch` of a trip and `quorumloop trip` took effect 74 and 76 periods late, in one run each.
   The step times out, the loop misses, and the next epoch outputs the trip setpoints without that step. Skipping the step in a trip's first period would end the delay, but would change the states that stored recordings replay.
 - **S8, without a data directory.** Such a node cannot tell its start from its first one. A gap at every first start would fail `save-recording` on every new site and host.
 - **S11, beyond the timed steps.** No sample bounds a native step. A module's fuel does.

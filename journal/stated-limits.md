@@ -44,7 +44,7 @@ A model that wrote none of the arguments tried to refute each one. It ran real p
 | Native controllers | These are costs and not impossibilities; modules remove both limits |
 | Successive liars, the stall beside a liar, false claims, late device calls | Not refuted |
 
-The 28 safety issues of the former README were checked by the names of their tests, without removing the fixes. Of those that `docs/promises.md` does not state:
+The 28 safety issues of the former README were checked by the names of their tests, without removing the fixes; [safety-issues](safety-issues.md) does that. Of those that `docs/promises.md` does not state:
 
 - Four reports were still in `docs/known-issues.md`: the checker's excuse of own load in a deployment, the gap that `save-recording` misses, slight loss in `--safe-to-stop`, and `preflight`.
 - A slow table delays a trip only with a native controller. That is a known issue with an expected failure.

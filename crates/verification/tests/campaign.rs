@@ -116,6 +116,12 @@ fn known_issue_recovery_ballots_in_the_shards_of_added_loops_overload_one_worker
 }
 
 #[test]
+#[should_panic(expected = "missed in an overload")]
+fn known_issue_several_liars_overload_a_shard_of_64_loops_without_receive_offload() {
+    assert_eq!(run_cases(Family::SelectiveLiar, 110_014..110_015, 1).failures.get(&110_014), None);
+}
+
+#[test]
 fn an_actuator_node_that_is_killed_in_a_stall_is_down_from_the_start_of_the_stall() {
     assert_eq!(run_cases(Family::AllChanges, 3120..3121, 1).failures.get(&3120), None);
 }
