@@ -135,8 +135,11 @@ fn an_incoming_member_gets_the_program_of_a_removed_loop() {
         let entries = site.get_path(&format!("data/{name}/artifacts")).read_dir().unwrap();
         BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name()))
     };
-    wait_until("replica4 has both programs", || list_artifacts("replica4").len() == 2);
-    wait_until("replica1 has the same ones", || list_artifacts("replica4") == list_artifacts("replica1"));
+    // The configuration has the other loop's program, so the only artifact is that of `set`.
+    wait_until("replica4 has the artifact of replica1", || {
+        let artifacts = list_artifacts("replica4");
+        artifacts.len() == 1 && artifacts == list_artifacts("replica1")
+    });
 }
 
 /// Returns when the obstacles to the replacement of replica0 have just ended. The loop may have stalled, because replica0 was
