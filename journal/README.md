@@ -157,7 +157,8 @@ describes the code at the time of writing, and later entries replace some of the
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.
 - [member-replacement](member-replacement.md): a model of replacing a member of a running shard, the faults that it found, and the three generations that implement it.
 - [forgotten-resets](forgotten-resets.md): why a restart beside a liar loses no confirmed command, and the wrong clock that could.
-- [stall-recovery](stall-recovery.md): the misses after a stall, a replica without frames, a flood beside a liar, and an overload that still sustains itself.
+- [stall-recovery](stall-recovery.md): the misses after a stall, a replica without frames, a flood beside a liar, and a first attempt against an overload that sustains itself.
+- [overload-drain](overload-drain.md): why late loops finish their slots before they resume, and why backoff failed.
 - [replica-memory](replica-memory.md): what a replica's resident memory consists of, and how a connection returns its pages.
 
 ## Bugs

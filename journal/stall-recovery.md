@@ -59,7 +59,7 @@ its own sender late, or that a peer cannot read within the period, still counts 
 Nothing was changed for it. Its work was 2.15, 1.94 and 1.82 times a quiet period's at 2 ms, and 2.05, 1.73 and 2.24 times before. That is no measured gain, but the hosts of the earlier 2.2 to 2.7 were not this one.
 It missed 0.1 to 1.5%, and 0.8 to 3.2% before. The simulator's `rule_input` of 150 ns remains an estimate.
 
-## An overload that sustains itself: not fixed
+## An overload that sustains itself: a first attempt
 
 If a quiet period takes about half of the period, one late period can still be followed by hundreds. The cases are `latency/200` with `--set loop_count=500` on 8 cores, and with 280 loops on 4.
 Each row has six runs of 2.5 or 3 s, sorted, in percent missed. The rules were switches in one binary, and none was kept.
@@ -85,4 +85,4 @@ for a visit, for the rules of a stall or for a certificate's copies, so it is no
 In both, visits are long and few, and `FETCH`es are among the largest items. Not tried: ballots that last several periods during an overload, one `FETCH` for many loops, and a bound on a visit's input.
 A test needs a fixed trigger and longer runs, because the variance between runs hides a factor of 3.
 
-Commit 9de51b01 has the rules that were tried against the overload, behind switches. The commit after it removes them.
+Commit 9de51b01 has the rules that were tried against the overload, behind switches. The commit after it removes them. [overload-drain](overload-drain.md) has the rule that followed.
