@@ -70,7 +70,7 @@ fn hash_values(bytes: &[u8], indexes: impl Iterator<Item = usize>) -> Option<u64
 
 #[derive(Default)]
 pub struct FeedbackCheck {
-    /// From the actuator, in period order.
+    /// From the actuator, in period order unless its timeline has moved back.
     reports: VecDeque<Feedback>,
     /// The last period of a report that was dropped because the queue was full, or whose number was used again.
     evicted_period: Period,
@@ -166,9 +166,7 @@ impl FeedbackCheck {
         let is_match = |report: &Feedback| frame.has_report(report);
         // A frame usually has the report of the previous period, and is checked after that of the next.
         let usual_report = self.reports.get(self.reports.len().wrapping_sub(3));
-        if usual_report.is_some_and(is_match)
-            || self.reports.iter().take_while(|report| report.period <= frame.period + 1).any(is_match)
-        {
+        if usual_report.is_some_and(is_match) || self.reports.iter().any(is_match) {
             return;
         }
         if self.evicted_period >= first_period {

@@ -44,3 +44,19 @@ fn feedback_from_a_silent_actuator_is_a_violation() {
     let violations = trace.create_report().violations;
     assert!(violations.iter().any(|violation| violation.check == Check::StaleFeedback), "{violations:?}");
 }
+
+#[test]
+fn a_report_from_a_timeline_that_was_ahead_hides_no_later_report() {
+    let faults = [
+        "at_ms = 10, kind = 'partition', sides = [['replica0', 'replica1'], ['replica2', 'replica3']]",
+        "at_ms = 51, duration_ms = 20, kind = 'pause', node = 'actuators'",
+    ];
+    // A slow clock request puts the actuator's timeline 20 periods ahead for one signal, shortly before the pause.
+    let trace = Trace::simulate(120, &faults).rewrite_records(|origin, record, writer| {
+        writer.push_record(&record);
+        if let (20, Record::Missed { loop_id, first_period, period_count, setpoints }) = (origin.period, record) {
+            writer.push_record(&Record::Missed { loop_id, first_period: first_period + 20, period_count, setpoints });
+        }
+    });
+    trace.expect_clean();
+}
