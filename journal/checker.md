@@ -63,3 +63,18 @@ Faults in the system:
 The remaining violations were true ones: five forged decisions under a liar, a restart and a third fault, which the
 protocol does not claim to survive, and one period decided twice by the unreplicated baseline after a clock step and a
 restart. The real runs missed up to 94% of their deadlines and gave no violation.
+
+## False violations in total overload
+
+A benchmark of 2,000 loops that missed nearly every deadline reported 135 violations, the first of `epoch_origin` during the
+start. Its records were not kept. Runs of 600 to 2,000 `droop` loops beside a liar on 2 to 6 busy cores then gave violations in
+7 of 32 cases, always for all loops of a shard in one period. All were faults of the checker.
+
+| Check | Cause | Evidence |
+|---|---|---|
+| `miss_signal`, 5 runs | A slow clock request moves an actuator node's timeline, which renumbers each loop's open period. The checker expected the skipped period at the visit that recorded the move, but after a stall it is at the stall's start | Two kept recordings went from 100 violations to 0 |
+| `stale_feedback`, 2 runs | After that timeline has moved back, the reports are not in period order, and the search stopped at the first that was too new | One kept recording went from 100 to 0 |
+| `epoch_origin`, no run | With a ninth epoch, the oldest log was dropped before the origin of the next epoch was checked | Simulation only. The real starts had up to 6 epochs per loop |
+
+A wrong guess for `epoch_origin`: only a liar, whose decisions the checker ignores, has decided the slot, and the correct replica
+that carries it does not sign. Such scenarios gave no violation, and no replica lies before time 0.
