@@ -68,7 +68,7 @@ restart. The real runs missed up to 94% of their deadlines and gave no violation
 
 A benchmark of 2,000 loops that missed nearly every deadline reported 135 violations, the first of `epoch_origin` during the
 start. Its records were not kept. Runs of 600 to 2,000 `droop` loops beside a liar on 2 to 6 busy cores then gave violations in
-7 of 32 cases, always for all loops of a shard in one period. All were faults of the checker.
+7 of 31 cases, 100 to 300 each, at 100 loops per shard. The three recordings that were checked again show faults of the checker.
 
 | Check | Cause | Evidence |
 |---|---|---|
