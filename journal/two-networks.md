@@ -37,6 +37,7 @@ A network that delivers datagrams seconds late made the other look lossy after a
 ignored a loss beside a late or repeating network, which needs enough old datagrams for that verdict. Now each network keeps the first nonce of the sequence that it delivers,
 and a first copy outside the other network's sequence is served but not counted. Counting it as late failed: if each network delivers another process's sequence, the nonces do not
 tell which is older, and both were accused. The cause time would tell, but clock messages carry a challenge there.
+At first any datagram continued a sequence. A network that only repeated those of a former process then hid 998 of the other's 1,000 first copies, too many for any verdict. Now only a higher nonce does.
 
 ## The management channel
 

@@ -80,9 +80,12 @@ struct Slot {
 }
 
 /// The sequence that one network delivers.
+#[derive(Default)]
 struct Sequence {
     first_number: AtomicU64,
-    /// Monotonic: the last read of a later number.
+    /// The greatest distance from `first_number` so far.
+    length: AtomicU64,
+    /// Monotonic: when `length` last grew. Repeated datagrams continue no sequence.
     continued_at: AtomicI64,
 }
 
@@ -94,9 +97,13 @@ impl Sequence {
 
     #[inline]
     fn note_number(&self, number: u64, now: Time) {
-        match self.contains_number(number) {
-            true => self.continued_at.store(now, Relaxed),
-            false => self.first_number.store(number, Relaxed),
+        let distance = number.wrapping_sub(self.first_number.load(Relaxed));
+        if distance >= SEQUENCE_LENGTH_MAX {
+            self.first_number.store(number, Relaxed);
+            self.length.store(0, Relaxed);
+        } else if distance > self.length.load(Relaxed) {
+            self.length.store(distance, Relaxed);
+            self.continued_at.store(now, Relaxed);
         }
     }
 
@@ -119,7 +126,7 @@ impl NetworkPair {
     pub fn new(counters: &NetworkCounters, peer: NodeId, delay_bound: Time) -> Self {
         Self {
             slots: std::array::from_fn(|_| Slot::default()),
-            sequences: std::array::from_fn(|_| Sequence { first_number: 0.into(), continued_at: Time::MIN.into() }),
+            sequences: std::array::from_fn(|_| Sequence { continued_at: Time::MIN.into(), ..Sequence::default() }),
             credits: [CREDIT_MAX; _].map(AtomicI32::new),
             delay_bound,
             counters: counters.0.lock().unwrap_or_else(PoisonError::into_inner).entry(peer).or_default().clone(),
@@ -233,6 +240,17 @@ mod tests {
         for old_seed in [SEED - 5000, SEED + (7 << 64)] {
             let counts = count_deliveries(|step| [Some(SEED + step), Some(old_seed + step)]);
             assert!(counts[1][0] <= 2 && counts[0][2] == 0, "{counts:?}");
+        }
+    }
+
+    /// The monitor finds the fault of network 1 only from the first copies of network 0.
+    #[test]
+    fn a_network_that_only_repeats_old_datagrams_does_not_hide_those_of_the_other() {
+        let repeated_count = 100;
+        for old_seed in [SEED - 5000, SEED + (7 << 64)] {
+            let counts = count_deliveries(|step| [Some(SEED + step), Some(old_seed + step % repeated_count)]);
+            let hidden_count_max = repeated_count as u64 + SILENCE_TIMEOUT as u64 / 2_000_000;
+            assert!(counts[0][0] >= 1000 - hidden_count_max && counts[1][0] <= 2 && counts[1][1] == 0, "{counts:?}");
         }
     }
 
