@@ -4,7 +4,7 @@ use super::Delivery;
 use super::disk::VirtualDisk;
 use super::host::{Effects, Peripherals, Progress, Socket, Transmission, VirtualHost};
 use super::preemption::PreemptiblePoll;
-use quorumloop_engine::{Node, Poll, Worker};
+use quorumloop_engine::{Node, Poll, Role, Worker};
 use quorumloop_faults::origin::get_scenario_time;
 use quorumloop_faults::stall::StallSchedule;
 use quorumloop_faults::{Delayed, Injector};
@@ -135,9 +135,12 @@ impl Process {
         self.open_sockets();
     }
 
-    /// Returns when the process stopped working if it is killed or paused at `now`: a stalled worker has stopped earlier.
+    /// Returns when the process stopped working if it is killed or paused at `now`. That is earlier for an actuator node with a
+    /// stalled worker, which has not signalled the periods of its stall.
     pub fn get_stop_time(&self, now: Time) -> Time {
-        self.workers.iter().filter_map(|worker| worker.stalled_since).fold(now, Time::min)
+        let is_actuator =
+            self.node.get_shards().any(|shard| shard.find_role(self.node.get_id()) == Some(Role::Actuator));
+        self.workers.iter().filter_map(|worker| worker.stalled_since.filter(|_| is_actuator)).fold(now, Time::min)
     }
 
     pub fn is_changing(&self) -> bool {
