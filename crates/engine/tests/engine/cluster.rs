@@ -202,6 +202,8 @@ impl ActuatorDevice for IdleActuator {
 pub struct TestCluster {
     /// The configuration with which a node restarts.
     pub cluster: Arc<Cluster>,
+    /// The number of workers with which a node restarts.
+    pub worker_count: usize,
     registration: Registration,
     /// By node id.
     workers: [Vec<Box<dyn Worker>>; 6],
@@ -243,6 +245,7 @@ impl TestCluster {
         let world = World { now: HOUR, ..World::default() };
         let mut nodes = Self {
             cluster: Arc::new(cluster.unwrap()),
+            worker_count: 2,
             registration,
             workers: Default::default(),
             nodes: HashMap::new(),
@@ -255,7 +258,8 @@ impl TestCluster {
     }
 
     pub fn restart_node(&mut self, node_id: NodeId) {
-        let node = Node::new(self.cluster.clone(), node_id, &create_secret_key(node_id), 2, self.world.now as u128);
+        let secret_key = create_secret_key(node_id);
+        let node = Node::new(self.cluster.clone(), node_id, &secret_key, self.worker_count, self.world.now as u128);
         self.workers[usize::from(node_id)] = self.create_workers(node.unwrap());
     }
 
@@ -346,7 +350,17 @@ impl TestCluster {
     }
 
     /// Runs one period, which a stall of `duration` inside the worker's next visit prolongs.
-    pub fn stall_worker(&mut self, (node_id, worker_index): (NodeId, usize), duration: Time, faults: &Faults) {
+    pub fn stall_worker(&mut self, worker: (NodeId, usize), duration: Time, faults: &Faults) {
+        self.stall_worker_during(worker, faults, |cluster| cluster.run_for(duration, faults));
+    }
+
+    /// As [`Self::stall_worker`]. The stall lasts for one call of `run_stall`, in which the node's later workers have an index less.
+    pub fn stall_worker_during(
+        &mut self,
+        (node_id, worker_index): (NodeId, usize),
+        faults: &Faults,
+        run_stall: impl Fn(&mut Self),
+    ) {
         let (mut worker, cluster, mut has_stalled) =
             (self.workers[usize::from(node_id)].remove(worker_index), self.cluster.clone(), false);
         for _ in 0..TIMING.period_ns / POLL_INTERVAL {
@@ -354,7 +368,7 @@ impl TestCluster {
             let (mut world, is_armed) = (std::mem::take(&mut self.world), !has_stalled);
             let run_others: &mut dyn FnMut(&mut World) = &mut |world| {
                 std::mem::swap(world, &mut self.world);
-                self.run_for(duration, faults);
+                run_stall(self);
                 std::mem::swap(world, &mut self.world);
                 has_stalled = true;
             };

@@ -1,6 +1,6 @@
 //! Another worker serves the lanes of one that has stalled, but not those of one that is merely slow.
 
-use crate::cluster::{ACTUATOR, Faults, SENSORS, TIMING, TestCluster};
+use crate::cluster::{ACTUATOR, Faults, SENSORS, STANDBY_LOOP_COUNT, TIMING, TestCluster};
 use quorumloop_engine::Record;
 use quorumloop_wire::{NodeId, Time};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -65,6 +65,30 @@ fn known_issue_a_stall_under_a_sensor_nodes_lock_makes_no_input_stale() {
     cluster.stall_worker((SENSORS, 0), TIMING.period_ns / 2, faults);
     let is_stale = |record: &Record| matches!(record, Record::Decision(decision) if decision.frames[0] == 0);
     assert!(!cluster.take_records(is_stale), "an input is stale");
+}
+
+/// Returns the number of misses if `stalled_count` of the 3 workers of replica 0 stall at once, each under a lock.
+fn count_misses_of_stalled_workers(stalled_count: usize) -> usize {
+    let (cluster, faults) = (&mut TestCluster::with_loops(STANDBY_LOOP_COUNT, 0), &create_faults(None));
+    cluster.worker_count = 3;
+    cluster.restart_node(0);
+    cluster.allocate_standbys();
+    cluster.run_periods(100, &Faults::default());
+    assert!(cluster.take_records(|record| matches!(record, Record::Applied { .. })));
+    let run_stall = |cluster: &mut TestCluster| cluster.run_for(2 * TIMING.period_ns, faults);
+    cluster.stall_worker_during((0, 0), faults, |cluster| match stalled_count {
+        1 => run_stall(cluster),
+        // The third worker runs only from the start of the second stall, so that the second one takes over.
+        _ => cluster.stall_worker_during((0, 0), &create_faults(Some(0)), run_stall),
+    });
+    cluster.get_blocks().flatten().filter(|record| matches!(record, Ok(Record::Missed { .. }))).count()
+}
+
+#[test]
+#[should_panic(expected = "misses beside a free worker")]
+fn known_issue_two_workers_of_a_replica_that_stall_at_once_cost_no_deadline() {
+    assert_eq!(count_misses_of_stalled_workers(1), 0, "one stalled worker has cost deadlines");
+    assert_eq!(count_misses_of_stalled_workers(2), 0, "misses beside a free worker");
 }
 
 #[test]

@@ -144,6 +144,13 @@ fn known_issue_late_frames_sustain_an_overload_of_500_loops() {
     expect_recovery(keys, LateFrames, &[FIRST_PHASE], 4);
 }
 
+#[test]
+#[should_panic(expected = "overload")]
+fn known_issue_inconsistent_sources_beside_a_liar_overload_one_slow_worker() {
+    let keys = format!("host_slowdown = 1.6; controller = 'inverter'; loop_count = 200; duration_ms = 20; {ONE_SHARD}");
+    Run::simulate(&keys, &["kind = 'divergent_sensor'", QUIET_LIAR]).expect_no_miss();
+}
+
 /// `deadlines::one_liar_on_each_half_of_a_shard_costs_nothing` on a slow host.
 #[test]
 #[should_panic(expected = "overload")]
