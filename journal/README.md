@@ -112,7 +112,6 @@ describes the code at the time of writing, and later entries replace some of the
 - [telemetry](telemetry.md): where samples come from, what 30 days cost, a replica's memory, incidents of one site, and fleets.
 - [incident-retention](incident-retention.md): incidents are limited by bytes, and the more severe one stays.
 - [missing-evidence](missing-evidence.md): a missing record or vote is reported as missing, not as an event.
-- [replica-memory](replica-memory.md): why a replica's memory grew with the commands.
 - [log-thread](log-thread.md): a thread writes the log, so that it never blocks or ends a node.
 - [crafted-recordings](crafted-recordings.md): reading a recording has a memory limit.
 - [compression](compression.md): recordings are compressed by predicting each field.

@@ -33,7 +33,30 @@ No leak showed. Under commands the threads' arenas had 42 MiB resident and 11 Mi
 `malloc_trim` shrinks only the main heap's end. `free` would shrink the others, but `M_TOP_PAD` prevents it, and the kernel refuses its `madvise` for locked pages. So a connection's thread now allocates 32 MiB from the
 end of its arena before it exits, discards those pages with `MADV_DONTNEED_LOCKED`, and frees the block. It holds no allocator lock during that call. One arena for all threads saves about as much, but workers would share its lock.
 
-## What remains
+## What remained
 
 Free pages below an allocation that outlives its connection, such as a compiled controller, stay resident: 1 to 1.5 MiB in each of 5 arenas after the switches. So the memory does not return to its level at the start.
 The earlier 146 MiB after 1,000 switches fit 3 to 4 MiB in each of many arenas, but that run was not repeated. Runs of hours, a release build and the effect of the `madvise` on deadlines at 2 ms have not been measured.
+
+## After 1,000 changes
+
+A release build of `87ffbafe` ran 1,000 switches on 4 loops at 10 ms. Two idle minutes later `malloc_info` showed 10 MB allocated in the replica, about as much as at its start, and its heaps had 22 MB resident. So that was retention, and
+`malloc_trim` from a debugger returned 7 MB of it. The device nodes were the surprise: they grew by 35 kB with each applied edit of the parameters.
+
+| Cause | Change |
+|---|---|
+| A leak. Each node added the former and the new configured program for the steps in between, and only a replica removes programs | A device node adds none |
+| A node trimmed its heaps after `apply`, but not when it dropped a program | It trims after both |
+| A controller's pages become the end of the arena of the connection that uploaded it, which `malloc_trim` skips | Twelve threads that exist together each take an unused arena and release its end |
+
+RESULTS
+
+The same runs found two bugs. The recorder took the added programs from the revised configuration, which shares them with the node only if the file has no parameters. After an `apply` or a reload, `replay` so skipped
+every switched step. And a masked loop's program counted as unused. Two minutes later no member could step that loop, it got no new checkpoint, and the replacement of a member of its shard waited for ever.
+
+## The soak
+
+`scripts/measure-commands --controller inverter --loop-count 20 --period-us 10000 --command-count 900 --fault-interval-s 15 --changes --module inverter_module.wasm` ran with budgets of 64 MiB for incidents and 32 MiB for the history, on 4 cores of a host with
+a load average of 100 to 400. Each figure is the maximum in a tenth of the run.
+
+SOAK
