@@ -81,3 +81,20 @@ Putting it into the configuration file, like the states, would add up to 8 MiB p
 
 With a release build, does `status` for those 500 sites answer within 4 s, and does the longer margin keep a dispatch in one period? The earlier figure had an unoptimized client.
 The same 15 hosts of 8 cores answer it. The run of 200 sites on one machine needs one host of 32 cores that runs nothing else.
+
+The first release build still took 3.8 to 6.8 s. A report needs 2 round trips and its timeout is 2.8 s, so the rest was the client's: 5 s of system time for the stacks of over 6,000 threads, mostly in TLB shootdowns.
+One arena, a larger `M_TOP_PAD` and a larger stack cache made it no faster. Probes and reports are now tasks on 4 threads, which takes 0.7 s of system time. The table has single runs of `fd496113`.
+
+| | 500 sites | The same with 99 cut off | 200 sites with 20 paused, on one host with 13% stolen time |
+|---|---|---|---|
+| `status` | 2.9 to 3.0 s | 3.0 s | 3.2 to 3.8 s |
+| Dispatches that start in one period on all that answer | 3 of 3 | 3 of 3 | 7 of 7 |
+| From the command to that period | 7.2 to 7.6 s | 8.7 to 11.1 s | 6.8 to 7.3 s |
+| Reports that contradict an actuator node | 0 of 1,500 | 0 of 1,500 | 0 of 1,400 |
+
+With `--retry-until`, the 99 started within 3.8 s of the others.
+
+The split dispatch was not reproduced before the changes, so its cause is inferred. A command needs 4 whole periods, which the margin of 1.5 s had to cover, so at 250 ms only 0.5 s were left for 180 sites to read their states. The start now adds those periods.
+The client also read its clock separately for the timeline and for UTC, so a preemption between them could move a loop's UTC for good. A site that still starts late keeps the command, because a late curtailment is better than none, and the client lists it and exits with 1.
+
+On that host, `dispatch --all` for 2,000 loops at 10 ms took 0.73 s at the median and at most 0.93 s. One of 10 commands took effect over 3 periods, in 10 s with about a fifth of the busy time stolen. 20,000 loops have not been measured.

@@ -64,3 +64,18 @@ In a release build at 2 ms it had 65.8 MiB at the start, 112 and 115 MiB within 
 The flight recorder fills its memory in the first minute, and I have not separated that share.
 
 [Replacing a member](member-replacement.md) is the one change of a running shard. Adding a second device node still needs a restart: it changes the number of links, by which the queues, the visit log and the frame selector are indexed, and the first actuator node's devices must start to arbitrate.
+
+## Mixed changes at 2 ms
+
+`scripts/measure-changes --module inverter_module.wasm --loop-count 200` makes 8 `set`s, 4 `deploy`s, 5 `rollback`s, 23 `apply`s and 10 replacements. These are single runs of a release build of `fd496113` on a virtual machine with 32 cores. The liar
+was a development build. `apply` refused each replacement of another member and named the liar, and then replaced the liar itself.
+
+| Seed | Stolen share of the busy time | Missed loop periods | In 6 to 10 s without changes | Longest `set`, `apply`, replacement |
+|---|---|---|---|---|
+| 1 | 2% | 948 of 3,236,890 | 0 | 0.62, 0.75, 1.50 s |
+| 1, beside a liar | 5% | 59,734 of 2,564,100 | 0 | 0.68, 0.71, 2.65 s |
+| 2 | 15% | 122,784 of 4,459,615 | 0 | 0.73, 0.92, 2.82 s |
+| 2, beside a liar | 8% | 26,227 of 2,736,862 | 930 | 0.67, 0.84, 2.23 s |
+
+No command or trip was lost and no node restarted. **These runs do not show that a change costs no period.** With seed 2 the misses fell in all kinds of changes, and over half in the replacements. Stolen time, the added shards on the same workers
+and the changes themselves have not been separated, which needs a quiet host.

@@ -49,7 +49,17 @@ A release build of `87ffbafe` ran 1,000 switches on 4 loops at 10 ms. Two idle m
 | A node trimmed its heaps after `apply`, but not when it dropped a program | It trims after both |
 | A controller's pages become the end of the arena of the connection that uploaded it, which `malloc_trim` skips | Twelve threads that exist together each take an unused arena and release its end |
 
-RESULTS
+These are single runs of release builds, with resident MiB before the changes and 2 idle minutes after them. The first two changes were measured only together.
+
+| 1,000 changes | Replica | Sensor node | Actuator node |
+|---|---|---|---|
+| Switches, `87ffbafe`, with `history_s = 10` and from the start | 56.8, about 72 | 52.9, 57.5 | 55.5, 60.5 |
+| Switches, with the first two changes | 58.9, 65.0 | 54.6, 55.6 | 57.3, 58.6 |
+| Switches, with all three | 59.1, 65.0 | 54.6, 55.9 | 57.2, 59.4 |
+| Switches, added and removed loops and sites, and 10 replacements, with all three | 59.2, 74.2 | 54.7, 60.0 | 57.3, 66.0 |
+
+**The third change gained nothing,** so the guess about the arenas' ends was wrong, or those arenas are the lasting threads'. The memory still does not return to its level. In the last row the device nodes were 2 to 5 MiB
+larger after 900 changes than after 100, and I have not told a leak from retention there.
 
 The same runs found two bugs. The recorder took the added programs from the revised configuration, which shares them with the node only if the file has no parameters. After an `apply` or a reload, `replay` so skipped
 every switched step. And a masked loop's program counted as unused. Two minutes later no member could step that loop, it got no new checkpoint, and the replacement of a member of its shard waited for ever.
@@ -59,4 +69,8 @@ every switched step. And a masked loop's program counted as unused. Two minutes 
 `scripts/measure-commands --controller inverter --loop-count 20 --period-us 10000 --command-count 900 --fault-interval-s 15 --changes --module inverter_module.wasm` ran with budgets of 64 MiB for incidents and 32 MiB for the history, on 4 cores of a host with
 a load average of 100 to 400. Each figure is the maximum in a tenth of the run.
 
-SOAK
+| Build | `dispatch`: median, p99, maximum | Replica, in MiB | Sensor node | Actuator node |
+|---|---|---|---|---|
+| `87ffbafe`: 900 confirmed, each in one period, beside 227 changes | 0.30, 0.65, 1.37 s | 98, then 104 to 106 from the fourth tenth on | 71, then 73 | 64, then 65 to 66 |
+
+Open files and threads did not grow. The replica's disk grew by 1 MiB in each of the last tenths, for the artifacts, which stay for 24 h, and the audit log.
