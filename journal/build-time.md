@@ -44,3 +44,4 @@ With Wasmtime and the new gateways, `.ci/run` took 941 s. One test of modules to
 applied setpoints, or for 5,000 periods, and some of that test's steps always fail. A user's failing controller met the same silent wait. A loop now also counts as
 started with a miss after a failed step, and the test takes 8 s.
 That wait had hidden the builds of the Rust modules, about 25 s after the installation of their toolchain. Both now run among the first stages.
+The stages with real nodes then took 570 s instead of 701 s, in one run each.

@@ -79,4 +79,4 @@ The suites with real processes ran in turn at a load average of 100 to 400 on 32
 | `a_replica_rejoins_once_its_lossy_links_…`, in virtual time | Not reproduced, also not with its step processes stopped for 10 ms to 7 s. It had self-repairs, so steps had failed in those real processes, the only part that depends on the host | The controllers of `rejoin_limits.rs` and `deadlines.rs` need no step process, and now have none |
 | `a_command_that_all_replicas_lose_…` | The replicas took 1.2 s to start after its outage of 2 s. `dispatch` confirmed after outages of up to 3 s, and reported `unconfirmed` after 3.5 s, as documented | None. It needs a start within about 1 s |
 | `the_report_of_100_000_loops_…` | An unoptimized client beside a load of 150 needed over the 11 s that it allows for the report. CI builds it optimized, and the whole test then took 3.7 s at that load | None |
-| `random_procedures_…` | Not known. During a replacement, the second site's actuator node refused a connection, and its log was not kept. 96 further replacements and 3 runs of the test did not repeat that | A failed test now prints the log and the exit status of every node |
+| `random_procedures_…` | Not known. During a replacement, the second site's actuator node refused a connection, and its log was not kept. 159 further replacements and 11 runs of the test did not repeat that | A failed test now prints the log and the exit status of every node |
