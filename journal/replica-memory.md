@@ -58,7 +58,7 @@ These are single runs of release builds, with resident MiB before the changes an
 | Switches, with all three | 59.1, 65.0 | 54.6, 55.9 | 57.2, 59.4 |
 | Switches, added and removed loops and sites, and 10 replacements, with all three | 59.2, 74.2 | 54.7, 60.0 | 57.3, 66.0 |
 
-**The third change gained nothing,** so the guess about the arenas' ends was wrong, or those arenas are the lasting threads'. The memory still does not return to its level. In the last row the device nodes were 2 to 5 MiB
+**The third change gained nothing, and is reverted.** The guess about the arenas' ends was wrong, or those arenas are the lasting threads'. The memory still does not return to its level. In the last row the device nodes were 2 to 5 MiB
 larger after 900 changes than after 100, and I have not told a leak from retention there.
 
 The same runs found two bugs. The recorder took the added programs from the revised configuration, which shares them with the node only if the file has no parameters. After an `apply` or a reload, `replay` so skipped

@@ -26,7 +26,6 @@ mod state_claims;
 mod stored_state;
 mod supervisor;
 mod telemetry;
-mod trim;
 mod write_monitor;
 
 pub use device_health::{DeviceHealth, DeviceReporter};

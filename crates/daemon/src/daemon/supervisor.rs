@@ -6,10 +6,9 @@ use super::clock_monitor::ClockMonitor;
 use super::device_health::DeviceHealth;
 use super::network_monitor::NetworkMonitor;
 use super::running_node::RunningNode;
-use super::trim::trim_memory;
 use crate::observer::Observer;
 use quorumloop_configuration::apply::{ChangeAction, Transition};
-use quorumloop_node::{SystemHost, read_system_clock};
+use quorumloop_node::{SystemHost, read_system_clock, release_free_memory};
 use quorumloop_recorder::{Severity, get_start_duration};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
@@ -87,7 +86,7 @@ pub fn supervise_node(
             node.schedule_trim();
         }
         if node.trim_at.take_if(|time| *time <= Instant::now()).is_some() {
-            trim_memory();
+            release_free_memory();
         }
         let RunningNode { runtime, role, telemetry, peers, started_at, .. } = node;
         let host = &runtime.get_current_host().get_host();
