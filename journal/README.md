@@ -140,6 +140,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [build-time](build-time.md): thin LTO is as fast as fat LTO, and the stages of CI run side by side.
 - [second-review](second-review.md): a review of the protocol and test changes after 0.1.0.
 - [safety-issues](safety-issues.md): the test or the stated limit for each safety issue of version 0.4.0, and the lines of each rule.
+- [final-verification](final-verification.md): the counts and the failures of the last long runs.
 - [mutation-coverage](mutation-coverage.md): the mutations that survived the new data path and timeline, and the tests that now catch them.
 - [later-states](later-states.md): a new epoch from the state of a peer that is several slots ahead, and the actuator's longest interval between calls.
 - [hosting](hosting.md): workers, shards and waiting from the work and the cores, and the hops that exceeded the delay bound.
