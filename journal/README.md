@@ -131,6 +131,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [swarm-shards](swarm-shards.md): the swarm runs several loops per shard.
 - [campaign](campaign.md): generated scenarios check the full stack.
 - [audit](audit.md): independent audits of the promises.
+- [load-check](load-check.md): the recorded load check covers changes, liars, schedules, keys and backups.
 - [audit-timeline](audit-timeline.md): an independent audit of the replicas' timeline on daemons, and of the tests that changed with it.
 - [audit-operations](audit-operations.md): an independent audit of failing steps, trips, the gateway and the changed tests.
 - [audit-data-path](audit-data-path.md): an independent audit of standby copies, references, rule L and the own cryptography, and of the changed tests.

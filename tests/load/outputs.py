@@ -94,6 +94,9 @@ def check_steps(record: Record, traffic: Traffic, loop: int, outputs: list[Outpu
                 record.report("rollback within an epoch", time_ns, text)
             # The controller's state does not show the steps that a trip has skipped.
             kept_period = max([parent_period, *(other for other in skipped_periods if other < epoch)])
+            # Nor does it show the failed ones.
+            while record.has_failed_steps and kept_period < newest.period and kept_period + 1 not in by_period:
+                kept_period += 1
             first_output = output._replace(time=epoch_times[epoch])
             check_rollback(record, loop, first_output, kept_period, newest.period - parent_period)
         if newest and newest.epoch != epoch:
