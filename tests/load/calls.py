@@ -78,12 +78,11 @@ class Actuations:
             self.omit_call()
 
     def note_blocked_call(self, name: str, call: Call) -> None:
-        """It stops the up to 4 loops that share a lock."""
+        """It stops only its own loop."""
         record, end = self.record, call.time + call.period + self.record.period_ns
         record.counts["blocked device calls"] += 1
         self.interruptions[name].append([call.time, end])
-        for loop in range(call.loop - 3, call.loop + 4):
-            record.blocked_periods[loop].update(range(record.get_period(call.time), record.get_period(end) + 1))
+        record.blocked_periods[call.loop].update(range(record.get_period(call.time), record.get_period(end) + 1))
 
     def list_equipment_calls(self) -> defaultdict[int, list[Call]]:
         """Returns each loop's calls by time. Of two actuator nodes, one's application cancels the other's miss."""

@@ -94,7 +94,8 @@ def test_power_losses_break_no_safety_rule(tmp_path: Path) -> None:
 def test_changes_break_no_safety_rule(changed_run: Future[Path]) -> None:
     record = check_run(changed_run.result())
     # A restore starts all nodes at once, for which a loaded host needs longer. The run ends if they do not recover.
-    assert set(record.violations) <= TIMING_RULES | {"recovery over 250 periods"}, dict(record.violations)
+    assert all("'restart'" in text for text in record.violations.pop("recovery over 250 periods", []))
+    assert set(record.violations) <= TIMING_RULES, dict(record.violations)
     assert record.counts["phases liar"] == 1 and record.counts["longest recovery in periods"] < NEVER
     for name in ("trips by a change", "trips by a restore", "requests of revoked keys", "steps with a schedule's row"):
         assert record.counts[name] > 0, name
