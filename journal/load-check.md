@@ -38,3 +38,15 @@ Without a find: a revocation during an outage that spans the start of a pending 
 - The short form failed once, because its liar had not started before its phase ended. The phase now waits for the liar's votes.
 
 ## Runs
+
+All ran on a host with a load average of 70 to 400, for 110 to 130 s each, with programs, schedules and killed clients. A confirmed command counts once per loop.
+
+| Replicas | Runs | Faults | Phases with changes | Killed `apply`s | Confirmed commands | Applications | Violations of safety |
+|---|---|---|---|---|---|---|---|
+| 7055a201, release | 19 | 762 | 93 | 123 | 22,064 | 1,284,432 | 0, after 3 false reports of the checker |
+| fd496113, release | 10 | 417 | 35 | 42 | 22,124 | 1,270,139 | 0. Another program sent SIGTERM to 2 replicas |
+| b24eac95, debug, with the clients of fd496113 | 13 | 528 | 38 | 52 | 22,811 | 1,262,786 | 0 |
+
+The last row has every case but `memory`, which needs a release build and passed on the other two. In it, 160 of 639,599 deadlines within the fault limit were missed, all beside a
+stall of the host or a late hop. The host stalled in 93% of those periods, so these runs say little about deadlines. In 5 runs, 177 rejoins of a loop exceeded their limit: the first of each run took
+56 to 116 periods within the fault limit, and 252 past it. They have not been repeated on a quiet host. 84 commands were missing from the audit log after disk losses, which includes a `restore` on empty disks.
