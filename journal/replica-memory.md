@@ -72,5 +72,8 @@ a load average of 100 to 400. Each figure is the maximum in a tenth of the run.
 | Build | `dispatch`: median, p99, maximum | Replica, in MiB | Sensor node | Actuator node |
 |---|---|---|---|---|
 | `87ffbafe`: 900 confirmed, each in one period, beside 227 changes | 0.30, 0.65, 1.37 s | 98, then 104 to 106 from the fourth tenth on | 71, then 73 | 64, then 65 to 66 |
+| With the first two changes: 897 of 900 confirmed, beside 226 changes | 0.30, 0.76, 5.04 s | 93, then 96 to 99, and 102 in the last tenth | 67, then 70 to 71 | 65, then 66 to 68 |
+| `7055a201`, for 55 minutes: 825 confirmed, beside 213 changes | 0.31, 0.71, 1.58 s | 84 to 87 | 64, then 57 to 58 | 62, then 50 to 52 |
 
-Open files and threads did not grow. The replica's disk grew by 1 MiB in each of the last tenths, for the artifacts, which stay for 24 h, and the audit log.
+In the second run, replica2 was down outside its turn while the script faulted another, and 3 commands and 2 `apply`s failed then. Another job on the host had sent SIGTERM to reused process ids in that minute, which is the likely cause.
+Open files and threads did not grow. The replica's disk grew by 1 to 3 MiB in each of the last tenths, for the incidents within their budget, the audit log and the artifacts, which stay for 24 h.
