@@ -80,3 +80,10 @@ The suites with real processes ran in turn at a load average of 100 to 400 on 32
 | `a_command_that_all_replicas_lose_…` | The replicas took 1.2 s to start after its outage of 2 s. `dispatch` confirmed after outages of up to 3 s, and reported `unconfirmed` after 3.5 s, as documented | None. It needs a start within about 1 s |
 | `the_report_of_100_000_loops_…` | An unoptimized client beside a load of 150 needed over the 11 s that it allows for the report. CI builds it optimized, and the whole test then took 3.7 s at that load | None |
 | `random_procedures_…` | Not known. During a replacement, the second site's actuator node refused a connection, and its log was not kept. 159 further replacements and 11 runs of the test did not repeat that | A failed test now prints the log and the exit status of every node |
+
+## Two tests that assumed no stall
+
+Both failed in one whole run, in which the nodes' logs show delays of 0.3 to 1 s.
+
+- `a_command_on_which_the_step_crashes…` gave a command 600 ms to be saved before its first step crashed. The replicas accepted it only 60 ms before its start, so the cause is probably that a new epoch dropped it. The delay is now 4 s.
+- `a_double_fault_is_saved…` expected that the killed replica has no records from the page's start, although it allows that replica an earlier incident. It had saved one.

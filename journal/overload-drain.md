@@ -92,3 +92,17 @@ So where the old rules recover by themselves, the drain probably adds a period o
 - On a busy worker with over 32 unfinished loops, a loop that has missed a deadline waits for them for up to 24 periods, even if they wait for the network. A loop that meets its deadlines is not affected.
 - For 12 to 24 periods after an overload, a source that withholds a frame beside a liar can cost a late loop one more deadline at each replica's cutoff.
 - The drain adds no capacity. A host on which a quiet period or a lasting ballot does not fit still misses.
+
+## A repeat of the losses
+
+Five further alternating pairs of 2 s on a quiet host, 457ae542 against 9b71c3cb, in percent missed:
+
+| Case | Before | After |
+|---|---|---|
+| `machine/4-cores` | 0, 0, 0.1, 0.04, 0 | 0, 0, 0.41, 0.50, 0.77 |
+| 240 loops on 4 cores | 9.3, 1.7, 1.7, 5.6, 0 | 9.6, 0.03, 3.3, 0, 2.9 |
+| 280 loops on 4 cores | 0.8, 22, 0.06, 68, 53 | 15, 11, 40, 12, 0.5 |
+| 500 loops on 8 cores | 12, 8.4, 2.4, 0, 55 | 69, 0, 99.6, 84, 5.2 |
+
+The loss with 280 loops did not repeat. That of `machine/4-cores` did, and 500 loops on 8 cores are worse too. The rule stays for its gains with 2,000 loops, with 200 devices and after a pause.
+It is a trade-off and no fix: a run can still miss 1,000 periods in a row.

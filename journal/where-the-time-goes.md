@@ -141,3 +141,38 @@ Without `--phases`, in three alternating runs of 4 s on one host:
   Two thirds of a replica's work is neither a step nor a system call, and no function dominates it.
 - **An overload sustains itself** once a quiet period takes about half of the period.
 - **With 200 devices,** system calls take 45% of a replica's time, on all the cores that there are.
+
+## One machine, at 9b71c3cb
+
+This is after the [drain of late loops](overload-drain.md) and the [cheaper quiet period](replica-work.md). The limits and the columns are as above. Each case ran once for 3 s, with at most 0.2% stolen. The 500 sites were not run again.
+
+| Case | Misses per million | Observed | Committed | Decided | Stepped | Applied | Until 90% |
+|---|---|---|---|---|---|---|---|
+| `latency/200` | 0 | 67 / 94 / 120 / 463 | 169 / 200 / 244 / 579 | 251 / 285 / 335 / 860 | 258 / 314 / 394 / 1,175 | 398 / 462 / 530 / 1,036 | 9, 59, 14, 0, 17 |
+| `machine/4-cores` | 0 | 140 / 187 / 283 / 596 | 269 / 367 / 489 / 765 | 347 / 482 / 611 / 865 | 377 / 572 / 839 / 1,508 | 620 / 771 / 1,060 / 1,383 | 11, 34, 11, 18, 25 |
+| `loops/2000` | 108,181 | 337 / 502 / 1,129 / 499,967 | 635 / 938 / 1,903 / 504,831 | 776 / 1,241 / 2,787 / 505,343 | 1,043 / 1,527 / 9,791 / 785,407 | 1,308 / 1,641 / 1,924 / missed | 13, 57, 11, 0, 19 |
+
+With 2,000 loops, a correct replica had more work in 606 of the 1,002 missed periods, and the device threads in 159. The obstacles are the same: a replica's work is about twice that of the unanimous path alone, and an overload can last.
+
+### Against earlier versions
+
+Three alternating runs of 4 s. The first version, 1f0a346, ran 200 loops beside a replica that equivocates in all of them and signs false outputs:
+
+| | 1f0a346 | 9b71c3cb |
+|---|---|---|
+| Misses per million | 2,375, 1,753, 250 | 0, 0, 0 |
+| p50 in us | 541, 506, 450 | 394, 367, 288 |
+| Cores | 24 | 18 |
+
+Version 0.4.0 ran on a host that had about half the usual speed, with up to 4% stolen. Each cell has the misses per million, and then p50.
+
+| Case | d6454b4 | f991a4bd |
+|---|---|---|
+| `site/quiet-liar` | 0, 0, 0; 283, 171, 266 | 0, 0, 0; 281, 272, 307 |
+| `latency/200` | 1,205, 6,190, 720; 592, 614, 603 | 0, 2,063, 405; 463, 517, 598 |
+| `work/even` | 8,868, 165,695, 813,188; 935, 1,138, 1,278 | 8,138, 1,725, 411,363; 846, 843, 1,307 |
+| `machine/4-cores` | 856,445, 949,365, 977,415; 1,203, 1,102, 1,148 | 822,113, 665,558, 874,845; 1,177, 1,201, 1,240 |
+| `divergent/200` | 1,310, 580, 1,695; 838, 841, 852 | 870, 1,100, 1,805; 738, 735, 730 |
+| `loops/2000` | 174,687, 106,953, 79,080; 1,194, 1,199, 1,171 | 70,246, 65,325, 57,839; 1,191, 1,245, 1,205 |
+
+The checker reported violations in most runs with misses, in both versions. It counts a miss in the product's own overload as one; their texts were not kept.

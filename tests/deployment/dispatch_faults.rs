@@ -50,7 +50,9 @@ fn a_command_on_which_the_step_crashes_is_refused_and_one_that_is_pending_does_n
     site.run_command(&format_dispatch("--all", 900, RUN), 0);
     site.run_command(&format_dispatch("--all", 13, RUN), 1);
     wait_until("the former command is in force", || site.fetch_commands()[0]["values"][0][1] == 900.0);
-    assert!(site.run_command(&format_dispatch("--all --delay-ms 600", 13, RUN), 1).contains("is still pending"));
+    // The command stays pending only if it is saved before its first step crashes, and the loop may still be recovering.
+    let output = site.run_command(&format_dispatch("--all --delay-ms 4000", 13, RUN), 1);
+    assert!(output.contains("is still pending"), "{output}");
     site.run_command("trip --all", 0);
     site.run_command("reset --all", 0);
     site.run_command(&format_dispatch("--all", 800, RUN), 0);
