@@ -84,7 +84,9 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
     let page = fs::read_to_string(site.get_path("data/report.html")).unwrap();
     // If replica1 has saved an incident of its own, its records end later than the page's start.
     let gap = if site.read_incidents("replica1").is_empty() { "no records: 0 to" } else { "no records: " };
-    for expected in ["A deployment, from", "saved at", gap, "fault_limit", "Signals of loop 1"] {
+    let lane = page.split("<rect class=\"lane\"").find(|lane| lane.contains(">replica1</text>")).unwrap();
+    assert!(lane.contains(gap), "the lane of replica1 lacks {gap:?}");
+    for expected in ["A deployment, from", "saved at", "fault_limit", "Signals of loop 1"] {
         assert!(page.contains(expected), "the page lacks {expected:?}");
     }
 }
