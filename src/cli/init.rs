@@ -109,7 +109,7 @@ impl InitArguments {
         let configuration = create_deployment_with_options(directory, &parameters, registry, options)?;
         if let Some(interface) = &self.iec61850 {
             let text = iec61850::add_tables(&configuration, &parameters.controller_parameters, interface)?;
-            quorumloop_node::replace_contents(&configuration.path, text.as_bytes())?;
+            quorumloop_configuration::replace_text(&configuration.path, &configuration.text, &text)?;
         }
         Ok(configuration)
     }

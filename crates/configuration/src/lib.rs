@@ -9,6 +9,7 @@
 mod address;
 pub mod apply;
 mod configuration;
+mod file_edits;
 pub mod hedged_requests;
 mod hedging;
 pub mod init;
@@ -29,5 +30,6 @@ pub use configuration::{
     Configuration, FlightRecorderSettings, NodeConfiguration, NodeKind, ReplicaState, RunningController, Site,
     TelemetrySettings, TripCondition, layout, members, plan, read_text, settings, stored,
 };
+pub use file_edits::replace_text;
 pub use operator_tables::{add_operator, remove_operator};
 pub use replacement::{create_node_key, replace_node};

@@ -1,28 +1,28 @@
 //! Adds and removes the tables `[[operator]]` of a configuration file.
 
 use crate::Configuration;
+use crate::file_edits::LockedText;
 use crate::keys::{OPERATOR_NAME, draw_secret_key, format_public_key, get_key_path, write_key_file};
 use crate::operators::Permission;
 use anyhow::{Context, Result, ensure};
-use quorumloop_node::{replace_contents, sync_parent_directory};
+use quorumloop_node::sync_parent_directory;
 use std::path::PathBuf;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
 
 const TABLE_NAME: &str = "operator";
 
-/// Returns the text of `configuration` with its tables changed by `edit`, if that is valid.
-fn edit_tables(configuration: &Configuration, edit: impl FnOnce(&mut ArrayOfTables) -> Result<()>) -> Result<String> {
-    let mut document: DocumentMut = configuration.text.parse()?;
+/// Returns the text of `file` with its tables changed by `edit`, if that is a valid revision of `configuration`.
+fn edit_tables(
+    configuration: &Configuration,
+    file: &LockedText,
+    edit: impl FnOnce(&mut ArrayOfTables) -> Result<()>,
+) -> Result<String> {
+    let mut document: DocumentMut = file.text.parse()?;
     let mut tables = document.remove(TABLE_NAME).and_then(|item| item.into_array_of_tables().ok()).unwrap_or_default();
     edit(&mut tables)?;
     document.insert(TABLE_NAME, Item::ArrayOfTables(tables));
     let text = document.to_string();
     configuration.parse_revision(&text).map(|_| text)
-}
-
-fn write_text(configuration: &Configuration, text: &str) -> Result<()> {
-    let path = &configuration.path;
-    replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Creates a key that may do `actions` on `sites`, or on all if that is empty. Returns the path of its secret part.
@@ -39,14 +39,15 @@ pub fn add_operator(
         table["sites"] = value(Array::from_iter(sites));
     }
     table["actions"] = value(Array::from_iter(actions.iter().map(|action| action.get_name())));
-    let text = edit_tables(configuration, |tables| {
+    let file = LockedText::lock_path(&configuration.path)?;
+    let text = edit_tables(configuration, &file, |tables| {
         tables.push(table);
         Ok(())
     })?;
     let key_path = get_key_path(&configuration.get_directory(), name);
     write_key_file(&key_path, &secret_key)?;
     sync_parent_directory(&key_path).with_context(|| format!("cannot write {}", key_path.display()))?;
-    write_text(configuration, &text).map(|()| key_path)
+    file.replace_text(&file.text, &text).map(|()| key_path)
 }
 
 /// Removes the table of the key `name`.
@@ -57,5 +58,6 @@ pub fn remove_operator(configuration: &Configuration, name: &str) -> Result<()> 
         tables.remove(index.with_context(|| format!("{} has no key {name:?}", configuration.path.display()))?);
         Ok(())
     };
-    write_text(configuration, &edit_tables(configuration, remove_table)?)
+    let file = LockedText::lock_path(&configuration.path)?;
+    file.replace_text(&file.text, &edit_tables(configuration, &file, remove_table)?)
 }

@@ -2,10 +2,11 @@
 
 use crate::address::split_addresses;
 use crate::configuration::is_valid_name;
+use crate::file_edits::LockedText;
 use crate::keys::{draw_secret_key, format_public_key, get_key_path, write_key_file};
 use crate::{Address, Configuration};
 use anyhow::{Context, Result, ensure};
-use quorumloop_node::{replace_contents, sync_parent_directory};
+use quorumloop_node::sync_parent_directory;
 use quorumloop_wire::PublicKey;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -74,6 +75,7 @@ pub fn replace_node(configuration: &Configuration, name: &str, address: Option<&
     let (text, path) = (document.to_string(), &configuration.path);
     configuration.parse_revision(&text)?;
 
+    let file = LockedText::lock_path(path)?;
     let key_path = get_key_path(&configuration.get_directory(), name);
     let get_retired_path =
         |key: PublicKey| key_path.with_extension(format!("{}.retired", hex::encode(&key.signing[..4])));
@@ -87,7 +89,7 @@ pub fn replace_node(configuration: &Configuration, name: &str, address: Option<&
     }
     let result = write_key_file(&key_path, &secret_key).and_then(|()| {
         sync_parent_directory(&key_path).with_context(|| format!("cannot write {}", key_path.display()))?;
-        replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+        file.replace_text(&configuration.text, &text)
     });
     if result.is_err() && !fs::read(path).is_ok_and(|bytes| bytes == text.as_bytes()) {
         // If that fails too, the next replacement still works.

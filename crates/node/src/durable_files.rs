@@ -3,13 +3,18 @@
 use std::fs::File;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 use std::time::Duration;
 
-/// After a power loss, `path` holds either its old contents or `bytes`.
+/// After a power loss, `path` holds either its old contents or `bytes`. The temporary file is `path` with the extension `new`, so
+/// the directory must be the node's own and `path` must have one writer. [`LockedFile`](crate::LockedFile) replaces a user's file.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    write_and_rename(path, bytes, |_| Ok(()))
+    let temporary_path = path.with_extension("new");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    std::fs::rename(&temporary_path, path)?;
+    sync_parent_directory(path)
 }
 
 /// As [`write_atomically`] for each name and contents of `files`, in `directory`. The first sync of a journaling file system
@@ -20,27 +25,6 @@ pub fn write_files_atomically(directory: &Path, files: &[(String, &[u8])]) -> io
     files.iter().try_for_each(|(name, _)| File::open(get_temporary_path(name))?.sync_all())?;
     files.iter().try_for_each(|(name, _)| std::fs::rename(get_temporary_path(name), directory.join(name)))?;
     File::open(directory)?.sync_all()
-}
-
-/// As [`write_atomically`], for a user's existing file. It follows symbolic links, keeps the mode, and keeps the owner
-/// and the group where that is permitted.
-pub fn replace_contents(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let metadata = path.metadata()?;
-    write_and_rename(&path.canonicalize()?, bytes, |file| {
-        _ = fchown(file, Some(metadata.uid()), None);
-        _ = fchown(file, None, Some(metadata.gid()));
-        file.set_permissions(metadata.permissions())
-    })
-}
-
-fn write_and_rename(path: &Path, bytes: &[u8], prepare_file: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-    let temporary_path = path.with_extension("new");
-    let mut file = File::create(&temporary_path)?;
-    prepare_file(&file)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    std::fs::rename(&temporary_path, path)?;
-    sync_parent_directory(path)
 }
 
 /// Runs `write` on its own thread, which goes on if it has not finished after `timeout`.

@@ -6,6 +6,7 @@ mod durable_files;
 mod duty_limit;
 mod host;
 mod join_certificates;
+mod locked_file;
 mod network;
 mod network_path;
 mod process_usage;
@@ -27,11 +28,12 @@ mod warm_up;
 pub use checkpoint_writer::CheckpointWriter;
 pub use disk_space::DiskSpace;
 pub use durable_files::{
-    create_directory_durably, create_write_timeout, replace_contents, sync_parent_directory, write_atomically,
-    write_files_atomically, write_with_timeout,
+    create_directory_durably, create_write_timeout, sync_parent_directory, write_atomically, write_files_atomically,
+    write_with_timeout,
 };
 pub use host::{CurrentHost, SystemHost, read_system_clock};
 pub use join_certificates::{delete_join_certificates, read_join_certificates, write_join_certificates};
+pub use locked_file::LockedFile;
 pub use network::{Network, NetworkError};
 pub use network_path::{
     SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE, bind_tcp_listener, bind_udp_socket,

@@ -7,15 +7,16 @@ use super::messages::{GenerationReport, HandoverRequest, Order, split_bytes};
 use super::summary::describe_shards;
 use super::survey::{NodeView, Survey};
 use crate::configuration::file::RootTable;
+use crate::configuration::list_examples;
 use crate::configuration::members::{MemberMove, Replicas};
 use crate::configuration::plan::{AppliedTable, Plan};
-use crate::configuration::{list_examples, read_text};
+use crate::file_edits::replace_text;
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeConfiguration, NodeKind};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use quorumloop_engine::{JoinEvidence, JoinObstacle, Shard};
-use quorumloop_node::{CheckpointFile, replace_contents};
+use quorumloop_node::CheckpointFile;
 use quorumloop_wire::{Keyring, NodeId, QUORUM_SIZE, SecretKey, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -377,14 +378,10 @@ impl<'a> MemberChanges<'a> {
         if let Some((view, cause)) = activation.list_restarts().next() {
             bail!("{} would have to restart, because {}", view.node.name, cause.escape_debug());
         }
-        let write_file = |text: &str| {
-            replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
-        };
-        ensure!(read_text(path)? == *text, "{} has been edited meanwhile", path.display());
-        write_file(&new_text)?;
+        replace_text(path, text, &new_text)?;
         let file = &configuration.create_applied_file()?;
         let Some(results) = distribute_file(file, &views, self.operator_key, || ()) else {
-            write_file(text)?;
+            replace_text(path, &new_text, text)?;
             bail!("another `apply` has reached the nodes first");
         };
         let failures = views.iter().zip(results).filter_map(|(view, result)| Some((view.node, result.err()?)));

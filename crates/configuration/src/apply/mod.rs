@@ -27,6 +27,7 @@ use crate::configuration::plan::{AppliedTable, Plan, ShardProgram, compute_sourc
 use crate::configuration::revision::Planner;
 use crate::configuration::stored::AppliedFile;
 use crate::configuration::{list_examples, list_nodes, list_site_requests, load_registration, read_text};
+use crate::file_edits::replace_text;
 use crate::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
@@ -38,7 +39,7 @@ use member_changes::MemberChanges;
 use messages::Order;
 use quorumloop_controller::Registry;
 use quorumloop_engine::LoopName;
-use quorumloop_node::{describe_conversion_failure, replace_contents};
+use quorumloop_node::describe_conversion_failure;
 use quorumloop_wire::{Certificate, LoopId, SecretKey, WEAK_QUORUM_SIZE};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -485,13 +486,9 @@ fn apply_revision(
         bail!("the change restarts {names}: pass --allow-restart");
     }
 
-    let write_file = |text: &str| {
-        replace_contents(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
-    };
-    ensure!(read_text(path)? == stored_text, "{} has been edited meanwhile: run `apply` again", path.display());
     backup.iter().try_for_each(|backup| backup.install_artifacts(&configuration.get_directory()))?;
     // The file is first, so that a run after a crash sends the same generation.
-    write_file(&new_text)?;
+    replace_text(path, stored_text, &new_text)?;
     let (file, mut failures) = (&configuration.create_applied_file()?, Vec::new());
     let stop_removed_nodes = || {
         // A node that fails to store the file also refuses the order.
@@ -503,7 +500,7 @@ fn apply_revision(
         }
     };
     let Some(results) = distribute_file(file, &views, operator_key, stop_removed_nodes) else {
-        write_file(stored_text)?;
+        replace_text(path, &new_text, stored_text)?;
         bail!("another `apply` has reached the nodes first, so this one has changed nothing");
     };
     if !views.iter().any(|view| view.is_running) {

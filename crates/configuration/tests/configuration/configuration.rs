@@ -196,12 +196,12 @@ fn a_replacement_changes_two_lines_and_keeps_the_old_key() {
 #[test]
 fn a_failed_replacement_keeps_the_old_key_and_can_be_repeated() {
     let (directory, old) = initialize_directory(&create_blueprint(4, 1, 1));
-    fs::create_dir(old.path.with_extension("new")).unwrap();
-    assert_error_line(replace_node(&old, "replica1", None), "cannot write");
+    fs::write(&old.path, format!("# A concurrent edit.\n{}", old.text)).unwrap();
+    assert_error_line(replace_node(&old, "replica1", None), "edited meanwhile");
     read_key_file(&get_key_path(directory.path(), "replica1"), "replica1", &old.get_node(3).public_key).unwrap();
-    fs::remove_dir(old.path.with_extension("new")).unwrap();
     // The second one finds what a crash before the write of the configuration leaves.
     for _ in 0..2 {
+        fs::write(&old.path, &old.text).unwrap();
         let key_path = replace_node(&old, "replica1", None).unwrap();
         let new = Configuration::read_file(&old.path, &create_registry()).unwrap();
         read_key_file(&key_path, "replica1", &new.get_node(3).public_key).unwrap();

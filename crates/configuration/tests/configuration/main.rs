@@ -4,6 +4,7 @@ mod apply;
 mod configuration;
 mod deployment;
 mod device_pairs;
+mod file_edits;
 mod fixture;
 mod management;
 mod member_replacement;
