@@ -11,7 +11,7 @@ use std::time::Duration;
 
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Takes a `lock` that is held during file I/O. A disk that hangs so keeps only one of the few connections, which a trip needs.
+/// Takes a `lock` that is held during file I/O. While the disk hangs, further requests so get an error that names it.
 pub(crate) fn wait_for_disk<T>(lock: &Mutex<T>) -> Result<MutexGuard<'_, T>> {
     lock.try_lock_for(DISK_TIMEOUT).with_context(|| format!("its disk has been busy for {DISK_TIMEOUT:?}"))
 }

@@ -9,6 +9,7 @@
 mod address;
 pub mod apply;
 mod configuration;
+mod connection_pools;
 mod file_edits;
 pub mod hedged_requests;
 mod hedging;
@@ -21,9 +22,11 @@ mod operator_tables;
 #[warn(missing_docs)]
 pub mod operators;
 pub mod parallel;
+mod read_budget;
 #[warn(missing_docs)]
 mod replacement;
 pub mod server;
+pub mod votes;
 
 pub use address::Address;
 pub use configuration::{

@@ -8,8 +8,10 @@
 
 use crate::hedging::{ResponseCache, call_on_either_network};
 use crate::parallel::map_in_parallel;
+use crate::read_budget::{ReadBudget, ReadGroup};
+pub use crate::read_budget::{ReadLimits, compute_transfer_time};
 use crate::server::{Connection, start_server};
-use crate::{Address, Configuration, NodeConfiguration};
+use crate::{Address, Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, anyhow, ensure};
 use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::{ClusterId, Keyring, VerifyingKey};
@@ -34,9 +36,14 @@ pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 pub(crate) const CLIENT_THREAD_COUNT: usize = 64;
 
 /// A type of request. To add one, implement this and pass its handler to [`Handlers::add_handler`].
-pub trait Request: Serialize + DeserializeOwned {
+pub trait Request: Serialize + DeserializeOwned + 'static {
     const NAME: &'static str;
     type Response: Serialize + DeserializeOwned;
+
+    /// Returns the pool that limits the connections with this request. Requests that can block must not share one with a trip.
+    fn get_pool_name(&self) -> &'static str {
+        Self::NAME
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +54,13 @@ struct Envelope {
     arguments: Value,
 }
 
-type Handler = Box<dyn Fn(Value) -> Result<Value> + Send + Sync>;
+/// A decoded request whose handler has not run yet.
+struct Call {
+    pool_name: &'static str,
+    run_handler: Box<dyn FnOnce() -> Result<Value>>,
+}
+
+type Handler = Box<dyn Fn(Value) -> Result<Call> + Send + Sync>;
 
 /// The requests that a node answers.
 #[derive(Default)]
@@ -56,13 +69,22 @@ pub struct Handlers(HashMap<&'static str, Handler>);
 impl Handlers {
     /// `handle` runs on a normal-priority thread. Its error goes to the client as text.
     pub fn add_handler<R: Request>(&mut self, handle: impl Fn(R) -> Result<R::Response> + Send + Sync + 'static) {
-        let handler = move |arguments| Ok(serde_json::to_value(handle(serde_json::from_value(arguments)?)?)?);
-        self.0.insert(R::NAME, Box::new(handler));
+        let handle = Arc::new(handle);
+        let decode_arguments = move |arguments| {
+            let (request, handle) = (serde_json::from_value::<R>(arguments)?, handle.clone());
+            let pool_name = request.get_pool_name();
+            Ok(Call { pool_name, run_handler: Box::new(move || Ok(serde_json::to_value(handle(request)?)?)) })
+        };
+        self.0.insert(R::NAME, Box::new(decode_arguments));
+    }
+
+    fn decode_request(&self, request: &[u8]) -> Result<Call> {
+        let Envelope { name, arguments, .. } = serde_json::from_slice(request)?;
+        self.0.get(&*name).with_context(|| format!("{UNKNOWN_REQUEST_TEXT} {name:?}"))?(arguments)
     }
 
     pub fn answer_request(&self, request: &[u8]) -> Result<Value> {
-        let Envelope { name, arguments, .. } = serde_json::from_slice(request)?;
-        self.0.get(&*name).with_context(|| format!("{UNKNOWN_REQUEST_TEXT} {name:?}"))?(arguments)
+        (self.decode_request(request)?.run_handler)()
     }
 
     /// Serves until the process exits.
@@ -75,25 +97,23 @@ impl Handlers {
         let cache = (listeners.len() > 1).then(ResponseCache::default);
         start_server("management", listeners, move |mut connection| {
             let request = read_message(&mut connection, REQUEST_SIZE_MAX, compute_transfer_time)?;
+            let call = self.decode_request(&request);
+            if let Ok(call) = &call {
+                connection.move_to_pool(call.pool_name)?;
+            }
             let shared_message = cache.as_ref().map_or_else(Arc::default, |cache| cache.share_response(&request));
             let message = shared_message.get_or_init(|| {
-                let response = self.answer_request(&request).map_err(|error| format!("{error:#}"));
+                let response = call.and_then(|call| (call.run_handler)()).map_err(|error| format!("{error:#}"));
                 let response = serde_json::to_vec(&response).expect("a JSON value has only strings as keys");
                 let signature = keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &request, &response));
                 [&signature[..], &response].concat()
             });
             // The time to create a large response does not count against the client.
             connection.renew_deadline();
+            connection.deadline += compute_transfer_time(message.len());
             Ok(connection.write_all(&frame_message(message))?)
         })
     }
-}
-
-/// Returns the time that both ends allow for a request of `size` bytes, besides their timeouts. At a round trip of 600 ms and 2%
-/// loss, TCP carries about 20 kB a second.
-pub fn compute_transfer_time(size: usize) -> Duration {
-    const BYTES_PER_MS: usize = 8;
-    Duration::from_millis((size / BYTES_PER_MS) as u64)
 }
 
 fn get_signed_bytes(cluster_id: &ClusterId, request: &[u8], response: &[u8]) -> Vec<u8> {
@@ -178,47 +198,121 @@ pub(crate) fn send_cluster_request<R: Request>(
     request: &R,
     timeout: Duration,
 ) -> Result<R::Response> {
-    let request = encode_request(request)?;
+    send_budgeted_request(cluster_id, node, loop_count, request, timeout, None)
+}
+
+/// Without a `budget`, the size of the response does not extend `timeout`, or else a faulty node could delay its client.
+fn send_budgeted_request<R: Request>(
+    cluster_id: &ClusterId,
+    node: &NodeConfiguration,
+    loop_count: usize,
+    request: &R,
+    timeout: Duration,
+    budget: Option<&Arc<ReadBudget>>,
+) -> Result<R::Response> {
+    let exchange = Exchange {
+        cluster_id: *cluster_id,
+        node: node.clone(),
+        response_size_max: compute_response_size_max(loop_count),
+        request: encode_request(request)?,
+        budget: budget.cloned(),
+    };
     let response = match &node.second_address {
-        None => exchange_messages(cluster_id, node, &node.address, loop_count, &request, timeout)?,
+        None => exchange.exchange_messages(&node.address, timeout)?,
         Some(second_address) => {
-            let (cluster_id, addresses, node) =
-                (*cluster_id, [node.address.clone(), second_address.clone()], node.clone());
+            let addresses = [node.address.clone(), second_address.clone()];
             call_on_either_network(node.public_key.signing, timeout, is_busy, move |network, timeout| {
-                exchange_messages(&cluster_id, &node, &addresses[network], loop_count, &request, timeout)
+                exchange.exchange_messages(&addresses[network], timeout)
             })?
         }
     };
+    if let Some(budget) = budget {
+        budget.add_response(response.len())?;
+    }
     decode_response::<R>(&response)
 }
 
-/// Sends `request` to `node` at `address`, and returns the response once its signature is verified.
-fn exchange_messages(
-    cluster_id: &ClusterId,
-    node: &NodeConfiguration,
-    address: &Address,
-    loop_count: usize,
-    request: &[u8],
-    timeout: Duration,
-) -> Result<Vec<u8>> {
-    let connection = &mut Connection::connect_socket(address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
-    connection.deadline += compute_transfer_time(request.len());
-    connection.write_all(&frame_message(request))?;
-    // The size of a response extends nothing, or else a faulty node could delay its client.
-    let message = read_message(connection, compute_response_size_max(loop_count), |_| Duration::ZERO)?;
-    verify_response(cluster_id, node, request, &message)
+/// One request to one node.
+struct Exchange {
+    cluster_id: ClusterId,
+    node: NodeConfiguration,
+    response_size_max: usize,
+    request: Vec<u8>,
+    budget: Option<Arc<ReadBudget>>,
 }
 
-/// Sends `request` to `nodes` concurrently, and returns their responses in the same order.
+impl Exchange {
+    /// Sends the request to `address`, and returns the response once its signature is verified.
+    fn exchange_messages(&self, address: &Address, timeout: Duration) -> Result<Vec<u8>> {
+        let connection = &mut Connection::connect_socket(address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
+        connection.deadline += compute_transfer_time(self.request.len());
+        connection.budget = self.budget.clone();
+        connection.write_all(&frame_message(&self.request))?;
+        let message = read_message(connection, self.response_size_max, |_| Duration::ZERO)?;
+        verify_response(&self.cluster_id, &self.node, &self.request, &message)
+    }
+}
+
+/// Sends requests to one node, within one budget of time and bytes. See [`read_from_nodes`].
+pub struct NodeReader<'a> {
+    pub node: &'a NodeConfiguration,
+    cluster_id: &'a ClusterId,
+    loop_count: usize,
+    budget: Arc<ReadBudget>,
+}
+
+impl NodeReader<'_> {
+    /// Returns the response with its signature verified. It repeats `request` while the node is busy.
+    pub fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {
+        let Self { node, cluster_id, loop_count, budget } = self;
+        repeat_call_while_busy(budget.get_timeout()?, || {
+            send_budgeted_request(cluster_id, node, *loop_count, request, budget.get_timeout()?, Some(budget))
+        })
+    }
+}
+
+/// Calls `read_node` for `nodes` concurrently, and returns the results in the same order. It may send any number of requests.
+///
+/// The nodes get as long as their bytes keep arriving. Once all replicas but one in four have finished, the others get that time
+/// again and one more timeout. So a slow link works, and a faulty replica at most doubles the time.
+pub fn read_from_nodes<T: Send>(
+    configuration: &Configuration,
+    nodes: &[&NodeConfiguration],
+    limits: ReadLimits,
+    read_node: impl Fn(&NodeReader) -> Result<T> + Sync,
+) -> Vec<Result<T>> {
+    let cluster = &configuration.cluster;
+    read_from_cluster_nodes(&cluster.id, nodes, |node| cluster.count_loops_of(node.id), limits, read_node)
+}
+
+/// As [`read_from_nodes`], for nodes that no descriptor may name yet. A response can describe `count_loops` loops.
+pub(crate) fn read_from_cluster_nodes<T: Send>(
+    cluster_id: &ClusterId,
+    nodes: &[&NodeConfiguration],
+    count_loops: impl Fn(&NodeConfiguration) -> usize + Sync,
+    limits: ReadLimits,
+    read_node: impl Fn(&NodeReader) -> Result<T> + Sync,
+) -> Vec<Result<T>> {
+    let group = Arc::new(ReadGroup::new(nodes.iter().filter(|node| node.kind == NodeKind::Replica).count()));
+    map_in_parallel(nodes, CLIENT_THREAD_COUNT, |&node| {
+        let is_replica = node.kind == NodeKind::Replica;
+        let budget = ReadBudget::new(is_replica.then(|| group.clone()), limits).into();
+        let result = read_node(&NodeReader { node, cluster_id, loop_count: count_loops(node), budget });
+        if is_replica {
+            group.note_completion();
+        }
+        result
+    })
+}
+
+/// Sends `request` to `nodes` through [`read_from_nodes`].
 pub fn send_requests<R: Request<Response: Send> + Sync>(
     configuration: &Configuration,
     nodes: &[&NodeConfiguration],
     request: &R,
     timeout: Duration,
 ) -> Vec<Result<R::Response>> {
-    map_in_parallel(nodes, CLIENT_THREAD_COUNT, |node| {
-        repeat_request_while_busy(configuration, node, request, timeout, timeout)
-    })
+    read_from_nodes(configuration, nodes, ReadLimits::from_timeout(timeout), |reader| reader.send_request(request))
 }
 
 /// As [`send_request`], but repeats `request` for `busy_timeout` while `node` closes the connection.

@@ -1,16 +1,14 @@
 //! A small TCP server with fixed resources, for the management channel and the metrics.
 
-use anyhow::{Context, Result};
+use crate::connection_pools::{ConnectionPools, Permit};
+use crate::read_budget::ReadBudget;
+use anyhow::{Context, Result, ensure};
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::thread::{Builder, JoinHandle};
+use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-/// Connections served at once, in all and per client address. Further ones are closed, so a faulty host can lock out
-/// only itself.
-const CONNECTION_COUNT_MAX: usize = 64;
-const CLIENT_CONNECTION_COUNT_MAX: usize = 8;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A thread pauses after each connection, which limits the CPU time that clients can take.
 const CONNECTION_INTERVAL: Duration = Duration::from_millis(2);
@@ -20,6 +18,10 @@ const BIND_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Connection {
     pub stream: TcpStream,
     pub deadline: Instant,
+    /// Of a server's connection.
+    permit: Option<Arc<Permit>>,
+    /// Of a client's connection whose deadline follows the bytes that it receives.
+    pub(crate) budget: Option<Arc<ReadBudget>>,
 }
 
 impl Connection {
@@ -30,12 +32,19 @@ impl Connection {
 
     fn new(stream: TcpStream, deadline: Instant) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, deadline })
+        Ok(Self { stream, deadline, permit: None, budget: None })
     }
 
     /// For a server's connection.
     pub(crate) fn renew_deadline(&mut self) {
         self.deadline = Instant::now() + CONNECTION_TIMEOUT;
+    }
+
+    /// Counts a server's connection in the pool `pool_name` from now on. It fails if that is full.
+    pub(crate) fn move_to_pool(&self, pool_name: &'static str) -> Result<()> {
+        let has_room = self.permit.as_ref().is_none_or(|permit| permit.move_to_pool(pool_name));
+        ensure!(has_room, "the pool {pool_name} is full");
+        Ok(())
     }
 
     fn get_remaining_time(&self) -> io::Result<Option<Duration>> {
@@ -52,7 +61,11 @@ fn rename_timeout(error: io::Error) -> io::Error {
 impl Read for Connection {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.stream.set_read_timeout(self.get_remaining_time()?)?;
-        self.stream.read(buffer).map_err(rename_timeout)
+        let size = self.stream.read(buffer).map_err(rename_timeout)?;
+        if let Some(budget) = &self.budget {
+            self.deadline = budget.extend_deadline(self.deadline, size);
+        }
+        Ok(size)
     }
 }
 
@@ -92,8 +105,9 @@ pub fn start_server(
     serve_connection: impl Fn(Connection) -> Result<()> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let serve_connection = Arc::new(serve_connection);
-    let serve_stream = move |stream| {
+    let serve_stream = move |stream, permit: Arc<Permit>| {
         let connection = Connection::new(stream, Instant::now() + CONNECTION_TIMEOUT);
+        let connection = connection.map(|connection| Connection { permit: Some(permit.clone()), ..connection });
         if let Err(error) = connection.map_err(Into::into).and_then(&*serve_connection) {
             tracing::debug!("a {name} connection failed: {error:#}");
         }
@@ -103,18 +117,15 @@ pub fn start_server(
     for listener in listeners {
         let serve_stream = serve_stream.clone();
         Builder::new().name(name.into()).spawn(move || {
-            let mut clients: Vec<(IpAddr, JoinHandle<()>)> = Vec::new();
+            let pools = ConnectionPools::default();
             loop {
                 let Ok((stream, address)) = listener.accept() else {
                     std::thread::sleep(CONNECTION_INTERVAL);
                     continue;
                 };
-                clients.retain(|(_, thread)| !thread.is_finished());
-                let client_count = clients.iter().filter(|(client, _)| *client == address.ip()).count();
-                if clients.len() < CONNECTION_COUNT_MAX && client_count < CLIENT_CONNECTION_COUNT_MAX {
+                if let Some(permit) = pools.admit_client(address.ip()) {
                     let serve_stream = serve_stream.clone();
-                    let thread = Builder::new().name(name.into()).spawn(move || serve_stream(stream));
-                    clients.extend(thread.map(|thread| (address.ip(), thread)));
+                    _ = Builder::new().name(name.into()).spawn(move || serve_stream(stream, permit.into()));
                 }
             }
         })?;
@@ -125,6 +136,7 @@ pub fn start_server(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::connection_pools::CONNECTION_COUNT_MAX;
     use rustix::net::{AddressFamily, SocketType, bind, connect, socket};
 
     #[test]

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use quorumloop_configuration::RunningController;
 use quorumloop_configuration::management::Request;
-use quorumloop_controller::commands::{CommandState, get_state_size};
+use quorumloop_controller::commands::{Action, Command, CommandState, get_state_size};
 use quorumloop_controller::{COMMAND_FIELD_COUNT_MAX, LoopTime};
 use quorumloop_engine::CommandStatus;
 use quorumloop_wire::{ClusterId, LoopId, Period, ShardId, Time, WEAK_QUORUM_SIZE};
@@ -164,6 +164,15 @@ pub(super) struct SubmitRequest {
 impl Request for SubmitRequest {
     const NAME: &'static str = "submit_commands";
     type Response = Vec<Option<Refusal>>;
+
+    /// The check of a command that names an artifact reads the disk, and can run a controller.
+    fn get_pool_name(&self) -> &'static str {
+        let mut commands = self.commands.iter().filter_map(|submission| Command::decode(&submission.frame));
+        match commands.any(|command| matches!(command.action, Action::Switch(_) | Action::LoadSchedule { .. })) {
+            true => "submit_commands with artifacts",
+            false => Self::NAME,
+        }
+    }
 }
 
 pub(super) fn get_signed_bytes(cluster_id: &ClusterId, commands: &[Submission]) -> Vec<u8> {
@@ -191,7 +200,6 @@ pub(super) struct Refusal {
 mod parser_tests {
     use super::*;
     use quorumloop_configuration::management::Handlers;
-    use quorumloop_controller::commands::Command;
 
     #[test]
     fn a_mutated_submission_reaches_its_handler_only_as_valid_json() {

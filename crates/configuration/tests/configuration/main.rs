@@ -7,5 +7,6 @@ mod device_pairs;
 mod file_edits;
 mod fixture;
 mod management;
+mod management_faults;
 mod member_replacement;
 mod stored_state;
