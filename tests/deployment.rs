@@ -13,6 +13,8 @@ mod commands;
 mod controllers;
 #[path = "deployment/dashboard.rs"]
 mod dashboard;
+#[path = "deployment/deferred_changes.rs"]
+mod deferred_changes;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
 #[path = "deployment/device_pairs.rs"]

@@ -21,7 +21,7 @@ const UPLOAD_CHUNK_SIZE: usize = 96 << 10;
 /// The files that a node receives at once.
 const UPLOAD_COUNT_MAX: usize = 4;
 /// Of a configuration file or of certificates, in one response.
-const DOWNLOAD_CHUNK_SIZE: usize = 1 << 20;
+pub const DOWNLOAD_CHUNK_SIZE: usize = 1 << 20;
 pub const FILE_SIZE_MAX: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -69,10 +69,13 @@ impl Request for HandoverRequest {
     type Response = Option<String>;
 }
 
-/// The response has the node's newest configuration file from `offset`, and is empty at its end.
+/// The response has the node's configuration file from `offset`, and is empty at its end.
 #[derive(Serialize, Deserialize)]
 pub struct DownloadRequest {
     pub offset: usize,
+    /// Selects the file that the node runs, and not a later one that it has only stored.
+    #[serde(default)]
+    pub selects_running: bool,
 }
 
 impl Request for DownloadRequest {
@@ -318,7 +321,6 @@ impl ConfigurationStore {
         configuration: Arc<Mutex<Arc<Configuration>>>,
         execute_change: impl Fn(AppliedFile, ChangeAction) -> Result<Transition> + Send + Sync + 'static,
     ) {
-        super::running::add_running_handler(handlers, configuration.clone());
         let (store, current, reported_host) = (self.clone(), configuration.clone(), host.clone());
         handlers.add_handler(move |GenerationRequest| {
             let own_node = reported_host.get_host().get_node().clone();
@@ -345,10 +347,18 @@ impl ConfigurationStore {
                 started_shards: own_node.get_shards().filter(has_started).map(|shard| shard.id).collect(),
             })
         });
-        let store = self.clone();
-        handlers.add_handler(move |DownloadRequest { offset }| {
-            let file = store.get_newest_file()?;
-            Ok(Bytes(file.text.bytes().skip(offset).take(DOWNLOAD_CHUNK_SIZE).collect()))
+        let (store, current) = (self.clone(), configuration.clone());
+        handlers.add_handler(move |DownloadRequest { offset, selects_running }| {
+            let cut_chunk = |text: &str| Bytes(text.bytes().skip(offset).take(DOWNLOAD_CHUNK_SIZE).collect());
+            let running = current.lock().clone();
+            if !selects_running {
+                let newest = store.get_newest_file()?;
+                // Otherwise the running file is the newer one, because it has the keys of every reload.
+                if newest.plan.generation > running.plan.generation {
+                    return Ok(cut_chunk(&newest.text));
+                }
+            }
+            Ok(cut_chunk(&running.format_applied_text()?))
         });
         let (store, current) = (self.clone(), configuration.clone());
         handlers.add_handler(move |SignedChange(order)| {

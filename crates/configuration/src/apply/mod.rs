@@ -20,6 +20,7 @@ pub use backup::{ARTIFACT_DIRECTORY_NAME, Backup, BackupSummary, create_backup, 
 pub use catch_up::{fetch_applied_text, fetch_later_file};
 pub use member_changes::{FaultLister, MemberFault, MemberFaults};
 pub use messages::{ChangeAction, ConfigurationStore, HandoverRequest, Transition, hash_file};
+pub use running::{add_running_handler, fetch_confirmed_answer, fetch_running_text};
 
 use crate::configuration::file::RootTable;
 use crate::configuration::members::Replicas;

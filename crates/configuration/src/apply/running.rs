@@ -1,11 +1,14 @@
 //! Lets an operator command the loops between `apply` and the restart, while the file is a generation ahead of them.
 
+use super::messages::DOWNLOAD_CHUNK_SIZE;
+use super::survey::download_text;
 use crate::management::{Handlers, Request, send_request};
-use crate::{Configuration, RunningController};
+use crate::{Configuration, NodeConfiguration, RunningController};
+use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use quorumloop_controller::Registry;
 use quorumloop_engine::hash_state;
-use quorumloop_wire::WEAK_QUORUM_SIZE;
+use quorumloop_wire::{ClusterId, WEAK_QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -22,7 +25,7 @@ struct RunningRequest {
 
 impl Request for RunningRequest {
     const NAME: &'static str = "running_configuration";
-    /// The node's file and controller, if it runs an earlier generation with other shards.
+    /// The node's file and controller, if it runs an earlier generation with other shards. The text is empty if it needs a download.
     type Response = Option<(String, RunningController)>;
 }
 
@@ -39,8 +42,39 @@ pub fn add_running_handler(handlers: &mut Handlers, configuration: Arc<Mutex<Arc
     handlers.add_handler(move |RunningRequest { generation, shards_hash }| {
         let running = configuration.lock().clone();
         let is_behind = running.plan.generation < generation && hash_shards(&running) != shards_hash;
-        Ok(is_behind.then(|| (running.text.clone(), RunningController::new(&running.cluster))))
+        let text = if running.text.len() <= DOWNLOAD_CHUNK_SIZE { &running.text } else { "" };
+        Ok(is_behind.then(|| (text.into(), RunningController::new(&running.cluster))))
     });
+}
+
+/// Calls `fetch_answer` for each of `replicas` at once, and returns the first answer that 2 of them give, so that of a correct one.
+pub fn fetch_confirmed_answer<T: PartialEq + Send + 'static>(
+    replicas: impl IntoIterator<Item = NodeConfiguration>,
+    fetch_answer: impl Fn(&NodeConfiguration) -> Result<T> + Send + Sync + 'static,
+) -> Result<T> {
+    let (fetch_answer, (sender, results)) = (Arc::new(fetch_answer), channel());
+    for replica in replicas {
+        // These threads are not joined, so that a replica which does not answer costs no time.
+        let (fetch_answer, sender) = (fetch_answer.clone(), sender.clone());
+        std::thread::Builder::new().spawn(move || _ = sender.send(fetch_answer(&replica)))?;
+    }
+    drop(sender);
+    let mut answers = Vec::new();
+    for answer in results.into_iter().flatten() {
+        if answers.iter().filter(|&other| *other == answer).count() + 1 >= WEAK_QUORUM_SIZE {
+            return Ok(answer);
+        }
+        answers.push(answer);
+    }
+    bail!("no 2 replicas have given the same answer")
+}
+
+/// Returns the file that 2 of `replicas` run, whatever they have stored for later. It has the table `applied`, also in generation 0.
+pub fn fetch_running_text(
+    cluster_id: ClusterId,
+    replicas: impl IntoIterator<Item = NodeConfiguration>,
+) -> Result<String> {
+    fetch_confirmed_answer(replicas, move |replica| download_text(&cluster_id, replica, true))
 }
 
 impl Configuration {
@@ -49,33 +83,15 @@ impl Configuration {
     pub fn find_running_configuration(&self, registry: &Registry) -> Option<Self> {
         let shard =
             self.cluster.shards.iter().max_by_key(|shard| shard.generation).filter(|_| self.plan.generation > 0)?;
-        let (sender, responses) = channel();
-        let request = Arc::new(RunningRequest { generation: self.plan.generation, shards_hash: hash_shards(self) });
-        let configuration = Arc::new(self.clone());
-        for &node_id in &shard.replicas {
-            // These threads are not joined, so that a replica which does not answer costs no time.
-            let (configuration, request, sender) = (configuration.clone(), request.clone(), sender.clone());
-            let send = move || {
-                _ = sender.send(send_request(
-                    &configuration,
-                    configuration.get_node(node_id),
-                    &*request,
-                    REQUEST_TIMEOUT,
-                ))
-            };
-            std::thread::Builder::new().spawn(send).ok()?;
+        let request = RunningRequest { generation: self.plan.generation, shards_hash: hash_shards(self) };
+        let (configuration, members) = (self.clone(), shard.replicas.iter().map(|&id| self.get_node(id).clone()));
+        let send = move |member: &NodeConfiguration| send_request(&configuration, member, &request, REQUEST_TIMEOUT);
+        let (mut text, controller) = fetch_confirmed_answer(members.clone(), send).ok()??;
+        if text.is_empty() {
+            text = fetch_running_text(self.cluster.id, members).ok()?;
         }
-        drop(sender);
-        let mut answers = Vec::new();
-        for answer in responses.into_iter().flatten() {
-            if answers.iter().filter(|&other| *other == answer).count() + 1 >= WEAK_QUORUM_SIZE {
-                let (text, controller) = answer?;
-                // The former library may have left this host.
-                let running = Self::load_text(&text, &self.path, registry);
-                return running.or_else(|_| Self::parse_with_placeholder(&text, &self.path, controller)).ok();
-            }
-            answers.push(answer);
-        }
-        None
+        // The former library may have left this host.
+        let running = Self::load_text(&text, &self.path, registry);
+        running.or_else(|_| Self::parse_with_placeholder(&text, &self.path, controller)).ok()
     }
 }

@@ -1,8 +1,8 @@
 //! Finds out which generation the nodes have, and what their replicas have saved.
 
 use super::messages::{
-    Bytes, ChangeOrder, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest, Order, SignedChange,
-    SignedOrder, Transition, hash_key, read_certificates,
+    Bytes, ChangeOrder, DOWNLOAD_CHUNK_SIZE, DownloadRequest, FILE_SIZE_MAX, GenerationReport, GenerationRequest,
+    Order, SignedChange, SignedOrder, Transition, hash_key, read_certificates,
 };
 use crate::configuration::plan::{Descriptor, Plan};
 use crate::configuration::stored::AppliedFile;
@@ -18,6 +18,29 @@ use std::time::Duration;
 /// A node synchronizes its disk before it confirms an upload.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn send_node_request<R: Request>(
+    cluster_id: &ClusterId,
+    node: &NodeConfiguration,
+    request: &R,
+) -> Result<R::Response> {
+    repeat_call_while_busy(REQUEST_TIMEOUT, || send_cluster_request(cluster_id, node, 0, request, REQUEST_TIMEOUT))
+}
+
+/// Returns the file that `node` runs if `selects_running`, or else its newest one.
+pub fn download_text(cluster_id: &ClusterId, node: &NodeConfiguration, selects_running: bool) -> Result<String> {
+    let mut bytes = Vec::new();
+    loop {
+        let request = DownloadRequest { offset: bytes.len(), selects_running };
+        let Bytes(chunk) = send_node_request(cluster_id, node, &request)?;
+        bytes.extend(&chunk);
+        ensure!(bytes.len() <= FILE_SIZE_MAX, "its file has more than {FILE_SIZE_MAX} bytes");
+        // Only the last chunk is short, so a faulty node cannot prolong this with small ones.
+        if chunk.len() < DOWNLOAD_CHUNK_SIZE {
+            return Ok(String::from_utf8(bytes)?);
+        }
+    }
+}
 
 /// One node of the file, as far as the operator's host can see it.
 pub struct NodeView<'a> {
@@ -47,9 +70,7 @@ impl<'a> NodeView<'a> {
     }
 
     pub fn send_request<R: Request>(&self, request: &R) -> Result<R::Response> {
-        repeat_call_while_busy(REQUEST_TIMEOUT, || {
-            send_cluster_request(self.cluster_id, self.node, 0, request, REQUEST_TIMEOUT)
-        })
+        send_node_request(self.cluster_id, self.node, request)
     }
 
     pub fn send_order(&self, order: &Order, operator_key: &SecretKey) -> Result<BTreeMap<LoopId, Bytes>> {
@@ -79,16 +100,8 @@ impl<'a> NodeView<'a> {
         if !self.is_running {
             return AppliedFile::read_from_directory(&self.data_directory, self.cluster_id).context("it has no file");
         }
-        let mut bytes = Vec::new();
-        // Only the last chunk is short, so a faulty node cannot prolong this.
-        for _ in 0..FILE_SIZE_MAX >> 20 {
-            let Bytes(chunk) = self.send_request(&DownloadRequest { offset: bytes.len() })?;
-            if chunk.is_empty() {
-                break;
-            }
-            bytes.extend(chunk);
-        }
-        AppliedFile::parse_text(str::from_utf8(&bytes)?)?.context("its file has no table `applied`")
+        AppliedFile::parse_text(&download_text(self.cluster_id, self.node, false)?)?
+            .context("its file has no table `applied`")
     }
 
     /// Returns the replica's saved certificates of loops below `loop_id_end`, unverified.

@@ -7,6 +7,7 @@ use super::{Configuration, read_text};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_node::{create_directory_durably, write_atomically};
 use quorumloop_wire::{ClusterId, PublicKey};
+use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
 /// A configuration file that has the table `applied`.
@@ -150,13 +151,17 @@ impl Configuration {
         Ok(())
     }
 
-    /// Returns the file with its descriptors, which for generation 0 are unsigned.
+    /// Returns the text with its descriptors, which for generation 0 are unsigned.
+    pub(crate) fn format_applied_text(&self) -> Result<Cow<'_, str>> {
+        match self.plan.generation {
+            0 => Ok(AppliedTable::new(&self.plan, &self.cluster.id, None)?.insert_into(&self.text)?.into()),
+            _ => Ok(self.text.as_str().into()),
+        }
+    }
+
+    /// Returns the file with its descriptors.
     #[doc(hidden)]
     pub fn create_applied_file(&self) -> Result<AppliedFile> {
-        let text = match self.plan.generation {
-            0 => &AppliedTable::new(&self.plan, &self.cluster.id, None)?.insert_into(&self.text)?,
-            _ => &self.text,
-        };
-        AppliedFile::parse_text(text)?.context("the file has no table `applied`")
+        AppliedFile::parse_text(&self.format_applied_text()?)?.context("the file has no table `applied`")
     }
 }

@@ -45,6 +45,7 @@ use quorumloop_alarm::AlarmKind;
 use quorumloop_client::dispatch::list_commands;
 use quorumloop_client::report::{NodeReport, ReportRequest};
 use quorumloop_client::{ServiceContext, start_replica_services};
+use quorumloop_configuration::apply::add_running_handler;
 use quorumloop_configuration::keys::{get_key_path, read_key_file};
 use quorumloop_configuration::management::Handlers;
 use quorumloop_configuration::server::bind_listeners;
@@ -420,6 +421,7 @@ impl Daemon {
         let current_configuration = self.reloader.current_configuration.clone();
         let store = self.reloader.store.clone();
         catch_up::start_thread(node.id, current_configuration.clone(), store.clone(), execute_change.clone())?;
+        add_running_handler(&mut handlers, current_configuration.clone());
         store.add_handlers(&mut handlers, current_host.clone(), current_configuration, execute_change);
         handlers.start_serving_on(self.management_listeners, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
