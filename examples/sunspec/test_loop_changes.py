@@ -40,7 +40,7 @@ def test_a_loop_is_added_and_another_removed_while_the_gateway_runs(tmp_path: Pa
 
         text = deployment.path.read_text()
         for original, replacement, cause in [
-            ("interval_ms = 100", "interval_ms = 90", "a table [[site.sunspec]] or an age limit of its site changes"),
+            ("interval_ms = 100", "interval_ms = 90", "a table [[site.sunspec]] of its site changes"),
             (ADDRESSES[1], ADDRESSES[0], "the name or an address of site0/1 changes"),
             ('loops = ["1"]', 'loops = ["2"]', "site0/2 takes the name or the equipment of a loop that still runs"),
         ]:

@@ -5,9 +5,8 @@ use crate::entry::parse_entry;
 use crate::point::{Point, PointKind};
 use crate::units::compute_base;
 use anyhow::{Result, bail, ensure};
-use quorumloop_controller::{Program, UNLIMITED_RANGE};
+use quorumloop_controller::Program;
 use serde::Deserialize;
-use std::ops::RangeInclusive;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,8 +36,6 @@ enum Term<P> {
 pub struct ChannelMapping<P> {
     pub channel_index: usize,
     pub name: String,
-    /// Unlimited for a channel that the controller does not use.
-    plausible_range: RangeInclusive<f32>,
     /// The reading in normal operation, or 0 if the controller declares none.
     pub typical_reading: f32,
     /// The reading is their sum.
@@ -108,17 +105,12 @@ impl<P: Point> ChannelMapping<P> {
         let channel_index = find_index(name, channels.iter().map(|channel| &*channel.name))?;
         let channel = &channels[channel_index];
         ensure!(channel.feedback_setpoint.is_none(), "it is a feedback channel, which the node fills itself");
-        let plausible_range = match program.is_channel_used(channel_index) {
-            true => program.get_plausible_ranges()[channel_index].clone(),
-            false => UNLIMITED_RANGE,
-        };
         let typical_reading = program.get_typical_readings().get(channel_index).copied().unwrap_or(0.0);
         let entries = entry.as_array().map_or(std::slice::from_ref(entry), Vec::as_slice);
         ensure!(!entries.is_empty(), "the list is empty");
         Ok(Self {
             channel_index,
             name: channel.name.clone(),
-            plausible_range,
             typical_reading,
             terms: entries
                 .iter()
@@ -148,12 +140,6 @@ impl<P: Point> ChannelMapping<P> {
             [Term::Measurement { point: measurement, base }] if measurement == point => Some(base.recip()),
             _ => None,
         }
-    }
-
-    pub fn check_plausibility(&self, value: f32) -> Result<()> {
-        let range = &self.plausible_range;
-        ensure!(range.contains(&value), "{value} is implausible, expected {:?} to {:?}", range.start(), range.end());
-        Ok(())
     }
 
     pub fn decode_terms<E>(&self, decode_point: impl Fn(&P) -> Result<f64, E>) -> impl Iterator<Item = Result<f64, E>> {

@@ -4,6 +4,7 @@ mod channels;
 mod coverage;
 mod entry;
 mod events;
+mod limits;
 mod point;
 mod units;
 
@@ -11,5 +12,6 @@ pub use channels::ChannelMapping;
 pub use coverage::{check_channel_coverage, find_index, list_mapped_channels, list_supplied_channels};
 pub use entry::parse_entry;
 pub use events::{EventReceiver, EventSender, REPEAT_COUNT_MAX, create_event_queue};
+pub use limits::{ChannelLimits, LimitSource};
 pub use point::{Point, PointKind};
 pub use units::compute_base;

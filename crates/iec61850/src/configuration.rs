@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use iec61850_rs::proto::ethernet::{ETHERTYPE_GOOSE, ETHERTYPE_SV, VlanTag};
 use quorumloop_configuration::{Configuration, NodeConfiguration, Site};
 use quorumloop_files::toml_file::{check_range, parse_toml};
-use quorumloop_gateway::{ChannelMapping, Point, PointKind, check_channel_coverage, list_mapped_channels};
+use quorumloop_gateway::{ChannelMapping, LimitSource, Point, PointKind, check_channel_coverage, list_mapped_channels};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -62,6 +62,8 @@ pub struct Input {
     /// One for each of the site's `loops`.
     pub publishers: Vec<Publisher>,
     pub channels: Vec<ChannelMapping<InputPoint>>,
+    /// One for each of the site's `loops`.
+    pub limit_sources: Vec<LimitSource>,
 }
 
 pub struct SiteBus {
@@ -187,7 +189,9 @@ impl Input {
         if let Some(Publisher { source, .. }) = publishers.iter().find(|publisher| publisher.source.0[0] & 1 == 1) {
             bail!("source {source} is a multicast address, expected the equipment's own MAC address");
         }
-        Ok(Self { protocol, publishers, channels: channels.iter().map(convert_channel).collect::<Result<_>>()? })
+        let channels = channels.iter().map(convert_channel).collect::<Result<_>>()?;
+        let limit_sources = site.loops.iter().map(|&loop_id| LimitSource::new(configuration, loop_id)).collect();
+        Ok(Self { protocol, publishers, channels, limit_sources })
     }
 
     fn from_goose_table(table: GooseTable, site: &Site, configuration: &Configuration) -> Result<Self> {

@@ -11,7 +11,7 @@ use iec61850_rs::proto::ethernet::ETHERTYPE_SV;
 use quorumloop_configuration::NodeKind;
 use quorumloop_daemon::{Daemon, DeviceSettingsError};
 use quorumloop_engine::{LoopName, SensorDevice};
-use quorumloop_gateway::list_supplied_channels;
+use quorumloop_gateway::{LimitSource, list_supplied_channels};
 use std::collections::{BTreeMap, HashMap};
 
 /// Per thread. A stream takes about 3% of a core.
@@ -65,9 +65,11 @@ impl Gateway {
         for (loop_index, &loop_id) in bus.site.loops.iter().enumerate() {
             let name = daemon.configuration.cluster.get_loop_name(loop_id);
             for input in &bus.inputs {
-                let Some((subscription, inlet)) = Subscription::new(input, loop_index, &channel_indexes) else {
+                let Some((mut subscription, inlet)) = Subscription::new(input, loop_index, &channel_indexes) else {
                     continue;
                 };
+                subscription.limit_source =
+                    LimitSource::follow_configuration(daemon.create_configuration_reader(), loop_id);
                 self.inlets.entry(name.name.into()).or_default().push(inlet);
                 let reporter = daemon.device_health.create_reporter(name);
                 subscriptions.entry(input.get_ethertype()).or_default().push((subscription, reporter));

@@ -5,7 +5,7 @@ use crate::subscriber::{Fault, Subscriber};
 use crate::tables::Publisher;
 use anyhow::{Context, Result};
 use iec61850_rs::proto::ethernet::Frame;
-use quorumloop_gateway::{ChannelMapping, EventReceiver, EventSender, create_event_queue};
+use quorumloop_gateway::{ChannelMapping, EventReceiver, EventSender, LimitSource, create_event_queue};
 use quorumloop_wire::{Period, Time};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ struct ChannelOutput {
 /// The receiving thread's end.
 pub struct Subscription {
     pub input: Arc<Input>,
+    pub limit_source: LimitSource,
     loop_index: usize,
     subscriber: Box<dyn Subscriber>,
     outputs: Vec<ChannelOutput>,
@@ -62,7 +63,9 @@ impl Subscription {
         let (readings, output) =
             triple_buffer(&Readings { values: vec![f32::NAN; outputs.len()], expires_at: Time::MIN });
         let (input, subscriber) = (input.clone(), input.create_subscriber(loop_index));
-        let subscription = Self { input, loop_index, subscriber, outputs, readings, fault: None, terms: Vec::new() };
+        let limit_source = input.limit_sources[loop_index].clone();
+        let subscription =
+            Self { input, limit_source, loop_index, subscriber, outputs, readings, fault: None, terms: Vec::new() };
         (!channels.is_empty()).then_some((subscription, Inlet { readings: output, channels }))
     }
 
@@ -131,8 +134,10 @@ impl Subscription {
     /// Fails if a channel is invalid or implausible at `now`.
     pub fn check_readings(&self, now: Time) -> Result<()> {
         self.subscriber.get_values().check_expiry(now)?;
+        let limits = self.limit_source.get_limits();
         self.list_readings(now).try_for_each(|(mapping, reading)| {
-            let result = reading.map_err(Into::into).and_then(|value| mapping.check_plausibility(value));
+            let result =
+                reading.map_err(Into::into).and_then(|value| limits.check_plausibility(mapping.channel_index, value));
             result.with_context(|| format!("channel {}", mapping.name))
         })
     }

@@ -2,16 +2,15 @@
 
 use crate::channels::{ChannelMapping, ModelMapping};
 use crate::function::Function;
-use crate::heartbeat::BATTERY_MODEL_IDS;
-use crate::points::{Point, find_point};
+use crate::points::{BATTERY_MODEL_IDS, Point, find_point};
 use crate::setpoints::SetpointMapping;
 use crate::switch::Switch;
 use crate::transport::Endpoint;
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_configuration::{Address, Configuration, Site};
-use quorumloop_controller::Description;
+use quorumloop_controller::{Description, Program};
 use quorumloop_files::toml_file::{check_range, parse_toml};
-use quorumloop_gateway::{check_channel_coverage, find_index, list_mapped_channels};
+use quorumloop_gateway::{ChannelLimits, check_channel_coverage, find_index, list_mapped_channels};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,8 +63,6 @@ pub struct EquipmentGroup {
     /// One for each of the site's `loops`.
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) interval: Duration,
-    /// Half the least age limit of the channels that the controller uses, so that one poll may be lost.
-    pub(crate) poll_duration_max: Duration,
     pub(crate) request_timeout: Duration,
     pub(crate) heartbeat_timeout: Option<Duration>,
     pub(crate) revert_timeout_s: Option<u32>,
@@ -79,13 +76,6 @@ pub struct EquipmentGroup {
     pub(crate) channels: Vec<ChannelMapping>,
     pub(crate) setpoints: Vec<SetpointMapping>,
     pub(crate) unused_setpoint_indexes: Vec<usize>,
-}
-
-/// The age beyond which the controller takes a channel as stale.
-pub(crate) fn get_age_limit(configuration: &Configuration, channel_index: usize) -> Duration {
-    let cluster = &configuration.cluster;
-    let two_periods = Duration::from_nanos(2 * cluster.settings.timing.period_ns as u64);
-    Duration::from_millis(cluster.program.get_age_limit_ms(channel_index).into()).max(two_periods)
 }
 
 /// The lists of `table` have the order of `loop_names`, the site's key `loops`.
@@ -137,7 +127,6 @@ impl EquipmentGroup {
             site: site.clone(),
             endpoints: list_endpoints(&table, site, loop_names)?,
             interval: Duration::from_millis(interval_ms.into()),
-            poll_duration_max: Duration::MAX,
             request_timeout: Duration::from_millis(timeout_ms.into()),
             heartbeat_timeout: (heartbeat_timeout_s > 0).then(|| Duration::from_secs(heartbeat_timeout_s.into())),
             revert_timeout_s,
@@ -149,8 +138,9 @@ impl EquipmentGroup {
             setpoints: Vec::new(),
             unused_setpoint_indexes: Vec::new(),
         };
+        let loop_limits = Vec::from_iter(site.loops.iter().map(|&loop_id| ChannelLimits::new(configuration, loop_id)));
         for (name, entry) in &table.channels {
-            let result = group.add_channel(name, entry.get_ref(), configuration);
+            let result = group.add_channel(name, entry.get_ref(), &configuration.cluster.program, &loop_limits);
             result.with_context(|| format!("line {}: channel {name}", find_line(entry.span().start)))?;
         }
         for (name, entry) in &table.setpoints {
@@ -167,21 +157,33 @@ impl EquipmentGroup {
         Ok(group)
     }
 
-    fn add_channel(&mut self, name: &str, entry: &Value, configuration: &Configuration) -> Result<()> {
-        let program = &configuration.cluster.program;
+    /// `loop_limits` has one element for each of the site's `loops`.
+    fn add_channel(
+        &mut self,
+        name: &str,
+        entry: &Value,
+        program: &Program,
+        loop_limits: &[ChannelLimits],
+    ) -> Result<()> {
         let mapping = ChannelMapping::from_entry(name, entry, program, find_point)?;
-        let age_limit = get_age_limit(configuration, mapping.channel_index);
-        if program.is_channel_used(mapping.channel_index) {
-            self.poll_duration_max = self.poll_duration_max.min(age_limit / 2);
+        let age_limit = loop_limits.iter().map(|limits| limits.get_age_limit(mapping.channel_index)).min();
+        if let Some(age_limit) = age_limit.filter(|_| program.is_channel_used(mapping.channel_index)) {
+            ensure!(
+                self.interval <= age_limit / 2,
+                "the controller takes it as stale after {} ms, so interval_ms = {} must be at most half of that",
+                age_limit.as_millis(),
+                self.interval.as_millis()
+            );
         }
-        ensure!(
-            self.interval <= self.poll_duration_max,
-            "the controller takes it as stale after {} ms, so interval_ms = {} must be at most half of that",
-            age_limit.as_millis(),
-            self.interval.as_millis()
-        );
         self.channels.push(mapping);
         Ok(())
+    }
+
+    /// Returns half the least age limit of the channels that the controller uses, so that one poll may be lost.
+    pub(crate) fn compute_poll_duration_max(&self, limits: &ChannelLimits) -> Duration {
+        let indexes = self.channels.iter().map(|mapping| mapping.channel_index);
+        let used_indexes = indexes.filter(|&index| limits.is_channel_used(index));
+        used_indexes.map(|index| limits.get_age_limit(index) / 2).min().unwrap_or(Duration::MAX)
     }
 
     /// The channels must have been added.

@@ -251,6 +251,7 @@ mod tests {
     use crate::test_support::{create_example_group, create_model};
     use crate::transport::{Endpoint, READ_COUNT_MAX};
     use quorumloop_configuration::Address;
+    use quorumloop_gateway::LimitSource;
     use std::io::{Read, Write};
     use std::net::TcpListener;
 
@@ -278,7 +279,8 @@ mod tests {
     #[test]
     fn mutated_responses_give_a_whole_model_or_an_error() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let mut filter = ResponseFilter::new(create_example_group().1.into());
+        let (configuration, group) = create_example_group();
+        let mut filter = ResponseFilter::new(group.into(), LimitSource::new(&configuration, 0));
         let mut accepted_count = 0;
         for (seed, model_id) in (0..300).zip([701, 802].into_iter().cycle()) {
             let (listener, model) = (TcpListener::bind("127.0.0.1:0").unwrap(), create_model(model_id, &[]));

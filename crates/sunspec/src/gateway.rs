@@ -1,7 +1,7 @@
 //! Runs a sensor or an actuator node on its site's SunSpec equipment.
 
 use crate::arm::{LoopStates, add_handlers};
-use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
+use crate::configuration::{EquipmentGroup, list_equipment};
 use crate::connection::Connection;
 use crate::loop_changes::{TABLE_KEY, add_loop_handler, list_added_loops};
 use crate::loop_state::LoopState;
@@ -16,12 +16,19 @@ use parking_lot::Mutex;
 use quorumloop_configuration::{Configuration, NodeConfiguration, NodeKind};
 use quorumloop_daemon::Daemon;
 use quorumloop_engine::{LoopName, SensorDevice};
-use quorumloop_gateway::list_supplied_channels;
-use std::collections::HashMap;
+use quorumloop_gateway::{LimitSource, list_supplied_channels};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 const NO_TABLES: &str = "no table [[site.sunspec]] has its channels or setpoints";
+
+type ConfigurationReader = Arc<dyn Fn() -> Arc<Configuration> + Send + Sync>;
+
+fn create_shared_reader(daemon: &Daemon) -> ConfigurationReader {
+    let read_configuration = Mutex::new(daemon.create_configuration_reader());
+    Arc::new(move || read_configuration.lock()())
+}
 
 /// The SunSpec equipment of one node.
 pub struct Gateway {
@@ -32,8 +39,8 @@ pub struct Gateway {
     /// By a loop's name: its index in the site.
     loop_indexes: HashMap<String, usize>,
     period: Duration,
-    /// By channel index. `None` for a channel that the node does not supply.
-    age_limits: Arc<[Option<Duration>]>,
+    /// The channels that the node sends.
+    supplied_indexes: BTreeSet<usize>,
 }
 
 impl Gateway {
@@ -49,13 +56,11 @@ impl Gateway {
 
     fn find_in_configuration(configuration: &Configuration, node: &NodeConfiguration) -> Result<Option<Self>> {
         let node_id = node.id;
-        let description = configuration.cluster.program.get_description();
-        let mut age_limits = vec![None; description.channels.len()];
-        for index in configuration.sites.iter().flat_map(|site| list_supplied_channels(configuration, site, node_id)) {
-            age_limits[index] = Some(get_age_limit(configuration, index));
-        }
+        let supplied_indexes = BTreeSet::from_iter(
+            configuration.sites.iter().flat_map(|site| list_supplied_channels(configuration, site, node_id)),
+        );
         let is_used = |group: &EquipmentGroup| {
-            let has_channels = group.channels.iter().any(|mapping| age_limits[mapping.channel_index].is_some());
+            let has_channels = group.channels.iter().any(|mapping| supplied_indexes.contains(&mapping.channel_index));
             let has_setpoints = !group.setpoints.is_empty() || !group.unused_setpoint_indexes.is_empty();
             group.site.to_device().has_sensor(node_id) && has_channels
                 || group.site.actuator == node_id && has_setpoints
@@ -79,7 +84,7 @@ impl Gateway {
         );
         let period = Duration::from_nanos(configuration.cluster.settings.timing.period_ns as u64);
         let generation = configuration.plan.generation;
-        Ok(Some(Self { generation, groups, file, loop_indexes, period, age_limits: age_limits.into() }))
+        Ok(Some(Self { generation, groups, file, loop_indexes, period, supplied_indexes }))
     }
 
     /// Reads the tables and `equipment.toml` again if `configuration` is of another generation.
@@ -108,6 +113,11 @@ impl Gateway {
         self.groups.iter().map(|group| self.file.find_record(group, loop_index)).collect()
     }
 
+    fn create_limit_source(&self, loop_index: usize, read_configuration: &ConfigurationReader) -> LimitSource {
+        let read_configuration = read_configuration.clone();
+        LimitSource::follow_configuration(move || read_configuration(), self.groups[0].site.loops[loop_index])
+    }
+
     /// Runs the node until SIGTERM or SIGINT. `extend_sensor` can add the channels of another gateway to a loop.
     pub fn run_node(
         self,
@@ -131,14 +141,15 @@ impl Gateway {
         mut extend_sensor: impl FnMut(LoopName, Box<dyn SensorDevice>) -> Box<dyn SensorDevice>,
     ) -> Result<()> {
         let (health, node) = (daemon.device_health.clone(), daemon.node.clone());
-        let read_configuration = daemon.create_configuration_reader();
+        let read_configuration = create_shared_reader(&daemon);
         daemon.run_named_sensor(|name| {
             self.follow_generation(&read_configuration(), &node)?;
             let (mut sensor, loop_index) = (GatewaySensor::new(self.period), self.loop_indexes[name.name]);
             let records =
                 self.find_records(loop_index).inspect_err(|error| health.create_reporter(name).report_error(error));
+            let limit_source = self.create_limit_source(loop_index, &read_configuration);
             for (group, record) in self.groups.iter().zip(records.unwrap_or_default()) {
-                let poller = Poller::new(&mut sensor, group, &self.age_limits);
+                let poller = Poller::new(&mut sensor, group, record, &self.supplied_indexes, &limit_source);
                 scheduler.start_cycles(name, &sensor.cycle_guard, Connection::new(group, loop_index, record), poller);
             }
             Ok(extend_sensor(name, Box::new(sensor)))
@@ -167,21 +178,22 @@ impl Gateway {
 
     fn run_actuator(mut self, mut daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
         let (health, states) = (daemon.device_health.clone(), LoopStates::default());
-        let read_configuration = Mutex::new(daemon.create_configuration_reader());
+        let read_configuration = create_shared_reader(&daemon);
         let node = (daemon.node.public_key, &*daemon.get_data_directory().to_owned());
-        add_handlers(&mut daemon.handlers, node, move || read_configuration.lock()(), states.clone())?;
+        add_handlers(&mut daemon.handlers, node, move || read_configuration(), states.clone())?;
         let reversals = ReversalFile::read_from_directory(daemon.get_data_directory());
         let keys = self.loop_indexes.values().map(|&index| format_loop_name(&self.groups[0], index));
         let _saving_thread = reversals.clone().start_saving(states.clone(), keys.collect())?;
-        let (node, read_configuration) = (daemon.node.clone(), daemon.create_configuration_reader());
+        let (node, read_configuration) = (daemon.node.clone(), create_shared_reader(&daemon));
         add_loop_handler(&mut daemon);
         let result = daemon.run_named_actuator(|name| {
             let configuration = read_configuration();
             self.follow_generation(&configuration, &node)?;
             let shown_name = format!("{}/{}", self.groups[0].site.name, name.name);
             let key = format_loop_name(&self.groups[0], self.loop_indexes[name.name]);
+            let limit_source = self.create_limit_source(self.loop_indexes[name.name], &read_configuration);
             let (mut state, actuator) =
-                LoopState::new(shown_name, &self.groups, &configuration.cluster.program, self.period);
+                LoopState::new(shown_name, &self.groups, &configuration.cluster.program, self.period, limit_source);
             // A removed loop keeps its entry.
             let former_state = states.lock().get(&key).cloned().and_then(Result::ok);
             state.reversal =

@@ -1,6 +1,6 @@
 //! Decides which changes of a site's loops a running gateway can follow, and which loops can be commissioned beside it.
 
-use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
+use crate::configuration::{EquipmentGroup, list_equipment};
 use crate::records::format_loop_name;
 use anyhow::{Result, ensure};
 use quorumloop_configuration::management::{Request, send_request};
@@ -46,20 +46,19 @@ fn list_loops(configuration: &Configuration, node_id: NodeId) -> Result<BTreeMap
     Ok(groups.first().iter().flat_map(|group| &group.site.loops).enumerate().map(describe_loop).collect())
 }
 
-/// Returns what all loops of the node's site have in common: the tables without [`LOOP_KEYS`], and the age limits.
-fn get_common_settings(configuration: &Configuration, node: &NodeConfiguration) -> Result<(Vec<Value>, Vec<Duration>)> {
+/// Returns what all loops of the node's site have in common: the tables without [`LOOP_KEYS`].
+fn get_common_settings(configuration: &Configuration, node: &NodeConfiguration) -> Result<Vec<Value>> {
     let site_tables = SettingsFile::parse_text(&configuration.text)?.find_equipment_tables(node).unwrap_or_default();
     let mut tables = site_tables.get(TABLE_KEY).and_then(Value::as_array).cloned().unwrap_or_default();
     tables.iter_mut().filter_map(Value::as_table_mut).for_each(|it| it.retain(|key, _| !LOOP_KEYS.contains(&key)));
-    let channel_count = configuration.cluster.program.get_description().channels.len();
-    Ok((tables, (0..channel_count).map(|index| get_age_limit(configuration, index)).collect()))
+    Ok(tables)
 }
 
 /// Returns the site indexes of the loops that `next` adds. The error says why `node` must restart instead.
 pub fn list_added_loops(running: &Configuration, next: &Configuration, node: &NodeConfiguration) -> Result<Vec<usize>> {
     ensure!(
         get_common_settings(running, node)? == get_common_settings(next, node)?,
-        "a table [[site.sunspec]] or an age limit of its site changes"
+        "a table [[site.sunspec]] of its site changes"
     );
     let (running_loops, mut added_indexes) = (list_loops(running, node.id)?, Vec::new());
     for (loop_id, (index, equipment)) in list_loops(next, node.id)? {

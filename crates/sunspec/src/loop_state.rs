@@ -11,6 +11,7 @@ use crate::function::Function;
 use crate::switch::Switch;
 use anyhow::{Result, ensure};
 use quorumloop_controller::Program;
+use quorumloop_gateway::LimitSource;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -20,9 +21,10 @@ use triple_buffer::{Input, Output, triple_buffer};
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A trip waits for a response for this time, which covers one TCP retransmission, beyond twice the usual time.
 pub const RESPONSE_DELAY_MIN: Duration = Duration::from_millis(250);
-/// The least time without feedback, beyond [`INTERRUPTION_PERIODS`]. The reference inverter takes feedback as stale after
-/// 100 ms, and restarts its ramp 1 s later.
-const INTERRUPTION_MIN: Duration = Duration::from_millis(1150);
+/// The least time without feedback, also for a controller that declares no timeout for it.
+const FEEDBACK_TIMEOUT_MIN: Duration = Duration::from_millis(1100);
+/// An interruption lasts this time and [`INTERRUPTION_PERIODS`] beyond the controller's timeout.
+const INTERRUPTION_MARGIN: Duration = Duration::from_millis(50);
 /// The sensor node repeats the last feedback for 4 periods, and a controller accepts a reading for 2 more. Each end of
 /// the interruption can cost another.
 const INTERRUPTION_PERIODS: u32 = 8;
@@ -98,6 +100,7 @@ pub struct LoopState {
     pub writable_ranges: Arc<[WritableRange]>,
     pub tables: Vec<TableStatus>,
     program: Program,
+    pub limit_source: LimitSource,
     period: Duration,
     setpoints: Output<Setpoints>,
     /// When the setpoints were first seen to open a switch, while they do.
@@ -120,6 +123,7 @@ impl LoopState {
         groups: &[Arc<EquipmentGroup>],
         program: &Program,
         period: Duration,
+        limit_source: LimitSource,
     ) -> (Self, GatewayActuator) {
         let functions = Vec::from_iter(groups.iter().flat_map(|group| group.list_functions().cloned()));
         // Without setpoints for the equipment, the feedback never ends.
@@ -133,6 +137,7 @@ impl LoopState {
             writable_ranges: actuator.writable_ranges.clone(),
             tables: Vec::new(),
             program: program.clone(),
+            limit_source,
             period,
             setpoints,
             opening_requested_at: None,
@@ -315,8 +320,11 @@ impl LoopState {
         let (state, now) = (self.read_state(), Instant::now());
         let deadline = self.tables.iter().map(|table| table.success_deadline).min().flatten();
         let is_working = self.is_remote() && deadline > Some(now);
-        let is_ready = self.tables.iter().all(|table| table.is_success)
-            && now - self.interrupted_at >= INTERRUPTION_MIN + INTERRUPTION_PERIODS * self.period;
+        let feedback_timeout = self.limit_source.get_limits().feedback_timeout.max(FEEDBACK_TIMEOUT_MIN);
+        let interruption_min =
+            feedback_timeout.saturating_add(INTERRUPTION_MARGIN + INTERRUPTION_PERIODS * self.period);
+        let is_ready =
+            self.tables.iter().all(|table| table.is_success) && now - self.interrupted_at >= interruption_min;
         let is_armed = self.reversal.is_none() && self.tables.iter().all(|table| table.is_armed);
         self.is_following =
             is_working && is_armed && (state == State::Following || state == State::Holding && is_ready);
@@ -333,6 +341,7 @@ impl LoopState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_support::create_example_group;
     use quorumloop_controller::{Channel, Controller, Description, Input, Setpoint, Source};
     use quorumloop_engine::ActuatorDevice;
 
@@ -360,7 +369,9 @@ mod tests {
     #[test]
     fn a_stall_of_the_workers_gives_the_end_of_safe_setpoints_that_change_in_steps() {
         let program = Program::new(StepwiseController).unwrap();
-        let (mut state, mut actuator) = LoopState::new(String::new(), &[], &program, Duration::from_millis(2));
+        let limit_source = LimitSource::new(&create_example_group().0, 0);
+        let (mut state, mut actuator) =
+            LoopState::new(String::new(), &[], &program, Duration::from_millis(2), limit_source);
         actuator.apply_setpoints(1, &[2000.0]);
         std::thread::sleep(2 * AGE_LIMIT_MIN);
         let Setpoints { values, is_applied, .. } = state.read_setpoints().clone();

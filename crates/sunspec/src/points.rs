@@ -6,6 +6,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
+pub const BATTERY_MODEL_IDS: [u16; 2] = [802, 803];
 const SCALE_FACTOR_RANGE: RangeInclusive<f64> = -10.0..=10.0;
 
 /// The numeric points outside repeating groups, and of the models 702 and 705 to 712 those that commissioning reads. A

@@ -3,13 +3,16 @@
 use crate::channels::{ModelMapping, create_decoder};
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
-use crate::heartbeat::{BATTERY_MODEL_IDS, Heartbeat, HeartbeatPending};
+use crate::heartbeat::{Heartbeat, HeartbeatPending};
+use crate::points::BATTERY_MODEL_IDS;
+use crate::records::EquipmentRecord;
 use crate::response_filter::ResponseFilter;
 use crate::scheduler::{Cycle, select_first};
 use crate::sensor::{ChannelSender, GatewaySensor, Reading};
 use crate::transport::RETRY_INTERVAL;
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
+use quorumloop_gateway::LimitSource;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,7 +53,6 @@ impl Responses {
 struct ChannelOutput {
     /// In the table's channels.
     mapping_index: usize,
-    age_limit: Duration,
     sender: ChannelSender,
     /// Of the last reading that had all its terms.
     complete_terms: Option<Vec<f64>>,
@@ -61,6 +63,7 @@ struct ChannelOutput {
 /// What the connections to one piece of equipment share.
 struct PollState {
     group: Arc<EquipmentGroup>,
+    limit_source: LimitSource,
     filter: ResponseFilter,
     responses: Responses,
     outputs: Vec<ChannelOutput>,
@@ -97,17 +100,19 @@ impl PollState {
     /// Publishes the channels that use `model_id`, or for `None` the constants.
     fn publish_readings(&mut self, model_id: Option<u16>) {
         let (now, responses) = (Instant::now(), &self.responses);
+        let limits = self.limit_source.get_limits();
         for output in &mut self.outputs {
             let mapping = &self.group.channels[output.mapping_index];
             if mapping.list_model_ids().next() != model_id && mapping.list_model_ids().all(|id| Some(id) != model_id) {
                 continue;
             }
+            let age_limit = limits.get_age_limit(mapping.channel_index);
             let poll_times = mapping.list_model_ids().filter_map(|id| Some(responses.models.get(&id)?.0));
             let oldest_poll = poll_times.min().unwrap_or(now);
             let terms: Vec<_> =
                 mapping.decode_terms(create_decoder(|id| responses.find_model(id))).map(Result::ok).collect();
             let complete_terms: Option<Vec<_>> = terms.iter().copied().collect();
-            let reading = match complete_terms.filter(|_| now - oldest_poll <= output.age_limit) {
+            let reading = match complete_terms.filter(|_| now - oldest_poll <= age_limit) {
                 Some(terms) => {
                     let value = output.complete_terms.insert(terms).iter().sum::<f64>() as f32;
                     // One model's responses must not keep a sum recent while another's are overdue. A cycle reads
@@ -124,7 +129,7 @@ impl PollState {
                 }
             };
             if let Some((value, polled_at)) = reading {
-                output.sender.send_reading(Reading { value, polled_at });
+                output.sender.send_reading(Reading { value, polled_at, age_limit });
             }
         }
     }
@@ -163,11 +168,12 @@ async fn poll_models(
     model_ids: &BTreeSet<u16>,
 ) -> BTreeSet<u16> {
     let (group, mut slow_model_ids) = (state.lock().group.clone(), BTreeSet::new());
+    let poll_duration_max = group.compute_poll_duration_max(&state.lock().limit_source.get_limits());
     for &model_id in model_ids {
         connection.restore_connection().await;
         let polled_at = Instant::now();
         let overdue_after =
-            group.poll_duration_max.saturating_add(connection.transport.get_response_time()).saturating_mul(2);
+            poll_duration_max.saturating_add(connection.transport.get_response_time()).saturating_mul(2);
         let (mut other_connection, socket) = (connection.clone_unconnected(), connection.transport.get_socket());
         let (has_responded, was_lost) =
             (state.lock().responses.find_model(model_id).is_ok(), connection.has_lost_read(model_id));
@@ -193,7 +199,7 @@ async fn poll_models(
             std::future::pending().await
         };
         let response = select_first(connection.read_model(model_id), poll_while_overdue).await;
-        if polled_at.elapsed() >= group.poll_duration_max.saturating_mul(2).min(group.request_timeout) {
+        if polled_at.elapsed() >= poll_duration_max.saturating_mul(2).min(group.request_timeout) {
             slow_model_ids.insert(model_id);
         }
         let state = &mut *state.lock();
@@ -244,32 +250,39 @@ pub struct Poller {
 }
 
 impl Poller {
-    /// `age_limits` is indexed by channel, and has `None` for a channel of another sensor node.
-    pub fn new(sensor: &mut GatewaySensor, group: &Arc<EquipmentGroup>, age_limits: &[Option<Duration>]) -> Self {
-        let outputs = group.channels.iter().enumerate().filter_map(|(mapping_index, mapping)| {
-            let age_limit = age_limits[mapping.channel_index]?;
+    /// `supplied_indexes` are the channels of this sensor node.
+    pub fn new(
+        sensor: &mut GatewaySensor,
+        group: &Arc<EquipmentGroup>,
+        record: &EquipmentRecord,
+        supplied_indexes: &BTreeSet<usize>,
+        limit_source: &LimitSource,
+    ) -> Self {
+        let mappings = group.channels.iter().enumerate();
+        let mappings = mappings.filter(|(_, mapping)| supplied_indexes.contains(&mapping.channel_index));
+        let outputs = mappings.map(|(mapping_index, mapping)| {
             let typical_reading = mapping.is_discrete().then_some(mapping.typical_reading);
-            Some(ChannelOutput {
+            ChannelOutput {
                 mapping_index,
-                age_limit,
-                sender: sensor.add_inlet(mapping.channel_index, age_limit, typical_reading),
+                sender: sensor.add_inlet(mapping.channel_index, typical_reading),
                 complete_terms: None,
                 refreshed_at: None,
-            })
+            }
         });
         let state = PollState {
             group: group.clone(),
-            filter: ResponseFilter::new(group.clone()),
+            limit_source: limit_source.clone(),
+            filter: ResponseFilter::new(group.clone(), limit_source.clone()),
             responses: Responses {
                 models: BTreeMap::new(),
                 unfiltered_models: BTreeMap::new(),
-                heartbeat: Heartbeat::new(group.heartbeat_timeout),
+                heartbeat: Heartbeat::new(group, record),
             },
             outputs: outputs.collect(),
             delegated_model_ids: BTreeSet::new(),
             limit_reached_at: None,
         };
-        let model_ids = group.list_polled_models(|channel_index| age_limits[channel_index].is_some());
+        let model_ids = group.list_polled_models(|channel_index| supplied_indexes.contains(&channel_index));
         Self { state: Arc::new(Mutex::new(state)), model_ids, slow_model_task: None }
     }
 
@@ -285,6 +298,12 @@ impl Poller {
                 sleep(SECOND_CONNECTION_RETRY_INTERVAL).await;
             }
         }));
+    }
+}
+
+impl Drop for Poller {
+    fn drop(&mut self) {
+        self.slow_model_task.iter().for_each(JoinHandle::abort);
     }
 }
 
@@ -314,20 +333,22 @@ impl Cycle for Poller {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_support::{create_example_group, create_model};
+    use crate::test_support::{create_example_group, create_groups, create_model};
     use quorumloop_engine::SensorDevice;
     use quorumloop_inverter::site::channel::{BATTERY_ALARMS, COUNT, FREQUENCY, PHASE_VOLTAGES, SWITCH_STATUS};
 
     /// No reading expires in a test, and none is repeated.
-    const AGE_LIMIT: Duration = Duration::from_secs(3600);
+    const AGE_LIMIT: Duration = Duration::from_secs(1000);
 
     struct Fixture(GatewaySensor, Poller);
 
     impl Fixture {
         fn new(group: &Arc<EquipmentGroup>, supplies: impl Fn(usize) -> bool) -> Self {
-            let age_limits: Vec<_> = (0..COUNT).map(|index| supplies(index).then_some(AGE_LIMIT)).collect();
+            let parameters = "[site.parameters]\nreading_age_max_ms = 1e6\nbattery_reading_age_max_ms = 1e6\n";
+            let limit_source = LimitSource::new(&create_groups(parameters).0, 0);
+            let supplied_indexes = (0..COUNT).filter(|&index| supplies(index)).collect();
             let mut sensor = GatewaySensor::new(AGE_LIMIT);
-            let poller = Poller::new(&mut sensor, group, &age_limits);
+            let poller = Poller::new(&mut sensor, group, &EquipmentRecord::default(), &supplied_indexes, &limit_source);
             Self(sensor, poller)
         }
 

@@ -99,6 +99,8 @@ pub struct EquipmentRecord {
     pub write_lag_ms: Option<u16>,
     pub local_control: Vec<&'static Point>,
     pub heartbeats: Vec<&'static Point>,
+    /// Whether `802.Hb` is implemented. `None` without model 802, and in the files of version 0.5.0.
+    pub has_battery_heartbeat: Option<bool>,
     /// The models whose points can all be 0. In others that is the response of a bridge that has lost its equipment.
     pub zero_models: Vec<u16>,
     /// No other table may write these.

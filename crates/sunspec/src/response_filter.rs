@@ -5,6 +5,7 @@ use crate::channels::{ModelMapping, create_decoder};
 use crate::configuration::EquipmentGroup;
 use crate::points::{Kind, POINTS, get_point};
 use anyhow::{Context, Result, ensure};
+use quorumloop_gateway::LimitSource;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,7 @@ impl ImplausibleDuration {
 
 pub struct ResponseFilter {
     group: Arc<EquipmentGroup>,
+    limit_source: LimitSource,
     /// One per channel of `group`, whichever node supplies it.
     channel_durations: Vec<ImplausibleDuration>,
     battery_state_duration: ImplausibleDuration,
@@ -56,10 +58,11 @@ fn mask_zero_status(model: &mut [u16]) {
 }
 
 impl ResponseFilter {
-    pub fn new(group: Arc<EquipmentGroup>) -> Self {
+    pub fn new(group: Arc<EquipmentGroup>, limit_source: LimitSource) -> Self {
         Self {
             channel_durations: vec![ImplausibleDuration::default(); group.channels.len()],
             group,
+            limit_source,
             battery_state_duration: ImplausibleDuration::default(),
             received_at: BTreeMap::new(),
             peak_voltages: [0.0; 5],
@@ -79,12 +82,15 @@ impl ResponseFilter {
             (voltages.iter().zip(self.peak_voltages).filter(|&(_, peak)| peak > 0.0 || !has_peak))
                 .any(|(voltage, peak)| voltage.is_some_and(|voltage| voltage <= DEAD_GRID_RATIO * peak));
         let (mut is_plausible, mut is_grid_dead) = (true, false);
+        let limits = self.limit_source.get_limits();
         for (mapping, duration) in self.group.channels.iter().zip(&mut self.channel_durations) {
             if mapping.list_model_ids().any(|id| id != model_id) {
                 continue;
             }
             let Ok(value) = mapping.decode_value(create_decoder(|_| Ok(&model))) else { continue };
-            let plausibility = mapping.check_plausibility(value).with_context(|| format!("channel {}", mapping.name));
+            let plausibility = limits
+                .check_plausibility(mapping.channel_index, value)
+                .with_context(|| format!("channel {}", mapping.name));
             is_plausible &= plausibility.is_ok();
             let plausibility = duration.filter_error(plausibility, elapsed);
             if has_voltage_collapsed && mapping.list_points().any(|point| point.name == "Hz") {

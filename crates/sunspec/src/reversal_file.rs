@@ -87,12 +87,14 @@ mod tests {
     use crate::loop_state::LoopState;
     use crate::test_support::create_example_group;
     use parking_lot::Mutex;
+    use quorumloop_gateway::LimitSource;
     use std::sync::Arc;
 
     /// Runs a node in which only the loop `a` has a state, and returns what the next one finds for `a` and `b`.
     fn run_node(data_directory: &Path, reversal: Option<&str>) -> [Option<String>; 2] {
-        let (program, states) = (create_example_group().0.cluster.program.clone(), LoopStates::default());
-        let (mut state, _) = LoopState::new(String::new(), &[], &program, Duration::from_millis(2));
+        let (configuration, states) = (create_example_group().0, LoopStates::default());
+        let (program, limit_source) = (&configuration.cluster.program, LimitSource::new(&configuration, 0));
+        let (mut state, _) = LoopState::new(String::new(), &[], program, Duration::from_millis(2), limit_source);
         state.reversal = reversal.map(String::from);
         states.lock().insert("a".into(), Ok(Arc::new(Mutex::new(state))));
         drop(ReversalFile::read_from_directory(data_directory).start_saving(states, ["a".into(), "b".into()].into()));

@@ -16,6 +16,7 @@ use triple_buffer::{Input, Output, triple_buffer};
 pub struct Reading {
     pub value: f32,
     pub polled_at: Instant,
+    pub age_limit: Duration,
 }
 
 /// A poller's end of one channel.
@@ -38,7 +39,6 @@ impl ChannelSender {
 
 struct Inlet {
     channel_index: usize,
-    age_limit: Duration,
     readings: Output<Option<Reading>>,
     /// The periods since the reading was first passed on.
     repeat_count: u32,
@@ -58,15 +58,10 @@ impl GatewaySensor {
     }
 
     /// Only a discrete channel has a `typical_reading`.
-    pub fn add_inlet(
-        &mut self,
-        channel_index: usize,
-        age_limit: Duration,
-        typical_reading: Option<f32>,
-    ) -> ChannelSender {
+    pub fn add_inlet(&mut self, channel_index: usize, typical_reading: Option<f32>) -> ChannelSender {
         let (input, readings) = triple_buffer(&None);
         let (sender, events) = typical_reading.map(create_event_queue).unzip();
-        self.inlets.push(Inlet { channel_index, age_limit, readings, repeat_count: 0, events });
+        self.inlets.push(Inlet { channel_index, readings, repeat_count: 0, events });
         ChannelSender { readings: input, events: sender, last_value: f32::NAN }
     }
 }
@@ -77,13 +72,13 @@ impl SensorDevice for GatewaySensor {
         let now = Instant::now();
         for inlet in &mut self.inlets {
             let event = inlet.events.as_mut().and_then(|events| events.take_event(period));
-            let Inlet { channel_index, age_limit, readings, repeat_count, .. } = inlet;
+            let Inlet { channel_index, readings, repeat_count, .. } = inlet;
             *repeat_count = if readings.update() { 0 } else { repeat_count.saturating_add(1) };
             if let Some(value) = event {
                 channels[*channel_index] = value;
             } else if *repeat_count <= REPEAT_COUNT_MAX
-                && let Some(Reading { value, polled_at }) = *readings.output_buffer()
-                && *age_limit >= (4 * *repeat_count * self.period).max(now - polled_at)
+                && let Some(Reading { value, polled_at, age_limit }) = *readings.output_buffer()
+                && age_limit >= (4 * *repeat_count * self.period).max(now - polled_at)
             {
                 channels[*channel_index] = value;
             }
@@ -110,13 +105,17 @@ impl SensorDevice for GatewaySensor {
 mod tests {
     use super::*;
 
+    fn create_reading(value: f32) -> Reading {
+        Reading { value, polled_at: Instant::now(), age_limit: Duration::from_secs(3600) }
+    }
+
     #[test]
     fn a_reading_is_valid_in_at_most_three_periods_and_never_beyond_its_age_limit() {
         let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(100)), [0.0; 5]);
         let polled_at = Instant::now() - Duration::from_millis(2);
         let age_limits = [3600.0, 400.0, 200.0, 0.001].map(Duration::from_secs_f64).into_iter().enumerate();
         for (channel_index, age_limit) in age_limits {
-            sensor.add_inlet(channel_index, age_limit, None).send_reading(Reading { value: 5.0, polled_at });
+            sensor.add_inlet(channel_index, None).send_reading(Reading { value: 5.0, polled_at, age_limit });
         }
         for valid_count in [3, 2, 1, 0, 0] {
             assert!(sensor.read_channels(0, &[], &mut channels));
@@ -131,13 +130,13 @@ mod tests {
     #[test]
     fn alarms_that_no_step_has_consumed_are_sent_again_once_steps_run() {
         let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(1)), [0.0]);
-        let mut sender = sensor.add_inlet(0, Duration::from_secs(3600), Some(3.0));
+        let mut sender = sensor.add_inlet(0, Some(3.0));
         for value in [7.0, 1.0] {
-            sender.send_reading(Reading { value, polled_at: Instant::now() });
+            sender.send_reading(create_reading(value));
         }
         for (first_period, has_steps) in [(0, false), (10, true)] {
             for (period, expected) in (first_period..).zip([7.0, 7.0, 7.0, 1.0, 1.0, 1.0, 3.0, 3.0, 3.0, 3.0]) {
-                sender.send_reading(Reading { value: 3.0, polled_at: Instant::now() });
+                sender.send_reading(create_reading(3.0));
                 if has_steps {
                     sensor.store_receipt(period - 1, &|_| Some(channels[0]));
                 }
@@ -151,14 +150,14 @@ mod tests {
     #[test]
     fn later_polls_overwrite_no_alarm() {
         let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(1)), [0.0]);
-        let mut sender = sensor.add_inlet(0, Duration::from_secs(3600), Some(3.0));
+        let mut sender = sensor.add_inlet(0, Some(3.0));
         for value in [3.0, 7.0, 3.0, 7.0, 1.0, 3.0] {
-            sender.send_reading(Reading { value, polled_at: Instant::now() });
+            sender.send_reading(create_reading(value));
         }
         for expected in [3.0, 7.0, 7.0, 7.0, 1.0, 1.0, 1.0, 3.0] {
             sensor.read_channels(0, &[], &mut channels);
             assert_eq!(channels, [expected]);
-            sender.send_reading(Reading { value: 3.0, polled_at: Instant::now() });
+            sender.send_reading(create_reading(3.0));
         }
     }
 }

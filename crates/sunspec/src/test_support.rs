@@ -30,12 +30,14 @@ pub fn create_groups(tables: &str) -> (Configuration, Vec<EquipmentGroup>) {
 }
 
 pub fn create_groups_with_period(tables: &str, period: Duration) -> (Configuration, Vec<EquipmentGroup>) {
-    let age_max_ms = (2 * period.as_millis()).max(100);
     let (mut registry, directory) = (Registry::default(), tempfile::tempdir().unwrap());
     quorumloop_inverter::register_controllers(&mut registry);
+    // The default is too short for a period over 50 ms. With it, `tables` may have a table `site.parameters`.
+    let age_max_ms = 2 * period.as_millis();
+    let age_parameter = if age_max_ms > 100 { format!("reading_age_max_ms = {age_max_ms}.0") } else { String::new() };
     let parameters = DeploymentParameters {
         controller: "droop".into(),
-        controller_parameters: toml::from_str(&format!("reading_age_max_ms = {age_max_ms}.0")).unwrap(),
+        controller_parameters: toml::from_str(&age_parameter).unwrap(),
         period_us: period.as_micros() as f64,
         delay_bound_us: 2000.0,
         loop_count: 1,
@@ -43,8 +45,8 @@ pub fn create_groups_with_period(tables: &str, period: Duration) -> (Configurati
         sites: vec![["127.0.0.1"; 2].map(String::from)],
     };
     let configuration = create_deployment(directory.path(), &parameters, &registry).unwrap();
-    let text = configuration.text.clone() + tables;
-    let groups = list_equipment(&configuration.parse_revision(&text).unwrap()).unwrap();
+    let configuration = configuration.parse_revision(&(configuration.text.clone() + tables)).unwrap();
+    let groups = list_equipment(&configuration).unwrap();
     (configuration, groups)
 }
 

@@ -97,7 +97,7 @@ impl Writer {
                 controls: Controls::new(group, record)?,
                 model_ids,
                 local_control: record.local_control.iter().map(|&point| (point, None)).collect(),
-                filter: ResponseFilter::new(group.clone()),
+                filter: ResponseFilter::new(group.clone(), state.lock().limit_source.clone()),
                 read_at: None,
                 opened_at: None,
                 opening_timer: Timer::default(),

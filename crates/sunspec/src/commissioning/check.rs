@@ -14,6 +14,7 @@ use crate::switch::find_open_contact;
 use anyhow::{Context, Result, ensure};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::{Program, StepContext};
+use quorumloop_gateway::ChannelLimits;
 use quorumloop_wire::{LoopId, encode_floats};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -47,6 +48,7 @@ pub struct CheckedLoop {
 }
 
 struct Checker<'a> {
+    configuration: &'a Configuration,
     program: &'a Program,
     file: &'a EquipmentFile,
     options: &'a CheckOptions,
@@ -186,6 +188,7 @@ impl Checker<'_> {
     async fn check_mappings(
         &mut self,
         group: &EquipmentGroup,
+        limits: &ChannelLimits,
         connection: &mut Connection,
         readings: &mut [f32],
     ) -> Result<()> {
@@ -208,9 +211,9 @@ impl Checker<'_> {
             let note = if mapping.list_model_ids().next().is_none() { " (constant)" } else { "" };
             readings[mapping.channel_index] =
                 mapping.decode_value(create_decoder(find_trial_model)).unwrap_or(f32::NAN);
-            let result = mapping
-                .decode_value(create_decoder(find_model))
-                .and_then(|value| mapping.check_plausibility(value).map(|()| format!("{value} {unit}{note}")));
+            let result = mapping.decode_value(create_decoder(find_model)).and_then(|value| {
+                limits.check_plausibility(mapping.channel_index, value).map(|()| format!("{value} {unit}{note}"))
+            });
             self.write_row(&mapping.name, result);
         }
         let controls = Controls::new(group, &connection.record)?;
@@ -264,6 +267,12 @@ impl Checker<'_> {
             is_unchanged,
             "the models, their scale factors or local control have changed: run {COMMISSION_COMMAND}"
         );
+        ensure!(
+            record.has_battery_heartbeat != Some(true)
+                || found.has_battery_heartbeat == Some(true)
+                || group.heartbeat_timeout.is_none(),
+            "802.Hb is no longer implemented, so the battery's readings are invalid"
+        );
         Ok("yes".into())
     }
 
@@ -277,6 +286,7 @@ impl Checker<'_> {
         let (site, description, name) =
             (&groups[0].site, self.program.get_description(), format_loop_name(&groups[0], loop_index));
         let (mut readings, mut records) = (vec![f32::NAN; description.channels.len()], Vec::new());
+        let limits = ChannelLimits::new(self.configuration, site.loops[loop_index]);
         let has_setpoints = groups.iter().any(|group| !group.setpoints.is_empty());
         let has_switch = groups.iter().any(|group| group.list_switches().next().is_some());
         for group in groups {
@@ -297,7 +307,7 @@ impl Checker<'_> {
             if !self.options.is_commissioning {
                 self.write_row("commissioned", self.compare_record(group, loop_index, &record));
             }
-            self.check_mappings(group, &mut connection, &mut readings).await?;
+            self.check_mappings(group, &limits, &mut connection, &mut readings).await?;
             if self.options.lists_points {
                 self.list_points(&mut connection).await;
             }
@@ -306,7 +316,8 @@ impl Checker<'_> {
             }
             let status_model_ids =
                 if has_setpoints { record.list_status_models(group, has_switch) } else { BTreeSet::new() };
-            let mut clients = list_clients(group, description, &connection, status_model_ids, self.sections.len() - 1);
+            let mut clients =
+                list_clients(group, description, &limits, &connection, status_model_ids, self.sections.len() - 1);
             records.push(record);
             let Some(first_client) = clients.first_mut() else { continue };
             first_client.connection = connection;
@@ -336,8 +347,10 @@ pub fn check_equipment(
         (Vec::from_iter(groups.into_iter().filter(is_selected).map(Arc::new)), &configuration.cluster);
     ensure!(!groups.is_empty(), "{} has no [[site.sunspec]] table for these loops", configuration.path.display());
     let (sections, failed_loops, clients) = Default::default();
-    let (mut checker, mut loops) =
-        (Checker { program: &cluster.program, file, options, sections, failed_loops, clients }, Vec::new());
+    let (mut checker, mut loops) = (
+        Checker { configuration, program: &cluster.program, file, options, sections, failed_loops, clients },
+        Vec::new(),
+    );
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut remaining_groups = &groups[..];
         for groups in groups.chunk_by(|first, second| first.site.name == second.site.name) {

@@ -136,6 +136,9 @@ pub async fn discover_equipment(group: &EquipmentGroup, loop_index: usize) -> Re
         let find_point = |name| Some(get_point(model_id, name)).filter(|point| point.decode_integer(&model).is_some());
         record.local_control.extend(find_point("LocRemCtl"));
         record.heartbeats.extend(find_point(heartbeat));
+        if model_id == 802 {
+            record.has_battery_heartbeat = Some(find_point("Hb").is_some());
+        }
         // Zeros would read as remote control. A heartbeat that counts, or is not implemented, rules them out.
         if model_id == 715 && get_point(715, "DERHb").decode_integer(&model) != Some(0) {
             record.zero_models.retain(|&id| id != 715);

@@ -7,6 +7,7 @@ use crate::heartbeat::{Heartbeat, HeartbeatPending};
 use crate::transport::Transport;
 use anyhow::{Result, ensure};
 use quorumloop_controller::Description;
+use quorumloop_gateway::ChannelLimits;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -35,6 +36,7 @@ pub struct Client {
 pub fn list_clients(
     group: &EquipmentGroup,
     description: &Description,
+    limits: &ChannelLimits,
     connection: &Connection,
     status_model_ids: BTreeSet<u16>,
     section_index: usize,
@@ -50,7 +52,7 @@ pub fn list_clients(
         interval: group.interval,
         poll_duration_max,
         revert_timeout_s: group.revert_timeout_s.filter(|_| write_count > 1),
-        heartbeat: Heartbeat::new(group.heartbeat_timeout),
+        heartbeat: Heartbeat::new(group, &connection.record),
     };
     let mut clients = Vec::new();
     for node_id in BTreeSet::from_iter(&group.site.sources) {
@@ -59,7 +61,11 @@ pub fn list_clients(
             sources.any(|(source, id)| id == node_id && source.channel_indexes.contains(&channel_index))
         };
         if group.channels.iter().any(|mapping| supplies(mapping.channel_index)) {
-            clients.push(create_client(group.list_polled_models(supplies), 0, Some(group.poll_duration_max)));
+            clients.push(create_client(
+                group.list_polled_models(supplies),
+                0,
+                Some(group.compute_poll_duration_max(limits)),
+            ));
         }
     }
     if !status_model_ids.is_empty() {
@@ -88,13 +94,15 @@ impl Client {
     }
 
     async fn measure_cycles(&mut self) -> Result<Duration> {
-        let mut durations = Vec::new();
+        let (mut durations, has_battery) = (Vec::new(), self.model_ids.contains(&802));
         while durations.len() < POLL_COUNT_MIN
-            || self.heartbeat.check_progress().is_err_and(|error| error.is::<HeartbeatPending>())
+            || has_battery && self.heartbeat.check_progress().is_err_and(|error| error.is::<HeartbeatPending>())
         {
             durations.push(self.run_cycle().await?);
         }
-        self.heartbeat.check_progress()?;
+        if has_battery {
+            self.heartbeat.check_progress()?;
+        }
         durations.sort_unstable();
         Ok(durations[durations.len() / 2])
     }
@@ -143,7 +151,8 @@ mod tests {
             group.site.sources = sources.into();
             let (description, connection) =
                 (configuration.cluster.program.get_description(), Connection::new(&group, 0, &Default::default()));
-            let clients = list_clients(&group, description, &connection, [704].into(), 0);
+            let clients =
+                list_clients(&group, description, &ChannelLimits::new(&configuration, 0), &connection, [704].into(), 0);
             assert_eq!(clients.len(), expected_count);
         }
     }

@@ -163,6 +163,7 @@ pub struct Equipment {
     /// It has closed the contactor while `704.WSet` was not 0.
     pub has_closed_under_power: bool,
     pub is_heartbeat_frozen: bool,
+    pub request_count: usize,
     /// By port, oldest first.
     connections: BTreeMap<u16, VecDeque<JoinHandle<Option<()>>>>,
     /// By function prefix.
@@ -276,6 +277,7 @@ impl Equipment {
             rescaled_duration: Duration::ZERO,
             has_closed_under_power: false,
             is_heartbeat_frozen: false,
+            request_count: 0,
             connections: BTreeMap::new(),
             revert_times: BTreeMap::new(),
         }));
@@ -427,7 +429,7 @@ impl Equipment {
         if !self.is_heartbeat_frozen {
             self.set_integer("802.Hb", self.started_at.elapsed().as_secs().into());
         }
-        self.set_integer("701.W", (10.0 * power_kw) as i128);
+        self.set_integer("701.W", (10_f32.powi(3 - self.get_integer("701.W_SF") as i32) * power_kw) as i128);
         self.set_integer("701.Var", if has_reactive_power { self.get_integer("704.VarSet") / 10 } else { 0 });
         self.powers_kw.push(power_kw);
     }
@@ -482,6 +484,7 @@ impl Equipment {
         view: &mut ClientView,
     ) -> Result<Vec<u8>, u8> {
         self.advance_time();
+        self.request_count += 1;
         let (count, model_id) = (usize::from(request[4]), self.find_model_id(index));
         match (fault, request[0]) {
             (Some(Fault::Exception(exception)), READ_FUNCTION) => Err(exception),

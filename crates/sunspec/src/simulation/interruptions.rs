@@ -1,6 +1,6 @@
 //! Stalls, stops and starts of the nodes beside slow, silent or locally controlled equipment.
 
-use super::equipment::{BATTERY_PORT, BRIDGE_TIMEOUT, DISCONNECT, Fault};
+use super::equipment::{BATTERY_PORT, BRIDGE_TIMEOUT, DISCONNECT, Fault, STANDARD_MODELS};
 use super::{POWER_KW, RUN, Simulation, TOLERANCE_KW, TRIP, create_table, split_table};
 use std::time::Duration;
 
@@ -106,4 +106,41 @@ fn a_silent_battery_does_not_hold_back_the_safe_value() {
         // Before the revert timer could.
         simulation.wait_for_integer(2.0, "704.WSet", 0);
     }
+}
+
+#[test]
+fn starting_nodes_do_not_trust_a_heartbeat_that_is_no_longer_implemented() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().is_heartbeat_frozen = true;
+    simulation.get_equipment().set_integer("802.Hb", -1);
+    simulation.wait_for_power(0.0);
+    simulation.restart_nodes();
+    simulation.take_powers_kw();
+    simulation.run_for(10.0);
+    assert!(simulation.take_powers_kw().iter().all(|&power_kw| power_kw == 0.0));
+    assert!(simulation.describe_state().contains("802.Hb has not changed within"), "{}", simulation.describe_state());
+    simulation.get_equipment().is_heartbeat_frozen = false;
+    simulation.wait_for_power(POWER_KW);
+}
+
+#[test]
+fn a_battery_that_has_never_implemented_a_heartbeat_needs_none() {
+    let mut simulation = Simulation::new(&create_table(""), &STANDARD_MODELS);
+    simulation.get_equipment().is_heartbeat_frozen = true;
+    simulation.get_equipment().set_integer("802.Hb", -1);
+    simulation.start_site();
+    simulation.reach_power();
+}
+
+#[test]
+fn a_stopped_poller_sends_no_request_on_its_second_connection() {
+    let mut simulation = Simulation::start_at_power(&create_table(""));
+    simulation.get_equipment().connection_count_max = 3;
+    simulation.get_equipment().faults.insert(802, Fault::Delay(Duration::from_millis(200)));
+    simulation.run_for(3.0);
+    simulation.terminate_nodes();
+    simulation.run_for(1.0);
+    let request_count = simulation.get_equipment().request_count;
+    simulation.run_for(10.0);
+    assert_eq!(simulation.get_equipment().request_count, request_count);
 }

@@ -6,12 +6,13 @@ mod commissioning;
 pub mod equipment;
 mod faults;
 mod interruptions;
+mod parameters;
 mod ramps;
 
 use crate::actuator::GatewayActuator;
 use crate::commissioning::discovery::discover_equipment;
 use crate::commissioning::proof::{ProofOptions, prove_loop};
-use crate::configuration::{EquipmentGroup, get_age_limit};
+use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::loop_state::{Arming, LoopState};
 use crate::poller::Poller;
@@ -26,6 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 use quorumloop_configuration::Configuration;
 use quorumloop_controller::StepContext;
 use quorumloop_engine::{ActuatorDevice, SensorDevice};
+use quorumloop_gateway::LimitSource;
 use quorumloop_wire::{Period, encode_floats};
 use std::sync::Arc;
 use std::time::Duration;
@@ -220,13 +222,15 @@ impl Simulation {
 
     fn restart_nodes(&mut self) {
         let (_guard, program) = (self.runtime.enter(), &self.configuration.cluster.program);
-        let channel_indexes = 0..program.get_description().channels.len();
-        let age_limits: Vec<_> = channel_indexes.map(|index| Some(get_age_limit(&self.configuration, index))).collect();
+        let channel_indexes = (0..program.get_description().channels.len()).collect();
+        let limit_source = LimitSource::new(&self.configuration, 0);
         let mut sensor = GatewaySensor::new(self.period_duration);
-        let (state, actuator) = LoopState::new("site0/0".into(), &self.groups, program, self.period_duration);
+        let (state, actuator) =
+            LoopState::new("site0/0".into(), &self.groups, program, self.period_duration, limit_source.clone());
         let (state, mut tasks) = (self.loop_state.insert(Arc::new(Mutex::new(state))), [Vec::new(), Vec::new()]);
         for (group, record) in self.groups.iter().zip(&self.records) {
-            tasks[0].push(NodeTask::start_cycles(Poller::new(&mut sensor, group, &age_limits), group, record));
+            let poller = Poller::new(&mut sensor, group, record, &channel_indexes, &limit_source);
+            tasks[0].push(NodeTask::start_cycles(poller, group, record));
         }
         for (index, writer) in Writer::create_writers(&self.groups, &Vec::from_iter(&self.records), state).unwrap() {
             tasks[1].push(NodeTask::start_cycles(writer, &self.groups[index], &self.records[index]));
