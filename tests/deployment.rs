@@ -51,6 +51,8 @@ mod logs;
 #[cfg(target_arch = "x86_64")]
 #[path = "deployment/loop_time.rs"]
 mod loop_time;
+#[path = "deployment/lying_replica.rs"]
+mod lying_replica;
 #[path = "deployment/member_replacement.rs"]
 mod member_replacement;
 #[path = "deployment/missing_records.rs"]

@@ -15,14 +15,14 @@ pub struct ProxiedRequest {
     pub bytes: Vec<u8>,
 }
 
-fn read_message(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
+pub fn read_message(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
     let mut header = [0; 4];
     stream.read_exact(&mut header)?;
     let mut message = vec![0; u32::from_le_bytes(header) as usize];
     stream.read_exact(&mut message).map(|()| message)
 }
 
-fn write_message(stream: &mut TcpStream, message: &[u8]) -> io::Result<()> {
+pub fn write_message(stream: &mut TcpStream, message: &[u8]) -> io::Result<()> {
     stream.write_all(&[&(message.len() as u32).to_le_bytes(), message].concat())
 }
 

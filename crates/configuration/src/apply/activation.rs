@@ -1,13 +1,16 @@
 //! Asks the running nodes how they would take a change, and has them take it.
 
 use super::messages::{ChangeOrder, Transition, split_bytes};
+use super::running::fetch_running_text;
 use super::survey::NodeView;
 use crate::configuration::list_examples;
+use crate::configuration::plan::AppliedTable;
 use crate::configuration::stored::AppliedFile;
 use crate::management::CLIENT_THREAD_COUNT;
 use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeKind};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
+use quorumloop_engine::Shard;
 use quorumloop_wire::{QUORUM_SIZE, SecretKey, WEAK_QUORUM_SIZE};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -25,7 +28,7 @@ pub struct Activation<'a> {
     operator_key: &'a SecretKey,
     /// The running nodes that have answered, with their answers.
     transitions: Vec<(&'a NodeView<'a>, Transition)>,
-    /// A line for each node that has stopped answering since the survey.
+    /// A line for each node that has stopped answering since the survey, or whose objection is overruled.
     failures: Vec<Failure<'a>>,
     /// The running nodes of a release that takes a change only at its start.
     outdated_names: Vec<String>,
@@ -42,8 +45,38 @@ fn describe_failure<'a>(view: &'a NodeView<'a>, error: &anyhow::Error) -> Failur
     (view, format!("{} does not run it: {}. Run `apply` again.", view.node.name, format!("{error:#}").escape_debug()))
 }
 
+/// True if `views` are replicas, of which no shard has 2. Device nodes are trusted.
+fn may_all_be_faulty(configuration: &Configuration, views: &[&NodeView]) -> bool {
+    let node_ids = Vec::from_iter(views.iter().filter_map(|view| configuration.plan.node_ids.get(&view.node.name)));
+    let count_members = |shard: &Shard| shard.replicas.iter().filter(|id| node_ids.contains(id)).count();
+    views.iter().all(|view| view.node.kind == NodeKind::Replica)
+        && configuration.cluster.shards.iter().all(|shard| count_members(shard) < WEAK_QUORUM_SIZE)
+}
+
+/// True for an answer to the check that stops `apply`, or that needs an option.
+fn is_objection(result: &Result<Transition>) -> bool {
+    match result {
+        Ok(transition) => matches!(transition, Transition::Restart(_)),
+        Err(error) => !error.is::<io::Error>(),
+    }
+}
+
+/// True if `configuration` differs only in its named keys from the file that 2 replicas of `views` run.
+fn changes_only_operators(configuration: &Configuration, views: &[&NodeView]) -> bool {
+    let parse_settings = |text: &str| {
+        let mut table: toml::Table = text.parse().ok()?;
+        table.retain(|key, _| !["operator", "applied"].contains(&key));
+        Some(table)
+    };
+    let replicas = views.iter().map(|view| view.node.clone()).filter(|node| node.kind == NodeKind::Replica);
+    let running_settings =
+        fetch_running_text(configuration.cluster.id, replicas).ok().and_then(|it| parse_settings(&it));
+    running_settings.is_some() && running_settings == parse_settings(&configuration.text)
+}
+
 impl<'a> Activation<'a> {
-    /// Fails if one of `views` cannot run `configuration`. It changes nothing.
+    /// Fails if one of `views` cannot run `configuration`, unless that may be the lie of a replica which would so keep its own
+    /// membership or a revoked key. It changes nothing.
     pub fn check_nodes(
         configuration: &'a Configuration,
         views: &[&'a NodeView<'a>],
@@ -51,19 +84,36 @@ impl<'a> Activation<'a> {
     ) -> Result<Self> {
         let (views, outdated_views): (Vec<&NodeView>, Vec<_>) =
             views.iter().filter(|view| view.is_running).partition(|view| view.find_running_generation().is_some());
+        let (mut transitions, mut failures, mut outdated_names) = (Vec::new(), Vec::new(), Vec::new());
+        if may_all_be_faulty(configuration, &outdated_views) {
+            let error = anyhow!("it reports an earlier release than the other nodes");
+            failures.extend(outdated_views.iter().map(|view| describe_failure(view, &error)));
+        } else {
+            outdated_names.extend(outdated_views.iter().map(|view| view.node.name.clone()));
+        }
+        // A signed table proves an `apply`, and this one may still be refused or be a dry run.
+        let table = AppliedTable::new(&configuration.plan, &configuration.cluster.id, None)?;
+        let unsigned_text = table.insert_into(&configuration.text)?;
         let check_node = |view: &&NodeView| {
-            let mut orders = split_bytes(configuration.text.as_bytes()).map(ChangeOrder::Check);
+            let mut orders = split_bytes(unsigned_text.as_bytes()).map(ChangeOrder::Check);
             orders.try_fold(None, |_, order| view.send_change(&order, operator_key))?.context("it has not checked it")
         };
-        let (mut transitions, mut failures) = (Vec::new(), Vec::new());
-        for (&view, result) in views.iter().zip(map_in_parallel(&views, CLIENT_THREAD_COUNT, check_node)) {
+        let results = map_in_parallel(&views, CLIENT_THREAD_COUNT, check_node);
+        let objecting_views = views.iter().zip(&results).filter(|(_, result)| is_objection(result));
+        let objecting_views = Vec::from_iter(objecting_views.map(|(&view, _)| view));
+        let is_minority = !objecting_views.is_empty() && may_all_be_faulty(configuration, &objecting_views);
+        let overrules_all = is_minority && changes_only_operators(configuration, &views);
+        for (&view, result) in views.iter().zip(results) {
+            let is_overruled = overrules_all || is_minority && view.node.state.is_some();
             match result {
+                Ok(Transition::Restart(cause)) if is_overruled => {
+                    failures.push(describe_failure(view, &anyhow!("it alone would restart, because {cause}")))
+                }
                 Ok(transition) => transitions.push((view, transition)),
-                Err(error) if error.is::<io::Error>() => failures.push(describe_failure(view, &error)),
+                Err(error) if is_overruled || error.is::<io::Error>() => failures.push(describe_failure(view, &error)),
                 Err(error) => bail!("{} refuses the change: {}", view.node.name, format!("{error:#}").escape_debug()),
             }
         }
-        let outdated_names = outdated_views.iter().map(|view| view.node.name.clone()).collect();
         Ok(Self { configuration, operator_key, transitions, failures, outdated_names })
     }
 

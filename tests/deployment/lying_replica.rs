@@ -1,0 +1,103 @@
+//! A replica that lies on the management channel, beside three correct ones.
+
+use super::dispatch_proxy::{read_message, write_message};
+use super::{Site, wait_until};
+use quorumloop_configuration::keys::read_key_file;
+use quorumloop_wire::Keyring;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+
+impl Site {
+    /// Stops `replica3`, and answers in its place with `create_response`, which gets a request's name and arguments.
+    pub(crate) fn start_liar(&mut self, create_response: impl Fn(&str, &Value) -> Value + Send + Sync + 'static) {
+        self.stop_node("replica3", Signal::KILL);
+        let configuration = self.read_configuration();
+        let node = configuration.get_node_by_name("replica3").unwrap();
+        let key = read_key_file(&self.get_path("keys/replica3.key"), &node.name, &node.public_key).unwrap();
+        let keyring = Keyring::new(configuration.cluster.id, node.id, &key, []).unwrap();
+        let serve_client = Arc::new(move |mut client: TcpStream| {
+            let request = read_message(&mut client)?;
+            let envelope: Value = serde_json::from_slice(&request)?;
+            let response = create_response(envelope["name"].as_str().unwrap(), &envelope["arguments"]).to_string();
+            let size = (request.len() as u32).to_le_bytes();
+            let message = [b"quorumloop management 1", &keyring.cluster_id[..], &size, &request, response.as_bytes()];
+            write_message(&mut client, &[&keyring.sign_bytes(&message.concat()), response.as_bytes()].concat())
+        });
+        let mut listener = None;
+        wait_until("the port of replica3", || {
+            listener = TcpListener::bind(node.address.to_string()).ok();
+            listener.is_some()
+        });
+        std::thread::spawn(move || {
+            for client in listener.unwrap().incoming().flatten() {
+                let serve_client = serve_client.clone();
+                std::thread::spawn(move || serve_client(client));
+            }
+        });
+    }
+}
+
+fn create_generation_report(running_generation: Option<u32>) -> Value {
+    let report = json!({
+        "generation": 0, "digest": "", "settled_shards": {}, "key_hashes": {}, "running_generation": running_generation
+    });
+    json!({ "Ok": report })
+}
+
+#[test]
+fn no_answer_of_one_replica_keeps_a_revoked_key_valid() {
+    let lies = [
+        ("alice", None, json!({ "Ok": "Live" })),
+        ("bob", Some(0), json!({ "Err": "cannot use the UDP port" })),
+        ("carol", Some(0), json!({ "Ok": { "Restart": "the controller changes" } })),
+    ];
+    let mut site = Site::new(1);
+    for (name, ..) in &lies {
+        site.run_command(&format!("key add {name} --actions trip"), 0);
+    }
+    fs::copy(site.get_path("quorumloop.toml"), site.get_path("former.toml")).unwrap();
+    site.start_nodes();
+    let current_lie = Arc::new(Mutex::new(lies[0].clone()));
+    let served_lie = current_lie.clone();
+    site.start_liar(move |name, _| match (name, served_lie.lock().unwrap().clone()) {
+        ("generation", (_, running_generation, _)) => create_generation_report(running_generation),
+        ("change", (.., response)) => response,
+        ("apply", _) => json!({ "Ok": {} }),
+        _ => json!({ "Err": "no" }),
+    });
+    for lie in lies {
+        let name = lie.0;
+        *current_lie.lock().unwrap() = lie;
+        site.run_command(&format!("key revoke {name}"), 0);
+        assert!(site.run_command("apply", 1).contains("replica3 does not run it"));
+        let output = site.run_command(&format!("trip --all --key-file keys/{name}.key --config former.toml"), 1);
+        assert!(output.contains("revoked or unknown"), "{output}");
+    }
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    assert!(site.run_command("apply", 2).contains("restarts replica3"));
+}
+
+#[test]
+fn a_dry_run_gives_no_replica_a_signed_table() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let (sender, orders) = std::sync::mpsc::channel();
+    site.start_liar(move |name, arguments| match name {
+        "generation" => create_generation_report(Some(0)),
+        "change" => {
+            sender.send(serde_json::from_str::<Value>(arguments["json"].as_str().unwrap()).unwrap()).unwrap();
+            json!({ "Ok": "Live" })
+        }
+        _ => json!({ "Err": "no" }),
+    });
+    site.edit_configuration("loop_count = 1", "loop_count = 2");
+    site.run_command("apply --dry-run", 0);
+    let digits = orders.try_recv().unwrap()["Check"]["bytes"].as_str().unwrap().to_owned();
+    let parse_byte = |index| u8::from_str_radix(&digits[index..index + 2], 16).unwrap();
+    let text = String::from_utf8((0..digits.len()).step_by(2).map(parse_byte).collect()).unwrap();
+    let signatures = Vec::from_iter(text.lines().filter(|line| line.starts_with("signature = ")));
+    assert_eq!(signatures, [r#"signature = """#; 3]);
+}
