@@ -266,7 +266,10 @@ impl DispatchArguments {
         match (times.start, self.activation_period, recipient) {
             (Some(start), ..) => Activation::Time(start),
             (_, Some(period), _) => Activation::Period(period),
-            (.., Some(recipient)) => Activation::Time(recipient.wait_for_start(delay.unwrap_or(FLEET_DELAY))),
+            (.., Some(recipient)) => match delay {
+                Some(delay) => Activation::Time(recipient.wait_for_start(delay)),
+                None => Activation::CommonStart(recipient.wait_for_start(FLEET_DELAY)),
+            },
             _ => Activation::Delay(delay.unwrap_or(DEFAULT_DELAY)),
         }
     }

@@ -19,7 +19,7 @@ pub fn describe_request(request: &Request) -> &'static str {
         Request::CancelPending => "The cancellation of pending commands",
         Request::SetTime { .. } => "The new time",
         Request::LoadSchedule { .. } => "The schedule",
-        Request::Switch { .. } => "The change",
+        Request::Switch { .. } | Request::KeepProgram { .. } => "The change",
         Request::ClearSchedule => "The removal of the schedule",
     }
 }

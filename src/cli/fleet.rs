@@ -13,6 +13,7 @@ use quorumloop_configuration::Configuration;
 use quorumloop_controller::Registry;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::Time;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -95,10 +96,12 @@ impl RequestArguments {
         let (start, issued_at) = (&CommonStart::new(members), retry.map(|retry| retry.issued_at));
         let send_to_member = |member: &Member, configuration: Configuration| {
             let key = &self.operator.read_key(&configuration)?;
-            let deliver = |probe| {
+            let deliver = |probe, finished: &[LoopResult]| {
                 let running = configuration.find_running_configuration(registry);
                 let (configuration, targets) = (running.as_ref().unwrap_or(&configuration), Targets::ALL);
-                let loops = &targets.select_loops(configuration)?;
+                let finished_names = BTreeSet::from_iter(finished.iter().map(|it| &it.name));
+                let loops = &mut targets.select_loops(configuration)?;
+                loops.retain(|&id| !finished_names.contains(&configuration.get_loop_name(id).to_string()));
                 let report = send_request(&Recipient { member, configuration, key, loops, issued_at, probe, start })?;
                 let create_result = |(&loop_id, result)| LoopResult {
                     loop_id,

@@ -18,7 +18,7 @@ pub const SETPOINT_COUNT_MAX: usize = 32;
 pub const COMMAND_FIELD_COUNT_MAX: usize = 8;
 /// The most bytes of state that one loop can have. That is 16 KiB for the controller's own state and 6 bytes per
 /// channel, and room for the rest, which is mostly the commands.
-pub const STATE_SIZE_MAX: usize = 16384 + 640;
+pub const STATE_SIZE_MAX: usize = 16384 + 1024;
 
 /// The plausible range of a channel that declares none: every finite number.
 pub const UNLIMITED_RANGE: RangeInclusive<f32> = f32::MIN..=f32::MAX;

@@ -44,7 +44,8 @@ pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, Convers
 pub use isolation::{INITIALIZATION_TIMEOUT, StepRunner, start_fork_server};
 pub use library::{LIBRARY_MAGIC, LibraryError, MODULE_MAGIC};
 pub use loop_time::{
-    CLOCK_TOLERANCE, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX, UtcInterval,
+    CLOCK_TOLERANCE, COARSE_RESOLUTION, LoopTime, OFFSET_TOLERANCE, SetTimeError, TimeOffer, TimeSource, UTC_MAX,
+    UtcInterval,
 };
 #[cfg(feature = "modules")]
 pub use module::ModuleCache;

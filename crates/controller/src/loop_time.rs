@@ -12,6 +12,9 @@ pub const CLOCK_TOLERANCE: i64 = 2_000_000_000;
 /// An offer that is within this of the present offset only confirms it.
 pub const OFFSET_TOLERANCE: i64 = 1_000_000_000;
 
+/// The resolution of the offers with which replicas agree although their clocks differ by hundreds of milliseconds.
+pub const COARSE_RESOLUTION: i64 = 1_000_000_000;
+
 /// The year 2116. Later times are refused, so that no sum of a time and a duration overflows.
 pub const UTC_MAX: i64 = 1 << 62;
 
@@ -129,6 +132,11 @@ impl LoopTime {
         matches!(self.get_source(), Replicas | Operator | OperatorBeforeEntries).then_some(self.offset.get())
     }
 
+    /// True if the offset may be from an offer that was rounded to [`COARSE_RESOLUTION`]. Any later offer replaces it.
+    pub fn may_have_coarse_offset(&self) -> bool {
+        self.get_source() == TimeSource::Replicas && self.offset.get() % COARSE_RESOLUTION == 0
+    }
+
     /// Returns UTC at the tick of `period`, which must belong to the state's epoch.
     #[inline]
     pub fn find_utc(&self, period: i64, period_ns: i64) -> Option<i64> {
@@ -180,7 +188,9 @@ impl LoopTime {
         has_timed_entries: bool,
     ) -> Option<i64> {
         let offset = offer.offset.get();
-        if self.find_offset().is_some_and(|present| present.abs_diff(offset) <= OFFSET_TOLERANCE as u64) {
+        let is_confirmed =
+            self.find_offset().is_some_and(|present| present.abs_diff(offset) <= OFFSET_TOLERANCE as u64);
+        if is_confirmed && !self.may_have_coarse_offset() {
             self.source = TimeSource::Replicas as u8;
             return None;
         }

@@ -174,6 +174,7 @@ pub fn convert_commands(
 mod tests {
     use super::*;
     use quorumloop_controller::LoopTime;
+    use quorumloop_controller::commands::StepTime;
     use std::ops::Range;
 
     const PERIOD_NS: Time = 2_000_000;
@@ -207,7 +208,7 @@ mod tests {
         periods.map(|period| {
             let mut time = LoopTime::default();
             time.set_time((period, period * PERIOD_NS), period, PERIOD_NS, false).unwrap();
-            state.advance_to(&time, period);
+            state.advance_to(&time, StepTime { period, period_ns: PERIOD_NS });
             (state.is_tripped, state.find_entry_in_force(time.get_interval()).map(|entry| entry.target.values[0]))
         })
     }

@@ -1,6 +1,7 @@
 //! Converts a loop's state from the arrangement of any release.
 
 use crate::commands::{RECORD_COUNT, convert_commands, get_record_size};
+use quorumloop_controller::commands::StepTime;
 use quorumloop_controller::{
     ControllerIdentity, ControllerRevision, Conversion, ConversionError, LoopTime, Program, StoredParts,
 };
@@ -68,6 +69,6 @@ fn split_state<'a>(
     let time = LoopTime::from_stored_timeline(period.saturating_mul(period_ns));
     let mut commands =
         convert_commands(&rest[failed_steps_size..][..command_size], field_count, period, period_ns, is_latching)?;
-    commands.advance_to(&time, period);
+    commands.advance_to(&time, StepTime { period, period_ns });
     Some(StoredParts { channels, controller, controller_area: controller, time, commands })
 }

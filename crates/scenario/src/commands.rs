@@ -69,7 +69,7 @@ impl Scenario {
         let setting = Setting {
             target: convert_target("values", table.values)?,
             fallback: table.fallback.map(|values| convert_target("fallback", values)).transpose()?,
-            delay_period_count: count_periods("delay_ms", table.delay_ms, 60_000.0)?.unwrap_or(0) as u32,
+            delay_period_count: count_periods("delay_ms", table.delay_ms, 60_000.0)?.unwrap_or(0) as u64,
             duration_period_count: count_periods("duration_ms", table.duration_ms, 1e12)?.map(|count| count as u64),
             sequence: table.sequence.unwrap_or(self.timing.get_period(self.convert_start(table.at_ms)?) as u64 + 1),
             sequence_rule: if table.sequence.is_some() { SequenceRule::Increase } else { SequenceRule::Label },

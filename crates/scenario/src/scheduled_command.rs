@@ -1,7 +1,7 @@
 //! A validated command, schedule, switch, trip or reset of a scenario.
 
 use crate::Loops;
-use quorumloop_controller::commands::{Action, Command, NO_SIGNER, Row, Schedule, ScheduleError, count_valid_periods};
+use quorumloop_controller::commands::{Action, Command, Row, Schedule, ScheduleError, count_valid_periods};
 use quorumloop_controller::{ArtifactHash, ProgramArtifact};
 use quorumloop_wire::{NodeId, Period, Time};
 use std::collections::BTreeMap;
@@ -42,7 +42,7 @@ impl ScheduledCommand {
             let (hash, utc) = (ArtifactHash::compute(&schedule.encode()), Some(period * self.period_ns));
             action = Action::LoadSchedule { hash, utc, continuation: Default::default() };
         }
-        let mut command = Command { id: self.id, signer: NO_SIGNER, base: None, periods: 0..=0, action };
+        let mut command = Command::from_action(self.id, 0..=0, action);
         command.periods =
             period + shift..=period + shift + count_valid_periods(command.is_immediate_trip(), self.period_ns) - 1;
         command

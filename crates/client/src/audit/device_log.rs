@@ -24,7 +24,7 @@ impl DeviceLog {
         let create_record = |group: &[(AuditResult, LoopId)]| {
             let (loops, result) =
                 (create_ranges(group.iter().map(|&(_, loop_id)| loop_id).collect()), group[0].0.clone());
-            Record { time, id, key: key.into(), action: action.into(), loops, result }
+            Record { time, id, receipt_id: None, key: key.into(), action: action.into(), loops, result }
         };
         let records = Vec::from_iter(results.chunk_by(|left, right| left.0 == right.0).map(create_record));
         if !records.is_empty()

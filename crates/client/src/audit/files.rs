@@ -121,6 +121,7 @@ mod tests {
 
     fn create_record(id: u64, size: usize) -> Record {
         Record {
+            receipt_id: None,
             time: id as Time,
             id,
             key: "alice".into(),

@@ -37,6 +37,8 @@ pub struct AuditEntry {
     pub only_reporter: Option<String>,
     /// [`Record::id`].
     pub(super) id: u64,
+    /// [`Record::receipt_id`].
+    pub(super) receipt_id: Option<u64>,
 }
 
 /// The result of [`read_audit_log`].
@@ -161,10 +163,12 @@ fn merge_records(records: &[(&str, &Record)], loop_id_end: LoopId) -> Vec<AuditE
         }
         let shared_action = find_shared_value(last_records.values().map(|record| &record.action));
         let shared_result = find_shared_value(last_records.values().map(|record| &record.result));
+        let shared_receipt_id = find_shared_value(last_records.values().map(|record| record.receipt_id));
         let create_entry = |record: &Record, result: &AuditResult, only_reporter: Option<&str>| {
             let (key, action, only_reporter) =
                 (record.key.clone(), record.action.clone(), only_reporter.map(String::from));
-            AuditEntry { time, key, action, loops: Vec::new(), result: result.clone(), only_reporter, id: record.id }
+            let (id, receipt_id) = (record.id, shared_receipt_id.flatten().filter(|_| result.is_open()));
+            AuditEntry { time, key, action, loops: Vec::new(), result: result.clone(), only_reporter, id, receipt_id }
         };
         let new_entries = match last_records.values().find(|record| Some(&record.action) == shared_action) {
             Some(record) => vec![create_entry(record, shared_result.unwrap_or(&AuditResult::Unknown), None)],
@@ -185,7 +189,7 @@ mod tests {
 
     fn create_record(id: u64, time: Time, loops: Range<LoopId>, result: AuditResult) -> Record {
         let loops = Vec::from_iter(Some(loops).filter(|loops| !loops.is_empty()));
-        Record { time, id, key: "alice".into(), action: "trip".into(), loops, result }
+        Record { time, id, receipt_id: None, key: "alice".into(), action: "trip".into(), loops, result }
     }
 
     fn create_log(time: Time) -> Vec<Record> {

@@ -41,6 +41,11 @@ pub enum AuditResult {
 }
 
 impl AuditResult {
+    /// True if the loop's state may yet show another result.
+    pub(super) fn is_open(&self) -> bool {
+        matches!(self, Self::Received | Self::Pending)
+    }
+
     /// True if the loop has accepted the command, and nothing more can become of it.
     pub(super) fn is_final(&self) -> bool {
         matches!(self, Self::Expired | Self::Cancelled | Self::InEffect { .. })
@@ -54,6 +59,9 @@ pub(super) struct Record {
     pub time: Time,
     /// The command's id, or a hash of the changed configuration.
     pub id: u64,
+    /// By which a loop's state shows the result, while that is still open. `None` stands for `id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt_id: Option<u64>,
     /// The name of the key that has signed it. It is empty for a file that was edited on the host.
     pub key: String,
     pub action: String,

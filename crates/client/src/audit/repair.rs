@@ -125,7 +125,7 @@ fn find_missing_records(
 
 /// A replica can have a command for only some of its loops: it may have got the others too late, or have joined their shard since.
 fn find_missing_record(
-    AuditEntry { time, id, key, action, mut loops, result, only_reporter }: AuditEntry,
+    AuditEntry { time, id, receipt_id, key, action, mut loops, result, only_reporter }: AuditEntry,
     known_loops: &KnownLoops,
     is_own_loop: impl Fn(&LoopId) -> bool,
 ) -> Option<Record> {
@@ -135,6 +135,7 @@ fn find_missing_record(
     (is_missing && only_reporter.is_none()).then(|| Record {
         time,
         id,
+        receipt_id,
         key,
         action,
         loops: create_ranges(loops),
@@ -152,7 +153,16 @@ mod tests {
         let known_loops = KnownLoops::from([(1, vec![0..2, 5..6]), (2, Vec::new())]);
         let find_ranges = |id, loops: &[LoopId]| {
             let (key, action, result) = (String::new(), String::new(), AuditResult::Applied);
-            let entry = AuditEntry { time: 0, id, key, action, loops: loops.into(), result, only_reporter: None };
+            let entry = AuditEntry {
+                time: 0,
+                id,
+                receipt_id: None,
+                key,
+                action,
+                loops: loops.into(),
+                result,
+                only_reporter: None,
+            };
             find_missing_record(entry, &known_loops, |&loop_id| loop_id < 9).map(|record| record.loops)
         };
         assert_eq!(find_ranges(1, &[0, 1, 2, 3, 5, 6]), Some(vec![2..4, 6..7]));

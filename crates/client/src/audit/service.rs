@@ -43,8 +43,8 @@ pub(crate) struct ReceivedCommand {
     pub refusal: Option<String>,
 }
 
-/// What the records of one command have in common: the time, the id, the key and the action.
-type Subject = (Time, u64, Arc<str>, Arc<str>);
+/// What the records of one command have in common: the time, the id, that of its receipt, the key and the action.
+type Subject = (Time, u64, u64, Arc<str>, Arc<str>);
 
 /// A command whose result is not final.
 struct OpenCommand {
@@ -179,10 +179,11 @@ impl Writer {
     }
 
     /// Awaits the result of a command that this process has not received, unless the record has it.
-    fn follow_record(&mut self, Record { time, id, key, action, loops, result }: Record) {
-        let (subject, is_pending) = ((time, id, key.into(), action.into()), result == AuditResult::Pending);
+    fn follow_record(&mut self, Record { time, id, receipt_id, key, action, loops, result }: Record) {
+        let (subject, is_pending) =
+            ((time, id, receipt_id.unwrap_or(id), key.into(), action.into()), result == AuditResult::Pending);
         for loop_id in loops.into_iter().flatten() {
-            match is_pending || result == AuditResult::Received {
+            match result.is_open() {
                 true => self.open_commands.insert(
                     (loop_id, id),
                     OpenCommand { subject: Subject::clone(&subject), command: None, is_pending },
@@ -195,7 +196,7 @@ impl Writer {
     fn add_commands(&mut self, time: Time, key: Arc<str>, commands: Vec<ReceivedCommand>) {
         let mut results = Results::new();
         for ReceivedCommand { loop_id, command, action, refusal } in commands {
-            let (id, subject) = (command.id, (time, command.id, key.clone(), action));
+            let (id, subject) = (command.id, (time, command.id, command.compute_receipt_id(), key.clone(), action));
             let result = refusal.map_or(AuditResult::Received, |reason| AuditResult::Refused { reason });
             if result == AuditResult::Received {
                 let open_command = OpenCommand { subject: subject.clone(), command: Some(command), is_pending: false };
@@ -208,13 +209,13 @@ impl Writer {
 
     fn add_results(&mut self) {
         let (mailbox, mut results) = ((self.context.read_node)().command_mailbox, Results::new());
-        self.open_commands.retain(|&(loop_id, id), OpenCommand { subject, command, is_pending }| {
+        self.open_commands.retain(|&(loop_id, _), OpenCommand { subject, command, is_pending }| {
             let snapshot = mailbox.read_status(loop_id).map(|status| status.certified);
             let verdict = match snapshot.map(|snapshot| (snapshot.decode_commands(), snapshot.period)) {
                 None => Verdict::Unknown,
                 Some((None, _)) => Verdict::Open,
                 Some((Some(state), period)) => match command.as_ref().filter(|_| !*is_pending) {
-                    None => state.find_effect(id).map_or(Verdict::Unknown, Verdict::Accepted),
+                    None => state.find_effect(subject.2).map_or(Verdict::Unknown, Verdict::Accepted),
                     Some(command) => match state.find_verdict(command, period) {
                         // This replica's state may be older than the one that the sender has read.
                         Verdict::Unknown if period < *command.periods.end() => Verdict::Open,
@@ -241,11 +242,12 @@ impl Writer {
     }
 
     fn add_records(&mut self, results: Results) {
-        for (((time, id, key, action), result), loop_ids) in results {
+        for (((time, id, receipt_id, key, action), result), loop_ids) in results {
             let loops = create_ranges(loop_ids);
             self.unwritten_records.push(Record {
                 time,
                 id,
+                receipt_id: result.is_open().then_some(receipt_id),
                 key: key.to_string(),
                 action: action.to_string(),
                 loops,

@@ -7,7 +7,8 @@ use quorumloop_controller::{Program, ValueNames};
 use quorumloop_engine::Cluster;
 use quorumloop_wire::Period;
 
-/// Returns `None` for the kinds that only replicas create. The artifact of a switch says what that needs.
+/// Returns `None` for the kinds that only replicas create. The artifact of a switch says what that needs, and keeping the
+/// program needs the permission for any switch.
 pub(super) fn list_permissions(command: &Command) -> Option<Vec<Permission>> {
     Some(match command.action {
         Action::Set(_) if command.is_immediate_trip() => vec![Permission::Trip],
@@ -19,13 +20,17 @@ pub(super) fn list_permissions(command: &Command) -> Option<Vec<Permission>> {
         Action::Reset => vec![Permission::Reset],
         Action::SetTime(_) => vec![Permission::SetTime],
         Action::LoadSchedule { .. } | Action::ClearSchedule => vec![Permission::Schedule],
-        Action::Switch(_) | Action::Revoke(_) | Action::TimeOffer(_) | Action::ScheduleRows(_) => return None,
+        Action::Switch(_)
+        | Action::KeepProgram
+        | Action::Revoke(_)
+        | Action::TimeOffer(_)
+        | Action::ScheduleRows(_) => return None,
     })
 }
 
 pub(super) fn get_start_period(command: &Command) -> Period {
     let delay_period_count = if let Action::Set(setting) = &command.action { setting.delay_period_count } else { 0 };
-    command.periods.start().saturating_add(delay_period_count.into())
+    command.periods.start().saturating_add_unsigned(delay_period_count)
 }
 
 fn format_values(program: &Program, names: &ValueNames, Target { values, .. }: &Target) -> String {
@@ -46,7 +51,7 @@ pub(super) fn describe_action(cluster: &Cluster, command: &Command) -> String {
     let delay = Some(setting.delay_period_count).filter(|&count| count != 0);
     let parts = [
         Some(format!("dispatch {}", format_values(&cluster.program, names, &setting.target))),
-        delay.map(|count| format!("in {} s", count_seconds(count.into()))),
+        delay.map(|count| format!("in {} s", count_seconds(count))),
         setting.duration_period_count.map(|count| format!("for {} s", count_seconds(count))),
         setting.fallback.as_ref().map(|target| format!("then {}", format_values(&cluster.program, names, target))),
         (setting.sequence_rule != SequenceRule::Label).then(|| format!("sequence {}", setting.sequence)),

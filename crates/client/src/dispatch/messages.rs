@@ -72,6 +72,8 @@ pub(super) struct EncodedView {
     is_epoch_start: bool,
     #[serde(default)]
     member_generation: u32,
+    #[serde(default)]
+    last_executed_change: Option<Period>,
 }
 
 /// One replica's claim about a loop's commands.
@@ -87,6 +89,8 @@ pub(super) struct LoopView {
     pub is_epoch_start: bool,
     /// See [`CommandStatus::member_generation`].
     pub member_generation: u32,
+    /// See [`CommandStatus::last_executed_change`].
+    pub last_executed_change: Option<Period>,
 }
 
 /// Returns the newest of `views` that at least `count` of them equal.
@@ -108,7 +112,9 @@ pub(super) fn find_shared_view<'a>(
 }
 
 impl EncodedView {
-    pub fn new(CommandStatus { certified, saved_bytes, member_generation, .. }: &CommandStatus) -> Option<Self> {
+    pub fn new(
+        CommandStatus { certified, saved_bytes, member_generation, last_executed_change, .. }: &CommandStatus,
+    ) -> Option<Self> {
         let trim_zeros =
             |bytes: &[u8]| bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)].to_vec();
         let is_saved = *saved_bytes == certified.bytes;
@@ -121,6 +127,7 @@ impl EncodedView {
             is_saved,
             is_epoch_start: certified.is_epoch_start,
             member_generation: *member_generation,
+            last_executed_change: *last_executed_change,
         })
     }
 
@@ -134,6 +141,7 @@ impl EncodedView {
             period: self.period,
             is_epoch_start: self.is_epoch_start,
             member_generation: self.member_generation,
+            last_executed_change: self.last_executed_change,
             time: LoopTime::read_from_bytes(&self.time).ok()?,
             certified: decode_commands(self.certified)?,
             saved: if self.is_saved { None } else { Some(decode_commands(self.saved)?.into()) },

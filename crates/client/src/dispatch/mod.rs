@@ -10,6 +10,7 @@ mod messages;
 mod outcome;
 mod report;
 mod request;
+mod schedule_base;
 mod service;
 mod session;
 mod states;
@@ -21,6 +22,7 @@ pub use outcome::{DispatchResult, Outcome};
 pub use quorumloop_configuration::RunningController;
 pub use report::{CommandInForce, CommandReport, LoopCommands, PendingCommand, ScheduleReport, list_commands};
 pub use request::{Activation, Command, DEFAULT_DELAY, Request, Sequence, compute_lead_time};
+pub use schedule_base::ScheduleBase;
 pub(crate) use service::add_handlers;
 pub use session::{
     DispatchReport, dispatch_command, dispatch_commands, dispatch_delayed_commands, dispatch_derived_commands,

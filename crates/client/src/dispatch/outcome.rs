@@ -25,15 +25,16 @@ pub enum Outcome {
         /// What the replicas that have not saved it said.
         replies: Vec<String>,
     },
-    /// The loop's state holds it, but no step has got it in time. It takes effect once the loop runs and knows its time,
+    /// Three replicas have it on their disks, but no step has got it in time. It takes effect once the loop runs and knows its time,
     /// unless it has expired or is cancelled.
     Pending {
         /// What the replicas said.
         replies: Vec<String>,
     },
-    /// It expired before any step got its values. Its fallback, if it has one, took effect instead.
+    /// Three replicas have saved that it expired before any step got its values. Its fallback, if it has one, took effect instead.
     Expired,
-    /// A trip, a cancellation, the replacement of its key or a later command removed it before any step got its values.
+    /// A trip, a cancellation, the replacement of its key or a later command removed it before any step got its values,
+    /// and 3 replicas have saved that.
     Cancelled,
     /// It is not in force and never will be.
     Refused {
@@ -73,10 +74,13 @@ pub struct DispatchResult {
     /// It was refused, but the loop has a command or a schedule with its values, perhaps from an earlier run of the client.
     #[serde(skip)]
     pub has_equal_command: bool,
+    /// The request is a trip, or has latching values.
+    #[serde(skip)]
+    pub is_trip: bool,
 }
 
 impl From<Outcome> for DispatchResult {
     fn from(outcome: Outcome) -> Self {
-        Self { outcome, sequence: None, late_period_count: None, has_equal_command: false }
+        Self { outcome, sequence: None, late_period_count: None, has_equal_command: false, is_trip: false }
     }
 }

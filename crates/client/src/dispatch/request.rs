@@ -1,5 +1,6 @@
 //! What an operator asks of a loop, and the command that asks it of one state.
 
+use super::ScheduleBase;
 use super::{LEAD_DAY_COUNT_MAX, LEAD_TIME_MAX_S, to_time};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::commands::{Action, CommandValues, Continuation, Refusal, SequenceRule, Setting, Target};
@@ -34,8 +35,8 @@ pub enum Request {
     LoadSchedule {
         /// Of its artifact.
         hash: ArtifactHash,
-        /// The schedule that the loop must still have, because the new one may continue it.
-        previous: Option<ArtifactHash>,
+        /// What must still hold for the loop, because the new schedule may continue the present one.
+        base: ScheduleBase,
         /// What gives the rows until its first.
         continuation: Continuation,
     },
@@ -47,6 +48,11 @@ pub enum Request {
         hash: ArtifactHash,
         /// The program that the loop must still have, because the new one is derived from it.
         previous: ArtifactHash,
+    },
+    /// Keep the present program, and so withdraw the earlier requests for another that still wait for the loop.
+    KeepProgram {
+        /// The program that the loop must still have.
+        hash: ArtifactHash,
     },
     /// Tell a loop whose time is unknown that it was `utc` at `instant`.
     SetTime {
@@ -86,6 +92,9 @@ pub enum Activation {
     /// In the first period from this time on, in nanoseconds since 1970, or as soon as possible once it has passed. If it is
     /// over 60 s ahead, the outcome is [`Outcome::Scheduled`](super::Outcome::Scheduled).
     Time(Time),
+    /// As `Time`, for the start that the sites of a fleet share if the operator names none. If the loop cannot hold the command
+    /// as pending, the replicas keep it until then. So it needs neither room among the loop's commands nor the loop's time.
+    CommonStart(Time),
 }
 
 impl Default for Activation {
@@ -126,8 +135,8 @@ pub(super) struct SigningTime {
 /// What differs between a request and its attempts.
 pub(super) struct Plan {
     pub first_period: Period,
-    /// That of an [`Activation::Time`], even if it has passed.
-    pub requested_period: Option<Period>,
+    /// The period and the UTC of an activation that is a time, even if it has passed.
+    pub requested_start: Option<(Period, Time)>,
     pub action: Action,
     /// Why the request cannot be met at this time.
     pub timing_result: Result<()>,
@@ -188,6 +197,7 @@ impl Request {
             Self::Command(ref command) => return command.plan_attempt(time, offset, latching_flags, sequence),
             Self::Trip => Action::Trip,
             Self::Switch { hash, .. } => Action::Switch(hash),
+            Self::KeepProgram { .. } => Action::KeepProgram,
             Self::Reset => Action::Reset,
             Self::CancelPending => Action::CancelPending,
             Self::ClearSchedule => Action::ClearSchedule,
@@ -198,13 +208,13 @@ impl Request {
                     utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)),
                 };
                 let timing_result = time.select_offset(offset).map(drop);
-                return Plan { first_period, requested_period: None, action, timing_result };
+                return Plan { first_period, requested_start: None, action, timing_result };
             }
             Self::SetTime { utc, instant } => {
                 Action::SetTime(time.convert_to_utc(first_period, utc.saturating_add(to_time(time.now - instant))))
             }
         };
-        Plan { first_period, requested_period: None, action, timing_result: Ok(()) }
+        Plan { first_period, requested_start: None, action, timing_result: Ok(()) }
     }
 }
 
@@ -219,7 +229,7 @@ impl Command {
         let (timing, period) = (time.timing, time.timing.get_period(time.loop_time));
         let (is_timed, expiry) =
             (matches!(self.activation, Activation::Time(_)), self.expiry.filter(|_| !latching_flags[0]));
-        let offset_result = if is_timed || expiry.is_some() { time.select_offset(offset) } else { Ok(0) };
+        let offset_result = time.select_offset(offset);
         let offset = offset_result.as_ref().map_or(time.wall_time - time.loop_time, |&offset| offset);
         // A delay that exceeds the default names a time, which no wait and no retry moves.
         let start_period = match self.activation {
@@ -229,13 +239,20 @@ impl Command {
                 SigningTime { loop_time: start_time, ..*time }.get_period_after(delay)
             }
             Activation::Period(start_period) => start_period,
-            Activation::Time(utc) => time.convert_to_period(utc, offset),
+            Activation::Time(utc) | Activation::CommonStart(utc) => time.convert_to_period(utc, offset),
         };
         let earliest_period = match self.activation {
             Activation::Period(_) => period + 1,
-            Activation::Delay(_) | Activation::Time(_) => time.get_period_after(Duration::ZERO),
+            _ => time.get_period_after(Duration::ZERO),
         };
-        let first_period = start_period.clamp(earliest_period, time.get_period_after(DEFAULT_DELAY));
+        let first_period = match self.activation {
+            Activation::CommonStart(_) => start_period.max(earliest_period),
+            _ => start_period.clamp(earliest_period, time.get_period_after(DEFAULT_DELAY)),
+        };
+        let requested_start = match self.activation {
+            Activation::Time(utc) | Activation::CommonStart(utc) => Some((start_period, utc)),
+            Activation::Delay(_) | Activation::Period(_) => None,
+        };
         let duration = self.duration.filter(|_| !latching_flags[0]);
         let expiry_period = duration.map(|duration| start_period.saturating_add(time.count_periods(duration)));
         let expiry_period = expiry.map(|utc| time.convert_to_period(utc, offset)).or(expiry_period);
@@ -251,7 +268,8 @@ impl Command {
         let setting = Setting {
             target: Target { values: self.values.clone(), is_latching: latching_flags[0] },
             fallback: fallback.map(|values| Target { values, is_latching: latching_flags[1] }),
-            delay_period_count: (effect_period - first_period).try_into().unwrap_or(u32::MAX),
+            delay_period_count: effect_period.abs_diff(first_period),
+            late_period_count: effect_period.abs_diff(start_period),
             duration_period_count: expiry_period.map(|expiry| expiry.saturating_sub(effect_period).max(1) as u64),
             sequence,
             sequence_rule,
@@ -259,7 +277,9 @@ impl Command {
             utc: time.utc.map(|utc| time.convert_to_utc(first_period, utc)),
         };
         let check_timing = || {
-            offset_result?;
+            if is_timed || expiry.is_some() {
+                offset_result?;
+            }
             if let Some(expiry_period) = expiry_period {
                 ensure!(
                     expiry_period > effect_period,
@@ -282,7 +302,6 @@ impl Command {
             );
             Ok(())
         };
-        let requested_period = is_timed.then_some(start_period);
-        Plan { first_period, requested_period, action: Action::Set(setting), timing_result: check_timing() }
+        Plan { first_period, requested_start, action: Action::Set(setting), timing_result: check_timing() }
     }
 }

@@ -21,7 +21,7 @@ use quorumloop_engine::{Node, Shard, Timing};
 use quorumloop_node::{CheckpointFile, read_system_clock};
 use quorumloop_wire::{Certificate, LoopId, Period, Time};
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -119,7 +119,7 @@ impl Service {
             node,
             operator,
             artifacts: &self.artifacts,
-            schedule_results: BTreeMap::new(),
+            valid_schedules: BTreeSet::new(),
             data_directory: &self.context.data_directory,
             saved_certificates: OnceCell::new(),
             switch_refusals: BTreeMap::new(),
@@ -176,8 +176,8 @@ struct Intake<'a> {
     node: &'a Node,
     operator: &'a Operator,
     artifacts: &'a ArtifactStore,
-    /// By the schedule and a loop's program.
-    schedule_results: BTreeMap<(ArtifactHash, ArtifactHash), Result<(), Refusal>>,
+    /// Each with a loop's program and its present schedule.
+    valid_schedules: BTreeSet<(ArtifactHash, ArtifactHash, Option<ArtifactHash>)>,
     data_directory: &'a Path,
     /// From the checkpoint file, which is read for the first switch.
     saved_certificates: OnceCell<BTreeMap<LoopId, Vec<u8>>>,
@@ -204,16 +204,18 @@ impl<'a> Intake<'a> {
             let reason = "the frame and the controller differ in which values latch".into();
             return Err(Refusal { reason, is_invalid: true, latching_flags: Some(latching_flags) });
         }
+        let site_id = Some(cluster.get_loop_name(loop_id).site_id);
         let permissions = match command.action {
             Action::Switch(hash) => Ok(vec![self.validate_switch(program, loop_id, hash)?]),
+            Action::KeepProgram if self.operator.check_permission(Permission::Deploy, site_id).is_ok() => Ok(vec![]),
+            Action::KeepProgram => Ok(vec![Permission::Set]),
             _ => list_permissions(command).context("only replicas create this kind"),
         };
-        let site_id = Some(cluster.get_loop_name(loop_id).site_id);
         (permissions.map_err(|error| create_refusal(&error, true))?.into_iter())
             .try_for_each(|permission| self.operator.check_permission(permission, site_id))
             .map_err(|error| create_refusal(&error, false))?;
         if let Action::LoadSchedule { hash, .. } = command.action {
-            self.validate_schedule(program, loop_id, hash)?;
+            self.validate_schedule(program, loop_id, (command, hash))?;
         }
         let timing = cluster.settings.timing;
         let period = timing.get_period(read_loop_time(self.node, loop_id));
@@ -247,6 +249,7 @@ impl<'a> Intake<'a> {
         let (cluster, signer) = (&self.node.cluster, self.operator.get_signer_id());
         let size = get_frame_size(cluster.program.get_description().command_fields.len());
         ensure!(frame.len() == size, "the frame has {} bytes, expected {size}", frame.len());
+        ensure!(command.is_operator_request, "the client is of an earlier release than the replicas; upgrade it");
         ensure!(command.base.is_some() && command.id != 0, "the command has no base or no id");
         ensure!(command.signer == signer, "the command names the key {:08x}, expected {signer:08x}", command.signer);
         let period_count_max = count_valid_periods(command.is_immediate_trip(), cluster.settings.timing.period_ns);
@@ -317,18 +320,32 @@ impl<'a> Intake<'a> {
     }
 
     /// A decided frame comes from a correct replica, so one that has passed this check has every loaded schedule.
-    fn validate_schedule(&mut self, program: &Program, loop_id: LoopId, hash: ArtifactHash) -> Result<(), Refusal> {
-        let artifacts = self.artifacts;
-        let validate_rows = || {
-            let Artifact::Schedule(schedule) =
-                artifacts.load_artifact(hash).map_err(|error| create_refusal(&error, false))?
-            else {
-                return Err(create_refusal(&anyhow!("the artifact {hash:.12} is no schedule"), true));
-            };
-            program.validate_schedule(loop_id, &schedule).map_err(|error| create_refusal(&error.into(), true))
+    fn validate_schedule(
+        &mut self,
+        program: &Program,
+        loop_id: LoopId,
+        (command, hash): (&Command, ArtifactHash),
+    ) -> Result<(), Refusal> {
+        let status = self.node.command_mailbox.read_status(loop_id);
+        let present_hash = status.and_then(|it| Some(it.certified.decode_commands()?.schedule?.hash));
+        let key = (hash, program.get_profile(loop_id).program_hash, present_hash);
+        if self.valid_schedules.contains(&key) {
+            return Ok(());
+        }
+        let Artifact::Schedule(schedule) =
+            self.artifacts.load_artifact(hash).map_err(|error| create_refusal(&error, false))?
+        else {
+            return Err(create_refusal(&anyhow!("the artifact {hash:.12} is no schedule"), true));
         };
-        let key = (hash, program.get_profile(loop_id).program_hash);
-        self.schedule_results.entry(key).or_insert_with(validate_rows).clone()
+        // The rows that it continues were valid when they were loaded, and the step clamps them to the present ranges.
+        let new_rows = match present_hash.map(|hash| self.artifacts.load_artifact(hash)) {
+            Some(Ok(Artifact::Schedule(present))) => &schedule.omit_continued_rows(&present),
+            _ => &*schedule,
+        };
+        let result = program.validate_schedule(loop_id, new_rows);
+        result.map_err(|error| self.create_value_refusal(loop_id, command, error.into()))?;
+        self.valid_schedules.insert(key);
+        Ok(())
     }
 }
 

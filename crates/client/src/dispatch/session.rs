@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use quorumloop_configuration::Configuration;
 use quorumloop_configuration::management::{self, Backoff, is_busy, send_request};
 use quorumloop_configuration::operators::get_signer_id;
-use quorumloop_controller::commands::{CommandValues, SignerId};
+use quorumloop_controller::commands::{CommandValues, RANDOM_ID_BIT_COUNT, SignerId};
 use quorumloop_engine::{Cluster, Shard};
 use quorumloop_node::{draw_random_bytes, read_system_clock};
 use quorumloop_wire::{Keyring, LoopId, NodeId, SecretKey, ShardId, Time};
@@ -26,8 +26,6 @@ const IDLE_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// Above the error with which the replicas' answers give their time.
 const TIMELINE_TOLERANCE: Time = 100_000_000;
-/// The other 42 bits hold the milliseconds from 1970 to 2109.
-const RANDOM_ID_BIT_COUNT: u32 = 22;
 
 /// A request's index in the session, and the index of one of its replicas.
 type Delivery = (usize, usize);
@@ -87,7 +85,7 @@ fn create_request_id(issued_at: Time) -> Result<u64> {
 }
 
 /// As [`dispatch_commands`], for `requests` that may have waited since `issued_at` on this host's clock. A loop that has
-/// meanwhile taken a request that was issued later refuses all but a trip and its time.
+/// meanwhile taken a request that was issued later, and that replaces this one, refuses all but a trip.
 pub fn dispatch_delayed_commands(
     configuration: &Configuration,
     key: &SecretKey,
@@ -120,7 +118,8 @@ fn run_session(
 ) -> Result<DispatchReport> {
     let (started_at, cluster, public_key) = (Instant::now(), &configuration.cluster, key.derive_public_key());
     let loop_ids = Vec::from_iter(requests.iter().map(|request| request.0));
-    let first_id = create_request_id(issued_at.unwrap_or(read_system_clock().now))?;
+    let issue_time = issued_at.unwrap_or(read_system_clock().now);
+    let first_id = create_request_id(issue_time)?;
     let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
     let mut request_counts = BTreeMap::new();
     // A warm-up would execute steps of a build that the replicas may not run.
@@ -146,6 +145,8 @@ fn run_session(
             first_id.wrapping_add(*request_count).max(1),
             std::array::from_fn(|replica| configuration.get_node(replicas[replica]).name.clone()),
         );
+        // However long its first read takes, a reset must not end a trip that is issued after it.
+        let issued_at = issued_at.or((request == Request::Reset).then_some(issue_time));
         let mut tracker = Tracker::new(request, id, cluster.settings.timing, names, started_at);
         (tracker.latching_flags, tracker.issued_at) = (latching_flags, issued_at);
         trackers.push(tracker);

@@ -1,15 +1,15 @@
 //! Follows one request through its attempts, from what its loop's 4 replicas say, one of which may lie.
 //!
-//! An attempt is followed by another only if 2 replicas have a state which proves that no step accepts it. So a request
-//! takes effect at most once.
+//! An attempt is followed by another only if 2 replicas have a state which proves that no step accepts it, and that no lost
+//! step has. So a request takes effect at most once. An outcome is final only if no power loss and no replay can change it.
 
 use super::clock::CONFIRMATION_PERIOD_COUNT;
 use super::messages::{LoopView, Refusal, find_shared_view};
-use super::request::{Plan, Request, SigningTime};
+use super::request::{self, Activation, Plan, Request, SigningTime};
 use super::{BATCHING_TIMEOUT, BUSY_TIMEOUT, DispatchResult, Outcome, REQUEST_TIMEOUT, to_duration};
 use quorumloop_configuration::management::LOOKUP_TIMEOUT;
 use quorumloop_controller::commands::{
-    self, Action, Command, CommandState, Effect, SignerId, StepTime, Verdict, count_valid_periods,
+    self, Action, Command, CommandState, Effect, RANDOM_ID_BIT_COUNT, SignerId, StepTime, Verdict, count_valid_periods,
 };
 use quorumloop_controller::{CommandValues, LoopTime};
 use quorumloop_engine::Timing;
@@ -24,6 +24,8 @@ const CERTIFICATE_PERIOD_COUNT: Period = 32;
 const ATTEMPT_COUNT_MAX: usize = 32;
 /// The attempts that an outage or a new epoch may end. Each costs an epoch if the command makes the step crash.
 const LAPSE_COUNT_MAX: usize = 4;
+/// A replica loses a submission when it restarts, so a trip is sent again at this interval.
+const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
 /// Each timeout grows by this many of the shortest requests: a submission and a poll, and one repetition of each.
 const EXTENSION_REQUEST_COUNT: u32 = 4;
 /// A replica is asked again after a quarter of a period or of the distance to the expected change, within these limits.
@@ -46,8 +48,9 @@ struct ReplicaView {
     state: Option<Box<LoopView>>,
     /// To the submission; `Some(None)` is an acceptance.
     answer: Option<Option<Refusal>>,
-    /// A submission that failed may have reached the replica, which may have refused only its repetition.
-    has_lost_response: bool,
+    /// When a poll has last made the submission due again.
+    resubmitted_at: Option<Instant>,
+    needs_resubmission: bool,
     verdict: Option<Verdict>,
     saved_effect: Option<Effect>,
     /// In which it has last reported `saved_effect`.
@@ -59,11 +62,28 @@ impl ReplicaView {
         self.answer.as_ref()?.as_ref()
     }
 
+    /// True if its state shows that no step has got `command`, not even one that a new epoch has lost.
+    fn rules_out_lost_steps(&self, command: &Command) -> bool {
+        let Some(state) = &self.state else { return false };
+        // The state at the start of an epoch still names the one before.
+        let epoch = if state.is_epoch_start { state.period } else { state.certified.epoch };
+        let has_same_epoch = !state.is_epoch_start && command.base.is_some_and(|base| base.epoch == epoch);
+        let is_ended = matches!(self.verdict, Some(Verdict::Conflict | Verdict::Lapsed));
+        is_ended && (has_same_epoch || epoch <= *command.periods.start())
+    }
+
+    /// True if it has held `command` since before its first period, and has executed no step that accepted it.
+    fn denies_execution(&self, command: &Command) -> bool {
+        let last_change = self.state.as_ref().and_then(|state| state.last_executed_change);
+        let is_ended = matches!(self.verdict, Some(Verdict::Conflict | Verdict::Lapsed));
+        is_ended && self.answer == Some(None) && last_change.is_some_and(|period| period < *command.periods.start())
+    }
+
     fn describe_state(&self, has_attempt: bool) -> Option<String> {
         let state = match (self.verdict, &self.failure, self.find_refusal()) {
             (Some(Verdict::Accepted(Effect::InEffect(_))), ..) if self.saved_effect.is_some() => return None,
             (_, Some(failure), _) => format!("did not answer: {}", failure.reason.escape_debug()),
-            (Some(Verdict::Accepted(Effect::Pending)), ..) => "has it pending".into(),
+            (Some(Verdict::Accepted(Effect::Pending)), ..) if self.saved_effect.is_some() => "has it pending".into(),
             (Some(Verdict::Accepted(_)), ..) => "has not saved it; `status` shows whether its disk has failed".into(),
             (_, _, Some(refusal)) => format!("refused: {}", refusal.reason.escape_debug()),
             (Some(Verdict::Unknown), ..) => "has a state that does not show what became of it".into(),
@@ -95,6 +115,8 @@ struct Attempt {
     distant_period: Option<Period>,
     /// Set once 2 replicas report its effect.
     save_deadline: Option<Instant>,
+    /// Set once 2 replicas report that a new epoch has ended it.
+    denial_deadline: Option<Instant>,
 }
 
 /// Computes a command's values from the state that it replaces, at the time of its start. An error refuses the command.
@@ -171,9 +193,12 @@ impl Tracker {
 
     /// Returns the command that `replica` has yet to answer.
     pub fn find_submission(&self, replica: usize) -> Option<&Command> {
-        let attempt =
-            self.attempt.as_ref().filter(|_| self.result.is_none() && self.views[replica].answer.is_none())?;
-        Some(&attempt.command)
+        let is_due = self.views[replica].answer.is_none() || self.views[replica].needs_resubmission;
+        Some(&self.attempt.as_ref().filter(|_| self.result.is_none() && is_due)?.command)
+    }
+
+    fn is_trip(&self) -> bool {
+        self.request == Request::Trip || self.latching_flags[0]
     }
 
     pub fn needs_poll(&self, replica: usize, now: Instant) -> bool {
@@ -187,7 +212,8 @@ impl Tracker {
         let distance = due_at.iter().map(|&instant| instant.max(now) - instant.min(now)).min().unwrap_or_default();
         let interval =
             (distance.max(to_duration(self.timing.period_ns)) / 4).clamp(POLL_INTERVALS[0], POLL_INTERVALS[1]);
-        let is_saved = view.saved_effect.is_some()
+        let awaits_start = self.attempt.as_ref().is_some_and(|attempt| attempt.distant_period.is_none());
+        let is_saved = view.saved_effect.is_some_and(|effect| effect != Effect::Pending || !awaits_start)
             && view.verdict == view.saved_effect.map(Verdict::Accepted)
             && self.views.iter().all(|other| other.member_generation <= view.member_generation);
         (self.result.is_none() && !is_saved)
@@ -195,25 +221,30 @@ impl Tracker {
     }
 
     pub fn store_answer(&mut self, replica: usize, refusal: Option<Refusal>) {
-        (self.views[replica].answer, self.views[replica].failure) = (Some(refusal), None);
+        let view = &mut self.views[replica];
+        (view.answer, view.failure, view.needs_resubmission) = (Some(refusal), None, false);
     }
 
     pub fn store_failure(&mut self, replica: usize, failure: Failure) {
         let view = &mut self.views[replica];
-        view.has_lost_response |= !failure.is_port_closed;
         (view.failure, view.state) = (Some(failure), None);
     }
 
     /// An effect stays known after later commands have evicted its receipt.
     pub fn store_state(&mut self, replica: usize, state: Option<LoopView>, now: Instant) {
         let view = &mut self.views[replica];
-        if let Some((state, Attempt { command, distant_period, .. })) = state.as_ref().zip(self.attempt.as_ref()) {
+        if let Some((state, Attempt { command, .. })) = state.as_ref().zip(self.attempt.as_ref()) {
             let verdict = state.certified.find_verdict(command, state.period);
             let has_effect = matches!(view.verdict, Some(Verdict::Accepted(effect)) if effect != Effect::Pending);
             view.verdict = if verdict == Verdict::Unknown && has_effect { view.verdict } else { Some(verdict) };
-            let saved_effect = state.saved.as_deref().unwrap_or(&state.certified).find_effect(command.id);
-            if let Some(effect) = saved_effect.filter(|&effect| effect != Effect::Pending || distant_period.is_some()) {
-                (view.saved_effect, view.member_generation) = (Some(effect), state.member_generation);
+            let saved_effect =
+                state.saved.as_deref().unwrap_or(&state.certified).find_effect(command.compute_receipt_id());
+            if saved_effect.is_some() {
+                (view.saved_effect, view.member_generation) = (saved_effect, state.member_generation);
+            }
+            let is_missing = command.is_immediate_trip() && matches!(verdict, Verdict::Open | Verdict::Unknown);
+            if is_missing && now >= *view.resubmitted_at.get_or_insert(now) + RESUBMISSION_INTERVAL {
+                (view.needs_resubmission, view.resubmitted_at) = (true, Some(now));
             }
         }
         (view.state, view.failure, view.polled_at) = (state.map(Box::new), None, Some(now));
@@ -240,21 +271,77 @@ impl Tracker {
         let states = self.views.iter().filter_map(|view| view.state.as_deref());
         let base = find_shared_view(states, if is_last_resort { WEAK_QUORUM_SIZE } else { QUORUM_SIZE })?;
         // The new epoch would refuse a command for its first state. The next certificate names it, unless every step fails.
-        let is_trip = self.request == Request::Trip || self.latching_flags[0];
         let timeout = BATCHING_TIMEOUT + to_duration(self.timing.get_tick(CERTIFICATE_PERIOD_COUNT));
-        (is_trip || !base.is_epoch_start || now >= self.reading_since + timeout).then_some(base)
+        (self.is_trip() || !base.is_epoch_start || now >= self.reading_since + timeout).then_some(base)
     }
 
-    /// True if `state` has taken a later request while this one has waited. A receipt that the periods show to be older
-    /// than `issued_at` does not count, since its id may be random or from a wrong clock.
-    fn is_superseded(&self, state: &CommandState, time: &SigningTime) -> bool {
-        let is_exempt = matches!(self.request, Request::Trip | Request::SetTime { .. }) || self.latching_flags[0];
-        self.issued_at.filter(|_| !is_exempt).is_some_and(|issued_at| {
-            let issue_period = self.timing.get_period(time.loop_time - (time.wall_time - issued_at));
-            let is_older = |effect| matches!(effect, Effect::InEffect(period) if period < issue_period);
-            let mut new_receipts = state.receipts.iter().rev().take_while(|receipt| !is_older(receipt.effect));
-            state.change_period >= issue_period && new_receipts.any(|receipt| receipt.id > self.id)
-        })
+    /// True if `state` has taken a request that was issued later than this one, and replaces its `action`.
+    fn is_superseded(&self, state: &CommandState, action: &Action, time: &SigningTime) -> bool {
+        let is_exempt = self.is_trip() || self.request == Request::Reset && !state.is_tripped;
+        let (Some(issued_at), Some(latest_ms)) = (self.issued_at, state.order.find_issue_time(action)) else {
+            return false;
+        };
+        // An issue in the future is from a wrong clock. It counts only if the loop has changed during the wait.
+        let issue_period = self.timing.get_period(time.loop_time - (time.wall_time - issued_at));
+        let is_recent = latest_ms as Time <= time.wall_time / 1_000_000 || state.change_period >= issue_period;
+        !is_exempt && is_recent && latest_ms > self.id >> RANDOM_ID_BIT_COUNT
+    }
+
+    /// A command for a fleet's common start is pending if it can be, so that no other request makes it late. One that may have
+    /// waited is not, since it would then replace a later command that arrives before its start.
+    fn select_plan(&self, state: &CommandState, mut loop_time: LoopTime, time: &SigningTime) -> Plan {
+        let offset = loop_time.find_offset();
+        let plan_attempt = |request: &Request| request.plan_attempt(time, offset, self.latching_flags, self.sequence);
+        if let Request::Command(command @ request::Command { activation: Activation::CommonStart(utc), .. }) =
+            &self.request
+            && self.issued_at.is_none()
+            && !self.is_trip()
+        {
+            let activation = Activation::Time(*utc);
+            let plan = plan_attempt(&Request::Command(request::Command { activation, ..command.clone() }));
+            let (period, period_ns) = (plan.first_period, self.timing.period_ns);
+            let command = Command::from_action(self.id, period..=period, plan.action.clone());
+            let command = Command { base: Some(state.get_base()), ..command };
+            loop_time.advance(period, period_ns, false);
+            let result = state.clone().apply_command(&command, &mut loop_time, StepTime { period, period_ns });
+            if result.is_ok() && plan.timing_result.is_ok() {
+                return plan;
+            }
+        }
+        plan_attempt(&self.request)
+    }
+
+    /// Returns what has changed since the request was planned, if that rules it out. `state` is that of the first period.
+    fn find_changed_precondition(&self, state: &CommandState, plan: &Plan) -> Option<String> {
+        let has_later_start = |(period, utc): (Period, Time)| {
+            state.order.start_ms as Time * 1_000_000 > utc.saturating_add(self.timing.period_ns * 3 / 2)
+                && state.started.iter().any(|entry| entry.effect_period.is_none_or(|other| other > period))
+        };
+        match self.request {
+            Request::Switch { previous: hash, .. } | Request::KeepProgram { hash } if hash != state.program.hash => {
+                Some("another command has changed the controller or the parameters meanwhile".into())
+            }
+            Request::LoadSchedule { ref base, .. } => base.check_state(state).err().map(|error| error.to_string()),
+            _ if !self.is_trip() && plan.requested_start.is_some_and(has_later_start) => {
+                Some("its start has passed, and a command with a later start is in force".into())
+            }
+            _ => None,
+        }
+    }
+
+    /// True if the loop has not run recently. It may resume in a new epoch, after which nothing shows whether a lost step has got
+    /// an attempt, so none could follow. A request therefore waits for the loop as long as an attempt would.
+    fn is_waiting_for_loop(&self, base_period: Period, time: &SigningTime) -> bool {
+        let age = to_duration(time.loop_time - self.timing.get_tick(base_period + CERTIFICATE_PERIOD_COUNT));
+        let is_stalled = age > BATCHING_TIMEOUT + self.get_link_extension();
+        let timeout = to_duration(self.timing.get_tick(count_valid_periods(false, self.timing.period_ns)));
+        is_stalled && !self.is_repeatable() && time.now < self.reading_since + timeout + REQUEST_TIMEOUT
+    }
+
+    /// True if it does no harm to take effect again after lost steps.
+    fn is_repeatable(&self) -> bool {
+        use Request::*;
+        self.is_trip() || matches!(self.request, Reset | SetTime { .. } | CancelPending | KeepProgram { .. })
     }
 
     /// Calls the value function, if there is one, with `state` as the attempt's first step will have it. Returns the last period
@@ -269,7 +356,7 @@ impl Tracker {
         let (offset, period_ns) = (loop_time.find_offset(), self.timing.period_ns);
         let first_period = self.request.plan_attempt(time, offset, self.latching_flags, self.sequence).first_period;
         loop_time.advance(first_period, period_ns, false);
-        state.advance_to(&loop_time, first_period);
+        state.advance_to(&loop_time, StepTime { period: first_period, period_ns });
         if let Request::Command(command) = &mut self.request {
             command.values = compute_values(&state, &loop_time)?;
         }
@@ -282,38 +369,37 @@ impl Tracker {
     /// Creates the next attempt for the state of [`Self::find_base`], or ends the request if that state refuses it.
     /// `is_other_build` says that the replicas' controller may declare other values as latching than this host's.
     pub fn start_attempt(&mut self, time: &SigningTime, signer: SignerId, is_other_build: bool) {
-        let Some(LoopView { certified: mut state, time: mut loop_time, .. }) = self.find_base(time.now).cloned() else {
-            return;
-        };
+        let base = self.find_base(time.now).filter(|base| !self.is_waiting_for_loop(base.period, time));
+        let Some(LoopView { certified: mut state, time: mut loop_time, .. }) = base.cloned() else { return };
         let last_period = match self.derive_values(state.clone(), loop_time, time) {
             Ok(last_period) => last_period,
             Err(error) => return self.finish(Outcome::Refused { replies: vec![format!("{error:#}")] }),
         };
         // A tripped loop takes only latching values, and the replicas say so if these are none.
         self.latching_flags[0] |= state.is_tripped && is_other_build && !self.has_reported_flags;
-        let Plan { first_period, requested_period, action, timing_result } =
-            self.request.plan_attempt(time, loop_time.find_offset(), self.latching_flags, self.sequence);
-        self.requested_period = requested_period;
-        let (period_ns, mut start_period) = (self.timing.period_ns, first_period);
+        let plan = self.select_plan(&state, loop_time, time);
+        let (period_ns, mut first_state) = (self.timing.period_ns, state.clone());
+        loop_time.advance(plan.first_period, period_ns, false);
+        first_state.advance_to(&loop_time, StepTime { period: plan.first_period, period_ns });
+        let changed_precondition = self.find_changed_precondition(&first_state, &plan);
+        let Plan { first_period, requested_start, action, timing_result } = plan;
+        self.requested_period = requested_start.map(|(period, _)| period);
+        let mut start_period = first_period;
         if let Action::Set(setting) = &action {
-            (self.sequence, start_period) =
-                (Some(setting.sequence), first_period + i64::from(setting.delay_period_count));
+            self.sequence = Some(setting.sequence);
+            start_period = first_period.saturating_add_unsigned(setting.delay_period_count);
         }
-        let mut command = Command { id: self.id, signer, base: Some(state.get_base()), periods: 0..=0, action };
+        let base = Some(state.get_base());
+        let mut command = Command { id: self.id, is_operator_request: true, signer, base, periods: 0..=0, action };
         let valid_period_count = count_valid_periods(command.is_immediate_trip(), period_ns);
-        command.periods = first_period..=last_period.min(first_period + valid_period_count - 1);
-        let has_new_program =
-            matches!(self.request, Request::Switch { previous, .. } if previous != state.program.hash);
+        command.periods = first_period..=last_period.min(first_period.saturating_add(valid_period_count - 1));
         let has_new_trip = *self.first_trip_count.get_or_insert(state.trip_count) != state.trip_count;
-        let has_new_schedule = matches!(self.request, Request::LoadSchedule { previous, .. }
-            if previous != state.schedule.as_ref().map(|schedule| schedule.hash));
-        let is_superseded = self.is_superseded(&state, time);
+        let is_superseded = self.is_superseded(&state, &command.action, time);
         self.has_equal_command = match &self.request {
             Request::Command(command) => state.list_entries().any(|entry| entry.target.values == command.values),
             Request::LoadSchedule { hash, .. } => state.schedule.as_ref().is_some_and(|it| it.hash == *hash),
             _ => false,
         };
-        loop_time.advance(first_period, period_ns, false);
         let result = state.apply_command(&command, &mut loop_time, StepTime { period: first_period, period_ns });
         // A scheduled trip starts before the first period. The attempt then ends in a conflict, or passes if that is cancelled.
         let result = if result == Err(commands::Refusal::OutdatedBase) { Ok(()) } else { result };
@@ -334,8 +420,7 @@ impl Tracker {
             }
             (Err(refusal), _) => refusal.to_string(),
             _ if has_new_trip && !command.is_immediate_trip() => "an operator's trip has intervened".into(),
-            _ if has_new_schedule => "another command has changed the schedule meanwhile".into(),
-            _ if has_new_program => "another command has changed the controller or the parameters meanwhile".into(),
+            _ if changed_precondition.is_some() => changed_precondition.unwrap_or_default(),
             (_, Err(error)) => error.to_string(),
             (Ok(()), Ok(())) => {
                 let get_instant = |period| time.now + to_duration(self.timing.get_tick(period) - time.loop_time);
@@ -346,10 +431,17 @@ impl Tracker {
                 // After a new epoch, a loop that knows no time needs up to the whole delay again to reach the start.
                 let deadlines = [first_period, 2 * start_period - first_period].map(get_deadline);
                 let due_at = [first_period + 1, start_period + 1].map(get_instant);
-                self.attempt = Some(Attempt { command, due_at, deadlines, distant_period, save_deadline: None });
+                self.attempt = Some(Attempt {
+                    command,
+                    due_at,
+                    deadlines,
+                    distant_period,
+                    save_deadline: None,
+                    denial_deadline: None,
+                });
                 self.attempt_count += 1;
                 for view in &mut self.views {
-                    (view.answer, view.has_lost_response, view.verdict, view.saved_effect) = (None, false, None, None);
+                    (view.answer, view.resubmitted_at, view.verdict, view.saved_effect) = (None, None, None, None);
                 }
                 return;
             }
@@ -370,7 +462,13 @@ impl Tracker {
             (&Outcome::InEffect { period }, Some(requested)) => Some(period - requested).filter(|&count| count > 0),
             _ => None,
         };
-        self.result = Some(DispatchResult { outcome, sequence: self.sequence, late_period_count, has_equal_command });
+        self.result = Some(DispatchResult {
+            outcome,
+            sequence: self.sequence,
+            late_period_count,
+            has_equal_command,
+            is_trip: self.is_trip(),
+        });
     }
 
     fn list_replies(&self) -> Vec<String> {
@@ -400,8 +498,26 @@ impl Tracker {
         let is_down = self.attempt_count == 0 && self.count_closed_ports() >= QUORUM_SIZE && has_all_results;
         // A first request may still be waiting for DNS.
         let timeout = timeout + if has_all_results { Duration::ZERO } else { LOOKUP_TIMEOUT };
+        // A request with a base may wait for a stalled loop.
+        let wait = to_duration(self.timing.get_tick(count_valid_periods(false, self.timing.period_ns)));
+        let timeout = timeout + if self.find_base(now).is_some() { wait } else { Duration::ZERO };
         (is_down || now >= self.reading_since + timeout + extension)
             .then(|| Outcome::Unreachable { replies: self.list_replies() })
+    }
+
+    /// Returns whether a step that a new epoch has lost may have got the attempt, or `None` while a replica may still rule that out.
+    /// The equipment needs the votes of 2 replicas, so all must deny it, except one whose process is down and so the faulty one.
+    fn may_have_lost_step(&mut self, now: Instant) -> Option<bool> {
+        let command = &self.attempt.as_ref()?.command;
+        let denial_count = self.count_views(|view| view.denies_execution(command));
+        if self.count_views(|view| view.rules_out_lost_steps(command)) >= WEAK_QUORUM_SIZE
+            || denial_count + self.count_closed_ports().min(1) == REPLICA_COUNT
+        {
+            return Some(false);
+        }
+        let is_repeatable = self.is_repeatable();
+        let deadline = *self.attempt.as_mut()?.denial_deadline.get_or_insert(now + REQUEST_TIMEOUT);
+        (is_repeatable || now >= deadline).then_some(true)
     }
 
     fn find_outcome(&mut self, now: Instant, extension: Duration) -> Option<Outcome> {
@@ -414,62 +530,53 @@ impl Tracker {
         let reports = self.views.iter().filter_map(|view| Some((view.saved_effect?, view.member_generation)));
         let saved_effect = find_shared_value(reports, QUORUM_SIZE).map(|(effect, _)| effect);
         let distant_period = self.attempt.as_ref()?.distant_period;
-        let final_effects = effects.clone().filter(|&effect| effect != Effect::Pending || distant_period.is_some());
+        let is_final = |effect: &Effect| *effect != Effect::Pending || distant_period.is_some();
+        let shared_effect = find_shared_value(effects.clone().filter(is_final), WEAK_QUORUM_SIZE);
         let save_timeout = SAVE_TIMEOUT + to_duration(self.timing.get_tick(CERTIFICATE_PERIOD_COUNT));
         let attempt = self.attempt.as_mut()?;
-        if let Some(effect) = saved_effect.or(find_shared_value(final_effects, WEAK_QUORUM_SIZE)) {
-            let is_final =
-                saved_effect.is_some() || now >= *attempt.save_deadline.get_or_insert(now + save_timeout) + extension;
-            return is_final.then(|| match effect {
-                Effect::InEffect(period) if saved_effect.is_some() => Outcome::InEffect { period },
-                Effect::InEffect(period) => Outcome::Unsaved { period, replies: self.list_replies() },
-                Effect::Expired => Outcome::Expired,
-                Effect::Removed => Outcome::Cancelled,
-                Effect::Failed => Outcome::Refused { replies: vec![super::CONVERSION_FAILURE.into()] },
-                Effect::Pending => match distant_period.filter(|_| saved_effect.is_some()) {
-                    Some(period) => Outcome::Scheduled { period },
-                    None => Outcome::Pending { replies: self.list_replies() },
-                },
+        if let Some(effect) = saved_effect.filter(is_final).or(shared_effect) {
+            let is_saved = saved_effect == Some(effect);
+            if !is_saved && now < *attempt.save_deadline.get_or_insert(now + save_timeout) + extension {
+                return None;
+            }
+            return Some(match (effect, distant_period) {
+                (Effect::InEffect(period), _) if is_saved => Outcome::InEffect { period },
+                (Effect::InEffect(period), _) => Outcome::Unsaved { period, replies: self.list_replies() },
+                // A power loss ends the epoch, and with it the switch.
+                (Effect::Failed, _) => Outcome::Refused { replies: vec![super::CONVERSION_FAILURE.into()] },
+                (Effect::Expired, _) if is_saved => Outcome::Expired,
+                (Effect::Removed, _) if is_saved => Outcome::Cancelled,
+                (Effect::Pending, Some(period)) if is_saved => Outcome::Scheduled { period },
+                _ => Outcome::Unconfirmed { replies: self.list_replies() },
             });
         }
         let [entry_deadline, start_deadline] = attempt.deadlines.map(|deadline| deadline + extension);
         if effects.count() >= WEAK_QUORUM_SIZE {
-            return (now >= start_deadline).then(|| Outcome::Pending { replies: self.list_replies() });
+            return (now >= start_deadline).then(|| match saved_effect {
+                Some(_) => Outcome::Pending { replies: self.list_replies() },
+                None => Outcome::Unconfirmed { replies: self.list_replies() },
+            });
         }
         let count_verdicts = |verdict| verdicts.iter().filter(|&&other| other == Some(verdict)).count();
         let conflict_count = count_verdicts(Verdict::Conflict);
+        let invalid_count = self.count_views(|view| view.find_refusal().is_some_and(|refusal| refusal.is_invalid));
+        let is_invalid = invalid_count >= WEAK_QUORUM_SIZE;
         if conflict_count + count_verdicts(Verdict::Lapsed) >= WEAK_QUORUM_SIZE {
-            let epoch = attempt.command.base.map(|base| base.epoch);
-            // The state at the start of an epoch still names the one before, so a lapse proves no more.
-            let has_same_epoch = |view: &ReplicaView| {
-                view.verdict == Some(Verdict::Conflict)
-                    && view.state.as_ref().map(|state| state.certified.epoch) == epoch
-            };
-            self.may_have_acted |= self.count_views(has_same_epoch) < WEAK_QUORUM_SIZE
-                && self.count_views(|view| view.find_refusal().is_some()) < QUORUM_SIZE;
+            self.may_have_acted |= !is_invalid && self.may_have_lost_step(now)?;
             self.lapse_count += usize::from(conflict_count < WEAK_QUORUM_SIZE);
             return self.repeat_attempt(now);
         }
-        let refusals = self.views.iter().filter_map(ReplicaView::find_refusal);
-        if let Some(flags) =
-            find_shared_value(refusals.clone().filter_map(|refusal| refusal.latching_flags), WEAK_QUORUM_SIZE)
-        {
+        let reported_flags = self.views.iter().filter_map(|view| view.find_refusal()?.latching_flags);
+        if let Some(flags) = find_shared_value(reported_flags, WEAK_QUORUM_SIZE) {
             (self.latching_flags, self.has_reported_flags) = (flags, true);
             self.views.iter_mut().for_each(|view| view.answer = None);
             return self.repeat_attempt(now);
         }
-        // A replica that has not refused may offer the command together with a faulty one. That is ruled out if its process
-        // is down, which makes it the faulty one, or if a correct replica has given a reason that holds for all.
-        let is_invalid = refusals.clone().filter(|refusal| refusal.is_invalid).count() >= WEAK_QUORUM_SIZE;
-        let is_absent = |view: &ReplicaView| {
-            view.answer.is_none() && view.failure.as_ref().is_some_and(|failure| failure.is_port_closed)
-        };
-        let refusal_count = refusals.count();
-        let is_complete = refusal_count + self.count_views(is_absent) == REPLICA_COUNT
-            && self.count_views(|view| view.has_lost_response) == 0;
-        if (refusal_count >= QUORUM_SIZE && (is_complete || is_invalid))
-            || (is_invalid && (is_complete || now >= entry_deadline))
-        {
+        // No replica remembers a refusal, and a faulty one can replay the command. So a reason that can pass is final only once
+        // the command has lapsed.
+        let has_all_answers = self.views.iter().all(|view| view.answer.is_some() || view.failure.is_some());
+        let has_quorum = self.count_views(|view| view.find_refusal().is_some()) >= QUORUM_SIZE;
+        if is_invalid && (has_quorum || has_all_answers || now >= entry_deadline) {
             return Some(Outcome::Refused { replies: self.list_replies() });
         }
         (now >= entry_deadline).then(|| Outcome::Unconfirmed { replies: self.list_replies() })
@@ -479,6 +586,8 @@ impl Tracker {
     fn repeat_attempt(&mut self, now: Instant) -> Option<Outcome> {
         let replies = if self.count_views(|view| view.find_refusal().is_some()) >= WEAK_QUORUM_SIZE {
             self.list_replies()
+        } else if self.may_have_acted && !self.is_repeatable() {
+            vec!["a new epoch has ended it; `status` shows whether the step fails".into()]
         } else if self.lapse_count >= LAPSE_COUNT_MAX {
             vec![format!(
                 "an outage or a new epoch has ended {LAPSE_COUNT_MAX} attempts; `status` shows whether the step fails"

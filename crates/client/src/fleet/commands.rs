@@ -77,27 +77,58 @@ impl Recipient<'_> {
     }
 }
 
-/// Calls `deliver` once the site answers, or returns why it has not by `retry_until`. An attempt is repeated only if it has sent
-/// nothing, so a command takes effect at most once. An error of `deliver` must mean that nothing was sent. `note_retry` is
-/// called before each wait.
+/// Calls `deliver` once the site answers, or returns why it has not by `retry_until`. A command is repeated only if nothing was
+/// sent, so it takes effect at most once. A trip is repeated for each loop until that has saved or refused it, and `deliver` gets
+/// the loops that it must omit. An error of `deliver` must mean that nothing was sent. `note_retry` is called before each wait.
 pub fn deliver_to_site(
     configuration: &Configuration,
     retry_until: Option<Time>,
-    deliver: impl Fn(Probe) -> Result<Delivery>,
+    deliver: impl Fn(Probe, &[LoopResult]) -> Result<Delivery>,
     note_retry: impl Fn(),
 ) -> Result<Result<Delivery, String>> {
-    let is_unsent = |it: &LoopResult| matches!(it.result.outcome, Outcome::Unreachable { .. });
-    loop {
-        let result = match probe_site(configuration)? {
-            Ok(probe) => Ok(deliver(probe)?),
-            Err(obstacle) => Err(obstacle),
-        };
-        let retry_at = read_system_clock().now + RETRY_INTERVAL.as_nanos() as Time;
-        if result.as_ref().is_ok_and(|delivery| !delivery.loops.iter().all(is_unsent)) || retry_until < Some(retry_at) {
-            return Ok(result);
+    let attempt_delivery = |finished: &[LoopResult]| match probe_site(configuration)? {
+        Ok(probe) => deliver(probe, finished).map(Ok),
+        Err(obstacle) => Ok(Err(obstacle)),
+    };
+    repeat_delivery(attempt_delivery, || {
+        let has_time = Some(read_system_clock().now + RETRY_INTERVAL.as_nanos() as Time) <= retry_until;
+        if has_time {
+            note_retry();
+            std::thread::sleep(RETRY_INTERVAL);
         }
-        note_retry();
-        std::thread::sleep(RETRY_INTERVAL);
+        has_time
+    })
+}
+
+/// `wait_for_retry` returns false once the time for retries is over.
+fn repeat_delivery(
+    attempt_delivery: impl Fn(&[LoopResult]) -> Result<Result<Delivery, String>>,
+    wait_for_retry: impl Fn() -> bool,
+) -> Result<Result<Delivery, String>> {
+    let is_unsent = |it: &LoopResult| matches!(it.result.outcome, Outcome::Unreachable { .. });
+    let is_open_trip =
+        |it: &LoopResult| it.result.is_trip && classify_outcome(&it.result.outcome).0 == SiteOutcome::Unknown;
+    // `last_delivery` has the loops that are not finished.
+    let (mut finished, mut last_delivery) = (Vec::new(), None::<Delivery>);
+    loop {
+        let (is_repeated, obstacle) = match attempt_delivery(&finished) {
+            Ok(Ok(Delivery { loops, omissions })) => {
+                let is_repeated = loops.iter().all(is_unsent);
+                let (loops, ended): (Vec<_>, _) = loops.into_iter().partition(|it| is_repeated || is_open_trip(it));
+                finished.extend(ended);
+                (!last_delivery.insert(Delivery { loops, omissions }).loops.is_empty(), String::new())
+            }
+            Ok(Err(obstacle)) => (true, obstacle),
+            // An earlier attempt may have been sent.
+            Err(_) if last_delivery.iter().flat_map(|it| &it.loops).any(is_open_trip) => (true, String::new()),
+            Err(error) => return Err(error),
+        };
+        if !is_repeated || !wait_for_retry() {
+            let Some(mut delivery) = last_delivery else { return Ok(Err(obstacle)) };
+            delivery.loops.append(&mut finished);
+            delivery.loops.sort_by_key(|it| it.loop_id);
+            return Ok(Ok(delivery));
+        }
     }
 }
 
@@ -197,6 +228,29 @@ impl Display for FleetResults {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_trip_is_repeated_after_it_was_sent_and_only_on_the_loops_that_have_not_saved_it() {
+        for (is_trip, expected_counts) in [(true, [1, 3]), (false, [1, 1])] {
+            let counts = [0; 2].map(std::cell::Cell::new);
+            let attempt_delivery = |finished: &[LoopResult]| {
+                let send_request = |loop_id: LoopId| {
+                    let outcome = match (loop_id, counts[loop_id as usize].replace(counts[loop_id as usize].get() + 1))
+                    {
+                        (1, 0) => Outcome::Unconfirmed { replies: Vec::new() },
+                        (1, 1) => Outcome::Unsaved { period: 7, replies: Vec::new() },
+                        _ => Outcome::InEffect { period: 7 },
+                    };
+                    LoopResult { loop_id, name: String::new(), result: DispatchResult { is_trip, ..outcome.into() } }
+                };
+                let loops = (0..2).filter(|&id| finished.iter().all(|it| it.loop_id != id)).map(send_request).collect();
+                Ok(Ok(Delivery { loops, omissions: Vec::new() }))
+            };
+            let result = SiteResult::new("a".into(), repeat_delivery(attempt_delivery, || true));
+            assert_eq!((result.outcome == SiteOutcome::Confirmed, result.loops.len()), (is_trip, 2));
+            assert_eq!(counts.map(std::cell::Cell::into_inner), expected_counts);
+        }
+    }
 
     #[test]
     fn a_site_that_has_started_after_the_common_period_is_listed_and_fails_the_command() {

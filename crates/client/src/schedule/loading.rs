@@ -1,7 +1,9 @@
 //! Loads a schedule into loops, and reads the ones that they have.
 
 use crate::artifacts::{fetch_artifact, upload_to_shards};
-use crate::dispatch::{DispatchReport, DispatchResult, LoopStates, Outcome, Request, dispatch_delayed_commands};
+use crate::dispatch::{
+    DispatchReport, DispatchResult, LoopStates, Outcome, Request, ScheduleBase, dispatch_delayed_commands,
+};
 use crate::times::format_timestamp;
 use anyhow::{Context, Result, bail};
 use quorumloop_configuration::Configuration;
@@ -124,7 +126,6 @@ pub fn load_schedule(
         let shard = get_shard(configuration, loop_id);
         let mut plan_loop = || {
             let (commands, _) = states.find_state(loop_id).map_err(|replies| Outcome::Unreachable { replies })?;
-            let previous = commands.schedule.as_ref().map(|state| state.hash);
             let continued =
                 commands.schedule.as_ref().filter(|_| now < first_time && !commands.is_schedule_superseded());
             let mut create_schedule = || {
@@ -144,25 +145,13 @@ pub fn load_schedule(
                 }
             };
             let is_continued = *hash != own_hash || *continuation != Continuation::Nothing;
-            // The state does not show where the continued rows end, so no row could replace that command.
-            let permanent_start = commands.find_permanent_start().filter(|&start| start <= first_time);
-            if let Some(start) = permanent_start.filter(|_| is_continued) {
-                let reason = format!(
-                    "a pending command without an expiry would override both schedules from {}; first run \
-                     `schedule clear` or `dispatch --cancel-pending`",
-                    format_timestamp(start)
-                );
-                return Err(Outcome::Refused { replies: vec![reason] });
-            }
+            let base = ScheduleBase::new(&commands, is_continued.then_some(first_time));
+            base.check_state(&commands).map_err(|error| Outcome::Refused { replies: vec![error.to_string()] })?;
             let upload_index = *upload_indexes.entry((*hash, shard.id)).or_insert_with(|| {
                 uploads.push((bytes.clone(), shard));
                 uploads.len() - 1
             });
-            Ok((
-                Request::LoadSchedule { hash: *hash, previous, continuation: *continuation },
-                is_continued,
-                upload_index,
-            ))
+            Ok((Request::LoadSchedule { hash: *hash, base, continuation: *continuation }, is_continued, upload_index))
         };
         plans.push(plan_loop());
     }

@@ -5,8 +5,8 @@
 //!
 //! A step without a frame, a start or an expiry reads only the header's first fields and the values in force.
 
-use zerocopy::little_endian::{I64, U32, U64};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::little_endian::{I64, U32, U64, U128};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
 
 use super::frame::decode_window;
 use super::schedule::find_row_index;
@@ -14,13 +14,14 @@ use super::state::SCHEDULE_ENTRY_COUNT;
 use super::values::{decode_values, encode_value_pair};
 use super::{
     Action, Command, CommandState, CommandValues, ENTRY_COUNT_MAX, Effect, Entry, KeptSchedule, ProgramOrigin,
-    ProgramReference, RECEIPT_COUNT_MAX, Receipt, RowDemand, ScheduleState, StepTime, Target,
+    ProgramReference, RECEIPT_COUNT_MAX, Receipt, RequestOrder, RowDemand, ScheduleState, StepTime, Target,
 };
 use crate::{ArtifactHash, COMMAND_FIELD_COUNT_MAX, CommandField, LoopTime};
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct Header {
+    /// With [`HAS_REQUEST_ORDER`], these are the bytes of [`OrderedReceipts`].
     receipts: [StoredReceipt; RECEIPT_COUNT_MAX],
     first_version: U64,
     change_period: I64,
@@ -31,7 +32,7 @@ struct Header {
     started_count: u8,
     flags: u8,
     epoch: I64,
-    /// [`CommandState::find_next_change`], or 0.
+    /// [`CommandState::find_next_change`], or an earlier replacement of a covered entry, or 0.
     next_change: I64,
 }
 
@@ -39,6 +40,7 @@ const IS_TRIPPED: u8 = 1;
 const HAS_HAD_COMMAND: u8 = 2;
 const HAS_SCHEDULE: u8 = 4;
 const HAS_KEPT_SCHEDULE: u8 = 8;
+const HAS_REQUEST_ORDER: u8 = 16;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
@@ -52,6 +54,44 @@ const PENDING: i64 = i64::MIN;
 const EXPIRED: i64 = i64::MIN + 1;
 const REMOVED: i64 = i64::MIN + 2;
 const FAILED: i64 = i64::MIN + 3;
+
+/// The receipts of a loop that has accepted an operator's request. A period before [`UTC_MAX`](crate::UTC_MAX) needs at most
+/// 47 bits, which leaves room for the [`RequestOrder`] in a state of the same size.
+#[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+struct OrderedReceipts {
+    ids: [U64; RECEIPT_COUNT_MAX],
+    /// The low bytes of [`StoredReceipt::effect`], with its sign in the highest bit.
+    effects: [[u8; SHORT_EFFECT_SIZE]; RECEIPT_COUNT_MAX],
+    order: U128,
+}
+
+const SHORT_EFFECT_SIZE: usize = 6;
+const SHORT_SIGN_BIT: i64 = 1 << (8 * SHORT_EFFECT_SIZE - 1);
+
+fn add_request_order(receipts: [StoredReceipt; RECEIPT_COUNT_MAX], order: RequestOrder) -> OrderedReceipts {
+    let shorten_effect = |StoredReceipt { effect, .. }| {
+        let bits = effect.get() | (i64::from(effect.get() < 0) * SHORT_SIGN_BIT);
+        std::array::from_fn(|index| bits.to_le_bytes()[index])
+    };
+    let ids = receipts.map(|receipt| receipt.id);
+    OrderedReceipts { ids, effects: receipts.map(shorten_effect), order: order.encode().into() }
+}
+
+fn split_receipts(header: &Header) -> ([StoredReceipt; RECEIPT_COUNT_MAX], RequestOrder) {
+    if header.flags & HAS_REQUEST_ORDER == 0 {
+        return (header.receipts, RequestOrder::default());
+    }
+    let OrderedReceipts { ids, effects, order } = transmute!(header.receipts);
+    let extend_receipt = |index: usize| {
+        let mut bytes = [0; size_of::<i64>()];
+        bytes[..SHORT_EFFECT_SIZE].copy_from_slice(&effects[index]);
+        let bits = i64::from_le_bytes(bytes);
+        let effect = if bits & SHORT_SIGN_BIT == 0 { bits } else { i64::MIN | (bits ^ SHORT_SIGN_BIT) };
+        StoredReceipt { id: ids[index], effect: effect.into() }
+    };
+    (std::array::from_fn(extend_receipt), RequestOrder::decode(order.get()))
+}
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -239,6 +279,12 @@ impl CommandState {
         Header::ref_from_prefix(bytes).is_ok_and(|(header, _)| header.flags & IS_TRIPPED != 0)
     }
 
+    /// True if every step from the command part `bytes` outputs the trip setpoints, until one gets a command's frame.
+    #[inline]
+    pub fn is_tripped_without_values(bytes: &[u8]) -> bool {
+        Header::ref_from_prefix(bytes).is_ok_and(|(it, _)| it.flags & IS_TRIPPED != 0 && it.started_count == 0)
+    }
+
     /// Returns `None` unless `bytes` is the command part for some number of fields, that the rules can have produced.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (field_count, program_offset) = find_field_count(bytes.len())?;
@@ -258,6 +304,7 @@ impl CommandState {
             },
         };
         let kept = find_kept_schedule(bytes, field_count);
+        let (receipts, order) = split_receipts(header);
         let state = Self {
             epoch: header.epoch.get(),
             trip_count: header.trip_count.get(),
@@ -276,7 +323,8 @@ impl CommandState {
                 has_own_rows: trailer.has_own_rows != 0,
             }),
             first_version: header.first_version.get(),
-            receipts: header.receipts.get(..header.receipt_count.into())?.iter().map(decode_receipt).collect(),
+            receipts: receipts.get(..header.receipt_count.into())?.iter().map(decode_receipt).collect(),
+            order,
             program: decode_program(program),
         };
         let is_nested = state.started.is_sorted_by(|newer, older| newer.get_end() < older.get_end());
@@ -301,6 +349,10 @@ impl CommandState {
             };
             *stored = StoredReceipt { id: id.into(), effect: effect.into() };
         }
+        let has_order = self.order != RequestOrder::default();
+        if has_order {
+            header.receipts = transmute!(add_request_order(header.receipts, self.order));
+        }
         *header = Header {
             receipts: header.receipts,
             first_version: self.first_version.into(),
@@ -313,9 +365,16 @@ impl CommandState {
             flags: (u8::from(self.is_tripped) * IS_TRIPPED)
                 | (u8::from(self.has_had_command) * HAS_HAD_COMMAND)
                 | (u8::from(self.schedule.is_some()) * HAS_SCHEDULE)
-                | (u8::from(self.schedule.as_ref().is_some_and(|it| it.kept.is_some())) * HAS_KEPT_SCHEDULE),
+                | (u8::from(self.schedule.as_ref().is_some_and(|it| it.kept.is_some())) * HAS_KEPT_SCHEDULE)
+                | (u8::from(has_order) * HAS_REQUEST_ORDER),
             epoch: self.epoch.into(),
-            next_change: self.find_next_change().unwrap_or(0).into(),
+            next_change: self
+                .find_next_change()
+                .into_iter()
+                .chain(self.find_covered_replacement())
+                .min()
+                .unwrap_or(0)
+                .into(),
         };
         self.schedule.iter().for_each(|schedule| encode_schedule(schedule, field_count, entries));
         let mut chunks = entries.chunks_mut(get_entry_size(field_count));
@@ -383,7 +442,7 @@ fn apply_rules(bytes: &mut [u8], fields: &[CommandField], frame: &[u8], time: &m
     let is_valid = |command: &Command| command.validate(fields).is_ok() && !matches!(command.action, Action::Switch(_));
     let command = Command::decode(frame).filter(is_valid);
     if command.is_none_or(|command| state.apply_command(&command, time, step).is_err()) {
-        state.advance_to(time, step.period);
+        state.advance_to(time, step);
     }
     state.encode(bytes);
 }

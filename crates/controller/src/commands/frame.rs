@@ -23,8 +23,10 @@ pub type SignerIds = [SignerId; BODY_SIZE / size_of::<SignerId>()];
 /// A change to one loop's commands. It takes effect at most once, in a step of one of `periods`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Command {
-    /// Unique, and not 0. The state's receipts name the command by it.
+    /// Not 0. Its sender chooses it, and an operator's has the time of issue. See [`Self::compute_receipt_id`].
     pub id: u64,
+    /// It is from the management channel, which accepts no other. Replicas and a scenario's operator trust each other's ids.
+    pub is_operator_request: bool,
     /// The key that has signed it.
     pub signer: SignerId,
     /// The state that the sender has read. A scenario's operator reads none: its command needs an `id` above those of the
@@ -77,6 +79,8 @@ pub enum Action {
     ClearSchedule,
     /// Makes the loop execute the [`ProgramArtifact`](crate::ProgramArtifact) with this hash, from the step that accepts it.
     Switch(ArtifactHash),
+    /// Leaves the program as it is, and so withdraws the earlier requests for another that still wait for the loop.
+    KeepProgram,
     /// From replicas that have the schedule which the command with the frame's id has loaded. It has no base or receipt.
     ScheduleRows(RowWindow),
     /// From replicas whose clocks are synchronized. The loop's time interprets it, and it has no base or receipt.
@@ -97,6 +101,7 @@ impl fmt::Display for Action {
             Self::LoadSchedule { hash, .. } => return write!(formatter, "schedule load {hash:.12}"),
             Self::ClearSchedule => "schedule clear",
             Self::Switch(hash) => return write!(formatter, "switch to program {hash:.12}"),
+            Self::KeepProgram => "keep the program",
             Self::ScheduleRows(window) => return write!(formatter, "schedule rows={:?}", window.values),
             Self::TimeOffer(_) => "time-offer",
         })
@@ -111,7 +116,9 @@ pub struct Setting {
     /// What they get afterwards. With `None`, the loop returns to the previous command.
     pub fallback: Option<Target>,
     /// Periods until the start. With 0, it is in force from the step that accepts it; otherwise it is pending first.
-    pub delay_period_count: u32,
+    pub delay_period_count: u64,
+    /// Without a delay: the periods by which the first one follows the start that the operator has requested.
+    pub late_period_count: u64,
     /// Periods from the start until the expiry.
     pub duration_period_count: Option<u64>,
     /// The number by which the operator knows it.
@@ -168,11 +175,32 @@ struct Header {
 #[repr(C)]
 struct SettingBody {
     utc: I64,
-    delay_period_count: U32,
+    /// The low 32 bits of the delay, or of the negated [`Setting::late_period_count`].
+    start_offset_low: U32,
     duration_period_count: U64,
     sequence: U64,
     sequence_rule: u8,
-    unused: [u8; 3],
+    /// The next 24 bits, with the sign.
+    start_offset_high: [u8; 3],
+}
+
+impl SettingBody {
+    const START_OFFSET_MAX: u64 = (1 << 55) - 1;
+
+    fn write_start_offset(&mut self, setting: &Setting) {
+        let offset = match setting.delay_period_count {
+            0 => -(setting.late_period_count.min(Self::START_OFFSET_MAX) as i64),
+            count => count.min(Self::START_OFFSET_MAX) as i64,
+        };
+        self.start_offset_low = (offset as u32).into();
+        self.start_offset_high.copy_from_slice(&offset.to_le_bytes()[4..7]);
+    }
+
+    fn read_start_offset(&self) -> i64 {
+        let [first, second, third] = self.start_offset_high;
+        let high_bits = i32::from_le_bytes([0, first, second, third]) >> 8;
+        i64::from(high_bits) << 32 | i64::from(self.start_offset_low.get())
+    }
 }
 
 const SET: u8 = 1;
@@ -186,6 +214,7 @@ const LOAD_SCHEDULE: u8 = 8;
 const CLEAR_SCHEDULE: u8 = 9;
 const SCHEDULE_ROWS: u8 = 10;
 const SWITCH: u8 = 11;
+const KEEP_PROGRAM: u8 = 12;
 
 const HAS_BASE: u8 = 1;
 const IS_LATCHING: u8 = 2;
@@ -194,6 +223,7 @@ const IS_FALLBACK_LATCHING: u8 = 8;
 const CANCELS_PENDING: u8 = 16;
 const CONTINUES_PRESENT: u8 = 32;
 const CONTINUES_KEPT: u8 = 64;
+const IS_OPERATOR_REQUEST: u8 = 128;
 
 /// Returns the size of every frame of a controller with `field_count` command fields.
 pub const fn get_frame_size(field_count: usize) -> usize {
@@ -211,12 +241,29 @@ pub(super) fn decode_window(times: [I64; 3], kept_until: i64, numbers: &[u8]) ->
 impl Command {
     /// Returns the frame of a replica's time offer.
     pub fn from_time_offer(offer: TimeOffer) -> Self {
-        Self { id: 0, signer: NO_SIGNER, base: None, periods: 0..=0, action: Action::TimeOffer(offer) }
+        Self::from_action(0, 0..=0, Action::TimeOffer(offer))
     }
 
     /// Returns the frame with which a replica offers `window` of the schedule that the command `id` has loaded.
     pub fn from_rows(id: u64, window: RowWindow) -> Self {
-        Self { id, signer: NO_SIGNER, base: None, periods: 0..=0, action: Action::ScheduleRows(window) }
+        Self::from_action(id, 0..=0, Action::ScheduleRows(window))
+    }
+
+    /// Returns a command that has neither a signer nor a base.
+    pub fn from_action(id: u64, periods: RangeInclusive<i64>, action: Action) -> Self {
+        Self { id, is_operator_request: false, signer: NO_SIGNER, base: None, periods, action }
+    }
+
+    /// Returns the number by which receipts, entries and schedules name it. For an operator's request, that is a digest of
+    /// its frame, so that no other key or action can take its receipt. The digest omits the base, so loops share it.
+    /// It is even only for a switch.
+    pub fn compute_receipt_id(&self) -> u64 {
+        if !self.is_operator_request {
+            return self.id;
+        }
+        let frame = Self { base: None, ..self.clone() }.encode(COMMAND_FIELD_COUNT_MAX);
+        let [digest, ..]: [U64; 4] = transmute!(ArtifactHash::compute(&frame).0);
+        digest.get() << 1 | u64::from(!matches!(self.action, Action::Switch(_)))
     }
 
     /// True if `frame` has the kind of an [`Action::Switch`].
@@ -236,6 +283,7 @@ impl Command {
     /// Returns the frame for a controller with `field_count` command fields.
     pub fn encode(&self, field_count: usize) -> CommandFrame {
         let (mut flags, mut body) = (u8::from(self.base.is_some()) * HAS_BASE, SettingBody::new_zeroed());
+        flags |= u8::from(self.is_operator_request) * IS_OPERATOR_REQUEST;
         let mut frame = CommandFrame::from_iter(std::iter::repeat_n(0, get_frame_size(field_count)));
         let (header, numbers) = Header::mut_from_prefix(&mut frame[..]).expect("a frame has a header");
         let kind = match &self.action {
@@ -247,7 +295,7 @@ impl Command {
                     | (u8::from(fallback.is_some_and(|fallback| fallback.is_latching)) * IS_FALLBACK_LATCHING)
                     | (u8::from(setting.cancels_pending) * CANCELS_PENDING);
                 body.utc = setting.utc.unwrap_or(0).into();
-                body.delay_period_count = setting.delay_period_count.into();
+                body.write_start_offset(setting);
                 body.duration_period_count = setting.duration_period_count.map_or(0, |count| count.max(1)).into();
                 (body.sequence, body.sequence_rule) = (setting.sequence.into(), setting.sequence_rule as u8);
                 SET
@@ -272,6 +320,7 @@ impl Command {
                 LOAD_SCHEDULE
             }
             Action::ClearSchedule => CLEAR_SCHEDULE,
+            Action::KeepProgram => KEEP_PROGRAM,
             Action::Switch(hash) => {
                 body = transmute!(hash.0);
                 SWITCH
@@ -313,7 +362,8 @@ impl Command {
             SET => Action::Set(Setting {
                 target: decode_target(values, IS_LATCHING),
                 fallback: has_flag(HAS_FALLBACK).then(|| decode_target(fallback, IS_FALLBACK_LATCHING)),
-                delay_period_count: body.delay_period_count.get(),
+                delay_period_count: body.read_start_offset().max(0) as u64,
+                late_period_count: body.read_start_offset().min(0).unsigned_abs(),
                 duration_period_count: Some(body.duration_period_count.get()).filter(|&count| count != 0),
                 sequence: body.sequence.get(),
                 sequence_rule: *[SequenceRule::Label, SequenceRule::Increase, SequenceRule::Restart]
@@ -336,6 +386,7 @@ impl Command {
                 },
             },
             CLEAR_SCHEDULE => Action::ClearSchedule,
+            KEEP_PROGRAM => Action::KeepProgram,
             SWITCH => Action::Switch(ArtifactHash(header.body)),
             SCHEDULE_ROWS => {
                 let [times @ .., kept_until]: [I64; 4] = transmute!(header.body);
@@ -348,6 +399,7 @@ impl Command {
         let first_period = header.first_period.get();
         Some(Self {
             id: header.id.get(),
+            is_operator_request: has_flag(IS_OPERATOR_REQUEST),
             signer: header.signer.get(),
             base: has_flag(HAS_BASE).then_some(Base { epoch, version, trip_count }),
             periods: first_period..=first_period.saturating_add(header.period_span.get().into()),

@@ -3,6 +3,7 @@
 
 mod encoding;
 mod frame;
+mod order;
 mod rules;
 mod schedule;
 mod schedule_rules;
@@ -13,6 +14,7 @@ mod values;
 pub use encoding::get_state_size;
 pub(crate) use encoding::{PROGRAM_SIZE, Selection, advance_commands, find_row_demand};
 pub use frame::{Action, Base, Command, CommandFrame, SequenceRule, Setting, SignerIds, Target, get_frame_size};
+pub use order::{RANDOM_ID_BIT_COUNT, RequestOrder};
 pub use rules::{Refusal, StepTime};
 pub use schedule::{
     Continuation, KeptSchedule, ROW_COUNT_MAX, ROW_INTERVAL_MIN, Row, RowDemand, RowWindow, SCHEDULE_MAGIC, Schedule,

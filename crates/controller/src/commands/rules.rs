@@ -3,8 +3,8 @@
 
 use super::state::{EVENT_ID, SCHEDULE_ENTRY_COUNT};
 use super::{
-    Action, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, ScheduleState, SequenceRule,
-    Setting, SignerId,
+    Action, Base, Command, CommandState, ENTRY_COUNT_MAX, Effect, Entry, NO_SIGNER, Receipt, ScheduleState,
+    SequenceRule, Setting, SignerId,
 };
 use crate::{LoopTime, SetTimeError, UTC_MAX};
 
@@ -68,10 +68,10 @@ impl CommandState {
         let (mut state, mut new_time) = (self.clone(), *time);
         // A revoked command must not start, even if its time has passed in an outage.
         if !matches!(command.action, Action::Revoke(_)) {
-            state.apply_due_changes(&new_time, step.period);
+            state.apply_due_changes(&new_time, step);
         }
         state.apply_action(command, &mut new_time, step)?;
-        state.advance_to(&new_time, step.period);
+        state.advance_to(&new_time, step);
         (*self, *time) = (state, new_time);
         Ok(())
     }
@@ -81,7 +81,7 @@ impl CommandState {
         let is_current = match command.base {
             // Neither other commands nor new epochs can keep out a trip.
             Some(base) if command.is_immediate_trip() => {
-                self.trip_count <= base.trip_count && self.find_effect(command.id).is_none()
+                self.trip_count <= base.trip_count && self.find_effect(command.compute_receipt_id()).is_none()
             }
             Some(base) => base == self.get_base(),
             None => self.receipts.iter().all(|receipt| receipt.id < command.id),
@@ -93,32 +93,34 @@ impl CommandState {
     }
 
     fn apply_action(&mut self, command: &Command, time: &mut LoopTime, step: StepTime) -> Result<(), Refusal> {
+        let mut id = command.id;
         if !matches!(command.action, Action::TimeOffer(_) | Action::ScheduleRows(_)) {
             self.check_base(command, step.period)?;
             let effect = match command.action {
                 Action::Set(_) | Action::LoadSchedule { .. } => Effect::Pending,
                 _ => Effect::InEffect(step.period),
             };
-            self.add_receipt(Receipt { id: command.id, effect }, step.period);
+            id = self.accept_command(command, effect, step.period);
         }
         if command.is_immediate_trip() {
             // Steps with trips may have been lost since the sender read its base.
             self.trip_count = command.base.map_or(self.trip_count, |base| base.trip_count);
         }
         match &command.action {
-            Action::Set(setting) => self.add_setting(command, setting, time, step)?,
+            Action::Set(setting) => self.add_setting((command, id), setting, time, step)?,
             Action::Trip => self.start_trip(None),
             Action::Reset if self.is_tripped => {
                 self.started.clear();
                 self.is_tripped = false;
             }
-            Action::Reset => {}
+            Action::Reset | Action::KeepProgram => {}
             Action::CancelPending => self.cancel_pending(time)?,
             &Action::SetTime(utc) => self.set_time(command, utc, time, step)?,
             Action::Revoke(signers) => {
                 let is_revoked = |signer| ![NO_SIGNER, command.signer].contains(&signer) && !signers.contains(&signer);
                 self.remove_pending(|entry| entry.is_revocable() && is_revoked(entry.signer));
-                self.revoke_schedules(command.id, time, is_revoked);
+                self.remove_covered(|entry| !entry.has_trip() && is_revoked(entry.signer));
+                self.revoke_schedules(id, time, is_revoked);
             }
             &Action::LoadSchedule { hash, utc, continuation } => {
                 if self.is_tripped {
@@ -126,7 +128,7 @@ impl CommandState {
                 }
                 self.adopt_time(command, utc, time, step)?;
                 time.find_offset().ok_or(Refusal::TimeUnknown)?;
-                self.load_schedule(command, hash, continuation)?;
+                self.load_schedule((id, command.signer), hash, continuation)?;
             }
             Action::ClearSchedule => _ = self.remove_schedule(),
             // Only a prediction gets here. A step converts the state first, which can fail.
@@ -145,7 +147,7 @@ impl CommandState {
 
     fn add_setting(
         &mut self,
-        command: &Command,
+        (command, id): (&Command, u64),
         setting: &Setting,
         time: &mut LoopTime,
         step: StepTime,
@@ -156,14 +158,20 @@ impl CommandState {
         }
         self.use_sequence(setting)?;
         let mut entry = Entry {
-            id: command.id,
+            id,
             signer: command.signer,
             sequence: setting.sequence,
             target: setting.target.clone(),
             ..Entry::default()
         };
         if is_trip {
-            self.start_trip(Some(entry));
+            // Under a program that its sender has not read, the values may not latch, and so run the equipment.
+            let is_classified = |base: Base| self.has_kept_program_since(base.version);
+            let keeps_values = !command.is_operator_request || command.base.is_some_and(is_classified);
+            self.start_trip(keeps_values.then_some(entry));
+            if !keeps_values {
+                self.note_effect(id, Effect::InEffect(step.period));
+            }
             return Ok(());
         }
         if setting.cancels_pending {
@@ -176,15 +184,39 @@ impl CommandState {
                 self.cancel_pending(time)?;
             }
             self.start_entry(entry);
+            self.note_requested_start(command, setting, time, step);
             return Ok(());
         }
         self.adopt_time(command, setting.utc, time, step)?;
-        let start_period = command.periods.start().saturating_add(setting.delay_period_count.into());
+        let start_period = command.periods.start().saturating_add_unsigned(setting.delay_period_count);
         let start = time.find_utc(start_period, step.period_ns).ok_or(Refusal::TimeUnknown)?;
+        if command.is_operator_request {
+            self.align_entries(start, step.period_ns);
+        }
         let add_duration = |count: u64| start.saturating_add_unsigned(count.saturating_mul(step.period_ns as u64));
         entry.expiry = duration_period_count.map(|count| add_duration(count).clamp(1, UTC_MAX));
         entry.fallback = setting.fallback.clone().filter(|_| entry.expiry.is_some());
-        self.insert_entry(entry, start.max(time.get_interval().earliest), time)
+        self.insert_entry(entry, start.clamp(time.get_interval().earliest.min(UTC_MAX), UTC_MAX), time)?;
+        if setting.delay_period_count == 0 {
+            self.apply_due_changes(time, step);
+            self.note_requested_start(command, setting, time, step);
+        }
+        Ok(())
+    }
+
+    /// For a `setting` without a delay.
+    fn note_requested_start(&mut self, command: &Command, setting: &Setting, time: &LoopTime, step: StepTime) {
+        let lateness = setting.late_period_count.saturating_mul(step.period_ns as u64);
+        if let Some(utc) = time.find_utc(*command.periods.start(), step.period_ns).or(setting.utc) {
+            self.order.note_start(utc.saturating_sub_unsigned(lateness));
+        }
+    }
+
+    /// Gives every start and expiry the fraction of a period that `tick` has. A stored time is the requested one in whole
+    /// periods, plus that fraction of the offset under which it was added. Equal requests so compare as equal across epochs.
+    fn align_entries(&mut self, tick: i64, period_ns: i64) {
+        let fraction = tick.saturating_sub(round_to_period(tick, period_ns));
+        self.change_entry_times(|time| round_to_period(time, period_ns).saturating_add(fraction));
     }
 
     /// Gives the sender's `utc` to a loop that has no time, unless anything in the state depends on the time.
@@ -210,7 +242,8 @@ impl CommandState {
 
     /// Lists the keys whose revocation would remove something.
     pub fn list_revocable_signers(&self) -> impl Iterator<Item = SignerId> {
-        let signers = self.pending.iter().filter(|entry| entry.is_revocable()).map(|entry| entry.signer);
+        let covered = self.started.iter().skip(1).filter(|entry| !entry.has_trip());
+        let signers = self.pending.iter().filter(|entry| entry.is_revocable()).chain(covered).map(|entry| entry.signer);
         let schedule_signers = self.schedule.iter().flat_map(|it| [Some(it.signer), it.kept.map(|kept| kept.signer)]);
         signers.chain(schedule_signers.flatten()).filter(|&signer| signer != NO_SIGNER)
     }
@@ -245,10 +278,17 @@ impl CommandState {
     }
 
     fn shift_entries(&mut self, shift: i64) {
+        self.change_entry_times(|time| time.saturating_add(shift));
+    }
+
+    /// `change_time` must be monotonic.
+    fn change_entry_times(&mut self, change_time: impl Fn(i64) -> i64) {
         let entries = self.started.iter_mut().chain(&mut self.pending);
         for time in entries.flat_map(|entry| [&mut entry.start, &mut entry.expiry]).flatten() {
-            *time = time.saturating_add(shift).clamp(1, UTC_MAX);
+            *time = change_time(*time).clamp(1, UTC_MAX);
         }
+        // Two expiries may have become equal, and each started entry must outlast the newer ones.
+        self.started.take().into_iter().rev().for_each(|entry| self.start_entry(entry));
     }
 
     fn cancel_pending(&mut self, time: &LoopTime) -> Result<(), Refusal> {
@@ -262,6 +302,16 @@ impl CommandState {
     fn remove_pending(&mut self, is_removed: impl Fn(&Entry) -> bool) {
         for entry in self.pending.take() {
             if is_removed(&entry) { self.note_effect(entry.id, Effect::Removed) } else { self.pending.push(entry) }
+        }
+    }
+
+    /// Removes started entries to which the loop could return, but not the one in force.
+    fn remove_covered(&mut self, is_removed: impl Fn(&Entry) -> bool) {
+        for (index, entry) in self.started.take().into_iter().enumerate() {
+            match index > 0 && is_removed(&entry) {
+                true => self.note_effect(entry.id, Effect::Removed),
+                false => self.started.push(entry),
+            }
         }
     }
 
@@ -292,9 +342,9 @@ impl CommandState {
         self.trip_count = self.trip_count.saturating_add(1);
     }
 
-    /// Does what a step of `period` without a command does. `time` has advanced for it.
-    pub fn advance_to(&mut self, time: &LoopTime, period: i64) {
-        self.apply_due_changes(time, period);
+    /// Does what a `step` without a command does. `time` has advanced for it.
+    pub fn advance_to(&mut self, time: &LoopTime, step @ StepTime { period, .. }: StepTime) {
+        self.apply_due_changes(time, step);
         self.drop_ended_schedule(time);
         if let Some(&Entry { id, effect_period: None, .. }) = self.find_entry_in_force(time.get_interval()) {
             (self.started[0].effect_period, self.has_had_command) = (Some(period), true);
@@ -304,13 +354,16 @@ impl CommandState {
 
     /// Applies, in their order, the starts and expiries that have certainly passed. So the same command is then in force
     /// whether the loop has decided every period since, or none.
-    fn apply_due_changes(&mut self, time: &LoopTime, period: i64) {
+    fn apply_due_changes(&mut self, time: &LoopTime, StepTime { period, period_ns }: StepTime) {
         let interval = time.get_interval();
         while let Some(change) = self.find_next_change().filter(|&change| change <= interval.earliest) {
             // A start comes first, so that a command which follows another without a gap keeps out its fallback.
             let entry = if self.pending.first().is_some_and(|entry| entry.start == Some(change)) {
                 let entry = self.pending.remove(0);
-                let is_ahead = |it: &ScheduleState| !it.has_own_rows || change <= it.window.get_start();
+                self.order.note_start(change);
+                // The request for the first row's time has been rounded up to a period.
+                let latest_early_start = round_to_period(change, period_ns).saturating_sub(period_ns);
+                let is_ahead = |it: &ScheduleState| !it.has_own_rows || latest_early_start < it.window.get_start();
                 let precedes_schedule = entry.precedes_schedule && self.schedule.as_ref().is_some_and(is_ahead);
                 Entry { precedes_schedule, ..entry }
             } else {
@@ -326,7 +379,15 @@ impl CommandState {
                 self.start_entry(entry);
             }
         }
+        if self.find_covered_replacement().is_some_and(|time| time <= interval.earliest) {
+            self.remove_covered(|entry| entry.get_end() == i64::MAX);
+        }
     }
+}
+
+/// Returns the nearest multiple of `period_ns`.
+fn round_to_period(time: i64, period_ns: i64) -> i64 {
+    time.saturating_add(period_ns / 2).div_euclid(period_ns).saturating_mul(period_ns)
 }
 
 impl Entry {

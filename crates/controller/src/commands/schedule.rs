@@ -153,6 +153,13 @@ impl Schedule {
         &previous.rows[..previous.count_started_rows(self.rows[0].time - ROW_INTERVAL_MIN)]
     }
 
+    /// Undoes [`Self::continue_schedule`]: omits the leading rows that `previous` has too, but never the last.
+    pub fn omit_continued_rows(&self, previous: &Self) -> Self {
+        let is_continued = |row: &&Row| previous.rows[..previous.count_started_rows(row.time)].last() == Some(row);
+        let count = self.rows[..self.rows.len() - 1].iter().take_while(is_continued).count();
+        Self { field_names: self.field_names.clone(), rows: self.rows[count..].into() }
+    }
+
     /// Returns this schedule, preceded by the rows of `previous` that are in force between `time` and its first row.
     pub fn continue_schedule(&self, previous: &Self, time: i64) -> Result<Self, ScheduleError> {
         let rows = self.find_preceding_rows(previous).iter().filter(|_| time < self.rows[0].time);

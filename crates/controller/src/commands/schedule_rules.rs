@@ -1,12 +1,12 @@
 //! How a step loads, supplies and removes a loop's schedule, and the one that it keeps.
 
-use super::{Command, CommandState, Continuation, Effect, KeptSchedule, Refusal, RowWindow, ScheduleState, SignerId};
+use super::{CommandState, Continuation, Effect, KeptSchedule, Refusal, RowWindow, ScheduleState, SignerId};
 use crate::{ArtifactHash, LoopTime};
 
 impl CommandState {
     pub(super) fn load_schedule(
         &mut self,
-        command: &Command,
+        (id, signer): (u64, SignerId),
         hash: ArtifactHash,
         continuation: Continuation,
     ) -> Result<(), Refusal> {
@@ -19,8 +19,7 @@ impl CommandState {
             ),
         });
         window.kept_until = kept.and(window.kept_until);
-        self.schedule =
-            Some(ScheduleState { hash, id: command.id, signer: command.signer, window, has_own_rows: false, kept });
+        self.schedule = Some(ScheduleState { hash, id, signer, window, has_own_rows: false, kept });
         for entry in self.started.iter_mut().chain(&mut self.pending) {
             entry.precedes_schedule = entry.get_end() == i64::MAX;
         }

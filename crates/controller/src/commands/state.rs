@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Base, Command, CommandValues, ScheduleState, SignerId, Target};
+use super::{Base, Command, CommandValues, RequestOrder, ScheduleState, SignerId, Target};
 use crate::{ArtifactHash, UtcInterval};
 
 /// The started and the pending commands that a loop keeps. Each one adds to the state that every step copies.
@@ -41,6 +41,8 @@ pub struct CommandState {
     pub first_version: u64,
     /// Oldest first.
     pub receipts: ArrayVec<Receipt, RECEIPT_COUNT_MAX>,
+    /// When the latest requests were issued.
+    pub order: RequestOrder,
     /// The controller and the parameters of the loop's steps.
     pub program: ProgramReference,
 }
@@ -69,7 +71,7 @@ pub enum ProgramOrigin {
 /// A command with values. Times are UTC in nanoseconds since 1970.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Entry {
-    /// [`Command::id`].
+    /// [`Command::compute_receipt_id`].
     pub id: u64,
     /// [`Command::signer`].
     pub signer: SignerId,
@@ -94,7 +96,7 @@ pub struct Entry {
 /// Says that a command has consumed a version, and what became of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
-    /// [`Command::id`].
+    /// [`Command::compute_receipt_id`].
     pub id: u64,
     /// What became of it.
     pub effect: Effect,
@@ -158,8 +160,22 @@ impl CommandState {
         Base { epoch: self.epoch, version, trip_count: self.trip_count }
     }
 
+    /// Consumes the present version for `command`, and returns the id of its receipt.
+    pub(crate) fn accept_command(&mut self, command: &Command, effect: Effect, period: i64) -> u64 {
+        let id = command.compute_receipt_id();
+        self.add_receipt(Receipt { id, effect }, period);
+        self.order.note_issue(command);
+        id
+    }
+
+    /// True if the receipts show that no switch has followed `version`.
+    pub(super) fn has_kept_program_since(&self, version: u64) -> bool {
+        let index = self.list_versions().position(|other| other == version);
+        index.is_some_and(|index| self.receipts[index..].iter().all(|receipt| receipt.id % 2 == 1))
+    }
+
     /// Consumes the present version.
-    pub(crate) fn add_receipt(&mut self, receipt: Receipt, period: i64) {
+    pub(super) fn add_receipt(&mut self, receipt: Receipt, period: i64) {
         self.change_period = period;
         if self.receipts.is_full() {
             self.first_version = derive_version(self.first_version, self.receipts.remove(0).id);
@@ -205,6 +221,13 @@ impl CommandState {
         self.pending.iter().find(|entry| entry.get_end() == i64::MAX && !entry.has_trip())?.start
     }
 
+    /// Returns when a row of the schedule replaces the oldest started entry, if a newer one is in force. A trip stays.
+    pub(super) fn find_covered_replacement(&self) -> Option<i64> {
+        let entry = self.started.get(1..)?.last().filter(|entry| entry.precedes_schedule && !entry.has_trip())?;
+        let schedule = self.schedule.as_ref().filter(|schedule| schedule.has_own_rows)?;
+        Some(schedule.window.get_start().max(entry.expiry.unwrap_or(0)))
+    }
+
     /// Returns the next start or expiry that changes the command in force.
     pub fn find_next_change(&self) -> Option<i64> {
         let start = self.pending.first().and_then(|entry| entry.start);
@@ -238,7 +261,7 @@ impl CommandState {
         self.started.first().filter(|_| !self.is_ambiguous(interval))
     }
 
-    /// Returns what became of the command `id`, if a receipt or an entry still shows that.
+    /// Returns what became of the command whose receipt has `id`, if a receipt or an entry still shows that.
     pub fn find_effect(&self, id: u64) -> Option<Effect> {
         let find_in_entries = || {
             let entry = self.list_entries().find(|entry| entry.id == id && !entry.is_fallback)?;
@@ -249,12 +272,17 @@ impl CommandState {
 
     /// Returns what this state, which is that of `period`, proves about `command`.
     pub fn find_verdict(&self, command: &Command, period: i64) -> Verdict {
-        if let Some(effect) = self.find_effect(command.id) {
+        if let Some(effect) = self.find_effect(command.compute_receipt_id()) {
             return Verdict::Accepted(effect);
         }
         let is_trip = command.is_immediate_trip();
         match command.base {
             None if self.receipts.iter().any(|receipt| receipt.id > command.id) => Verdict::Conflict,
+            // An accepted trip has raised the count, however many commands have followed it.
+            Some(base) if is_trip && self.trip_count == base.trip_count && period < *command.periods.end() => {
+                Verdict::Open
+            }
+            Some(base) if is_trip && self.trip_count == base.trip_count => Verdict::Lapsed,
             Some(base) if !self.list_versions().any(|version| version == base.version) => Verdict::Unknown,
             Some(base) if is_trip && self.trip_count > base.trip_count => Verdict::Conflict,
             Some(base) if !is_trip && self.get_base().version != base.version => Verdict::Conflict,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 use super::DeployedController;
-use crate::commands::{Action, Command, CommandState, Effect, Entry, ProgramOrigin, ProgramReference, Receipt, Target};
+use crate::commands::{Action, Command, CommandState, Effect, Entry, ProgramOrigin, ProgramReference, Target};
 use crate::failed_steps::{LOST_STATE_BYTES, cancel_retry_delay};
 use crate::isolation::{Function, ParameterList};
 use crate::panics::{catch_panic, silence_panics};
@@ -122,7 +122,7 @@ impl Program {
         let target = self.find_added_program(hash).ok_or_else(report_missing_artifact)?;
         let handover = target.take_over_state(&former, context, state)?;
         let effect = if handover == Handover::Failed { Effect::Failed } else { Effect::InEffect(period) };
-        commands.add_receipt(Receipt { id: command.id, effect }, period);
+        commands.accept_command(&command, effect, period);
         let failed_steps = self.law.split_state(state).2;
         match handover {
             Handover::Continued => *failed_steps = cancel_retry_delay(*failed_steps),

@@ -174,7 +174,7 @@ fn a_defective_library_is_rejected_with_its_cause() {
         (".step = step,", "", "step is NULL"),
         (".channels = CHANNELS,", "", "channels is NULL, but its count is 2"),
         ("= COUNT_OF(SOURCES)", "= -1", "the count of sources is"),
-        ("sizeof(controller_state)", "20000", "expected 0 to 17024"),
+        ("sizeof(controller_state)", "20000", "expected 0 to 17408"),
         (".sample = sample_plant,", "", "plant.sample is NULL"),
         (STEP_START, "void *missing_function(void); controller_state *state = missing_function();", "missing_function"),
     ] {

@@ -67,7 +67,7 @@ fn create_setting(power: f32) -> Setting {
     Setting { target: create_target(power), ..Setting::default() }
 }
 
-fn create_timed_setting(power: f32, delay_period_count: u32, duration_period_count: Option<u64>) -> Setting {
+fn create_timed_setting(power: f32, delay_period_count: u64, duration_period_count: Option<u64>) -> Setting {
     Setting { delay_period_count, duration_period_count, ..create_setting(power) }
 }
 
@@ -94,7 +94,7 @@ impl Loop {
         }
         self.last_id += 1;
         let (base, periods) = (Some(self.get_commands().get_base()), first_period..=first_period + 999);
-        Command { id: self.last_id, signer: 1, base, periods, action }
+        Command { id: self.last_id << RANDOM_ID_BIT_COUNT, is_operator_request: true, signer: 1, base, periods, action }
     }
 
     fn execute_step(
@@ -459,7 +459,7 @@ fn random_commands_outages_and_epochs_give_the_power_of_a_model_without_outages_
                     let fallback = duration.and(generator.bool().then_some(fallback));
                     let setting = Setting {
                         fallback: fallback.map(create_target),
-                        ..create_timed_setting(power, delay, duration)
+                        ..create_timed_setting(power, delay.into(), duration)
                     };
                     let (command, start) = (control_loop.sign_action(Action::Set(setting)), period + i64::from(delay));
                     let output = control_loop.apply_command(&command);
@@ -506,4 +506,5 @@ fn arbitrary_frames_and_command_parts_cause_no_panic() {
     }
 }
 
+mod order;
 mod schedule;

@@ -1,6 +1,6 @@
 //! The fingerprint's trial run, and the conversion of stored states.
 
-use quorumloop_controller::commands::{Action, Command, CommandFrame, NO_SIGNER, Setting, Target};
+use quorumloop_controller::commands::{Action, Command, CommandFrame, Setting, Target};
 use quorumloop_controller::{
     COMMAND_SOURCE, Channel, CommandField, Controller, Conversion, ConversionError, Description, Input, Program,
     Retention, Setpoint, Source, StepContext, StoredState,
@@ -89,7 +89,7 @@ fn execute_step(program: &Program, period: i64, command: &[u8], state: &mut [u8]
 }
 
 fn encode_action(period: i64, action: Action) -> CommandFrame {
-    Command { id: period as u64, signer: NO_SIGNER, base: None, periods: period..=period, action }.encode(1)
+    Command::from_action(period as u64, period..=period, action).encode(1)
 }
 
 fn encode_command(period: i64, value: f32, duration_period_count: Option<u64>) -> CommandFrame {

@@ -71,6 +71,7 @@ impl Loops {
         let frames = switches.map(|hash| {
             let create_command = |hash| Command {
                 id: period as u64,
+                is_operator_request: false,
                 signer: NO_SIGNER,
                 base: None,
                 periods: period..=period,

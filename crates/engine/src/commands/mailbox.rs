@@ -9,7 +9,7 @@ use quorumloop_controller::{ArtifactHash, LoopTime, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard};
 
 /// The time and the commands in one certified state.
@@ -47,6 +47,9 @@ pub struct CommandStatus {
     pub saved_bytes: Vec<u8>,
     /// The [`Shard::member_generation`] in which the replica runs. Only 3 reports of one confirm a command.
     pub member_generation: u32,
+    /// The replica has executed no step after this period that accepted a command, not even one that a new epoch has lost. That
+    /// holds for the periods of those in `submitted`.
+    pub last_executed_change: Option<Period>,
 }
 
 impl CommandStatus {
@@ -111,6 +114,8 @@ pub(super) struct ShardMailbox {
     /// By loop: a command was submitted, certified or saved since a worker last read the status.
     pub has_change: Box<[AtomicBool]>,
     pub has_any_change: AtomicBool,
+    /// By loop: [`CommandStatus::last_executed_change`], or 0.
+    pub last_executed_changes: Box<[AtomicI64]>,
     /// By loop: the controller's conditions in the newest certified state.
     pub condition_masks: Box<[AtomicU64]>,
     /// By loop: when a condition last started again without a change of its mask.
@@ -130,6 +135,7 @@ impl ShardMailbox {
             statuses: shard.loops.clone().map(create_status).collect(),
             has_change: shard.loops.clone().map(|_| false.into()).collect(),
             has_any_change: false.into(),
+            last_executed_changes: shard.loops.clone().map(|_| 0.into()).collect(),
             condition_recurrence_times: shard.loops.clone().map(|_| 0.into()).collect(),
             condition_masks: shard.loops.clone().map(|_| 0.into()).collect(),
         }
@@ -191,7 +197,10 @@ impl CommandMailbox {
 
     /// Returns `None` if the node has no replica of the loop.
     pub fn read_status(&self, loop_id: LoopId) -> Option<CommandStatus> {
-        self.find_active_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
+        let (shard, index) = self.find_active_shard(loop_id)?;
+        let status = shard.lock_status(index).clone();
+        let last_executed_change = Some(shard.last_executed_changes[index].load(SeqCst)).filter(|&period| period != 0);
+        Some(CommandStatus { last_executed_change, ..status })
     }
 
     /// As [`Self::read_status`], also for a masked loop, which is still executed.
@@ -232,13 +241,18 @@ impl CommandMailbox {
         let mut status = shard.lock_status(index);
         status.drop_finished_commands(period);
         let is_new = !status.submitted.contains(command)
-            && status.certified.decode_commands().is_none_or(|state| state.find_effect(command.id).is_none());
+            && status
+                .certified
+                .decode_commands()
+                .is_none_or(|state| state.find_effect(command.compute_receipt_id()).is_none());
         if is_new {
             // Trips have a limit of their own, so that other commands cannot keep one out.
             let is_rival = |other: &&Command| other.is_immediate_trip() == command.is_immediate_trip();
             if status.submitted.iter().filter(is_rival).count() >= SUBMITTED_COMMAND_COUNT_MAX {
                 return Err(SubmissionError::TooManyCommands);
             }
+            // The workers watch the steps only from now on.
+            shard.last_executed_changes[index].fetch_max(period, SeqCst);
             status.submitted.push(command.clone());
         }
         drop(status);

@@ -12,4 +12,5 @@ mod selection;
 
 pub use mailbox::{CommandMailbox, CommandSnapshot, CommandStatus, SubmissionError};
 pub(crate) use offers::CommandOffers;
+pub(crate) use pacing::count_time_offer_periods;
 pub use selection::select_command;

@@ -2,7 +2,7 @@
 
 use super::held_conditions::HeldConditions;
 use super::mailbox::{CommandTables, ShardMailbox};
-use super::pacing::{OfferPacer, TURN_PERIOD_COUNT};
+use super::pacing::{OfferPacer, TURN_PERIOD_COUNT, count_time_offer_periods};
 use super::select_command;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
@@ -68,11 +68,8 @@ fn create_revocation(commands: &CommandState, signers: &[SignerId], period: Peri
     kept_signers.iter_mut().zip(accepted).for_each(|(kept, signer)| *kept = signer);
     let has_revoked_signer = commands.list_revocable_signers().any(|signer| !signers.contains(&signer));
     (signers != [NO_SIGNER] && has_revoked_signer).then_some(Command {
-        id: base.version | 1,
-        signer: NO_SIGNER,
         base: Some(base),
-        periods: period..=period,
-        action: Action::Revoke(kept_signers),
+        ..Command::from_action(base.version | 1, period..=period, Action::Revoke(kept_signers))
     })
 }
 
@@ -128,6 +125,10 @@ impl CommandOffers {
         for index in self.offering_loops {
             let (loop_id, state) = (self.get_loop_id(index), replica.get_state(index));
             let commands = &mut self.loops[index];
+            if commands.submitted.iter().any(|command| period >= *command.periods.start()) {
+                let change_period = program.get_command_state(state).change_period;
+                self.mailbox.last_executed_changes[index].fetch_max(change_period, SeqCst);
+            }
             let has_moved = has_timeline_moved(commands, clock);
             if has_moved || commands.submitted.iter().any(|command| period > *command.periods.end()) {
                 self.mailbox.note_change(index);
@@ -143,9 +144,13 @@ impl CommandOffers {
                 })
             });
             let offer = offer.or_else(|| {
-                // The first step of an epoch needs its frame for the time.
-                let demand =
-                    program.find_row_demand(state, step).filter(|_| !replica.get_starting_loops().contains(index));
+                // The first step of an epoch needs its frame for the time, and so does each turn of a loop that lacks that.
+                let needs_time_offer = || {
+                    let is_turn = (period - index as Period) % count_time_offer_periods(timing) == 0;
+                    let lacks_time = program.get_loop_time(state).find_offset().is_none();
+                    replica.get_starting_loops().contains(index) || is_turn && lacks_time
+                };
+                let demand = program.find_row_demand(state, step).filter(|_| !needs_time_offer());
                 let is_urgent = demand.is_some_and(|demand| demand.slack < 2 * TURN_PERIOD_COUNT * step.period_ns);
                 commands.row_pacer.pace_offer(slot, is_urgent, || self.tables.create_rows_frame(demand?))
             });

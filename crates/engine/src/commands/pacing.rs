@@ -3,12 +3,23 @@
 //! An offer that the peers do not share costs a recovery ballot, and one that is decided costs a checkpoint. So the loops take
 //! turns, in the same periods on all replicas, unless an offer is urgent and new.
 
-use quorumloop_wire::{LoopId, Period};
+use crate::Timing;
+use quorumloop_wire::{LoopId, Period, Time};
+
+/// The time between the time offers for one loop. An offer that the peers do not share costs that loop a recovery ballot.
+const TIME_OFFER_INTERVAL: Time = 1_000_000_000;
+/// The same in periods, at least.
+const TIME_OFFER_PERIOD_COUNT_MIN: Period = 4;
 
 /// A loop has its turn once in this many periods.
 pub(super) const TURN_PERIOD_COUNT: Period = 64;
 /// After this many slots without an urgent offer's frame, the peers do not share it.
 const URGENT_SLOT_COUNT_MAX: usize = 16;
+
+/// Returns the periods between two time offers for one loop. Its index in its shard is the phase.
+pub(crate) fn count_time_offer_periods(timing: Timing) -> Period {
+    timing.get_period(TIME_OFFER_INTERVAL).max(TIME_OFFER_PERIOD_COUNT_MIN)
+}
 
 /// For one kind of frame on one loop.
 #[derive(Default)]

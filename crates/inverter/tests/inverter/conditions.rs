@@ -95,7 +95,7 @@ fn the_trip_of_an_operator_in_the_first_periods_of_an_epoch_is_no_fault() {
             readings[channel::STATE_OF_CHARGE] = if is_synchronized { 50.0 } else { f32::NAN }
         });
         let periods = site.context.period..=site.context.period;
-        let trip = Command { id: 1, signer: NO_SIGNER, base: None, periods, action: Action::Trip }.encode(3);
+        let trip = Command::from_action(1, periods, Action::Trip).encode(3);
         for _ in 0..200 {
             site.sample_plant();
             let (mut frames, mut setpoints) = (site.encode_frames(), site.applied.clone());

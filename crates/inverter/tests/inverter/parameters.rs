@@ -131,7 +131,7 @@ fn switch_parameters(site: &mut ClosedLoop, values: &[(&str, f64)]) {
     let parameters = values.iter().map(|&(name, value)| (name.into(), value)).collect();
     let artifact = ProgramArtifact::default().create_successor(LoopSetup { controller: None, parameters }, None);
     let (program, action) = (site.program.add_program(&artifact).unwrap(), Action::Switch(artifact.compute_hash()));
-    let frame = Command { id: 1, signer: NO_SIGNER, base: None, periods: 0..=site.context.period, action }.encode(3);
+    let frame = Command::from_action(1, 0..=site.context.period, action).encode(3);
     // A failed step leaves the controller's own part as the switch has written it.
     let (mut state, frames) = (site.state.clone(), [&[][..], &[], &[], &[], &frame]);
     _ = site.program.execute_failed_step(&site.context, &frames, &mut state, &mut [0.0; 4], StepError::OutOfFuel);

@@ -14,6 +14,7 @@ fn create_view(certified: &CommandState, saved: &CommandState, period: Period) -
         period,
         is_epoch_start: false,
         member_generation: 0,
+        last_executed_change: None,
         time: LoopTime::default(),
         certified: certified.clone(),
         saved: Some(saved.clone().into()),
@@ -65,8 +66,8 @@ fn apply_command(state: &mut CommandState, command: &Command) {
 /// Returns the state after other clients' commands with `actions`.
 fn apply_actions(mut state: CommandState, actions: &[Action]) -> CommandState {
     for (action, id) in actions.iter().cloned().zip(100..) {
-        let command =
-            Command { id, signer: 1, base: Some(state.get_base()), periods: FIRST_PERIOD..=FIRST_PERIOD, action };
+        let command = Command::from_action(id, FIRST_PERIOD..=FIRST_PERIOD, action);
+        let command = Command { is_operator_request: true, signer: 1, base: Some(state.get_base()), ..command };
         apply_command(&mut state, &command);
     }
     state
@@ -78,17 +79,29 @@ fn find_outcome(tracker: &mut Tracker, now: Instant) -> Option<Outcome> {
 }
 
 #[test]
-fn a_delayed_request_is_refused_only_after_a_higher_id_that_came_during_its_wait() {
-    for (issue_period, last_id, is_refused) in [(PERIOD - 10, 6, false), (PERIOD - 10, 8, true), (PERIOD - 30, 6, true)]
-    {
-        let (now, mut state) = (Instant::now(), CommandState { change_period: PERIOD - 5, ..CommandState::default() });
-        let receipts = [(u64::MAX, PERIOD - 20), (last_id, PERIOD - 5)];
-        state.receipts.extend(receipts.map(|(id, period)| commands::Receipt { id, effect: Effect::InEffect(period) }));
-        let mut tracker = Tracker::new(create_request(), 7, TIMING, Default::default(), now);
-        tracker.issued_at = Some(TIMING.get_tick(issue_period));
+fn a_delayed_request_is_refused_only_after_a_later_one_that_replaces_it() {
+    let (now, issued_at, hash) = (Instant::now(), TIMING.get_tick(PERIOD - 100), Default::default());
+    let (issue_ms, future_ms) = (issued_at as u64 / 1_000_000, 1 << 41);
+    for (request, command_issue_ms, program_issue_ms, change_period, is_refused) in [
+        (create_request(), issue_ms - 1, issue_ms + 1, PERIOD - 5, false),
+        (create_request(), issue_ms + 1, 0, PERIOD - 5, true),
+        (create_request(), issue_ms + 1, 0, PERIOD - 500, true),
+        (create_request(), future_ms, 0, PERIOD - 500, false),
+        (create_request(), future_ms, 0, PERIOD - 5, true),
+        (Request::Switch { hash, previous: hash }, issue_ms + 1, issue_ms - 1, PERIOD - 5, false),
+        (Request::Switch { hash, previous: hash }, 0, issue_ms + 1, PERIOD - 5, true),
+        (Request::Reset, issue_ms - 1, 0, PERIOD - 5, false),
+        (Request::Reset, issue_ms + 1, 0, PERIOD - 5, true),
+        (Request::Trip, issue_ms + 1, 0, PERIOD - 5, false),
+    ] {
+        let order = commands::RequestOrder { command_issue_ms, program_issue_ms, start_ms: 0 };
+        let state = CommandState { change_period, order, is_tripped: request == Request::Reset, ..Default::default() };
+        let mut tracker =
+            Tracker::new(request.clone(), issue_ms << RANDOM_ID_BIT_COUNT, TIMING, Default::default(), now);
+        tracker.issued_at = Some(issued_at);
         store_states(&mut tracker, 0..4, &state, PERIOD, now);
         start_attempt(&mut tracker, now);
-        assert_eq!(tracker.result.is_some(), is_refused, "issue_period={issue_period}, last_id={last_id}");
+        assert_eq!(tracker.result.is_some(), is_refused, "{request:?}, {order:?}, change_period={change_period}");
     }
 }
 
@@ -200,22 +213,119 @@ fn a_base_needs_three_replicas_at_once_or_two_after_a_timeout() {
 }
 
 #[test]
-fn three_refusals_are_final_only_if_the_fourth_replica_cannot_put_the_command_in_force() {
-    for (is_invalid, is_port_closed, has_lost_response, is_refused) in [
-        (false, false, false, false),
-        (false, true, false, true),
-        (false, true, true, false),
-        (true, false, false, true),
-    ] {
+fn refusals_for_a_reason_that_can_pass_are_final_only_once_no_replay_can_put_the_command_in_force() {
+    for (is_invalid, refusal_count) in [(false, 3), (false, 4), (true, 3)] {
         let now = Instant::now();
-        let (mut tracker, _) = create_tracker(create_request(), now);
-        (0..3).for_each(|replica| tracker.store_answer(replica, Some(Refusal { is_invalid, ..Refusal::default() })));
-        if has_lost_response {
-            tracker.store_failure(0, Failure::default());
-            tracker.store_answer(0, Some(Refusal::default()));
+        let (mut tracker, command) = create_tracker(create_request(), now);
+        let refusal = Refusal { is_invalid, ..Refusal::default() };
+        (0..refusal_count).for_each(|replica| tracker.store_answer(replica, Some(refusal.clone())));
+        (refusal_count..4)
+            .for_each(|it| tracker.store_failure(it, Failure { is_port_closed: true, ..Failure::default() }));
+        assert_eq!(find_outcome(&mut tracker, now).is_some(), is_invalid);
+        store_states(&mut tracker, 0..3, &CommandState::default(), *command.periods.end(), now);
+        assert!(matches!(find_outcome(&mut tracker, now), Some(Outcome::Refused { .. })));
+    }
+}
+
+#[test]
+fn no_outcome_but_unsaved_and_unconfirmed_is_reported_before_three_replicas_have_saved_it() {
+    for (effect, saved_count) in
+        [Effect::Pending, Effect::Expired, Effect::Removed].map(|it| [(it, 2), (it, 3)]).concat()
+    {
+        let now = Instant::now();
+        let ((mut tracker, command), mut state) = (create_tracker(create_request(), now), CommandState::default());
+        state.receipts.push(commands::Receipt { id: command.compute_receipt_id(), effect });
+        for replica in 0..4 {
+            let saved = if replica < saved_count { &state } else { &CommandState::default() };
+            tracker.store_state(replica, create_view(&state, saved, FIRST_PERIOD), now);
         }
-        tracker.store_failure(3, Failure { is_port_closed, ..Failure::default() });
-        assert_eq!(matches!(find_outcome(&mut tracker, now), Some(Outcome::Refused { .. })), is_refused);
+        assert!(effect != Effect::Pending || tracker.find_poll_time(0, now).is_some());
+        tracker.update_result(now);
+        match (effect, saved_count, find_outcome(&mut tracker, now + LATER).unwrap()) {
+            (_, 2, Outcome::Unconfirmed { .. })
+            | (Effect::Pending, 3, Outcome::Pending { .. })
+            | (Effect::Expired, 3, Outcome::Expired)
+            | (Effect::Removed, 3, Outcome::Cancelled) => {}
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn after_a_new_epoch_a_command_is_signed_again_only_if_no_lost_step_can_have_got_it() {
+    for (epoch, denial_count, is_repeated) in
+        [(FIRST_PERIOD, 0, true), (FIRST_PERIOD + 1, 3, false), (FIRST_PERIOD + 1, 4, true)]
+    {
+        let (now, state) = (Instant::now(), CommandState { epoch, ..CommandState::default() });
+        let (mut tracker, _) = create_tracker(create_request(), now);
+        for replica in 0..4 {
+            let last_executed_change = Some(if replica < denial_count { PERIOD } else { FIRST_PERIOD });
+            let view = create_view(&state, &state, epoch + 16).map(|view| LoopView { last_executed_change, ..view });
+            tracker.store_answer(replica, None);
+            tracker.store_state(replica, view, now);
+        }
+        tracker.update_result(now);
+        assert_eq!(tracker.is_reading(), is_repeated);
+        assert!(is_repeated || matches!(find_outcome(&mut tracker, now + LATER), Some(Outcome::Unconfirmed { .. })));
+    }
+}
+
+#[test]
+fn only_a_trip_is_signed_at_once_for_a_loop_that_has_stalled() {
+    for request in [create_request(), Request::Trip] {
+        let now = Instant::now();
+        let mut tracker = Tracker::new(request.clone(), 7, TIMING, Default::default(), now);
+        store_states(&mut tracker, 0..4, &CommandState::default(), PERIOD - 500, now);
+        start_attempt(&mut tracker, now);
+        assert_eq!(tracker.find_submission(0).is_some(), request == Request::Trip);
+    }
+}
+
+#[test]
+fn a_trip_is_sent_again_to_a_replica_whose_state_lacks_it() {
+    let now = Instant::now();
+    let (mut tracker, _) = create_tracker(Request::Trip, now);
+    tracker.store_answer(0, None);
+    let has_submissions = [now, now + RESUBMISSION_INTERVAL].map(|now| {
+        store_states(&mut tracker, 0..1, &CommandState::default(), FIRST_PERIOD, now);
+        tracker.find_submission(0).is_some()
+    });
+    assert_eq!(has_submissions, [false, true]);
+}
+
+/// Returns a tracker that has planned a command with `activation` for `state`, on a loop whose timeline is UTC.
+fn plan_timed_command(activation: Activation, state: &CommandState) -> Tracker {
+    let (now, mut time) = (Instant::now(), LoopTime::default());
+    time.set_time((PERIOD, TIMING.get_tick(PERIOD)), PERIOD, TIMING.period_ns, false).unwrap();
+    let request = request::Command { values: [1.0].into_iter().collect(), activation, ..Default::default() };
+    let mut tracker = Tracker::new(Request::Command(request), 7, TIMING, Default::default(), now);
+    for replica in 0..4 {
+        tracker.store_state(replica, create_view(state, state, PERIOD).map(|view| LoopView { time, ..view }), now);
+    }
+    start_attempt(&mut tracker, now);
+    tracker
+}
+
+#[test]
+fn a_command_whose_start_has_passed_does_not_replace_one_with_a_later_start() {
+    let start = TIMING.get_tick(PERIOD - 1000);
+    for (other_period, is_refused) in [(PERIOD - 2000, false), (PERIOD - 1000, false), (PERIOD - 500, true)] {
+        // The loop has been down at both times.
+        let pending = [Entry { start: Some(TIMING.get_tick(other_period)), ..Entry::default() }].into_iter().collect();
+        let order = commands::RequestOrder { command_issue_ms: 1, ..Default::default() };
+        let tracker =
+            plan_timed_command(Activation::Time(start), &CommandState { pending, order, ..Default::default() });
+        assert_eq!(tracker.result.is_some(), is_refused, "other_period={other_period}");
+    }
+}
+
+#[test]
+fn a_command_for_the_common_start_of_a_fleet_is_pending_only_if_the_loop_has_room() {
+    for (pending_count, expected_period) in [(4, FIRST_PERIOD), (5, PERIOD + 1000)] {
+        let entry = Entry { start: Some(TIMING.get_tick(2 * PERIOD)), ..Entry::default() };
+        let state = CommandState { pending: std::iter::repeat_n(entry, pending_count).collect(), ..Default::default() };
+        let tracker = plan_timed_command(Activation::CommonStart(TIMING.get_tick(PERIOD + 1000)), &state);
+        assert_eq!(*tracker.find_submission(0).unwrap().periods.start(), expected_period);
     }
 }
 
@@ -233,11 +343,14 @@ fn a_trip_is_sent_although_a_scheduled_one_starts_before_it() {
 fn a_command_that_lost_steps_may_have_got_is_not_reported_as_refused() {
     let now = Instant::now();
     let (mut tracker, _) = create_tracker(create_request(), now);
-    let state = apply_actions(CommandState { epoch: FIRST_PERIOD, ..CommandState::default() }, &[Action::Trip]);
+    let state = apply_actions(CommandState { epoch: FIRST_PERIOD + 1, ..CommandState::default() }, &[Action::Trip]);
     store_states(&mut tracker, 0..4, &state, FIRST_PERIOD, now);
     tracker.update_result(now);
-    start_attempt(&mut tracker, now);
-    assert!(matches!(find_outcome(&mut tracker, now), Some(Outcome::Unconfirmed { .. })), "{:?}", tracker.result);
+    assert!(
+        matches!(find_outcome(&mut tracker, now + LATER), Some(Outcome::Unconfirmed { .. })),
+        "{:?}",
+        tracker.result
+    );
 }
 
 #[test]

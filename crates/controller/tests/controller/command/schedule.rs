@@ -61,7 +61,7 @@ fn the_first_row_replaces_a_pending_command_only_if_that_was_sent_earlier_and_st
         if !is_sent_first {
             control_loop.load_schedule(schedule);
         }
-        let delay_period_count = (start_period - control_loop.period - 1) as u32;
+        let delay_period_count = (start_period - control_loop.period - 1) as u64;
         control_loop.apply_setting(create_timed_setting(10.0, delay_period_count, None));
         if is_sent_first {
             control_loop.load_schedule(schedule);
@@ -74,6 +74,21 @@ fn the_first_row_replaces_a_pending_command_only_if_that_was_sent_earlier_and_st
 }
 
 #[test]
+fn a_command_that_the_first_row_has_replaced_beneath_a_timed_one_does_not_return() {
+    let schedule = &create_schedule(&[(STEP, 1.0)]).unwrap();
+    for (clear_period, expected) in [(STEP - 2, 10.0), (STEP, NO_COMMAND)] {
+        let mut control_loop = Loop::new();
+        control_loop.apply_setting(create_setting(10.0));
+        control_loop.load_schedule(schedule);
+        control_loop.follow_schedule(schedule, START + 10);
+        control_loop.apply_setting(create_timed_setting(20.0, 0, Some(2 * STEP as u64)));
+        assert_eq!(control_loop.advance_to(clear_period), 20.0);
+        control_loop.apply_action(Action::ClearSchedule);
+        assert_eq!(control_loop.advance_to(3 * STEP), expected);
+    }
+}
+
+#[test]
 fn a_new_schedule_takes_effect_with_its_first_frame_and_no_step_lacks_a_row() {
     let [first, second] = [1.0, 2.0].map(|power| create_schedule(&[(1, power), (STEP + 1, 3.0)]).unwrap());
     let mut control_loop = Loop::new();
@@ -81,7 +96,7 @@ fn a_new_schedule_takes_effect_with_its_first_frame_and_no_step_lacks_a_row() {
     control_loop.follow_schedule(&first, START + 1);
     let (command, output) = control_loop.load_schedule(&second);
     assert_eq!((output, control_loop.find_verdict(&command)), (1.0, Verdict::Accepted(Effect::Pending)));
-    let outdated_rows = Command::from_rows(first_command.id, first.get_window(START * PERIOD_NS));
+    let outdated_rows = Command::from_rows(first_command.compute_receipt_id(), first.get_window(START * PERIOD_NS));
     control_loop.apply_command(&outdated_rows);
     assert_eq!(control_loop.follow_schedule(&second, START + 9), 2.0);
     assert_eq!(control_loop.find_verdict(&command), Verdict::Accepted(Effect::InEffect(START + 9)));
@@ -95,7 +110,10 @@ fn the_rows_of_another_time_do_not_replace_the_present_ones() {
     control_loop.follow_schedule(schedule, 3 * STEP);
     for period in [STEP, 4 * STEP] {
         assert_eq!(
-            control_loop.apply_command(&Command::from_rows(command.id, schedule.get_window(period * PERIOD_NS))),
+            control_loop.apply_command(&Command::from_rows(
+                command.compute_receipt_id(),
+                schedule.get_window(period * PERIOD_NS)
+            )),
             3.0
         );
     }

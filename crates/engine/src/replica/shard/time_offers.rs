@@ -1,21 +1,19 @@
 //! Offers this replica's UTC to the loops that lack it. `crates/protocol/README.md` has the rules, under "Loop time".
 
 use super::ReplicaShard;
+use crate::commands::count_time_offer_periods;
 use crate::replica::effects::VisitEffects;
 use crate::timeline::find_clock_error_bound;
 use crate::visit_log::Choices;
 use crate::{Host, Node};
 use quorumloop_controller::commands::Command;
-use quorumloop_controller::{COMMAND_SOURCE, OFFSET_TOLERANCE, TimeOffer};
-use quorumloop_protocol::{Clock, LoopSet};
-use quorumloop_wire::{LoopId, Period, Sample, Time};
+use quorumloop_controller::{COARSE_RESOLUTION, COMMAND_SOURCE, OFFSET_TOLERANCE, TimeOffer};
+use quorumloop_protocol::{Clock, LoopSet, Replica};
+use quorumloop_wire::{LoopId, Sample, Time};
 
-/// The time between the offers for one loop. An offer that the peers do not share costs that loop a recovery ballot.
-const OFFER_INTERVAL: Time = 1_000_000_000;
-/// The same in periods, at least.
-const OFFER_PERIOD_COUNT_MIN: Period = 4;
+const FINE_RESOLUTION: Time = 100_000_000;
 /// The resolution of successive offers. Clocks that straddle a boundary of the first agree in the last, whose boundaries differ.
-const RESOLUTIONS: [Time; 4] = [100_000_000, 100_000_000, 100_000_000, 1_000_000_000];
+const RESOLUTIONS: [Time; 4] = [FINE_RESOLUTION, FINE_RESOLUTION, FINE_RESOLUTION, COARSE_RESOLUTION];
 
 impl ReplicaShard {
     /// Once per period, adds an offer to the local value of each loop that is due one and has no command in that period.
@@ -47,14 +45,20 @@ impl ReplicaShard {
         if field_count == 0 || self.timeline.timeline.is_tentative() {
             return;
         }
-        let get_error = |index| {
-            let loop_offset = program.get_loop_time(self.replica.get_state(index)).find_offset();
-            loop_offset.map_or(u64::MAX, |loop_offset| loop_offset.abs_diff(offset))
+        // A loop's error, and the largest one that needs no offer.
+        let find_error = |replica: &Replica, index| {
+            let time = program.get_loop_time(replica.get_state(index));
+            let tolerance = if time.may_have_coarse_offset() { FINE_RESOLUTION } else { OFFSET_TOLERANCE };
+            (time.find_offset().map_or(u64::MAX, |loop_offset| loop_offset.abs_diff(offset)), tolerance as u64)
+        };
+        let is_due = |index, error_bound: u64| {
+            let (error, tolerance) = find_error(&self.replica, index);
+            error > tolerance + error_bound
         };
         // The loops take turns, so that a period has few recovery ballots.
-        let interval = self.timing.get_period(OFFER_INTERVAL).max(OFFER_PERIOD_COUNT_MIN);
+        let interval = count_time_offer_periods(self.timing);
         let due_indexes = (period.rem_euclid(interval) as usize..self.estimates.len()).step_by(interval as usize);
-        let due_loops = LoopSet::from_iter(due_indexes.filter(|&index| get_error(index) > OFFSET_TOLERANCE as u64));
+        let due_loops = LoopSet::from_iter(due_indexes.filter(|&index| is_due(index, 0)));
         // The state of a starting loop still has the offset that its next step clears.
         let starting_loops = self.replica.get_starting_loops();
         if (due_loops | starting_loops).is_empty() {
@@ -65,9 +69,11 @@ impl ReplicaShard {
         if error_bound == Time::MAX as u64 {
             return;
         }
-        let due_loops = due_loops.select_members(|index| get_error(index) > OFFSET_TOLERANCE as u64 + error_bound);
+        let due_loops = due_loops.select_members(|index| is_due(index, error_bound));
         for index in due_loops | starting_loops {
-            let round = if starting_loops.contains(index) { 0 } else { period.div_euclid(interval) as usize };
+            let is_refinement = find_error(&self.replica, index).0 <= OFFSET_TOLERANCE as u64;
+            let is_fine = is_refinement || starting_loops.contains(index);
+            let round = if is_fine { 0 } else { period.div_euclid(interval) as usize };
             let offer = TimeOffer::new(offset, RESOLUTIONS[round % RESOLUTIONS.len()]);
             let values = &Command::from_time_offer(offer).encode(field_count)[..];
             let frame =
