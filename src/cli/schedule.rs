@@ -10,7 +10,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use quorumloop_client::artifacts::UPLOAD_QUORUM_DELAY;
 use quorumloop_client::dispatch::{Request, describe_loops};
-use quorumloop_client::fleet::{Recipient, probe_site};
+use quorumloop_client::fleet::{Member, Recipient, probe_site};
 use quorumloop_client::schedule::{DateOrder, FileOptions, LoopSchedule, ScheduleFile, load_schedule, read_schedules};
 use quorumloop_client::times::{TimeZone, format_time, parse_time_zone};
 use quorumloop_configuration::{Configuration, RunningController};
@@ -18,9 +18,10 @@ use quorumloop_controller::Registry;
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::LoopId;
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Mutex;
 
 #[derive(Subcommand)]
 pub enum ScheduleCommand {
@@ -69,16 +70,17 @@ pub struct ShowArguments {
 }
 
 impl LoadArguments {
-    fn read_file(
+    fn parse_file(
         &self,
-        path: &Path,
+        (path, bytes): (&Path, &[u8]),
         configuration: &Configuration,
         controller: &RunningController,
         loops: &[LoopId],
     ) -> Result<ScheduleFile> {
         let (time_zone, date_order, decimal_mark) =
             (self.request.time_zone.clone(), self.date_order, self.decimal_mark);
-        let file = ScheduleFile::read_file(path, controller, &FileOptions { time_zone, date_order, decimal_mark })?;
+        let file = ScheduleFile::parse_bytes(bytes, controller, &FileOptions { time_zone, date_order, decimal_mark });
+        let file = file.with_context(|| path.display().to_string())?;
         // Only the replicas can check the values for another build of the controller.
         if *controller == RunningController::new(&configuration.cluster) {
             let program = configuration.cluster.program.without_warm_up();
@@ -104,43 +106,61 @@ impl LoadArguments {
                 validate_rows(&Vec::from_iter(states.filter(has_configured_program).map(|(&id, _)| id)))
             })?;
         }
-        if !file.ignored_columns.is_empty() {
-            print_failure(
-                &format!("Ignoring the columns {:?}, which are no command fields.", file.ignored_columns),
-                &[],
-            );
-        }
         Ok(file)
+    }
+
+    fn list_warnings(&self, ScheduleFile { schedule, ignored_columns, .. }: &ScheduleFile) -> Vec<String> {
+        let has_passed = schedule.count_started_rows(read_system_clock().now) == schedule.get_rows().len();
+        let warnings = [
+            (!ignored_columns.is_empty())
+                .then(|| format!("Ignoring the columns {ignored_columns:?}, which are no command fields.")),
+            (has_passed && !self.dry_run)
+                .then(|| "Every row's time has passed, so the last row takes effect and stays in force.".into()),
+        ];
+        warnings.into_iter().flatten().collect()
+    }
+
+    /// Each file is read once and before any site is asked, so that all get its contents at the time of the command.
+    fn load_fleet_files(&self, directory: &Path, registry: &Registry) -> Result<ExitCode> {
+        let get_path = |member: &Member| -> PathBuf {
+            self.file.to_str().map_or(self.file.clone(), |path| path.replace("{name}", &member.name).into())
+        };
+        let paths = BTreeSet::from_iter(select_members(directory, &self.request.targets.sites)?.iter().map(get_path));
+        let contents = BTreeMap::from_iter(paths.iter().map(|path| (path, ScheduleFile::read_bytes(path))));
+        let printed_warnings = Mutex::new(BTreeSet::new());
+        self.request.send_to_fleet(directory, registry, |recipient| {
+            let &Recipient { member, configuration, key, loops, issued_at, .. } = recipient;
+            let path = get_path(member);
+            let bytes = contents.get(&path).context("the site was added after the files were read")?;
+            let bytes = bytes.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+            let controller = &find_controller(configuration, loops, Some(recipient))?;
+            let file = self.parse_file((&path, bytes), configuration, controller, loops)?;
+            for warning in self.list_warnings(&file).iter().map(|text| format!("{}: {text}", path.display())) {
+                if printed_warnings.lock().is_ok_and(|mut printed| printed.insert(warning.clone())) {
+                    print_failure(&warning, &[]);
+                }
+            }
+            Ok(load_schedule(configuration, key, loops, &file.schedule, issued_at, |_| ())?.dispatch)
+        })
     }
 
     fn load_file(&self, registry: &Registry) -> Result<ExitCode> {
         if let Some(directory) = &self.request.fleet {
-            return self.request.send_to_fleet(directory, registry, |recipient| {
-                let &Recipient { member, configuration, key, loops, issued_at, .. } = recipient;
-                let path =
-                    self.file.to_str().map_or(self.file.clone(), |path| path.replace("{name}", &member.name).into());
-                let file = self.read_file(
-                    &path,
-                    configuration,
-                    &find_controller(configuration, loops, Some(recipient))?,
-                    loops,
-                )?;
-                Ok(load_schedule(configuration, key, loops, &file.schedule, issued_at, |_| ())?.dispatch)
-            });
+            return self.load_fleet_files(directory, registry);
         }
         let ((configuration, key), is_json) = (&self.request.operator.read_files(registry)?, self.request.json);
         let loops = &self.request.targets.select_loops(configuration)?;
         let controller = &find_controller(configuration, loops, None)?;
-        let schedule = &self.read_file(&self.file, configuration, controller, loops)?.schedule;
+        let file =
+            self.parse_file((&self.file, &ScheduleFile::read_bytes(&self.file)?), configuration, controller, loops)?;
+        self.list_warnings(&file).iter().for_each(|warning| print_failure(warning, &[]));
+        let schedule = &file.schedule;
         let zone = &self.request.time_zone.clone().unwrap_or(TimeZone::UTC);
         if self.dry_run {
             print_line(&describe_rows(schedule, &controller.value_names, zone, None, is_json));
             return Ok(ExitCode::SUCCESS);
         }
         let rows = schedule.get_rows();
-        if schedule.count_started_rows(read_system_clock().now) == rows.len() {
-            print_failure("Every row's time has passed, so the last row takes effect and stays in force.", &[]);
-        }
         let note_delay = |failure: &str| {
             print_failure(
                 &format!("Waiting up to {UPLOAD_QUORUM_DELAY:?} for a fourth replica to save it."),

@@ -10,6 +10,8 @@ use quorumloop_wire::Time;
 use std::str::FromStr;
 
 const SECOND: Time = 1_000_000_000;
+/// The offsets of all time zones.
+const OFFSET_RANGE_S: std::ops::RangeInclusive<i32> = -12 * 3600..=14 * 3600;
 
 /// Parses `UTC`, `Z`, an offset such as `+01:00`, or a name such as `Europe/Berlin`. An abbreviation such as `CST` is refused,
 /// because it can mean several offsets.
@@ -21,7 +23,8 @@ pub fn parse_time_zone(text: &str) -> Result<TimeZone> {
     }
     let offset = ["%z", "%:::z"].iter().find_map(|format| strtime::parse(format, offset).ok()?.offset());
     match offset {
-        Some(offset) => Ok(TimeZone::fixed(offset)),
+        Some(offset) if OFFSET_RANGE_S.contains(&offset.seconds()) => Ok(TimeZone::fixed(offset)),
+        Some(_) => bail!("the offset is {text:?}, expected -12:00 to +14:00; of an interval, give only the start"),
         None if text.contains('/') => TimeZone::get(text.trim())
             .ok()
             .with_context(|| format!("the time zone {text:?} is not in this host's database (the package tzdata)")),

@@ -1,6 +1,7 @@
 //! Splits a CSV file into a header and rows.
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+const MINUS_SIGN: char = '\u{2212}';
 /// One of these identifies a row of units.
 const UNIT_SYMBOLS: [&str; 7] = ["hz", "v", "kv", "pu", "%", "s", "ms"];
 
@@ -23,7 +24,11 @@ pub struct Row {
 impl Row {
     /// Returns an empty string if the row ends before `column`.
     pub fn get_cell(&self, column: usize) -> &str {
-        self.cells.get(column).unwrap_or_default()
+        self.find_cell(column).unwrap_or_default()
+    }
+
+    pub fn find_cell(&self, column: usize) -> Option<&str> {
+        self.cells.get(column)
     }
 
     fn is_unit_row(&self) -> bool {
@@ -81,6 +86,10 @@ impl Table {
 
     pub fn locate_in_header(&self, reason: String) -> String {
         format!("line {}: {reason}", self.header_line)
+    }
+
+    pub fn locate_in_units(&self, reason: String) -> String {
+        format!("line {}: {reason}", self.units.as_ref().map_or(self.header_line, |row| row.line))
     }
 
     pub fn validate_shape(&self) -> Result<(), String> {
@@ -155,10 +164,10 @@ impl Table {
     }
 
     pub fn parse_number(&self, cell: &str) -> Option<f64> {
+        let cell = &cell.replace(MINUS_SIGN, "-");
         let Some(mark) = self.decimal_mark else {
             return if self.has_decimal_comma { cell.replace(',', ".").parse().ok() } else { cell.parse().ok() };
         };
-        let cell = &cell.replace('\u{2212}', "-");
         let is_separator = |letter: char| letter != mark && (".,'\u{2019}".contains(letter) || letter.is_whitespace());
         let separator = cell.chars().find(|&letter| is_separator(letter)).unwrap_or(' ');
         let (integer, fraction) = cell.split_at(cell.find(mark).unwrap_or(cell.len()));
@@ -177,7 +186,7 @@ impl Table {
 
 /// True if `text` is an integer in which `separator` precedes each full group of 3 digits.
 fn has_digit_groups(text: &str, separator: char) -> bool {
-    let mut groups = text.trim_start_matches(['+', '-']).split(separator);
+    let mut groups = text.trim_start_matches(['+', '-', MINUS_SIGN]).split(separator);
     let is_digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
     groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && is_digits(first) && !first.starts_with('0'))
         && groups.all(|group| group.len() == 3 && is_digits(group))

@@ -1,9 +1,10 @@
 //! The times in a schedule's file, in the notations of spreadsheets. What has two readings is refused.
 
 use crate::times::{ClockTime, LocalTime, TimeZone};
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::civil::{Date, DateTime};
 use jiff::fmt::strtime;
+use jiff::tz::AmbiguousOffset;
 use quorumloop_wire::Time;
 use std::str::FromStr;
 
@@ -43,12 +44,24 @@ const MERIDIEM_PREFIXES: [(&str, &str); 6] =
 /// The letters that stand for "year", "month" and "day". Another word could change the meaning of the hour.
 const UNIT_LETTERS: &str = "年月日년월일гр";
 
+const DECIMAL_HOURS_ERROR: &str =
+    "the time can be decimal hours, or hours and minutes; write it with a colon, as in 17:30";
+
 /// A cell whose date has not been interpreted.
 struct Cell {
     date_parts: [String; 3],
     has_dots: bool,
     clock: ClockTime,
+    /// The time is two numbers around a dot, which may be decimal hours.
+    has_decimal_form: bool,
+    /// The time has the form `08:00-09:00`, whose offset may be the end of an interval.
+    has_interval_form: bool,
 }
+
+/// The hundredths of an hour for each multiple of 5 minutes, up to those that cannot be minutes.
+const DECIMAL_HOUR_FRACTIONS: [i8; 8] = [0, 8, 17, 25, 33, 42, 50, 58];
+/// The most by which a zone's offset changes with the season.
+const SEASONAL_CHANGE_MAX_S: i32 = 3600;
 
 fn parse_name(text: &str, formats: [&str; 2]) -> Option<strtime::BrokenDownTime> {
     formats.into_iter().find_map(|format| strtime::parse(format, text).ok())
@@ -64,6 +77,16 @@ impl Cell {
             (None, Some((date, clock))) if clock.trim_end_matches('.').contains('.') => (date, clock.replace('.', ":")),
             _ => (text, "00:00".into()),
         };
+        let has_decimal_form = !text.contains(':') && clock.matches(':').count() == 1 && !text.ends_with(date);
+        let minute_digit_count =
+            clock.chars().skip_while(|&letter| letter != ':').skip(1).take_while(char::is_ascii_digit).count();
+        ensure!(!has_decimal_form || minute_digit_count == 2, DECIMAL_HOURS_ERROR);
+        let is_interval = |(start, end): (&str, &str)| {
+            start.matches(':').count() == end.matches(':').count()
+                && !start.to_uppercase().trim_end().ends_with(['C', 'T', 'Z'])
+        };
+        let is_iso_form = date.ends_with(['T', 't']);
+        let has_interval_form = !is_iso_form && !clock.contains('[') && clock.split_once('-').is_some_and(is_interval);
         let split_meridiem =
             |&(prefix, suffix)| Some((date.trim_end().strip_suffix::<&str>(prefix)?, format!("{clock} {suffix}")));
         let (date, clock) = MERIDIEM_PREFIXES.iter().find_map(split_meridiem).unwrap_or((date, clock));
@@ -76,7 +99,13 @@ impl Cell {
         let parts = parts.filter(|part| !part.is_empty() && parse_name(part, ["%A", "%a"]).is_none()).map(String::from);
         let date_parts =
             Vec::from_iter(parts).try_into().ok().context("expected a date and a time, such as 2027-01-08 14:05")?;
-        Ok(Self { date_parts, has_dots: date.contains('.'), clock: clock.parse()? })
+        Ok(Self {
+            date_parts,
+            has_dots: date.contains('.'),
+            clock: clock.parse()?,
+            has_decimal_form,
+            has_interval_form,
+        })
     }
 
     fn find_date_time(&self, order: DateOrder) -> Option<DateTime> {
@@ -133,6 +162,65 @@ fn select_date_times(cells: &[Cell], given_order: Option<DateOrder>) -> CellResu
     Ok(date_times.clone())
 }
 
+/// Fails if the times with a dot are as plausible as decimal hours, such as `17.25` and `17.50`.
+fn check_decimal_hours(cells: &[Cell]) -> CellResult<()> {
+    let minutes = cells.iter().enumerate().filter(|(_, cell)| cell.has_decimal_form);
+    let mut minutes = minutes.map(|(index, cell)| (index, cell.clock.time.minute()));
+    let may_be_decimal = minutes.clone().all(|(_, minute)| DECIMAL_HOUR_FRACTIONS.contains(&minute));
+    match minutes.find(|&(_, minute)| may_be_decimal && minute != 0) {
+        Some((index, _)) => Err((index, anyhow!(DECIMAL_HOURS_ERROR))),
+        None => Ok(()),
+    }
+}
+
+/// Fails unless `zone` or the rows show that what follows the hyphen in `08:00-09:00` is an offset.
+fn check_intervals(cells: &[Cell], date_times: &[DateTime], zone: Option<&TimeZone>) -> CellResult<()> {
+    let find_row = |(index, (cell, &date_time)): (usize, (&Cell, &DateTime))| {
+        Some((
+            index,
+            date_time,
+            cell.clock.zone.as_ref().filter(|_| cell.has_interval_form)?.to_fixed_offset().ok()?.seconds(),
+        ))
+    };
+    let rows = Vec::from_iter(cells.iter().zip(date_times).enumerate().filter_map(find_row));
+    let Some(&(first_index, _, first_offset)) = rows.first() else { return Ok(()) };
+    let is_of_zone = rows.iter().all(|&(_, date_time, offset)| {
+        zone.is_some_and(|zone| match zone.to_ambiguous_timestamp(date_time).offset() {
+            AmbiguousOffset::Unambiguous { offset: other } => other.seconds() == offset,
+            AmbiguousOffset::Fold { before, after } => [before.seconds(), after.seconds()].contains(&offset),
+            AmbiguousOffset::Gap { .. } => false,
+        })
+    });
+    let is_one_zone =
+        rows.iter().all(|&(.., offset)| [0, SEASONAL_CHANGE_MAX_S].contains(&(offset - first_offset).abs()));
+    // No two intervals of a day have the same end.
+    let has_repeated_offset =
+        rows.windows(2).any(|pair| (pair[0].1.date(), pair[0].2) == (pair[1].1.date(), pair[1].2));
+    // An interval that passes midnight needs a zone.
+    let has_end_before_start = zone.is_none()
+        && rows.iter().any(|&(_, date_time, offset)| {
+            (1..=i32::from(date_time.hour()) * 3600 + i32::from(date_time.minute()) * 60).contains(&-offset)
+        });
+    if is_of_zone || is_one_zone && (has_repeated_offset || has_end_before_start) {
+        return Ok(());
+    }
+    let text = "the time can be an interval, or have an offset; give only the start of an interval, or write the offset as in \
+                2027-01-08T08:00-09:00";
+    Err((first_index, anyhow!(text)))
+}
+
+/// True if `word`, in a cell of its own, is an AM or a PM that would change the time `text`.
+pub(super) fn is_conflicting_meridiem(word: &str, text: &str) -> bool {
+    let word = word.to_uppercase().replace(['.', ' '], "");
+    let word = MERIDIEM_PREFIXES.iter().find(|(prefix, _)| *prefix == word).map_or(&*word, |(_, suffix)| suffix);
+    let find_hour = || Some(Cell::parse_text(text).ok()?.clock.time.hour());
+    match word {
+        "AM" => find_hour() == Some(12),
+        "PM" => find_hour().is_some_and(|hour| hour < 12),
+        _ => false,
+    }
+}
+
 /// Returns the instant of each of `local_times`. If rows pass twice through an hour that the clocks repeat, their order
 /// shows which is which.
 fn resolve_times(local_times: &[LocalTime]) -> CellResult<Vec<Time>> {
@@ -164,7 +252,10 @@ pub(super) fn parse_times(
         Some(zone) => LocalTime::new(date_time, zone),
         None => bail!("the time has no zone; give --time-zone, such as Europe/Berlin or UTC"),
     };
-    let pairs = cells.iter().zip(select_date_times(&cells, order)?).enumerate();
+    let date_times = select_date_times(&cells, order)?;
+    check_decimal_hours(&cells)?;
+    check_intervals(&cells, &date_times, zone)?;
+    let pairs = cells.iter().zip(date_times).enumerate();
     let local_times =
         pairs.map(|(index, (cell, date_time))| locate_time(cell, date_time).map_err(|error| (index, error)));
     resolve_times(&local_times.collect::<CellResult<Vec<_>>>()?)

@@ -1,7 +1,8 @@
 //! Reads a schedule from a CSV file with a column `time` and one for each command field.
 
-use super::dates::{DateOrder, parse_times};
-use crate::times::TimeZone;
+use super::dates::{DateOrder, is_conflicting_meridiem, parse_times};
+use super::units::is_other_unit;
+use crate::times::{TimeZone, parse_time_zone};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumloop_configuration::RunningController;
 use quorumloop_controller::commands::{ROW_COUNT_MAX, Row, Schedule, ScheduleError};
@@ -48,6 +49,47 @@ fn find_column(table: &Table, name: &str) -> Result<Option<usize>> {
     Ok(column)
 }
 
+/// The row of units is not read, so it must not contradict the fields' names or the time zone.
+fn check_units<'a>(
+    table: &Table,
+    fields: impl Iterator<Item = (&'a String, usize)>,
+    time_columns: &[usize],
+    options: &FileOptions,
+) -> Result<()> {
+    for (name, cell) in fields.map(|(name, column)| (name, table.get_unit_cell(column))) {
+        ensure!(
+            !is_other_unit(name, cell),
+            table.locate_in_units(format!("the unit of {name} is {cell:?}; convert the values, and delete this row"))
+        );
+    }
+    for cell in time_columns.iter().map(|&column| table.get_unit_cell(column)) {
+        let zones = parse_time_zone(cell.trim_matches(['(', ')', '[', ']'])).ok().zip(options.time_zone.as_ref());
+        ensure!(
+            zones.is_none_or(|(zone, given)| zone == *given),
+            table.locate_in_units(format!("the times are in {cell:?}; give that as --time-zone, or delete this row"))
+        );
+    }
+    Ok(())
+}
+
+/// Fails if a row's time, which is its element of `texts`, is incomplete. `value_columns` are those of the fields.
+fn check_time_cells(table: &Table, time_columns: &[usize], value_columns: &[usize], texts: &[String]) -> Result<()> {
+    if let &[_, column] = time_columns
+        && let Some(row) = table.rows.iter().find(|row| row.get_cell(column).is_empty())
+    {
+        let has_only_dates = table.rows.iter().all(|row| row.get_cell(column).is_empty());
+        ensure!(has_only_dates, "line {}: the time is empty; write 00:00 for midnight", row.line);
+    }
+    let other_columns = Vec::from_iter((0..table.names.len()).filter(|column| !value_columns.contains(column)));
+    for (row, text) in table.rows.iter().zip(texts) {
+        let mut cells = other_columns.iter().map_while(|&column| row.find_cell(column));
+        if let Some(cell) = cells.find(|cell| is_conflicting_meridiem(cell, text)) {
+            bail!("line {}: {cell:?} is in a column of its own; put it after the time, or use 24 hours", row.line);
+        }
+    }
+    Ok(())
+}
+
 fn locate_error(lines: &[u64], error: ScheduleError) -> anyhow::Error {
     match error {
         ScheduleError::Row { index, reason } => anyhow!("line {}: {reason}", lines[index]),
@@ -58,10 +100,15 @@ fn locate_error(lines: &[u64], error: ScheduleError) -> anyhow::Error {
 impl ScheduleFile {
     /// Reads the file at `path` for the fields of `controller`.
     pub fn read_file(path: &Path, controller: &RunningController, options: &FileOptions) -> Result<Self> {
+        Self::parse_bytes(&Self::read_bytes(path)?, controller, options).with_context(|| path.display().to_string())
+    }
+
+    /// Returns the contents for [`Self::parse_bytes`]. Several sites need one call, since a file can change, or be a pipe.
+    pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         let result = std::fs::File::open(path).and_then(|file| file.take(FILE_SIZE_MAX + 1).read_to_end(&mut bytes));
         result.with_context(|| format!("cannot read {}", path.display()))?;
-        Self::parse_bytes(&bytes, controller, options).with_context(|| path.display().to_string())
+        Ok(bytes)
     }
 
     /// As [`Self::read_file`], for its contents.
@@ -84,6 +131,7 @@ impl ScheduleFile {
             Vec::from_iter(find_column(&table, DATE_COLUMN)?.into_iter().chain([get_column(TIME_COLUMN)?]));
         let columns = fields.iter().map(|name| get_column(name)).collect::<Result<Vec<_>>>()?;
         table.detect_unit_row(time_columns[0]);
+        check_units(&table, fields.iter().zip(columns.iter().copied()), &time_columns, options)?;
         table.select_decimal_mark(options.decimal_mark, &columns, "--decimal-mark").map_err(anyhow::Error::msg)?;
 
         let lines = Vec::from_iter(table.rows.iter().map(|row| row.line));
@@ -91,6 +139,7 @@ impl ScheduleFile {
             Vec::from_iter(time_columns.iter().map(|&column| row.get_cell(column))).join(" ")
         };
         let texts = Vec::from_iter(table.rows.iter().map(join_cells));
+        check_time_cells(&table, &time_columns, &columns, &texts)?;
         let times = parse_times(&texts, options.time_zone.as_ref(), options.date_order)
             .map_err(|(index, error)| error.context(format!("line {}: {:?}", lines[index], texts[index])))?;
         let read_value = |index: usize, name: &str, column: usize| {

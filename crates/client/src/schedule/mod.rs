@@ -3,6 +3,7 @@
 mod dates;
 mod file;
 mod loading;
+mod units;
 
 pub use dates::DateOrder;
 pub use file::{FileOptions, ScheduleFile};

@@ -117,7 +117,7 @@ fn a_number_is_read_only_if_the_file_shows_its_decimal_mark() {
     ] {
         assert_eq!(parse_powers(powers, None), "1500.5; -2.0", "{powers:?}");
     }
-    for powers in [["1.500", "2"], ["1,500", "2,250"], ["1,5", "2.5"]] {
+    for powers in [["1.500", "2"], ["\u{2212}1.500", "2"], ["\u{2212}1,500", "0"], ["1,500", "2,250"], ["1,5", "2.5"]] {
         assert!(parse_powers(powers, None).contains("set --decimal-mark"), "{powers:?}");
     }
     assert_eq!([',', '.'].map(|mark| parse_powers(["1.500", "2"], Some(mark))), ["1500.0; 2.0", "1.5; 2.0"]);
@@ -146,6 +146,77 @@ fn columns_are_found_by_name_and_each_defect_is_named() {
         (format!("{HEADER}{}", "\n2027-01-18 14:05;1;1;1".repeat(10_001)), "the schedule has 10001 rows"),
     ] {
         let actual = parse_text(&text, FileOptions::default());
+        assert!(actual.starts_with(expected), "{actual}");
+    }
+}
+
+#[test]
+fn an_interval_is_not_read_as_an_offset() {
+    let parse_day = |times: &[&str]| {
+        let times = Vec::from_iter(times.iter().map(|time| format!("2027-01-18 {time}")));
+        parse_times(&Vec::from_iter(times.iter().map(String::as_str)), None)
+    };
+    for times in [
+        &["18:00-18:15"][..],
+        &["08:00-09:00"],
+        &["22:00-06:00"],
+        &["23:45-00:00"],
+        &["08:00-09:00", "09:00-10:00"],
+        &["08:00:00-08:15:00"],
+        &["8:00 AM-09:00"],
+    ] {
+        let text = parse_day(times);
+        assert!(text.starts_with("line 2:") && text.contains("interval"), "{times:?}: {text}");
+    }
+    assert_eq!(parse_day(&["03:00-05:00", "04:00-05:00"]), "2027-01-18T08:00:00Z; 2027-01-18T09:00:00Z");
+    assert_eq!(parse_day(&["04:00 UTC-05:00"]), "2027-01-18T09:00:00Z");
+    assert_eq!(parse_times(&["2027-01-18T04:00-05:00"], None), "2027-01-18T09:00:00Z");
+    for (zone, time, is_valid) in
+        [(None, "14:00", true), (None, "04:00", false), (Some("America/New_York"), "04:00", true)]
+    {
+        let options = FileOptions { time_zone: zone.map(|it| parse_time_zone(it).unwrap()), ..FileOptions::default() };
+        let text = format!("{HEADER}\n2027-01-18 {time}-05:00;0;0;0");
+        assert_eq!(
+            ScheduleFile::parse_bytes(text.as_bytes(), &create_controller(), &options).is_ok(),
+            is_valid,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn a_time_that_can_be_decimal_hours_is_refused() {
+    for time in ["17.5", "17.50", "17.25", "0.25", "6.33"] {
+        let text = parse_times(&["18.1.2027 0.00", &format!("18.1.2027 {time}")], None);
+        assert!(text.starts_with("line 3:") && text.contains("decimal hours"), "{text}");
+    }
+    assert_eq!(
+        parse_times(&["18.1.2027 17.25", "18.1.2027 17.30"], None),
+        "2027-01-18T16:25:00Z; 2027-01-18T16:30:00Z"
+    );
+}
+
+#[test]
+fn a_cell_that_would_change_a_time_or_a_value_is_not_ignored() {
+    let parse_rows = |units: &str, first_time: &str| {
+        let rows = format!("2027-01-18;{first_time};1;0;0\n2027-01-19;14:00;PM;1;0;0\n2027-01-20;1:00;AM;1;0;0");
+        parse_text(
+            &format!("date;time;;active_power_kw;reactive_power_kvar;mode\n{units}\n{rows}"),
+            FileOptions::default(),
+        )
+    };
+    for (units, first_time, expected) in [
+        (";;;[kW];Blindleistung in kVAr;enum", "1:00;", "2027-01-18T00:00:00Z"),
+        (";;;Wirkleistung;-;", "1:00 PM;PM", "2027-01-18T12:00:00Z"),
+        (";;;MW;kvar;", "1:00;", "line 2: the unit of active_power_kw is \"MW\""),
+        (";;;kW;%;", "1:00;", "line 2: the unit of reactive_power_kvar"),
+        (";;;МВт;;", "1:00;", "line 2: the unit of active_power_kw"),
+        (";UTC;;kW;;", "1:00;", "line 2: the times are in \"UTC\""),
+        ("", ";", "line 3: the time is empty"),
+        ("", "1:00;p.m.", "line 3: \"p.m.\" is in a column of its own"),
+        ("", "12:00;AM", "line 3: \"AM\" is in a column of its own"),
+    ] {
+        let actual = parse_rows(units, first_time);
         assert!(actual.starts_with(expected), "{actual}");
     }
 }
