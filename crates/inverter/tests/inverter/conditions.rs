@@ -1,6 +1,6 @@
 //! What the controller reports to the operator.
 
-use quorumloop_controller::commands::{Action, COMMAND_SOURCE, Command, NO_SIGNER};
+use quorumloop_controller::commands::{Action, COMMAND_SOURCE, Command};
 use quorumloop_inverter::Settings;
 use quorumloop_inverter::site::{Mode, channel, switch};
 

@@ -1,6 +1,6 @@
 //! A site whose parameters differ from the defaults.
 
-use quorumloop_controller::commands::{Action, Command, NO_SIGNER};
+use quorumloop_controller::commands::{Action, Command};
 use quorumloop_controller::{
     ClosedLoop, LoopSetup, ParameterValues, PlantSettings, ProfileBuilder, ProgramArtifact, Registry, StepError,
 };
