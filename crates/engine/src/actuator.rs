@@ -187,7 +187,13 @@ impl ActuatorService {
             (exchange.view, wall) = (*view, host.read_clock());
             loops.start_holding(wall.monotonic);
         }
-        let clock = timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
+        let clock = timeline.update_clock(
+            (lane, inbox),
+            wall,
+            &mut self.clock_outbox,
+            || host.read_clock_lead(),
+            Default::default,
+        );
         let timeline = &mut timeline.timeline;
         let voter_ids = std::array::from_fn(|replica| timeline.find_voter_id(replica));
         let (new_view, has_moved) =

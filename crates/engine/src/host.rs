@@ -76,6 +76,11 @@ pub trait Host {
         Some(0)
     }
 
+    /// Returns the monotonic clock minus a clock that no time service adjusts.
+    fn read_clock_lead(&mut self) -> Time {
+        0
+    }
+
     /// Returns the links of `shard` on which a datagram may be waiting.
     fn poll_links(&mut self, shard: ShardId) -> LinkSet;
 

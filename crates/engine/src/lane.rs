@@ -76,6 +76,7 @@ pub struct LaneCore<State> {
     claimed_until: CachePadded<AtomicI64>,
     /// The next timer; [`Time::MIN`] if work is ready. This and the other times here are monotonic.
     pub wake_at: AtomicI64,
+    /// [`Time::MAX`] before the first visit.
     pub visited_at: AtomicI64,
     /// A worker is overdue with work from this lane.
     pub needs_repeat: AtomicBool,

@@ -243,11 +243,8 @@ impl<S: Service> ScheduledWorker<S> {
             return Ok(());
         }
         let mut wake_at = request_overdue_work(pool, now);
-        // The fixed order lets the first lanes meet their deadlines, but after a stall it would prolong that of the last.
-        let starved_at = now - STARVATION_PERIODS * pool.node.cluster.settings.timing.period_ns;
-        let is_starved = |&index: &usize| pool.lanes[index].visited_at.load(Relaxed) < starved_at;
-        if let Some(lane_index) = context.assignment.usual_lanes.iter().copied().find(is_starved)
-            && !service.is_lane_in_use(pool, lane_index, now)
+        // The fixed order lets the first lanes meet their deadlines, but in an overload it would never reach the last.
+        if let Some(lane_index) = find_starved_lane(service, context, now)
             && service.serve_lane(context, lane_index, now, host)
         {
             *served_at = Some(now);
@@ -307,6 +304,23 @@ impl<S: Service> ScheduledWorker<S> {
         }
         context.inbox.is_idle = false;
     }
+}
+
+/// Returns the available lane that has waited longest, if it has had no visit for [`STARVATION_PERIODS`].
+#[inline]
+fn find_starved_lane<S: Service>(service: &S, context: &WorkerContext<S::State>, now: Time) -> Option<usize> {
+    let pool = &*context.pool;
+    let get_waiting_start = |index: usize| match pool.lanes[index].visited_at.load(Relaxed) {
+        Time::MAX => Time::MIN,
+        visited_at => visited_at,
+    };
+    let starved_at = now - STARVATION_PERIODS * pool.node.cluster.settings.timing.period_ns;
+    let lanes = context.assignment.get_available_lanes(pool, now);
+    lanes
+        .filter(|&index| get_waiting_start(index) < starved_at)
+        // A lane that cannot be served now would stay the oldest, and so hide the others.
+        .filter(|&index| pool.lanes[index].is_due(now) && !service.is_lane_in_use(pool, index, now))
+        .min_by_key(|&index| get_waiting_start(index))
 }
 
 /// Marks the lanes whose work another worker has held for too long. Returns when to look again.

@@ -68,10 +68,10 @@ struct SensorShard {
     /// The channels of all loops, in loop order.
     channels: Vec<f32>,
     sampled_period: Period,
+    /// Of the frames of that period: all replicas or none.
+    recipients: ReplicaSet,
     /// Monotonic. The process before a restart may have sent other readings for any earlier tick, whatever the wall clock showed.
     started_at: Time,
-    /// Monotonic. A frame with an unconfirmed time may have been taken for any earlier tick.
-    reserved_until: Time,
     feedback_kind: Kind,
     /// Those whose device has asked for a receipt in the sampled period.
     requesting_loops: LoopSet,
@@ -163,8 +163,8 @@ pub fn create_sensor_workers(
             receipt_tallies: (0..sampling_plan.frames.len() * shard.loops.len()).map(|_| Default::default()).collect(),
             sampling_plan,
             started_at: wall.monotonic,
-            reserved_until: Time::MIN,
             sampled_period: timing.get_period(wall.now),
+            recipients: ReplicaSet::EMPTY,
             feedback_kind: node.device_kind.get_feedback_kind(),
             requesting_loops: LoopSet::EMPTY,
             masked_loops: LoopSet::EMPTY,
@@ -254,20 +254,7 @@ impl SensorShard {
         }
     }
 
-    /// True if the frames of the monotonic time `tick` cannot be the second ones for a period. Replicas can take a frame with an
-    /// unconfirmed time for any of the last [`FRAME_PERIODS`], or for the next.
-    fn reserve_period(&mut self, tick: Time, timing: Timing) -> bool {
-        if !self.timeline.timeline.is_tentative() {
-            return tick > self.reserved_until;
-        }
-        let is_unused = tick > self.started_at + timing.get_tick(FRAME_PERIODS - 1);
-        if is_unused {
-            self.reserved_until = tick + timing.get_tick(2);
-        }
-        is_unused
-    }
-
-    fn sample_loops(&mut self, node: &Node, (period, clock): (Period, Clock), may_send: bool) {
+    fn sample_loops(&mut self, node: &Node, (period, clock): (Period, Clock)) {
         let program = &node.cluster.program;
         let loops = self.loops.iter().zip(self.applied.chunks_exact(self.sampling_plan.setpoint_count));
         let silent_loops = loops.filter(|(state, _)| state.is_silent(period));
@@ -290,7 +277,6 @@ impl SensorShard {
                 None => Some(&*applied),
             };
             state.has_readings = state.device.read_channels(period, applied, channels)
-                && may_send
                 && (!is_silent || node.device_kind != DeviceKind::Simulated);
             if state.device.needs_receipt() {
                 self.requesting_loops.add_member(loop_index);
@@ -303,11 +289,11 @@ impl SensorShard {
     }
 
     /// Gives `masked_loops` invalid readings. Without frames, the replicas would wait for them in every period.
-    fn mask_loops(&mut self, masked_loops: LoopSet, may_send: bool) {
+    fn mask_loops(&mut self, masked_loops: LoopSet) {
         (masked_loops - self.masked_loops).into_iter().for_each(|index| self.loops[index].device = Box::new(NoDevice));
         self.masked_loops |= masked_loops;
         for index in self.masked_loops {
-            self.loops[index].has_readings = may_send;
+            self.loops[index].has_readings = true;
             self.channels[index * self.sampling_plan.channel_count..][..self.sampling_plan.channel_count]
                 .fill(f32::NAN);
         }
@@ -352,7 +338,13 @@ impl Service for SensorService {
             return false;
         }
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return true };
-        let clock = state.timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
+        let clock = state.timeline.update_clock(
+            (lane, inbox),
+            wall,
+            &mut self.clock_outbox,
+            || host.read_clock_lead(),
+            Default::default,
+        );
         block.start_shifted_block(clock, clock.now - wall.now);
         let (period, is_repeat) = (timing.get_period(clock.now), lane.take_repeat(block));
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Clock) {
@@ -366,11 +358,14 @@ impl Service for SensorService {
         let is_new_period = !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period)
             && timing.get_tick(period) - clock.get_offset() > state.started_at;
         if is_new_period {
-            let may_send = state.reserve_period(timing.get_tick(period) - clock.get_offset(), timing);
-            state.sample_loops(node, (period, clock), may_send);
+            // An unconfirmed period can be in the future, where a delayed or repeated datagram would count as current.
+            state.recipients = ReplicaSet::from_predicate(|replica| {
+                replica < lane.shard.replicas.len() && !state.timeline.timeline.is_tentative()
+            });
+            state.sample_loops(node, (period, clock));
             host.note_work(Work::Messages(state.loops.len()));
-            state.mask_loops(pool.masked_loops[lane_index], may_send);
-            let recipients = (0..lane.shard.replicas.len()).collect::<ReplicaSet>();
+            state.mask_loops(pool.masked_loops[lane_index]);
+            let recipients = state.recipients;
             state.encode_frames(&lane.shard, &mut self.frames, |sample| {
                 block.push_record(&Record::Frame { sample, recipients })
             });
@@ -380,6 +375,9 @@ impl Service for SensorService {
             assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
         } else if is_repeat && period == state.sampled_period {
             state.encode_frames(&lane.shard, &mut self.frames, |_| ());
+        }
+        if state.recipients.is_empty() {
+            self.frames.clear();
         }
         lane.record_block(block, host);
         drop(state);

@@ -88,8 +88,12 @@ impl LaneTimeline {
         (lane, inbox): (&Lane<State>, &Inbox),
         wall: Clock,
         outbox: &mut ClockOutbox,
+        read_clock_lead: impl FnOnce() -> Time,
         get_used_periods: impl Fn() -> UsedPeriods,
     ) -> Clock {
+        if self.timeline.is_slew_check_due(wall) {
+            self.timeline.store_clock_lead(read_clock_lead(), wall);
+        }
         if inbox.has_clock_messages {
             self.read_messages(lane, inbox, wall, outbox, &get_used_periods);
         }

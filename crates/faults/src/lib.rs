@@ -183,6 +183,10 @@ impl Host for FaultyHost<'_> {
         (!is_stepped).then_some(0)
     }
 
+    fn read_clock_lead(&mut self) -> Time {
+        self.host.read_clock_lead()
+    }
+
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         self.host.note_work(Work::PreemptionPoint);
         self.host.poll_links(shard)

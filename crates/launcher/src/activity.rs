@@ -298,6 +298,10 @@ impl Host for TimedHost<'_> {
         self.host.read_clock_error_bound()
     }
 
+    fn read_clock_lead(&mut self) -> Time {
+        self.host.read_clock_lead()
+    }
+
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         self.host.poll_links(shard)
     }

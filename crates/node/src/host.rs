@@ -31,16 +31,21 @@ fn read_time(clock: ClockId) -> Time {
     time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
-/// The wall clock is `CLOCK_REALTIME`, which NTP or PTP must keep within the delay bound of the other hosts.
-pub fn read_system_clock() -> Clock {
+/// Reads `clock` as `now`, at the same time as [`ELAPSED_CLOCK`].
+fn read_clock_pair(clock: ClockId) -> Clock {
     let mut tolerance = CLOCK_PAIR_TOLERANCE;
     loop {
-        let [before, now, monotonic] = [ELAPSED_CLOCK, ClockId::Realtime, ELAPSED_CLOCK].map(read_time);
+        let [before, now, monotonic] = [ELAPSED_CLOCK, clock, ELAPSED_CLOCK].map(read_time);
         if monotonic - before <= tolerance {
             return Clock { now, monotonic };
         }
         tolerance *= 2;
     }
+}
+
+/// The wall clock is `CLOCK_REALTIME`, which NTP or PTP must keep within the delay bound of the other hosts.
+pub fn read_system_clock() -> Clock {
+    read_clock_pair(ClockId::Realtime)
 }
 
 struct Sleeper {
@@ -306,6 +311,10 @@ impl Host for SystemHost {
 
     fn read_clock_error_bound(&mut self) -> Option<Time> {
         Some(crate::read_clock_error_bound().ok()??.as_nanos() as Time)
+    }
+
+    fn read_clock_lead(&mut self) -> Time {
+        -read_clock_pair(ClockId::MonotonicRaw).get_offset()
     }
 
     #[inline]

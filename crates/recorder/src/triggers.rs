@@ -52,8 +52,6 @@ pub struct TriggerDetector {
     event: Option<(Severity, LoopId, &'static str)>,
     /// The loops of all those events.
     event_loops: BTreeSet<LoopId>,
-    /// Set when a trip starts or ends, and by a trip in the first setpoints.
-    pub has_new_trip: bool,
 }
 
 impl TriggerDetector {
@@ -66,7 +64,6 @@ impl TriggerDetector {
             started_at: None,
             event: None,
             event_loops: BTreeSet::new(),
-            has_new_trip: false,
         }
     }
 
@@ -133,7 +130,6 @@ impl TriggerDetector {
             return;
         }
         let was_tripped = self.loops[loop_id as usize].is_tripped.replace(is_tripped);
-        self.has_new_trip |= is_tripped != was_tripped.unwrap_or(false);
         if was_tripped == Some(false) && is_tripped {
             self.note_event(Severity::Trip, loop_id, "tripped");
         }

@@ -301,20 +301,6 @@ fn a_trip_is_saved_beside_an_unreadable_incident_file_within_its_lead_time() {
 }
 
 #[test]
-fn the_start_and_the_end_of_a_trip_request_a_save() {
-    let mut detector = TriggerDetector::new(&create_configuration("").unwrap().1);
-    let requests = [3.0, 3.0, 0.0, 1.0, 3.0].map(|mode| {
-        let (mut writer, setpoints) = (BlockWriter::new(100), [0.0, 0.0, mode, 0.0].map(f32::to_le_bytes));
-        let (setpoints, voters) = (setpoints.as_flattened(), ReplicaSet::ALL);
-        writer.start_block(Clock { now: 1, monotonic: 1 });
-        writer.push_record(&Record::Applied { loop_id: 1, epoch: 0, period: 1, voters, delay: 0, setpoints });
-        detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
-        std::mem::take(&mut detector.has_new_trip)
-    });
-    assert_eq!(requests, [true, false, true, false, true]);
-}
-
-#[test]
 fn no_number_is_used_again_after_all_segments_were_moved_out() {
     let mut node = Node::new("");
     node.record_incident(Severity::Major, 1000);

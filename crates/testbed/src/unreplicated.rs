@@ -256,7 +256,13 @@ impl Service for UnreplicatedService {
             return false;
         }
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return true };
-        let clock = state.timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
+        let clock = state.timeline.update_clock(
+            (lane, inbox),
+            wall,
+            &mut self.clock_outbox,
+            || host.read_clock_lead(),
+            Default::default,
+        );
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         lane.take_repeat(block);

@@ -85,7 +85,7 @@ fn stated_limit_a_restart_beside_a_partition_loses_an_uncertified_slot() {
 #[test]
 #[should_panic(expected = "bounded misses")]
 fn known_issue_restarts_under_a_wrong_clock_beside_a_crash_exceed_the_miss_limit() {
-    run_schedule(&get_scenario("timeline-async"), 1058, false).unwrap();
+    run_schedule(&get_scenario("timeline-async"), 4958, false).unwrap();
 }
 
 /// A replica lacks one decision of a loop, while other loops occupy its window of large requests.

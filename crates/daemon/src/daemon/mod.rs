@@ -26,6 +26,7 @@ mod state_claims;
 mod stored_state;
 mod supervisor;
 mod telemetry;
+mod trip_changes;
 mod write_monitor;
 
 pub use device_health::{DeviceHealth, DeviceReporter};

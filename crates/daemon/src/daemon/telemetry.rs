@@ -2,6 +2,7 @@
 
 use super::alarms::RaisedAlarm;
 use super::backlog::{Backlog, QUEUE_CAPACITY};
+use super::trip_changes::TripChanges;
 use crate::observer::{Observer, add_samples};
 use crate::serial_thread::serialize_calls;
 use quorumloop_alarm::AlarmKind;
@@ -88,6 +89,7 @@ struct Drain {
     lost_counts: Vec<u64>,
     detector: TriggerDetector,
     unsent_trigger: Option<(Trigger, BTreeSet<LoopId>)>,
+    trip_changes: TripChanges,
     trip_saves: TripSaves,
     unsent_configuration: Option<Arc<Configuration>>,
 }
@@ -142,9 +144,8 @@ impl Drain {
     }
 
     /// Without this, a power loss on all replicas could undo a trip that is as old as the interval between checkpoints.
-    fn save_trips(&mut self) {
+    fn save_trips(&mut self, has_new_trip: bool) {
         let (now, timing) = (read_system_clock().monotonic, self.host.get_node().cluster.settings.timing);
-        let has_new_trip = std::mem::take(&mut self.detector.has_new_trip);
         if self.trip_saves.update_schedule(now, timing.get_tick(CERTIFICATION_PERIODS), has_new_trip) {
             self.host.get_store().request_save();
         }
@@ -175,8 +176,12 @@ impl Drain {
         if !std::mem::replace(&mut self.has_recorded_creation, true) {
             self.record_change(ProcessChange::Created, self.created_at);
         }
-        blocks.iter().flat_map(|(.., bytes)| Block::parse(bytes)).for_each(|block| self.detector.observe_block(block));
-        self.save_trips();
+        let mut has_new_trip = false;
+        for block in blocks.iter().flat_map(|(.., bytes)| Block::parse(bytes)) {
+            self.detector.observe_block(block);
+            has_new_trip |= self.trip_changes.observe_block(&self.configuration.cluster.program, block);
+        }
+        self.save_trips(has_new_trip);
         let (node, time_s) = (self.host.get_node(), self.read_time_s());
         let mut observer = self.observer.lock_observer();
         for (_, shard, bytes) in &blocks {
@@ -309,6 +314,7 @@ impl Telemetry {
             lost_counts: vec![0; node.get_shards().count()],
             detector: TriggerDetector::new(configuration),
             unsent_trigger: None,
+            trip_changes: TripChanges::default(),
             trip_saves: TripSaves::default(),
             generation: Some(node.cluster.generation),
             unsent_configuration: None,

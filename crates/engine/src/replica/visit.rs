@@ -112,9 +112,9 @@ impl Visit {
         self.command_frames.clear();
     }
 
-    /// The choices are the clock's synchronization and its error bound, the delay of the peers' datagrams, the sending time, two for each peer's reply allowance or each certificate to verify, the hash of the output, and those of the inbox.
+    /// The choices are the clock's synchronization, its error bound and its lead, the delay of the peers' datagrams, the sending time, two for each peer's reply allowance or each certificate to verify, the hash of the output, and those of the inbox.
     pub fn count_choices(inbox: &Inbox) -> usize {
-        4 + (2 * (REPLICA_COUNT - 1) + TRANSFER_COUNT_MAX) + 1 + inbox.count_choices()
+        5 + (2 * (REPLICA_COUNT - 1) + TRANSFER_COUNT_MAX) + 1 + inbox.count_choices()
     }
 
     pub fn write_entry(&mut self, inbox: &Inbox, writer: &mut EntryWriter) {

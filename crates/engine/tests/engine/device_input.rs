@@ -54,6 +54,8 @@ struct QueueHost {
     /// The period and the lateness of each [`Record::LateOutput`].
     late_outputs: Vec<(Period, Time)>,
     malformed_count: u32,
+    /// Of each [`Record::Frame`].
+    frame_periods: Vec<Period>,
 }
 
 impl QueueHost {
@@ -119,6 +121,7 @@ impl Host for QueueHost {
         for record in Block::parse(bytes).unwrap() {
             match record.unwrap() {
                 Record::LateOutput { period, lateness, .. } => self.late_outputs.push((period, lateness)),
+                Record::Frame { sample, .. } => self.frame_periods.push(sample.period),
                 Record::Dropped { reason: DropReason::Malformed, count, .. } => self.malformed_count += count,
                 _ => {}
             }
@@ -420,6 +423,24 @@ fn a_replica_drops_a_frame_for_a_loop_of_another_device() {
         host.malformed_count
     };
     assert_eq!([0, 1].map(count_drops), [0, 1]);
+}
+
+#[test]
+fn the_frames_of_a_sensor_node_that_knows_only_its_wall_clock_are_shifted() {
+    let cluster = create_cluster(1);
+    let reading_count = cluster.program.get_description().sources[0].channel_indexes.len();
+    for shift_periods in [1, 500, -500] {
+        let saved = SavedTimeline { shift: TIMING.get_tick(shift_periods), ..Default::default() };
+        let node = Node { saved_timelines: Arc::new([(0, saved)].into()), ..create_node(&cluster, 0) };
+        let (mut host, mut buffer) = (QueueHost::new(&cluster, 0), DatagramBuffer::new(1));
+        let mut worker = create_replica_workers(node, &mut host, |_| None).remove(0);
+        Sample::encode_in_buffer(&mut buffer, Kind::Frames, (0, FIRST_PERIOD, 0), reading_count, |values| {
+            values.fill([0; 4])
+        });
+        host.push_datagrams(SENSORS, &seal_buffer(buffer, &create_node(&cluster, SENSORS), 0));
+        host.poll_until_idle(&mut *worker, TIMING.get_tick(FIRST_PERIOD));
+        assert_eq!(host.frame_periods, [FIRST_PERIOD + shift_periods]);
+    }
 }
 
 /// Returns one coalesced read for replica 0, with one datagram for each of `periods`. Each costs one verification.

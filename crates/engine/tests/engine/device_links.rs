@@ -67,7 +67,7 @@ fn a_restarted_sensor_node_first_waits_for_the_confirmation_of_its_time() {
     let mut nodes = start_cluster();
     nodes.restart_node(SENSORS);
     nodes.run_periods(3, &Faults { is_lost: |_, recipient| recipient == SENSORS, ..Faults::default() });
-    assert!(!nodes.take_records(|record| matches!(record, Record::Frame { .. })));
+    assert!(!nodes.take_records(|record| matches!(record, Record::Frame { recipients, .. } if !recipients.is_empty())));
     nodes.run_periods(20, &Faults::default());
-    assert!(nodes.take_records(|record| matches!(record, Record::Frame { .. })));
+    assert!(nodes.take_records(|record| matches!(record, Record::Frame { recipients, .. } if !recipients.is_empty())));
 }

@@ -3,6 +3,7 @@ mod allocation;
 mod cluster;
 mod device_input;
 mod device_links;
+mod isolated_devices;
 mod receipts;
 mod replica_links;
 mod standby;

@@ -104,7 +104,7 @@ impl ReplicaBounds {
         let (fresh_count, answer_count) = (fresh_answers.count(), answers.count());
         let is_confirmed = fresh_count >= self.get_weak_quorum();
         if !is_confirmed && answer_count >= self.get_weak_quorum() {
-            self.replicas.iter().for_each(|replica| self.schedule_request(replica, now));
+            self.schedule_all_requests(now);
         }
         is_confirmed
     }
@@ -186,14 +186,12 @@ impl ReplicaBounds {
 
     /// Returns true if `message`, which arrived by `now`, answers a request of this process that is newer than the last.
     pub fn store_message(&mut self, replica: usize, message: &ClockMessage, now: Time) -> bool {
-        let stored = self.peers[replica].answer;
-        let is_same_timeline = stored.is_some_and(|answer| answer.timeline_id == message.timeline_id);
         if message.token == 0 {
-            if !is_same_timeline {
-                self.schedule_request(replica, now);
-            }
+            self.schedule_request(replica, now);
             return false;
         }
+        let stored = self.peers[replica].answer;
+        let is_same_timeline = stored.is_some_and(|answer| answer.timeline_id == message.timeline_id);
         let (peer, sent_at) = (&mut self.peers[replica], message.token - self.token_base);
         let age_max = self.timing.get_tick(UNANSWERED_REQUEST_COUNT_MAX * CLOCK_REQUEST_PERIODS);
         let sent_at_min = stored.map_or(self.started_at, |answer| answer.sent_at + 1).max(now - age_max);
@@ -235,6 +233,18 @@ impl ReplicaBounds {
         (peer.request_at, peer.interval) =
             (peer.request_at.min(now.max(peer.requested_at + self.timing.period_ns / 2)), 1);
         self.request_at = self.request_at.min(peer.request_at);
+    }
+
+    pub fn schedule_all_requests(&mut self, now: Time) {
+        self.replicas.iter().for_each(|replica| self.schedule_request(replica, now));
+    }
+
+    /// Allows for a gain of `slew` by the local clock since the answers. The replicas' clocks may have had the same.
+    pub fn widen_answers(&mut self, slew: Time) {
+        for answer in self.peers.iter_mut().filter_map(|peer| peer.answer.as_mut()) {
+            answer.lowest -= slew.max(0);
+            answer.highest -= slew.min(0);
+        }
     }
 
     #[inline]

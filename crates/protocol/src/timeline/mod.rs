@@ -9,6 +9,7 @@ mod bounds;
 mod device;
 mod fence_guard;
 mod replica;
+mod slew;
 mod start;
 mod state;
 
@@ -48,6 +49,7 @@ pub struct Timeline {
     bounds: ReplicaBounds,
     replica: state::ReplicaState,
     start: state::StartState,
+    slew: state::SlewState,
 }
 
 impl Timeline {
@@ -72,6 +74,7 @@ impl Timeline {
             bounds: ReplicaBounds::new(settings.timing, replicas, wall.monotonic, seed, phase),
             replica: Default::default(),
             start: Default::default(),
+            slew: Default::default(),
         }
     }
 
@@ -157,7 +160,7 @@ impl Timeline {
         }
     }
 
-    /// Returns the message that makes a replica's peers ask again, if its timeline has changed since the last call.
+    /// Returns the message that makes a replica's peers ask again, if its timeline has changed or been slewed since the last call.
     #[inline]
     pub fn take_announcement(&mut self, wall: Clock) -> Option<ClockMessage> {
         let is_due = std::mem::take(&mut self.needs_announcement) && self.is_replica();

@@ -1,4 +1,4 @@
-//! The parts of a timeline's state that only a replica uses.
+//! The parts of a timeline's state beside its offset and its bounds.
 
 use quorumloop_wire::{Period, Time};
 
@@ -47,4 +47,12 @@ pub struct StartState {
     pub waiting_since: Option<Time>,
     /// The stored timelines that it has tried. It takes them in turn, because one may be a liar's.
     pub join_count: usize,
+}
+
+/// Times are monotonic.
+#[derive(Clone, Default)]
+pub struct SlewState {
+    pub check_at: Time,
+    /// The time and the clock's lead from which the slew counts.
+    pub reference: Option<(Time, Time)>,
 }

@@ -34,6 +34,8 @@ struct Shard {
     wall_errors: [Time; NODE_COUNT],
     /// What the monotonic clock, and so the wall clock too, has gained.
     drifts: [Time; NODE_COUNT],
+    /// The rate at which a time service adds to `drifts`, in parts per million, and what it has added.
+    slews: [(Time, Time); NODE_COUNT],
     used_periods: [UsedPeriods; NODE_COUNT],
     /// By recipient.
     delays: [Time; NODE_COUNT],
@@ -54,6 +56,7 @@ impl Shard {
             timelines: Default::default(),
             wall_errors: [0; _],
             drifts: [0; _],
+            slews: [(0, 0); _],
             used_periods: Default::default(),
             delays: [HOP / 4; _],
             liar: LIAR,
@@ -124,6 +127,14 @@ impl Shard {
     fn run_periods(&mut self, period_count: Period) {
         for _ in 0..period_count * PERIOD / (HOP / 4) {
             self.now += HOP / 4;
+            for node in 0..NODE_COUNT {
+                let gain = self.slews[node].0 * HOP / 4 / 1_000_000;
+                (self.drifts[node], self.slews[node].1) = (self.drifts[node] + gain, self.slews[node].1 + gain);
+                let wall = self.read_wall_clock(node);
+                if let Some(timeline) = self.timelines[node].as_mut().filter(|it| it.is_slew_check_due(wall)) {
+                    timeline.store_clock_lead(self.slews[node].1, wall);
+                }
+            }
             let messages = std::mem::take(&mut self.messages).into_iter();
             let due_messages: VecDeque<_>;
             (due_messages, self.messages) = messages.partition(|message| message.0 <= self.now);
@@ -413,6 +424,32 @@ fn a_node_whose_monotonic_clock_has_drifted_returns_to_the_others() {
             assert!(errors[node].replace(0).is_some_and(|error| error.abs() <= HOP / 4), "node={node}, drift={drift}");
             assert_eq!(errors, [Some(0); _], "node={node}, drift={drift}");
         }
+    }
+}
+
+#[test]
+fn an_actuator_keeps_the_replicas_time_while_any_clocks_are_slewed() {
+    for nodes in [ACTUATOR..NODE_COUNT, 0..1, 0..4, 0..NODE_COUNT] {
+        for rate_ppm in [-100_000, -83_333, -5_000, 5_000, 100_000] {
+            let mut shard = Shard::start();
+            shard.slews[nodes.clone()].fill((rate_ppm, 0));
+            for _ in 0..200 {
+                shard.run_periods(1);
+                let errors = shard.get_errors().map(Option::unwrap);
+                let lag = errors[1] - errors[ACTUATOR];
+                assert!(lag.abs() <= 2 * HOP, "nodes={nodes:?}, rate_ppm={rate_ppm}: {errors:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_actuator_whose_clock_is_slowed_counts_no_vote_once_it_may_lag() {
+    let mut shard = Shard::start();
+    (shard.slews[ACTUATOR].0, shard.delays[ACTUATOR]) = (-100_000, HOUR);
+    for _ in 0..100 {
+        shard.run_periods(1);
+        assert!(!shard.counts_votes(0) || shard.get_errors()[ACTUATOR] >= Some(-HOP - HOP / 4));
     }
 }
 

@@ -162,17 +162,3 @@ fn a_replica_that_restarts_on_a_shifted_timeline_does_not_vote_until_2_peers_hav
         "{next_output:?}\n{run}"
     );
 }
-
-#[test]
-fn the_frames_of_a_sensor_node_that_knows_only_its_wall_clock_are_shifted() {
-    // The sensor node's answers are lost, as if it sent no request.
-    let cut = "kind = 'link', to = ['sensors'], from = ['replica0', 'replica1', 'replica2', 'replica3'], loss = 1";
-    for offset_us in [-2000, -1_000_000, 1_000_000] {
-        let faults = [cut, "kind = 'restart', node = 'sensors', at_ms = 40"];
-        let run =
-            Run::simulate("duration_ms = 200", &add_faults(format_steps(ALL_NODES, offset_us, PERSISTENT), &faults));
-        let run = run.expect_no_miss();
-        assert!(run.report.stale_input_count <= 10, "{run}");
-        assert!(run.get_records(2).any(|(period, record)| period == 90 && matches!(record, Record::Frame { .. })));
-    }
-}

@@ -29,7 +29,10 @@ impl ReplicaShard {
         {
             self.timeline.timeline.accept_synchronized_clock(wall);
         }
-        let clock = self.timeline.update_clock(input, wall, outbox, || self.replica.get_used_periods());
+        // The shift keeps a lead of -1 from meaning that no copy has chosen.
+        let read_clock_lead = || choices.choose_value((host.read_clock_lead() << 1) as u64) as i64 >> 1;
+        let clock =
+            self.timeline.update_clock(input, wall, outbox, read_clock_lead, || self.replica.get_used_periods());
         self.shift = clock.now - wall.now;
         if self.timeline.timeline.get_id() != timeline_id {
             // A restart must not return to the earlier timeline, or to the time before an outage.

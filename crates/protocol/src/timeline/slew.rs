@@ -1,0 +1,44 @@
+//! A time service that slews the wall clock also changes the rate of the monotonic clock, by up to 10%. The bounds of the
+//! replicas' answers allow for much less, so each node measures its own slew against the hardware clock.
+
+use super::Timeline;
+use crate::{CLOCK_REQUEST_PERIODS, Clock};
+use quorumloop_wire::Time;
+
+/// A rate error below one part in this many is a correction of the oscillator, which the kernel limits to 500 ppm.
+const RATE_ERROR_DIVISOR: Time = 1024;
+/// The error of the difference between two readings of the clock's lead.
+const LEAD_ERROR_MAX: Time = 4_000;
+
+impl Timeline {
+    /// True if the caller must call [`Self::store_clock_lead`] before it uses the reading `wall`.
+    #[inline]
+    pub fn is_slew_check_due(&self, wall: Clock) -> bool {
+        wall.monotonic >= self.slew.check_at
+    }
+
+    /// `lead` is the monotonic clock minus a clock that no time service adjusts.
+    pub fn store_clock_lead(&mut self, lead: Time, wall: Clock) {
+        let (timing, now) = (self.timing, wall.monotonic);
+        // Only a device node's bounds decide about deadlines.
+        self.slew.check_at = now + if self.is_replica() { timing.period_ns / 2 } else { timing.delay_bound_ns / 2 };
+        let (reference_at, reference_lead) = *self.slew.reference.get_or_insert((now, lead));
+        let (duration, slew) = (now - reference_at, lead - reference_lead);
+        let is_slewed = slew.abs() > duration / RATE_ERROR_DIVISOR + timing.delay_bound_ns / 8 + LEAD_ERROR_MAX;
+        if is_slewed || duration >= timing.get_tick(CLOCK_REQUEST_PERIODS) {
+            self.slew.reference = Some((now, lead));
+        }
+        if !is_slewed {
+            return;
+        }
+        self.bounds.schedule_all_requests(now);
+        if self.is_replica() {
+            // The other nodes cannot measure this slew, so they must ask again.
+            self.needs_announcement = true;
+        } else {
+            self.bounds.widen_answers(slew);
+            self.update_wall_offset(wall);
+            self.update_device(now);
+        }
+    }
+}
