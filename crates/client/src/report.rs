@@ -25,6 +25,8 @@ pub struct ReportRequest;
 
 impl Request for ReportRequest {
     const NAME: &'static str = "report";
+    /// A loop's program can differ from the file in every parameter.
+    const LOOP_RESPONSE_SIZE_MAX: usize = 32 << 10;
     type Response = NodeReport;
 }
 

@@ -35,6 +35,7 @@ struct Exchange {
     configuration: Arc<Configuration>,
     node_id: NodeId,
     request: Vec<u8>,
+    response_size_max: usize,
 }
 
 async fn resolve_address(address: &Address) -> Result<SocketAddr> {
@@ -56,8 +57,7 @@ impl Exchange {
         stream.set_nodelay(true)?;
         stream.write_all(&frame_message(&self.request)).await?;
         stream.read_exact(&mut header).await?;
-        let size_max = compute_response_size_max(cluster.count_loops_of(self.node_id));
-        let mut message = vec![0; parse_header(header, size_max)?];
+        let mut message = vec![0; parse_header(header, self.response_size_max)?];
         stream.read_exact(&mut message).await?;
         verify_response(&cluster.id, self.configuration.get_node(self.node_id), &self.request, &message)
     }
@@ -105,8 +105,13 @@ pub fn send_hedged_requests<R: Request, Ids: IntoIterator<Item = NodeId>>(
     let runtime = RUNTIME.as_ref().map_err(|error| anyhow!("cannot start the threads for requests: {error}"))?;
     let (sender, results) = channel();
     for node_id in node_ids {
-        let exchange =
-            Arc::new(Exchange { configuration: configuration.clone(), node_id, request: encode_request(request)? });
+        let response_size_max = compute_response_size_max::<R>(configuration.cluster.count_loops_of(node_id));
+        let exchange = Arc::new(Exchange {
+            configuration: configuration.clone(),
+            node_id,
+            request: encode_request(request)?,
+            response_size_max,
+        });
         let sender = sender.clone();
         runtime.spawn(async move {
             let result = tokio::time::timeout(timeout, exchange.fetch_response(timeout / 2)).await;

@@ -6,12 +6,15 @@
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A request goes on the other network after this time, or after a quarter of its timeout.
 const HEDGE_DELAY_MAX: Duration = Duration::from_millis(50);
+/// Between attempts on a network on which the node is busy.
+const BUSY_INTERVAL: Duration = Duration::from_millis(10);
 /// The finished requests whose responses a server keeps.
 const RETAINED_RESPONSE_COUNT: usize = 16;
 
@@ -23,18 +26,21 @@ static PREFERRED_NETWORKS: Mutex<BTreeMap<[u8; 32], usize>> = Mutex::new(BTreeMa
 pub(crate) fn call_on_either_network<T: Send + 'static>(
     node_key: [u8; 32],
     timeout: Duration,
-    is_preferred_error: impl Fn(&anyhow::Error) -> bool,
+    is_busy: impl Fn(&anyhow::Error) -> bool,
     call: impl Fn(usize, Duration) -> Result<T> + Send + Sync + 'static,
 ) -> Result<T> {
     let (call, (sender, results)) = (Arc::new(call), channel());
-    let start_call = move |network: usize, timeout| {
+    let start_call = |network: usize, timeout| {
         let (call, sender) = (call.clone(), sender.clone());
-        std::thread::Builder::new()
-            .name("request".into())
-            .spawn(move || _ = sender.send((network, call(network, timeout))))
+        let run_call = move || {
+            let result = catch_unwind(AssertUnwindSafe(|| call(network, timeout)));
+            _ = sender.send((network, result.unwrap_or_else(|_| Err(anyhow!("the request has panicked")))));
+        };
+        std::thread::Builder::new().name("request".into()).spawn(run_call)
     };
     let (first_network, delay) =
         (PREFERRED_NETWORKS.lock().get(&node_key).copied().unwrap_or(0), HEDGE_DELAY_MAX.min(timeout / 4));
+    let deadline = Instant::now() + timeout;
     start_call(first_network, timeout)?;
     let mut errors = BTreeMap::new();
     match results.recv_timeout(delay) {
@@ -43,20 +49,24 @@ pub(crate) fn call_on_either_network<T: Send + 'static>(
         Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected) => {}
     }
     start_call(first_network ^ 1, timeout - delay)?;
-    drop(start_call);
-    for (network, result) in results {
-        match result {
-            Ok(value) => {
+    while errors.len() < 2 {
+        match results.recv_timeout(BUSY_INTERVAL) {
+            Ok((network, Ok(value))) => {
                 PREFERRED_NETWORKS.lock().insert(node_key, network);
                 return Ok(value);
             }
-            Err(error) => _ = errors.insert(network, error),
+            Ok((network, Err(error))) => _ = errors.insert(network, error),
+            // The other network may be down, so a busy node is asked again before that one's timeout.
+            Err(_) => {
+                let remaining_time = deadline.saturating_duration_since(Instant::now());
+                let is_repeatable = |_: &_, error: &mut _| is_busy(error) && remaining_time > 2 * HEDGE_DELAY_MAX;
+                for (network, _) in errors.extract_if(.., is_repeatable) {
+                    start_call(network, remaining_time)?;
+                }
+            }
         }
     }
-    Err(errors
-        .into_values()
-        .min_by_key(|error| !is_preferred_error(error))
-        .unwrap_or(anyhow!("both requests panicked")))
+    Err(errors.into_values().min_by_key(|error| !is_busy(error)).expect("both networks have an error"))
 }
 
 type Response = Arc<OnceLock<Vec<u8>>>;
@@ -78,5 +88,25 @@ impl ResponseCache {
         let response = Response::default();
         entries.push_back((request.into(), response.clone()));
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    #[test]
+    fn a_busy_node_is_asked_again_while_the_other_network_is_silent() {
+        let attempt_count = AtomicUsize::new(0);
+        let call = move |network, timeout| {
+            if network == 0 {
+                std::thread::sleep(timeout);
+                return Err(anyhow!("timed out"));
+            }
+            if attempt_count.fetch_add(1, SeqCst) < 3 { Err(anyhow!("busy")) } else { Ok(network) }
+        };
+        let is_busy = |error: &anyhow::Error| error.to_string() == "busy";
+        assert_eq!(call_on_either_network([7; 32], Duration::from_secs(60), is_busy, call).unwrap(), 1);
     }
 }

@@ -28,8 +28,6 @@ const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
 const UNKNOWN_REQUEST_TEXT: &str = "this node does not answer the request";
 const REQUEST_SIZE_MAX: usize = 256 << 10;
 const RESPONSE_SIZE_MAX: usize = 4 << 20;
-/// A response can be this much larger for each loop of its node, whose commands a report lists.
-const LOOP_RESPONSE_SIZE_MAX: usize = 2 << 10;
 /// The system's resolver asks its second server after 5 s, and this leaves that one time to answer.
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests that [`send_requests`] has in flight.
@@ -38,6 +36,8 @@ pub(crate) const CLIENT_THREAD_COUNT: usize = 64;
 /// A type of request. To add one, implement this and pass its handler to [`Handlers::add_handler`].
 pub trait Request: Serialize + DeserializeOwned + 'static {
     const NAME: &'static str;
+    /// The response can be this many bytes larger for each loop of its node.
+    const LOOP_RESPONSE_SIZE_MAX: usize = 2 << 10;
     type Response: Serialize + DeserializeOwned;
 
     /// Returns the pool that limits the connections with this request. Requests that can block must not share one with a trip.
@@ -131,8 +131,8 @@ pub(crate) fn parse_header(header: [u8; 4], size_max: usize) -> Result<usize> {
     Ok(size)
 }
 
-pub(crate) fn compute_response_size_max(loop_count: usize) -> usize {
-    RESPONSE_SIZE_MAX + loop_count * LOOP_RESPONSE_SIZE_MAX
+pub(crate) fn compute_response_size_max<R: Request>(loop_count: usize) -> usize {
+    RESPONSE_SIZE_MAX + loop_count * R::LOOP_RESPONSE_SIZE_MAX
 }
 
 /// Each result has a nonce of its own.
@@ -174,8 +174,13 @@ fn read_message(
     connection.read_exact(&mut header)?;
     let size = parse_header(header, size_max)?;
     connection.deadline += extend_deadline(size);
-    let mut bytes = vec![0; size];
-    connection.read_exact(&mut bytes)?;
+    // The header alone allocates little, since a node's memory is locked.
+    let mut bytes = Vec::new();
+    while bytes.len() < size {
+        let start = bytes.len();
+        bytes.resize(size.min(start + REQUEST_SIZE_MAX), 0);
+        connection.read_exact(&mut bytes[start..])?;
+    }
     Ok(bytes)
 }
 
@@ -213,7 +218,7 @@ fn send_budgeted_request<R: Request>(
     let exchange = Exchange {
         cluster_id: *cluster_id,
         node: node.clone(),
-        response_size_max: compute_response_size_max(loop_count),
+        response_size_max: compute_response_size_max::<R>(loop_count),
         request: encode_request(request)?,
         budget: budget.cloned(),
     };

@@ -142,7 +142,7 @@ impl Maintenance {
         files.insert(hash, (bytes, is_saved));
         [hash].iter().chain(&*dependencies).try_for_each(|&hash| {
             match files.remove(&hash).map_or_else(|| self.read_artifact(hash, peers), Ok)? {
-                (bytes, false) => self.store.write_files(&[(hash, &bytes)], true),
+                (bytes, false) => self.store.write_files(&[(hash, &bytes)], None),
                 (_, true) => Ok(()),
             }
         })

@@ -8,6 +8,7 @@ mod completeness;
 mod kinds;
 mod maintenance;
 mod messages;
+mod quota;
 mod restoring;
 mod service;
 mod store;

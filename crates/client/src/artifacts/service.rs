@@ -4,6 +4,7 @@ use super::bundles::{BundleRequest, split_bundle};
 use super::kinds::Kind;
 use super::maintenance::start_maintenance;
 use super::messages::{Chunk, DescribeRequest, FETCH_CHUNK_SIZE, FetchRequest, ProgramDescription, UploadRequest};
+use super::quota::Uploader;
 use super::{ARTIFACT_SIZE_MAX, Artifact, ArtifactStore, DESCRIPTION_COUNT_MAX};
 use crate::ServiceContext;
 use crate::service_context::wait_for_disk;
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::management::Handlers;
 use quorumloop_controller::ArtifactHash;
-use quorumloop_controller::commands::SignerId;
+use quorumloop_controller::commands::{SCHEDULE_MAGIC, SignerId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -84,7 +85,8 @@ pub(crate) fn start_service(handlers: &mut Handlers, context: &ServiceContext) -
             Some(programs) => BTreeSet::from_iter(programs).into_iter().map(compile_part).collect::<Result<_>>()?,
             None => vec![compile_artifact(hash, &bytes)?],
         };
-        upload_store.write_files(&files, false)?;
+        let is_schedule = files.iter().any(|(_, bytes)| bytes.starts_with(SCHEDULE_MAGIC));
+        upload_store.write_files(&files, Some(Uploader { signer: operator.get_signer_id(), is_schedule }))?;
         Ok(true)
     });
     handlers.add_handler(move |DescribeRequest(hashes)| {

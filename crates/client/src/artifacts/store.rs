@@ -1,11 +1,12 @@
 //! A replica's artifacts: the files, and what has been compiled from them.
 
 use super::kinds::Kind;
+use super::quota::{RETENTION, Reserves, Uploader};
 use super::{ARTIFACT_SIZE_MAX, Artifact};
 use crate::ServiceContext;
 use crate::programs::describe_switch;
 use crate::service_context::wait_for_disk;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use quorumloop_configuration::apply::ARTIFACT_DIRECTORY_NAME;
 use quorumloop_controller::commands::{Action, Schedule};
@@ -20,16 +21,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-/// A file stays for this long after it was saved, or a state has last named it.
-const RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// What no state names stays compiled for this long, so that the command which follows an upload finds it.
 const COMPILED_RETENTION: Duration = Duration::from_secs(120);
 /// Each compiled controller has instances or processes for every worker. Unused ones beyond this count stay only for
 /// [`EXCESS_RETENTION`], which still covers an upload that waits for its fourth replica.
 const UNUSED_CONTROLLER_COUNT_MAX: usize = 3;
 const EXCESS_RETENTION: Duration = Duration::from_secs(15);
-/// Uploads beyond this are refused.
-const DIRECTORY_SIZE_MAX: u64 = 1 << 30;
 const BLOCK_SIZE: u64 = 4096;
 
 pub(crate) struct ArtifactStore {
@@ -41,6 +38,7 @@ pub(crate) struct ArtifactStore {
     controller_turn: Mutex<()>,
     /// The bytes in the directory, once they have been counted. It is held during each write and deletion.
     used_size: Mutex<Option<u64>>,
+    reserves: Mutex<Reserves>,
     pub completeness: super::completeness::Completeness,
 }
 
@@ -53,6 +51,7 @@ impl ArtifactStore {
             compiled,
             controller_turn,
             used_size,
+            reserves: Mutex::default(),
             completeness,
         }
     }
@@ -148,25 +147,22 @@ impl ArtifactStore {
         Ok(bytes)
     }
 
-    /// Returns once `files` are on the disk. Only those that a state names, which `is_needed` says, may exceed the size limit.
-    pub(super) fn write_files(&self, files: &[(ArtifactHash, &[u8])], is_needed: bool) -> Result<()> {
+    /// Returns once `files` are on the disk. Those that a state names have no `uploader`, and no size limit.
+    pub(super) fn write_files(&self, files: &[(ArtifactHash, &[u8])], uploader: Option<Uploader>) -> Result<()> {
         let mut used_size = wait_for_disk(&self.used_size)?;
         let count_size =
             || self.list_files().filter_map(|entry| entry.metadata().ok()).map(|it| round_size(it.len())).sum();
         let new_files = files.iter().filter(|&&(hash, _)| !self.get_path(hash).exists());
-        let size = used_size.unwrap_or_else(count_size)
-            + new_files.map(|(_, bytes)| round_size(bytes.len() as u64)).sum::<u64>();
-        if size > DIRECTORY_SIZE_MAX && !is_needed {
-            bail!(
-                "the artifacts of the last 24 h would take over {} MiB, which is the limit",
-                DIRECTORY_SIZE_MAX >> 20
-            );
+        let added_size = new_files.map(|(_, bytes)| round_size(bytes.len() as u64)).sum::<u64>();
+        let former_size = used_size.unwrap_or_else(count_size);
+        if let Some(uploader) = uploader {
+            self.reserves.lock().admit_upload(uploader, former_size, added_size)?;
         }
         let files = Vec::from_iter(files.iter().map(|&(hash, bytes)| (hash.to_string(), bytes)));
         let result =
             create_directory_durably(&self.directory).and_then(|()| write_files_atomically(&self.directory, &files));
         result.with_context(|| format!("cannot write in {}", self.directory.display()))?;
-        *used_size = Some(size);
+        *used_size = Some(former_size + added_size);
         Ok(())
     }
 

@@ -4,7 +4,9 @@ use super::ARTIFACT_SIZE_MAX;
 use super::messages::{Chunk, FETCH_CHUNK_SIZE, FetchRequest, UPLOAD_CHUNK_SIZE, UploadRequest};
 use anyhow::{Result, bail, ensure};
 use quorumloop_configuration::Configuration;
-use quorumloop_configuration::management::{compute_transfer_time, repeat_request_while_busy};
+use quorumloop_configuration::management::{
+    NodeReader, ReadLimits, compute_transfer_time, read_from_nodes, repeat_request_while_busy,
+};
 use quorumloop_configuration::operators::get_signer_id;
 use quorumloop_controller::{ArtifactHash, MODULE_MAGIC};
 use quorumloop_engine::Shard;
@@ -32,11 +34,11 @@ enum FailureKind {
     Connection,
 }
 
-fn fetch_from_node(configuration: &Configuration, node_id: NodeId, hash: ArtifactHash) -> Result<Vec<u8>> {
-    let (node, mut bytes) = (configuration.get_node(node_id), Vec::new());
+fn fetch_from_node(reader: &NodeReader, hash: ArtifactHash) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
     loop {
         let request = FetchRequest { hash, offset: bytes.len() };
-        let Chunk(chunk) = repeat_request_while_busy(configuration, node, &request, FETCH_TIMEOUT, FETCH_TIMEOUT)?;
+        let Chunk(chunk) = reader.send_request(&request)?;
         bytes.extend(&chunk);
         ensure!(bytes.len() <= ARTIFACT_SIZE_MAX, "it sends over {ARTIFACT_SIZE_MAX} bytes");
         if chunk.len() < FETCH_CHUNK_SIZE {
@@ -48,14 +50,15 @@ fn fetch_from_node(configuration: &Configuration, node_id: NodeId, hash: Artifac
 
 /// Returns the artifact `hash` from the first of the replicas `node_ids` whose copy has that hash.
 pub fn fetch_artifact(configuration: &Configuration, node_ids: &[NodeId], hash: ArtifactHash) -> Result<Vec<u8>> {
-    let ((sender, results), shared_configuration) = (channel(), Arc::new(configuration.clone()));
-    for &node_id in node_ids {
-        // These threads are not joined, so that a replica which does not answer costs no time.
-        let (configuration, sender) = (shared_configuration.clone(), sender.clone());
-        std::thread::Builder::new()
-            .spawn(move || sender.send((node_id, fetch_from_node(&configuration, node_id, hash))))?;
-    }
-    drop(sender);
+    let (sender, results) = channel();
+    let (shared_configuration, node_ids) = (configuration.clone(), node_ids.to_vec());
+    // This thread is not joined, so that a replica which does not answer costs no time.
+    std::thread::Builder::new().spawn(move || {
+        let nodes = Vec::from_iter(node_ids.iter().map(|&node_id| shared_configuration.get_node(node_id)));
+        let send_result =
+            |reader: &NodeReader| Ok(sender.send((reader.node.id, fetch_from_node(reader, hash))).is_ok());
+        read_from_nodes(&shared_configuration, &nodes, ReadLimits::from_timeout(FETCH_TIMEOUT), send_result);
+    })?;
     let mut failures = BTreeMap::new();
     for (node_id, result) in results {
         match result {
